@@ -9,6 +9,7 @@ mod membership;
 mod message;
 mod muster;
 mod recovery;
+mod retention;
 mod snapshot;
 mod steward;
 mod writer;
@@ -26,8 +27,9 @@ pub(crate) use self::membership::ReplicaId;
 pub(crate) use self::message::Message;
 use self::muster::Report;
 use self::recovery::{Recovery, is_leaderless};
+use self::retention::Retention;
 use self::snapshot::{Download, Uploads};
-use self::steward::{Steward, Survey};
+use self::steward::{GONE_AFTER, Steward, Survey};
 use crate::disk::{Checkpoint, Damaged, DiskRequest, Garbage, Recovered, Stored};
 use crate::{Config, Counters, Event, NodeId, Role, Time};
 
@@ -62,6 +64,7 @@ pub(crate) struct Replication {
     steward: Steward,
     download: Download,
     uploads: Uploads,
+    retention: Retention,
     disk: Vec<DiskRequest>,
     next_tick: Time,
     /// The store is writing a checkpoint, and cannot take a snapshot meanwhile.
@@ -86,6 +89,7 @@ impl Replication {
             steward: Steward::default(),
             download: Download::default(),
             uploads: Uploads::default(),
+            retention: Retention::default(),
             disk: Vec::new(),
             next_tick: Time(0),
             checkpointing: false,
@@ -123,6 +127,9 @@ impl Replication {
             Message::Found { nonce } => recovery.handle_found(setting, group, nonce, counters),
             Message::Pull { of, ticket, after } => {
                 if of == group.id && self.uploads.handle_pull(setting.now, from, ticket) {
+                    if after.is_none() {
+                        self.retention.note_first_pull(from);
+                    }
                     self.disk.push(DiskRequest::Scan {
                         ticket,
                         after,
@@ -183,6 +190,8 @@ impl Replication {
 
     pub fn handle_scanned(&mut self, ticket: u64, objects: Vec<(Key, Stored)>) {
         if let Some(node) = self.uploads.handle_scanned(ticket) {
+            let sizes = objects.iter().map(|(key, stored)| key.as_str().len() + stored.bytes.len());
+            self.retention.note_chunk(node, sizes.sum());
             self.group.outbox.push((node, Message::Chunk { ticket, objects }));
         }
     }
@@ -203,21 +212,30 @@ impl Replication {
 
     /// Drops the log behind the checkpoint, except for what replicas that are catching up still need.
     pub fn handle_checkpointed(&mut self, setting: &Setting, checkpoint: Checkpoint) {
-        let (group, config) = (&mut self.group, setting.config);
+        let (config, through) = (setting.config, checkpoint.index);
         self.checkpointing = false;
-        let members = group.membership().voters.iter().chain(&group.membership().learners);
-        let listening = members.filter(|&&id| group.silent_for(setting.now, id) <= config.election_timeout);
-        let progress = listening.filter_map(|&id| group.progress(id));
-        let needed_after = progress.map(|progress| progress.snapshot.unwrap_or(progress.matched)).min();
-        let through = checkpoint.index;
-        let log = group.log_mut();
+        let (behind, reached): (Vec<_>, Vec<_>) = self.lagging(setting, through).unzip();
+        let unneeded = reached.into_iter().min().unwrap_or(through);
+        let (log, mut dropped) = (self.group.log_mut(), Vec::new());
         log.checkpoint = Some(checkpoint);
-        let (unneeded, mut dropped) = (through.min(needed_after.unwrap_or(through)), Vec::new());
-        log.truncate(through, 4 * (config.checkpoint_bytes + config.retained_log_bytes), &mut dropped);
+        log.truncate(through, self.retention.allowance_bytes(config, &behind), &mut dropped);
         log.truncate(unneeded, config.retained_log_bytes, &mut dropped);
         // What is retained for others is read from memory. On disk it would only make a start slower.
         let before = unneeded.max(log.base().index);
         self.disk.extend([DiskRequest::Truncate { before }, DiskRequest::Free(Garbage::new(dropped))]);
+    }
+
+    /// The members that need entries up to `index` and are worth waiting for, with how far each has come.
+    fn lagging(&self, setting: &Setting, index: u64) -> impl Iterator<Item = (NodeId, u64)> {
+        let (group, membership) = (&self.group, self.group.membership());
+        membership.voters.iter().chain(&membership.learners).filter_map(move |&id| {
+            // A moment's silence should not waste a whole snapshot.
+            let patience = if self.retention.is_catching_up(id.node()) { GONE_AFTER } else { 1 };
+            let is_heard = group.silent_for(setting.now, id) <= patience * setting.config.election_timeout;
+            let progress = group.progress(id).filter(|_| is_heard)?;
+            let reached = progress.snapshot.unwrap_or(progress.matched);
+            (reached < index).then_some((id.node(), reached))
+        })
     }
 
     /// Runs timeouts, and returns what the leader should see to.

@@ -10,7 +10,7 @@ use crate::{NodeId, Time};
 /// A replica this many entries behind the commit counts as caught up.
 const NEARLY: u64 = 64;
 /// In election timeouts: how long a silent learner is waited for.
-const GONE_AFTER: u32 = 30;
+pub(super) const GONE_AFTER: u32 = 30;
 /// In election timeouts: how long a replica must have been caught up before it is handed the lead.
 const STEADY_FOR: u32 = 5;
 

@@ -1,10 +1,10 @@
 //! What must go on working while a fault lasts. Random seeds demand progress only after it.
 
-use unzoned_cell::{CellId, Status};
+use unzoned_cell::{CellId, Config, Status};
 use unzoned_check::Answer;
 use unzoned_sim::{Damage, Fault, Latency, MS, SECOND};
 
-use crate::stage::{A, B, C, play};
+use crate::stage::{A, B, C, play, play_with};
 
 #[test]
 fn only_tasks_that_need_a_cell_without_a_majority_fail() {
@@ -168,5 +168,32 @@ fn a_muster_does_not_wait_for_a_replaced_node_though_only_the_leader_knew_of_tha
         stage.apply(Fault::Heal(cut));
         living.iter().for_each(|&node| stage.apply(Fault::Start(node)));
         stage.until("a leader", |world| world.cluster.leader(A).is_some());
+    });
+}
+
+#[test]
+fn a_replica_catches_up_though_the_log_turns_over_many_times_during_its_snapshot() {
+    let cramped = Config {
+        checkpoint_bytes: 4000,
+        retained_log_bytes: 2000,
+        snapshot_chunk_bytes: 500,
+        snapshot_bytes_per_s: 2000,
+        ..Config::default()
+    };
+    play_with(cramped, 3, 3, |stage| {
+        let player = stage.player_in(A);
+        let lists: Vec<String> = (0..200).map(|n| stage.list_in(A, &format!("x{n}"))).collect();
+        lists.iter().for_each(|list| stage.commit(player, &[], &[list]));
+
+        let node = stage.others(stage.leader(A))[0];
+        stage.apply(Fault::Damage(node, Damage::Empty));
+        stage.apply(Fault::Start(node));
+        stage.run_for(SECOND);
+        // Reading fills the log, and leaves the snapshot as large as it is.
+        let caught_up = (0..20_000).any(|_| {
+            stage.commit(player, &[&lists[0]], &[]);
+            stage.cluster.unhealthy().is_none()
+        });
+        assert!(caught_up, "{:?}", stage.cluster.unhealthy());
     });
 }

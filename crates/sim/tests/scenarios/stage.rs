@@ -20,9 +20,13 @@ pub struct Stage {
 
 /// Plays a scenario with a few different timings, on one cell for each node. `RUST_LOG` prints the trace.
 pub fn play(nodes: usize, replicas: usize, scenario: impl Fn(&mut Stage)) {
+    play_with(unzoned_cell::Config::default(), nodes, replicas, scenario)
+}
+
+pub fn play_with(cell: unzoned_cell::Config, nodes: usize, replicas: usize, scenario: impl Fn(&mut Stage)) {
     std::env::var("RUST_LOG").iter().for_each(|filter| trace::print(filter));
     for seed in 0..4 {
-        let mut setup = Setup::quiet(seed, nodes, replicas);
+        let mut setup = Setup { cell: cell.clone(), ..Setup::quiet(seed, nodes, replicas) };
         setup.policy.replace_after = Duration::from_secs(25);
         let mut stage = Stage { world: World::new(setup), cuts: 0 };
         stage.settle();
