@@ -267,7 +267,7 @@ impl Broker {
         let now = cx.now.time;
         let loan = desk.holdings.loan(&key).expect("a loan without its value is returned at once");
         // Load is no reason to refuse: tasks that need two objects together run one at a time wherever they are.
-        if keepable && loan.uses >= USES_TO_KEEP {
+        if keepable && loan.uses >= USES_TO_KEEP + (loan.uses_per_s * trial!("KEEP_S", 0.005)) as u32 {
             return desk.holdings.keep(cx, &key);
         }
         let goes_back = match (loan.recall, demand) {

@@ -10,6 +10,10 @@ use crate::{CellId, Time};
 const USES_PER_WEIGHT: f32 = 20.0;
 /// An object of this weight draws its users after it.
 pub(super) const HEAVY: f32 = 2.0;
+/// Two heavy objects belong in one cell if they are needed together this often, and in this share of the
+/// lighter one's uses. A busy place meets all its neighbours often, and still belongs with none of them.
+const OFTEN_PER_S: f32 = 8.0;
+const OFTEN_SHARE: f32 = 0.2;
 /// Reads and writes are compared over about this many seconds.
 const MIX_SECONDS: f32 = 8.0;
 /// Each write stalls the readers of an object that is copied, so it may be written only this often.
@@ -81,6 +85,11 @@ impl Heat {
         self.uses_per_s += if self.churn_per_s >= 3.0 { 2.0 } else { 0.0 };
         self.churn_per_s += 1.0;
         self.last_lent = Some((now, to));
+    }
+
+    /// Whether something that happens so many times a second is a large part of this object's life.
+    pub fn is_often(&self, now: Time, per_s: f32) -> bool {
+        per_s >= OFTEN_PER_S.max(trial!("OFTEN", OFTEN_SHARE) * self.uses_per_s(now))
     }
 
     pub fn was_kept_within(&self, now: Time, span: Duration) -> bool {

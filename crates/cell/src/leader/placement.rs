@@ -30,8 +30,6 @@ pub(super) const MARGIN: f32 = 0.5;
 /// since a keep logs the whole value.
 const LEAD_TO_KEEP: usize = 2;
 const BYTES_PER_LEAD: usize = 2048;
-/// Two heavy objects that are needed together this often belong in one cell.
-const OFTEN_PER_S: f32 = 8.0;
 /// How long a player's object is taken to be with its session, after a use or a move.
 const ATTENDED_FOR: Duration = Duration::from_secs(5);
 /// Differences in load of fewer tasks a second than this are not worth acting on.
@@ -191,7 +189,7 @@ impl Placement {
                 let is_repeat = heat.last_lent.is_some_and(|(_, last)| last == to);
                 heat.note_asked_loan(now, to);
                 // It keeps being needed with something heavier over there.
-                if heat.churn_per_s >= OFTEN_PER_S && is_repeat && !post.is_congested(now, to) {
+                if heat.is_often(now, heat.churn_per_s) && is_repeat && !post.is_congested(now, to) {
                     return true;
                 }
             }
@@ -250,7 +248,7 @@ impl Placement {
             .filter(|(_, entry)| {
                 now - entry.since >= SETTLING
                     && !entry.heat.is_read_mostly()
-                    && entry.heat.joint_per_s < OFTEN_PER_S / 2.0
+                    && !entry.heat.is_often(now, 2.0 * entry.heat.joint_per_s)
             })
             .map(|(key, entry)| (key, entry.heat.uses_per_s(now)))
             .collect();

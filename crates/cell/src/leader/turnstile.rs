@@ -33,7 +33,7 @@ impl Turnstile {
     }
 
     pub fn is_open(&self, waiting: &Waiting) -> bool {
-        waiting.len().saturating_sub(waiting.stalled() + waiting.woken() + self.overdue) < PLACES
+        waiting.len().saturating_sub(waiting.stalled() + waiting.woken() + self.overdue) < trial!("PLACES", PLACES) as usize
     }
 
     pub fn push(&mut self, job: Box<Job>) {
