@@ -1,5 +1,7 @@
 //! Where a cell's objects are, for operators and benchmarks. An object that no census lists rests at home.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
@@ -21,7 +23,7 @@ pub struct Census {
 impl Census {
     pub(crate) fn take(books: &Books, homes: Homes, number: u64) -> Census {
         let mut census = Census { cell: homes.here, number, guests: Vec::new(), copied: Vec::new() };
-        for key in (0..).map_while(|position| books.key_on_record(position)) {
+        for key in (0..).map_while(|position| books.key_on_record(position)).collect::<BTreeSet<_>>() {
             if matches!(books.tenure(homes, key), Tenure::Owned | Tenure::Lent { .. }) && !homes.is_here(key)
             {
                 census.guests.push(key.clone());

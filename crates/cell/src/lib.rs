@@ -20,6 +20,7 @@ mod overlay;
 pub mod packet;
 pub mod planted;
 mod postmark;
+mod replay;
 mod replica;
 mod replication;
 pub mod request;

@@ -26,8 +26,15 @@ pub(crate) struct Overlay {
 }
 
 impl Overlay {
-    pub fn push(&mut self, key: Key, index: u64, change: Change) {
-        self.recent.push(key, index, &change);
+    /// Files changes. `each` is given a function that takes a key, an entry's index and the change.
+    pub fn file<T>(&mut self, each: impl FnOnce(&mut dyn FnMut(Key, u64, &Change)) -> T) -> T {
+        let result = each(&mut |key, index, change| self.recent.push(key, index, change));
+        self.recent.link();
+        result
+    }
+
+    fn push(&mut self, key: Key, index: u64, change: Change) {
+        self.file(|push| push(key, index, &change));
     }
 
     /// All that a read of the store, started now, might lack.

@@ -11,12 +11,13 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use unzoned_api::host::Logic;
 
-use crate::books::{Books, Effect, Op};
+use crate::books::Books;
 use crate::disk::{Damaged, DiskReply, DiskRequest, Recovered};
 use crate::layout::Homes;
 use crate::leader::{Context, Leader, Stopwatch};
 use crate::overlay::Overlay;
 use crate::packet::{Body, CellMessage, Input, LeaderNews, Message, Packet};
+use crate::replay::Replay;
 use crate::replication::{self, Chore, Committed, ReplicaId, Replication, Setting};
 use crate::{CellId, Census, Config, Counters, Event, Layout, NodeId, Now, Routes, Status, Time};
 
@@ -37,6 +38,7 @@ pub struct Replica {
     logic: Arc<dyn Logic>,
     rng: SmallRng,
     replication: Replication,
+    replay: Replay,
     cx: Context,
     leader: Option<Leader>,
     /// The replica that takes over as soon as the leader's last entry has committed.
@@ -84,6 +86,7 @@ impl Replica {
             homes: Homes::new(cell, layout.cells.len()),
             logic,
             replication: Replication::new(node, rng.random(), disk)?,
+            replay: Replay::default(),
             unmerged_bytes: 0,
             // Cells fill their logs at the same pace, and should not all write their checkpoints at once.
             checkpoint_at_bytes: rng.random_range(config.checkpoint_bytes / 4..=config.checkpoint_bytes),
@@ -261,16 +264,19 @@ impl Replica {
         self.advance()?;
         let chore = self.replication.tick(setting!(self));
         self.depose_if_due();
-        self.start_leading_if_due();
+        self.start_leading_if_due()?;
         self.lead(chore);
         self.advance()?;
-        self.checkpoint_if_due();
+        if self.replay.is_due(self.cx.now.time) {
+            self.enter_committed()?;
+        }
+        self.checkpoint_if_due()?;
         self.update_congestion();
         self.forward_held();
         Ok(())
     }
 
-    /// Moves Raft on, and enters what it has committed in the books.
+    /// Moves Raft on, and takes what it has committed.
     fn advance(&mut self) -> Result<(), Damaged> {
         let mut committed = Vec::new();
         self.replication.advance(&mut committed)?;
@@ -282,21 +288,20 @@ impl Replica {
                     counters.count(Event::SnapshotsInstalled);
                     tracing::info!(index = checkpoint.index, "caught up from a snapshot");
                     (*books, *overlay) = (Books::decode(&checkpoint.books)?, Overlay::default());
+                    self.replay = Replay::default();
                 }
                 Committed::Entry(entry) => {
                     self.unmerged_bytes += replication::size_of(&entry);
-                    let mut ops = &entry.data[..];
-                    while !ops.is_empty() {
-                        books.replay(self.homes, Op::decode(&mut ops)?, &mut |effect| {
-                            if let Effect::Changed(key, change) = effect {
-                                overlay.push(key, entry.index, change);
-                            }
-                        });
-                    }
+                    self.replay.push(entry);
                 }
             }
         }
         Ok(())
+    }
+
+    fn enter_committed(&mut self) -> Result<(), Damaged> {
+        let Context { now, committed_books, overlay, .. } = &mut self.cx;
+        self.replay.enter(now.time, self.homes, committed_books, overlay)
     }
 
     fn depose_if_due(&mut self) {
@@ -307,10 +312,11 @@ impl Replica {
         }
     }
 
-    fn start_leading_if_due(&mut self) {
-        let (None, Some(term)) = (&self.leader, self.replication.term_in_office()) else { return };
+    fn start_leading_if_due(&mut self) -> Result<(), Damaged> {
+        let (None, Some(term)) = (&self.leader, self.replication.term_in_office()) else { return Ok(()) };
         let applied = self.replication.applied().index;
         if applied == self.replication.last_index() {
+            self.enter_committed()?;
             tracing::info!(term, "leading");
             self.cx.counters.count(Event::LeadersStarted);
             let news = LeaderNews { cell: self.homes.here, leader: self.node, term };
@@ -318,12 +324,14 @@ impl Replica {
                 Some(Leader::new(&mut self.cx, news, applied, self.logic.clone(), self.rng.random()));
             self.cx.layout.clone().nodes.iter().for_each(|&node| self.send(node, Body::News(news)));
         }
+        Ok(())
     }
 
     fn lead(&mut self, chore: Option<Chore>) {
         let Some(leader) = &mut self.leader else { return };
         let replication = &mut self.replication;
-        leader.handle_progress(&mut self.cx, replication.committed(), replication.applied().index);
+        let entered = self.replay.entered(replication.applied().index);
+        leader.handle_progress(&mut self.cx, replication.committed(), entered);
         if self.successor.is_none() {
             self.held.drain(..).for_each(|input| leader.handle_input(&mut self.cx, input));
             leader.work(&mut self.cx);
@@ -331,7 +339,7 @@ impl Replica {
         if chore.is_some() {
             leader.seal();
         }
-        while let Some((index, entry)) = leader.poll_entry() {
+        while let Some((index, entry)) = leader.poll_entry(self.cx.now.time) {
             self.cx.counters.count(Event::EntriesProposed);
             assert_eq!(replication.propose(entry), index, "the leader knows where its entries go");
         }
@@ -353,13 +361,15 @@ impl Replica {
         }
     }
 
-    fn checkpoint_if_due(&mut self) {
+    fn checkpoint_if_due(&mut self) -> Result<(), Damaged> {
         if self.backlog_bytes() >= self.checkpoint_at_bytes && self.replication.begin_checkpoint() {
+            self.enter_committed()?;
             (self.unmerged_bytes, self.checkpoint_at_bytes) = (0, self.cx.config.checkpoint_bytes);
             let applied = self.replication.applied();
             let job = self.cx.overlay.freeze(applied.index, applied.term, self.cx.committed_books.clone());
             self.cx.output.disk.push(DiskRequest::Checkpoint(job));
         }
+        Ok(())
     }
 
     fn forward_held(&mut self) {

@@ -16,6 +16,8 @@ pub enum Event {
     /// Bytes of entries that this replica wrote to its log.
     LogBytes,
     EntriesProposed,
+    /// From sealing each entry until it had committed, summed.
+    CommitMicros,
     /// A busy leader sealed an entry, and will wait for its next beat to seal another.
     Beats,
 

@@ -30,5 +30,5 @@ mod runaway;
 pub use admin::NodeStatus;
 pub use config::{NodeArgs, NodeConfig};
 /// The allocator that a game's binary should install with `#[global_allocator]`.
-pub use mimalloc::MiMalloc as Allocator;
+pub use tikv_jemallocator::Jemalloc as Allocator;
 pub use node::run;

@@ -20,7 +20,7 @@ use unzoned_cell::disk::{Append, CheckpointJob, Delta, DiskReply, DiskRequest, E
 use unzoned_store::{Disk, Identity, Options, Store};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const CELLS: usize = 12;
 const TASKS_PER_PLAYER_ROUND: usize = 40;

@@ -1,4 +1,5 @@
-//! What a cell has on record about one key. Most keys rest at home, and have no record at all.
+//! What a cell has on record about one key: a [`Title`], which lasts, and a [`Claim`], which soon passes.
+//! Most keys rest at home, and have neither.
 //!
 //! ```text
 //!                 Lend                     Take(Kept)
@@ -37,7 +38,6 @@ pub(crate) enum Tenure {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Claim {
-    pub title: Title,
     pub loan: Option<Loan>,
     pub holders: Vec<Holder>,
     /// Our letters about the last move that are not acknowledged yet. Until they are, the object may not
@@ -45,11 +45,9 @@ pub(super) struct Claim {
     pub unsettled: u8,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Who owns an object that is not with its home.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Title {
-    /// The home owns it.
-    #[default]
-    Usual,
     /// We own it, and are not its home.
     Guest,
     /// We are its home, and this cell owns it.
@@ -77,15 +75,12 @@ pub(crate) enum CopyState {
 }
 
 impl Claim {
-    pub fn tenure(&self, at_home: impl FnOnce() -> bool) -> Tenure {
-        match (&self.loan, self.title) {
-            (&Some(Loan::Out { to, id }), _) => Tenure::Lent { to, loan: id },
-            (&Some(Loan::In { from, id, keepable, .. }), _) => Tenure::Borrowed { from, loan: id, keepable },
-            (None, Title::Guest) => Tenure::Owned,
-            (None, Title::Away(owner)) => Tenure::Elsewhere { owner: Some(owner) },
-            (None, Title::Usual) if at_home() => Tenure::Owned,
-            (None, Title::Usual) => Tenure::Elsewhere { owner: None },
-        }
+    /// The tenure, if a loan decides it.
+    pub fn tenure(&self) -> Option<Tenure> {
+        self.loan.as_ref().map(|loan| match *loan {
+            Loan::Out { to, id } => Tenure::Lent { to, loan: id },
+            Loan::In { from, id, keepable, .. } => Tenure::Borrowed { from, loan: id, keepable },
+        })
     }
 
     pub fn set_holder(&mut self, cell: CellId, copy: CopyState) {

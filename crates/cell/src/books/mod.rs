@@ -29,6 +29,9 @@ use crate::planted::{self, Bug};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Books {
+    /// There may be millions, and to look one up is to wait for memory. Only a move changes one.
+    titles: IndexMap<Key, Title, FxBuildHasher>,
+    /// Few enough to stay in the processor's cache.
     claims: IndexMap<Key, Claim, FxBuildHasher>,
     channels: BTreeMap<CellId, Channel>,
     alarms: BTreeSet<Alarm>,
@@ -55,7 +58,17 @@ impl Books {
     }
 
     pub fn tenure(&self, homes: Homes, key: &Key) -> Tenure {
-        self.claims.get(key).unwrap_or(&Claim::default()).tenure(|| homes.is_here(key))
+        self.tenure_by_loan(key).unwrap_or_else(|| match self.titles.get(key) {
+            Some(Title::Guest) => Tenure::Owned,
+            Some(&Title::Away(owner)) => Tenure::Elsewhere { owner: Some(owner) },
+            None if homes.is_here(key) => Tenure::Owned,
+            None => Tenure::Elsewhere { owner: None },
+        })
+    }
+
+    /// The tenure of an object that is lent or borrowed.
+    pub fn tenure_by_loan(&self, key: &Key) -> Option<Tenure> {
+        self.claims.get(key)?.tenure()
     }
 
     pub fn holders(&self, key: &Key) -> &[Holder] {
@@ -63,16 +76,19 @@ impl Books {
     }
 
     pub fn has_record(&self, key: &Key) -> bool {
-        self.claims.contains_key(key)
+        self.claims.contains_key(key) || self.titles.contains_key(key)
     }
 
-    /// The keys on record, by position, for sweeps that take a few at a time.
+    /// The keys on record, by position, for sweeps that take a few at a time. A key may come twice.
     pub fn key_on_record(&self, position: usize) -> Option<&Key> {
-        self.claims.get_index(position).map(|(key, _)| key)
+        match position.checked_sub(self.titles.len()) {
+            Some(position) => self.claims.get_index(position).map(|(key, _)| key),
+            None => self.titles.get_index(position).map(|(key, _)| key),
+        }
     }
 
     pub fn keys_on_record(&self) -> usize {
-        self.claims.len()
+        self.titles.len() + self.claims.len()
     }
 
     pub fn borrowed(&self) -> impl Iterator<Item = &Key> {
@@ -104,34 +120,47 @@ impl Books {
 
     /// Whether this cell could be sent that letter now. If not, these books are not the cell's latest.
     pub fn expects(&self, homes: Homes, from: CellId, letter: &Letter) -> bool {
-        let tenure = self.tenure(homes, letter.key());
+        let tenure = || self.tenure(homes, letter.key());
         match *letter {
-            Letter::Loan { .. } | Letter::Copy { .. } => matches!(tenure, Tenure::Elsewhere { .. }),
+            Letter::Loan { .. } | Letter::Copy { .. } => matches!(tenure(), Tenure::Elsewhere { .. }),
             Letter::Return { loan, .. } | Letter::Kept { loan, .. } => {
-                tenure == Tenure::Lent { to: from, loan }
+                tenure() == Tenure::Lent { to: from, loan }
             }
-            Letter::Moved { ref key } => {
-                self.claims.get(key).is_some_and(|it| matches!(it.title, Title::Away(_)))
-            }
+            Letter::Moved { ref key } => matches!(self.titles.get(key), Some(Title::Away(_))),
             Letter::Revoke { .. } => true,
         }
     }
 
-    /// Applies a committed op. A write is most of the log and changes nothing here, and the leader that made it
-    /// has checked it against these same books, so only builds with debug assertions check it again.
+    /// Applies a committed op. The leader that made it has checked it against these same books, so only builds
+    /// with debug assertions check it again.
     pub fn replay(&mut self, homes: Homes, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
-        match op {
-            Op::Write { key, change } if !cfg!(debug_assertions) => effects(Effect::Changed(key, change)),
-            op => self.apply(homes, op, effects),
-        }
+        if cfg!(debug_assertions) { self.apply(homes, op, effects) } else { self.enter(homes, op, effects) }
     }
 
     pub fn apply(&mut self, homes: Homes, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
-        match op {
-            Op::Write { key, change } => {
-                assert!(self.may_write(homes, &key), "writing {key} without the sole right to it");
-                effects(Effect::Changed(key, change));
+        let is_owned = |key| self.tenure(homes, key) == Tenure::Owned;
+        match &op {
+            Op::Write { key, .. } => {
+                let is_alone = self.holders(key).is_empty() || planted::is(Bug::SkipRecall);
+                // The leader found the object in its cache, which is as good as a title and spares a lookup.
+                let is_ours = if cfg!(debug_assertions) { is_owned(key) } else { self.tenure_by_loan(key).is_none() };
+                assert!(is_ours && is_alone, "writing {key} without the sole right to it");
             }
+            Op::Lend { key, .. } => {
+                assert!(is_owned(key) && self.holders(key).is_empty(), "lending {key} without the sole right")
+            }
+            Op::Copy { key, .. } => assert!(is_owned(key), "copying {key}, which is not ours"),
+            Op::Take { from, letter } => {
+                assert!(self.expects(homes, *from, letter), "taking {letter:?} from cell {from}")
+            }
+            _ => {}
+        }
+        self.enter(homes, op, effects);
+    }
+
+    fn enter(&mut self, homes: Homes, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
+        match op {
+            Op::Write { key, change } => effects(Effect::Changed(key, change)),
             Op::WriteBorrowed { key, change } => {
                 let Some(Claim { loan: Some(Loan::In { changes, .. }), .. }) = self.claims.get_mut(&key)
                 else {
@@ -144,15 +173,12 @@ impl Books {
             }
             Op::Lend { key, to } => {
                 let claim = self.claims.entry(key.clone()).or_default();
-                assert_eq!(claim.tenure(|| homes.is_here(&key)), Tenure::Owned, "lending {key}");
-                assert!(claim.holders.is_empty(), "lending {key} while copies are out");
                 let keepable = claim.unsettled == 0 || planted::is(Bug::KeepUnsettled);
                 let letter = Letter::Loan { key, keepable };
                 claim.loan = Some(Loan::Out { to, id: post(&mut self.channels, to, letter, effects) });
             }
             Op::Copy { key, to } => {
                 let claim = self.claims.entry(key.clone()).or_default();
-                assert_eq!(claim.tenure(|| homes.is_here(&key)), Tenure::Owned, "copying {key}");
                 let letter = post(&mut self.channels, to, Letter::Copy { key }, effects);
                 claim.set_holder(to, CopyState::Granted(letter));
             }
@@ -177,18 +203,16 @@ impl Books {
         }
     }
 
-    fn may_write(&self, homes: Homes, key: &Key) -> bool {
-        self.tenure(homes, key) == Tenure::Owned
-            && (self.holders(key).is_empty() || planted::is(Bug::SkipRecall))
-    }
-
     fn keep(&mut self, homes: Homes, key: Key, value: Option<Bytes>, effects: &mut impl FnMut(Effect<'_>)) {
         let claim = self.claims.get_mut(&key).expect("only a borrowed object is kept");
         let Some(Loan::In { from, id, keepable: true, .. }) = claim.loan.take() else {
             panic!("keeping {key} without leave");
         };
         let home = homes.of(&key);
-        claim.title = if home == homes.here { Title::Usual } else { Title::Guest };
+        match home == homes.here {
+            true => self.titles.swap_remove(&key),
+            false => self.titles.insert(key.clone(), Title::Guest),
+        };
         claim.unsettled += 1;
         post(&mut self.channels, from, Letter::Kept { key: key.clone(), loan: id }, effects);
         if home != homes.here && home != from {
@@ -207,8 +231,6 @@ impl Books {
         };
         match letter {
             Letter::Loan { key, keepable } => self.edit(&key, |claim| {
-                let tenure = claim.tenure(|| homes.is_here(&key));
-                assert!(matches!(tenure, Tenure::Elsewhere { .. }), "borrowing {key}, which is {tenure:?}");
                 claim.loan = Some(Loan::In { from, id: number, keepable, changes: Vec::new() });
             }),
             // A copy lives only in its leader's memory, and goes with it.
@@ -218,16 +240,14 @@ impl Books {
                 changes.into_iter().for_each(|change| effects(Effect::Changed(key.clone(), change)));
             }
             Letter::Kept { key, loan } => {
-                self.edit(&key, |claim| {
-                    end_loan(&key, claim, loan);
-                    claim.title = if homes.is_here(&key) { Title::Away(from) } else { Title::Usual };
-                });
+                self.edit(&key, |claim| end_loan(&key, claim, loan));
+                match homes.is_here(&key) {
+                    true => self.titles.insert(key.clone(), Title::Away(from)),
+                    false => self.titles.swap_remove(&key),
+                };
                 effects(Effect::Changed(key, Change::Delete));
             }
-            Letter::Moved { key } => self.edit(&key, |claim| {
-                assert!(matches!(claim.title, Title::Away(_)), "{key} moved, though it never left home");
-                claim.title = Title::Away(from);
-            }),
+            Letter::Moved { key } => drop(self.titles.insert(key, Title::Away(from))),
         }
     }
 

@@ -9,7 +9,7 @@ use super::mail::{Cargo, Hint, Parcel};
 use crate::books::{Alarm, Books, Effect, LetterNo, Op};
 use crate::layout::Homes;
 use crate::request::Response;
-use crate::{CellId, GatewayId};
+use crate::{CellId, GatewayId, Time};
 
 /// An entry is sealed between two tasks once it is this large.
 const FULL_ENTRY_BYTES: usize = 512 << 10;
@@ -19,6 +19,7 @@ const MAX_IN_FLIGHT: usize = 2;
 /// What waits for one entry to commit.
 #[derive(Debug, Default)]
 pub(super) struct Outputs {
+    pub proposed_at: Time,
     pub parcels: Vec<(CellId, Parcel)>,
     pub hints: Vec<(CellId, Hint)>,
     pub responses: Vec<(GatewayId, Response)>,
@@ -147,7 +148,7 @@ impl Draft {
 
     /// Whether somebody is waiting for the open entry, and there is room for it.
     pub fn is_awaited(&self) -> bool {
-        !self.outputs.is_empty() && self.in_flight.len() < MAX_IN_FLIGHT
+        !self.outputs.is_empty() && self.in_flight.len() < trial!("FLIGHT", MAX_IN_FLIGHT) as usize
     }
 
     /// Closes the open entry, unless it is of no use. Never call it in the middle of a task.
@@ -165,7 +166,9 @@ impl Draft {
         self.index += 1;
     }
 
-    pub fn poll_entry(&mut self) -> Option<(u64, Vec<u8>)> {
+    pub fn poll_entry(&mut self, now: Time) -> Option<(u64, Vec<u8>)> {
+        let position = self.in_flight.len() - self.unproposed.len();
+        self.in_flight.get_mut(position)?.outputs.proposed_at = now;
         self.unproposed.pop_front()
     }
 

@@ -73,7 +73,13 @@ impl Holdings {
     }
 
     pub fn tenure(&self, key: &Key) -> Tenure {
-        self.draft.books().tenure(self.draft.homes, key)
+        let books = self.draft.books();
+        // Only our own objects are cached, and whoever asks is about to look there anyway.
+        match books.tenure_by_loan(key) {
+            Some(tenure) => tenure,
+            None if self.cache.get(key).is_some() => Tenure::Owned,
+            None => books.tenure(self.draft.homes, key),
+        }
     }
 
     pub fn holders(&self, key: &Key) -> &[Holder] {
@@ -287,7 +293,7 @@ impl Holdings {
 
     pub fn evict(&mut self, cx: &mut Context, applied: u64, needed: impl Fn(&Key) -> bool) {
         let (limit, draft) = (cx.config.cache_bytes.saturating_sub(self.copy_bytes), &self.draft);
-        let is_lent = |key: &Key| matches!(draft.books().tenure(draft.homes, key), Tenure::Lent { .. });
+        let is_lent = |key: &Key| draft.books().tenure_by_loan(key).is_some();
         self.cache.evict(cx, limit, applied, |key| needed(key) || is_lent(key));
     }
 

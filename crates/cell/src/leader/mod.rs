@@ -191,6 +191,7 @@ impl Leader {
     pub fn handle_progress(&mut self, cx: &mut Context, committed: u64, applied: u64) {
         let Desk { holdings, waiting, post, .. } = &mut self.desk;
         while let Some(outputs) = holdings.draft.release(committed) {
+            cx.counters.add(Event::CommitMicros, (cx.now.time - outputs.proposed_at).as_micros() as u64);
             post.release(cx.now.time, outputs);
         }
         holdings.evict(cx, applied, |key| waiting.is_pinned(key) || self.scheduler.broker.is_wanted(key));
@@ -249,8 +250,8 @@ impl Leader {
     }
 
     /// The next entry to propose, with the index that it must get.
-    pub fn poll_entry(&mut self) -> Option<(u64, Vec<u8>)> {
-        self.desk.holdings.draft.poll_entry()
+    pub fn poll_entry(&mut self, now: Time) -> Option<(u64, Vec<u8>)> {
+        self.desk.holdings.draft.poll_entry(now)
     }
 
     pub fn skip_index(&mut self) {

@@ -1,8 +1,7 @@
 //! The changes between two checkpoints, by key.
 //!
 //! Every replica files every change, and few are ever looked at before the checkpoint. So filing one is a
-//! lookup and a copy to the end of a page, and allocates nothing. Each record points to the one before it
-//! for the same key.
+//! copy to the end of a page, and allocates nothing. Each record points to the one before it for the same key.
 
 use rustc_hash::FxHashMap;
 use unzoned_api::Key;
@@ -15,12 +14,22 @@ const HEADER_BYTES: usize = 32;
 /// About what a key costs in the table, which is half empty just after it has grown.
 const KEY_BYTES: usize = 64;
 
-/// A page, and an offset in it.
-type Place = (u32, u32);
+#[derive(Clone, Copy, Debug)]
+struct Record {
+    page: u32,
+    offset: u32,
+    /// The key's record before this one, or [`NONE`].
+    earlier: u32,
+}
+
+const NONE: u32 = u32::MAX;
 
 #[derive(Debug, Default)]
 pub(super) struct Layer {
-    latest: FxHashMap<Key, Place>,
+    latest: FxHashMap<Key, u32>,
+    records: Vec<Record>,
+    /// The keys of the last records, until [`Layer::link`].
+    unlinked: Vec<Key>,
     pages: Vec<Vec<u8>>,
     record_bytes: usize,
 }
@@ -29,11 +38,11 @@ impl Layer {
     /// An empty layer whose table will not stall the cell by growing, if the load stays the same.
     pub fn successor(&self) -> Layer {
         let latest = FxHashMap::with_capacity_and_hasher(self.latest.len(), Default::default());
-        Layer { latest, ..Layer::default() }
+        Layer { latest, records: Vec::with_capacity(self.records.len()), ..Layer::default() }
     }
 
     pub fn bytes(&self) -> usize {
-        self.record_bytes + KEY_BYTES * self.latest.len()
+        self.record_bytes + size_of_val(&self.records[..]) + KEY_BYTES * self.latest.len()
     }
 
     pub fn push(&mut self, key: Key, index: u64, change: &Change) {
@@ -45,10 +54,18 @@ impl Layer {
         let number = self.pages.len() - 1;
         let page = &mut self.pages[number];
         let offset = page.len();
-        let earlier = self.latest.insert(key, (number as u32, offset as u32));
-        let record = (earlier.filter(|_| change.builds_on_earlier()), Step::new(index, change));
-        postcard::to_io(&record, &mut *page).expect("a record is plain data");
+        postcard::to_io(&Step::new(index, change), &mut *page).expect("a record is plain data");
         self.record_bytes += page.len() - offset;
+        self.records.push(Record { page: number as u32, offset: offset as u32, earlier: NONE });
+        self.unlinked.push(key);
+    }
+
+    /// Makes what was pushed visible. Each lookup waits for memory, and in a loop this tight the waits overlap.
+    pub fn link(&mut self) {
+        let first = self.records.len() - self.unlinked.len();
+        for (number, key) in (first..).zip(self.unlinked.drain(..)) {
+            self.records[number].earlier = self.latest.insert(key, number as u32).unwrap_or(NONE);
+        }
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
@@ -57,12 +74,13 @@ impl Layer {
 
     /// Adds this layer's changes to the key.
     pub fn read(&self, key: &Key, changes: &mut Changes) {
-        let (mut next, mut steps) = (self.latest.get(key).copied(), Vec::new());
-        while let Some((page, offset)) = next {
-            let step;
-            (next, step) = postcard::from_bytes(&self.pages[page as usize][offset as usize..])
+        assert!(self.unlinked.is_empty(), "a read would miss the last changes");
+        let (mut next, mut steps) = (self.latest.get(key).copied().unwrap_or(NONE), Vec::new());
+        while let Some(&Record { page, offset, earlier }) = self.records.get(next as usize) {
+            let step: Step = postcard::from_bytes(&self.pages[page as usize][offset as usize..])
                 .expect("the layer wrote this record");
             steps.push(step);
+            next = if step.builds_on_earlier() { earlier } else { NONE };
         }
         steps.reverse();
         changes.extend(&steps);
