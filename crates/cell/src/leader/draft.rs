@@ -14,7 +14,7 @@ use crate::{CellId, GatewayId, Time};
 /// An entry is sealed between two tasks once it is this large.
 const FULL_ENTRY_BYTES: usize = 512 << 10;
 /// With this many entries uncommitted the next one stays open, and grows: that is the group commit.
-const MAX_IN_FLIGHT: usize = 2;
+const MAX_IN_FLIGHT: usize = 4;
 
 /// What waits for one entry to commit.
 #[derive(Debug, Default)]

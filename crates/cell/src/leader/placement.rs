@@ -236,13 +236,15 @@ impl Placement {
         let loads: Vec<_> = others.map(|cell| (cell, recent_load(cell).unwrap_or(0) as f32)).collect();
         let mean = (ours + loads.iter().map(|(_, load)| load).sum::<f32>()) / (loads.len() + 1) as f32;
         let idler: Vec<_> = loads.into_iter().filter(|&(_, load)| load < mean).collect();
+        let least = idler.iter().map(|&(_, load)| load).fold(mean, f32::min);
+        let is_uneven = ours > 1.1 * mean + LOAD_NOISE / 2.0 || ours > mean && least < 0.8 * mean - LOAD_NOISE;
         // Each move drags its users after it, so a mild excess waits until the last move has had its effect.
-        let is_urgent = ours > 1.5 * mean + LOAD_NOISE;
-        let is_due = is_urgent || ours > 1.12 * mean + LOAD_NOISE && now - self.shed_at >= SETTLING;
-        let Some(&(to, theirs)) = idler.choose(rng).filter(|_| is_due) else { return Vec::new() };
+        let is_due = ours > 1.3 * mean + LOAD_NOISE || is_uneven && now - self.shed_at >= SETTLING;
+        let taker = idler.choose_weighted(rng, |(_, load)| (mean - load).powi(2));
+        let Some(&(to, theirs)) = taker.ok().filter(|_| is_due) else { return Vec::new() };
         self.shed_at = now;
         // Others may pick the same cell, and users follow only slowly: go part of the way.
-        let mut room = (ours - mean).min(ours - theirs).min(2.0 * (mean - theirs)) / 2.0;
+        let mut room = (ours - mean).min(2.0 * (mean - theirs)) / 2.0;
         let mut candidates: Vec<_> = (self.heavy.iter().filter(|key| holdings.tenure(key) == Tenure::Owned))
             .filter_map(|key| Some((key, holdings.cache.get(key)?)))
             .filter(|(_, entry)| {

@@ -18,6 +18,8 @@ const LAST_RESEND: Duration = Duration::from_millis(1200);
 const QUIET_AFTER: Duration = Duration::from_millis(200);
 /// ...or has talked of other things for this long.
 const DEAF_AFTER: Duration = Duration::from_secs(2);
+/// Busy cells write to each other many times in this long.
+const MISSED_AFTER: Duration = Duration::from_millis(50);
 /// How long a cell's word that it is congested counts.
 const CONGESTION_LASTS: Duration = Duration::from_millis(20);
 /// A packet is closed once it is this large.
@@ -143,6 +145,12 @@ impl Post {
         unanswered.is_some_and(|it| {
             now - it.since >= if self.is_awake(now, cell) { DEAF_AFTER } else { QUIET_AFTER }
         })
+    }
+
+    /// Whether some cell that has written of late, or owes an answer, has fallen silent.
+    pub fn misses_any(&self, now: Time) -> bool {
+        self.peers.len() < self.routes.layout().cells.len().min(2) - 1
+            || self.peers.values().any(|peer| peer.heard.is_none_or(|(at, _)| now - at >= MISSED_AFTER))
     }
 
     pub fn is_congested(&self, now: Time, cell: CellId) -> bool {

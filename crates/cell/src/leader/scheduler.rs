@@ -322,7 +322,7 @@ impl Scheduler {
             let id = desk.waiting.park(job);
             desk.waiting.wake(now, id);
         }
-        self.turnstile.sweep(now, &desk.waiting);
+        self.turnstile.sweep(cx, desk);
         while let Some(job) = self.turnstile.pop_stale(now) {
             refuse(cx, desk, &job.errand);
         }

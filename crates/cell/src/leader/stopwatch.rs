@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::Time;
 
-const SLICE: Duration = Duration::from_millis(2);
+const SLICE: Duration = Duration::from_micros(700);
 
 /// The default has no clock, and is never up.
 #[derive(Default)]
@@ -22,7 +22,7 @@ impl Stopwatch {
     }
 
     pub fn start(&mut self) {
-        self.up_at = self.clock.map_or(Time(0), |clock| clock() + SLICE);
+        self.up_at = self.clock.map_or(Time(0), |clock| clock() + Duration::from_micros(trial!("SLICE", SLICE.as_micros()) as u64));
     }
 
     pub fn is_up(&self) -> bool {

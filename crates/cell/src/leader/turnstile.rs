@@ -3,17 +3,24 @@
 //! A job that gathers holds pins and loans, which make others wait, which then hold theirs. Past a point, each
 //! one more lowers the throughput, and a cell that once falls behind never catches up. So the excess queues
 //! here, holding nothing. Jobs that need no other cell never queue here, nor do visitors, but both take up
-//! places while they wait.
+//! places while they wait. Where that point lies depends on the game and the network, so the number of places
+//! follows the share of loans that somebody else is waiting for.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::job::{Job, Stage};
 use super::waiting::Waiting;
-use crate::Time;
+use super::{Context, Desk};
+use crate::{Event, Time};
 
-const PLACES: usize = 64;
-/// A job that has waited this long is waiting for a cell that is down or far away. It gives up its place.
+const MIN_PLACES: usize = 64;
+const MAX_PLACES: usize = 2048;
+/// There are more places while fewer loans than this are recalled, and fewer while half as many again are.
+const CALM: f32 = 0.12;
+/// Fewer loans than this say nothing.
+const SAMPLE: u64 = 64;
+/// While a cell is silent, a job that has waited this long is taken to be waiting for it, and gives up its place.
 const OVERDUE: Duration = Duration::from_millis(50);
 
 /// Longer than [`OVERDUE`], so that the queue rides out a stall of the cells that it waits for.
@@ -24,16 +31,38 @@ pub(super) struct Turnstile {
     queue: VecDeque<Box<Job>>,
     /// As of the last sweep.
     overdue: usize,
+    extra_places: usize,
+    /// How many loans had been granted and recalled when the places were last adjusted.
+    counted: (u64, u64),
 }
 
 impl Turnstile {
-    pub fn sweep(&mut self, now: Time, waiting: &Waiting) {
+    pub fn sweep(&mut self, cx: &Context, desk: &Desk) {
+        let now = cx.now.time;
         let is_overdue = |job: &Job| job.turn.stage != Stage::Stalled && now - job.turn.since >= OVERDUE;
-        self.overdue = waiting.iter().filter(|(_, job)| is_overdue(job)).count();
+        let jobs = desk.waiting.iter().filter(|(_, job)| is_overdue(job));
+        self.overdue = if desk.post.misses_any(now) || trial!("OVERDUE", 0) > 0.0 { jobs.count() } else { 0 };
+
+        let counts = (cx.counters.get(Event::LoansGranted), cx.counters.get(Event::LoansRecalled));
+        let (granted, recalled) = (counts.0 - self.counted.0, counts.1 - self.counted.1);
+        if granted >= SAMPLE {
+            self.counted = counts;
+            let (share, places) = (recalled as f32 / granted as f32, self.places());
+            let places = match self.queue.is_empty() {
+                _ if share > 1.5 * trial!("CALM", CALM) => places - places / 8,
+                false if share < trial!("CALM", CALM) => places + places / 8,
+                _ => places,
+            };
+            self.extra_places = places.clamp(MIN_PLACES, MAX_PLACES) - MIN_PLACES;
+        }
+    }
+
+    fn places(&self) -> usize {
+        if trial!("PLACES", 0) > 0.0 { trial!("PLACES", 0) as usize } else { MIN_PLACES + self.extra_places }
     }
 
     pub fn is_open(&self, waiting: &Waiting) -> bool {
-        waiting.len().saturating_sub(waiting.stalled() + waiting.woken() + self.overdue) < trial!("PLACES", PLACES) as usize
+        waiting.len().saturating_sub(waiting.stalled() + waiting.woken() + self.overdue) < self.places()
     }
 
     pub fn push(&mut self, job: Box<Job>) {

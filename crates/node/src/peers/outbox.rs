@@ -12,6 +12,8 @@ const URGENT_BYTES: usize = 64 << 20;
 const ORDINARY_BYTES: usize = 32 << 20;
 /// Frames are gathered in chunks of about this size. A heartbeat waits for one ordinary chunk at most.
 const CHUNK_BYTES: usize = 256 << 10;
+/// A chunk starts with this much room, which spares most of them from growing.
+const FIRST_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -34,7 +36,7 @@ impl Lane {
         }
         match self.chunks.back_mut() {
             Some(chunk) if chunk.len() + frame.len() <= CHUNK_BYTES => chunk.extend_from_slice(frame),
-            _ => self.chunks.push_back(frame.to_vec()),
+            _ => self.chunks.push_back_mut(Vec::with_capacity(FIRST_BYTES.max(frame.len()))).extend(frame),
         }
         self.bytes += frame.len();
         true
