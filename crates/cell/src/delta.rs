@@ -111,9 +111,15 @@ fn line_up(old: &[u8], expected: usize, rest: &[u8]) -> (usize, usize) {
 }
 
 fn common_prefix(a: &[u8], b: &[u8]) -> usize {
-    let blocks = a.as_chunks::<32>().0.iter().zip(b.as_chunks::<32>().0);
-    let whole = 32 * blocks.take_while(|(a, b)| a == b).count();
-    whole + a[whole..].iter().zip(&b[whole..]).take_while(|(a, b)| a == b).count()
+    // The large blocks go to the C library, which uses the widest instructions that the processor has.
+    let at = common_blocks::<512>(a, b);
+    let at = at + common_blocks::<16>(&a[at..], &b[at..]);
+    at + common_blocks::<1>(&a[at..], &b[at..])
+}
+
+fn common_blocks<const BYTES: usize>(a: &[u8], b: &[u8]) -> usize {
+    let blocks = a.as_chunks::<BYTES>().0.iter().zip(b.as_chunks::<BYTES>().0);
+    BYTES * blocks.take_while(|(a, b)| a == b).count()
 }
 
 #[cfg(test)]

@@ -152,6 +152,7 @@ impl Broker {
         while self.wake_at().is_some_and(|at| at <= now) {
             self.untended.extend(self.later.pop().map(|Reverse((_, key))| key));
         }
+        self.untended.append(&mut desk.trails.released);
         desk.gifts.drain(..).for_each(|(key, to)| self.give(now, key, to));
         while let Some(key) = self.untended.pop() {
             self.tend(cx, desk, key);
@@ -160,6 +161,10 @@ impl Broker {
     }
 
     fn tend(&mut self, cx: &mut Context, desk: &mut Desk, key: Key) {
+        if let Some(until) = desk.trails.holds(cx.now.time, &key).filter(|_| desk.holdings.get(&key, Access::Write).is_some()) {
+            cx.counters.count(Event::TrailsHeld);
+            return self.later.push(Reverse((until, key)));
+        }
         let demand = desk.waiting.demand(&key);
         match desk.holdings.tenure(&key) {
             Tenure::Owned => self.serve(cx, desk, key, demand),
@@ -276,7 +281,7 @@ impl Broker {
             (None, Some(_)) => false,
             (None, None) if loan.lingering => now - loan.last_used >= cx.config.linger,
             // A session is next needed by the request that this one's answer sets off.
-            (None, None) => loan.uses == 0 || key.is_internal() || !self.linger.pays(&loan.first_used_by),
+            (None, None) => loan.uses == 0 || key.is_internal() || trial!("LINGER", 1) == 0.0 || !self.linger.pays(&loan.first_used_by),
         };
         if goes_back {
             cx.counters.add(Event::PinsBroken, demand.is_some().into());

@@ -10,6 +10,8 @@ use crate::{CellId, Time};
 const USES_PER_WEIGHT: f32 = 20.0;
 /// An object of this weight draws its users after it.
 pub(super) const HEAVY: f32 = 2.0;
+/// An object of this weight has a queue of tasks within moments of being lent.
+pub(super) const HOT: f32 = 12.0;
 /// Two heavy objects belong in one cell if they are needed together this often, and in this share of the
 /// lighter one's uses. A busy place meets all its neighbours often, and still belongs with none of them.
 const OFTEN_PER_S: f32 = 8.0;

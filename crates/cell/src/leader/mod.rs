@@ -32,6 +32,7 @@ mod runner;
 mod scheduler;
 mod session;
 mod stopwatch;
+mod trail;
 mod travel;
 mod turnstile;
 mod waiting;
@@ -121,6 +122,7 @@ impl Leader {
                 waiting: Default::default(),
                 placement: Default::default(),
                 post: Post::new(cx, here, seed),
+                trails: Default::default(),
                 gifts: Vec::new(),
                 moves: Default::default(),
             },
@@ -236,6 +238,7 @@ impl Leader {
         self.pulse.adjust(desk.placement.load.tasks_per_s, cx.config.busy_tasks_per_s);
         self.flush_due = true;
         desk.post.sweep(cx, &desk.holdings);
+        desk.trails.sweep(now);
         scheduler.sweep(cx, desk);
         housekeeping.tidy(cx, desk);
         housekeeping.balance(cx, desk, scheduler.rng());
@@ -259,7 +262,7 @@ impl Leader {
     }
 
     pub fn send(&mut self, cx: &mut Context) {
-        let congested = self.scheduler.is_congested(cx, &self.desk);
+        let congested = self.scheduler.is_congested(cx, &self.desk) || self.scheduler.has_crowd(&self.desk);
         self.desk.post.send(cx, Load { tasks_per_s: self.desk.placement.load.tasks_per_s as u32, congested });
     }
 

@@ -12,6 +12,7 @@ use super::attempt::{Attempt, Mint};
 use super::habits::{self, Habits};
 use super::heat::HEAVY;
 use super::job::{Age, Need, Needs};
+use super::trail::LEAVES_TRAIL;
 use super::{Context, Desk, household};
 use crate::books::Alarm;
 use crate::request::Answer;
@@ -112,6 +113,7 @@ impl Runner {
         let (now, anchor, here) = (cx.now.time, &touched[0].key, desk.here());
         let lives_here = desk.holdings.cache.get(anchor).is_some();
         let mut heaviest: Option<(CellId, f32)> = None;
+        let mut hottest: Option<(&Key, f32)> = None;
         let mut heavy = SmallVec::<[&Key; 4]>::new();
         for need @ Need { key, own, .. } in touched[1..].iter().filter(|need| !need.key.is_internal()) {
             let Some((owner, weight)) = desk.holdings.note_use(now, need, call.name) else {
@@ -121,6 +123,9 @@ impl Runner {
                 desk.placement.note_heavy(key);
                 heavy.extend((!own).then_some(key));
             }
+            if owner == here && weight >= hottest.map_or(trial!("HOT", LEAVES_TRAIL), |(_, most)| most) {
+                hottest = Some((key, weight));
+            }
             if *own && owner == here && lives_here {
                 desk.holdings.cache.get_mut(key).expect("it is ours").heat.attended_at = Some(now);
             }
@@ -129,6 +134,9 @@ impl Runner {
             if !own && heaviest.is_none_or(|most| rank((owner, weight)) > rank(most)) {
                 heaviest = Some((owner, weight));
             }
+        }
+        if let Some((hottest, _)) = hottest {
+            desk.trails.note(now, hottest, &touched[1..]);
         }
         for key in heavy.iter().filter(|_| heavy.len() > 1) {
             desk.holdings.cache.get_mut(key).expect("it is ours").heat.joint_per_s += 1.0;

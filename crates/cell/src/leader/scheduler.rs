@@ -19,6 +19,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Access;
 
 use super::broker::Broker;
+use super::heat::HOT;
 use super::job::{Age, Errand, Job, Need, Stage, Turn};
 use super::mail::{Hint, Visit};
 use super::requests::Serving;
@@ -49,6 +50,8 @@ pub(super) const MAX_UNCOMMITTED_BYTES: usize = 16 << 20;
 const STALLED_SHARE: usize = 4;
 const MAX_FORWARDS: u8 = 3;
 const MAX_TRAVELS: u8 = 2;
+/// A job that may travel no more pulls its objects to it instead, which is the last thing that a hot one needs.
+const MAX_TRAVELS_TO_HOT: u8 = 8;
 
 pub(super) struct Scheduler {
     runner: Runner,
@@ -86,6 +89,11 @@ impl Scheduler {
         is_slow && self.has_queue(desk)
             || self.active(desk) >= cx.config.max_waiting
             || desk.holdings.draft.uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
+    }
+
+    /// Whether so many visitors wait here that more would only tie up their objects.
+    pub fn has_crowd(&self, desk: &Desk) -> bool {
+        self.turnstile.is_overrun(&desk.waiting)
     }
 
     fn has_queue(&self, desk: &Desk) -> bool {
@@ -163,7 +171,7 @@ impl Scheduler {
         cx.stopwatch.start();
         for done in 0..JOBS_AT_A_TIME {
             if desk.holdings.draft.uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
-                || done > 0 && cx.stopwatch.is_up()
+                || done > 0 && cx.stopwatch.is_up() && (self.visitors.is_empty() || cx.stopwatch.is_long_up())
             {
                 break;
             } else if let Some((since, id)) = desk.waiting.poll_woken() {
@@ -270,7 +278,8 @@ impl Scheduler {
         }
         job.lives_here = job.errand.anchor().is_some_and(|anchor| desk.holdings.cache.get(anchor).is_some());
         job.turn.waited |= reckoning.needs_other_cells;
-        let may_travel = job.turn.travels < MAX_TRAVELS
+        let is_hot = reckoning.better.as_ref().is_some_and(|&(.., weight)| weight >= HOT);
+        let may_travel = job.turn.travels < if is_hot { MAX_TRAVELS_TO_HOT } else { MAX_TRAVELS }
             && matches!(job.turn.stage, Stage::Gathering { .. })
             && !job.turn.is_reserving()
             && job.errand.anchor().is_some();

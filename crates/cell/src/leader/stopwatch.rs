@@ -28,4 +28,9 @@ impl Stopwatch {
     pub fn is_up(&self) -> bool {
         self.clock.is_some_and(|clock| clock() >= self.up_at)
     }
+
+    /// For work that would cost more if it were put off.
+    pub fn is_long_up(&self) -> bool {
+        self.clock.is_some_and(|clock| clock() >= self.up_at + 2 * SLICE)
+    }
 }

@@ -34,6 +34,7 @@ pub(super) fn travel(
     for Need { key, access, .. } in &job.needs {
         let is_free = desk.holdings.can_lend(key)
             && !broker.is_wanted(key)
+            && desk.trails.holds(now, key).is_none()
             && desk.waiting.demand(key).is_none_or(|demand| job.age < demand.oldest);
         let Some(entry) = desk.holdings.cache.get_mut(key).filter(|_| is_free) else { continue };
         let is_light = entry.heat.weight(now) < HEAVY.max(drawn_by.1 / 4.0) || key.is_internal();

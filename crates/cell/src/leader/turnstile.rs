@@ -16,6 +16,7 @@ use crate::{Event, Time};
 
 const MIN_PLACES: usize = 64;
 const MAX_PLACES: usize = 2048;
+const CROWD: usize = 768;
 /// There are more places while fewer loans than this are recalled, and fewer while half as many again are.
 const CALM: f32 = 0.12;
 /// Fewer loans than this say nothing.
@@ -62,7 +63,16 @@ impl Turnstile {
     }
 
     pub fn is_open(&self, waiting: &Waiting) -> bool {
-        waiting.len().saturating_sub(waiting.stalled() + waiting.woken() + self.overdue) < self.places()
+        self.gathering(waiting) < self.places()
+    }
+
+    /// Visitors do not queue here, so there can be many more of them than places.
+    pub fn is_overrun(&self, waiting: &Waiting) -> bool {
+        self.gathering(waiting) >= self.places() + trial!("CROWD", CROWD) as usize
+    }
+
+    fn gathering(&self, waiting: &Waiting) -> usize {
+        waiting.len().saturating_sub(waiting.stalled() + waiting.woken() + self.overdue)
     }
 
     pub fn push(&mut self, job: Box<Job>) {
