@@ -31,7 +31,6 @@ use crate::{NodeConfig, replicas};
 pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
     config.validate()?;
     process::start_logging(&config.log)?;
-    process::raise_open_file_limit();
     config.budget().choose_page_size();
     // Never closed: the folder is in use for as long as any thread lives.
     std::mem::forget(process::lock_folder(&config.data)?);
@@ -58,6 +57,7 @@ pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
 }
 
 async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyhow::Result<()> {
+    let max_files = process::raise_open_file_limit();
     let play_port = process::listen(config.listen, "--listen")?;
     let admin_port = process::listen(config.admin_listen, "--admin-listen")?;
     let peer_port = process::listen(config.peer_listen, "--peer-listen")?;
@@ -110,7 +110,7 @@ async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyho
     })?;
     let greeters = (0..shards).map(|number| process::reactor(&format!("greeter-{number}")));
     let greeters = greeters.collect::<Result<Vec<_>, _>>()?;
-    hand_over(play_port, "door", |port| players::serve(port, router.gateways.clone(), greeters))?;
+    hand_over(play_port, "door", |port| players::serve(port, router.gateways.clone(), greeters, max_files))?;
     let shared = replicas::Shared { config, logic, store, router, bans, fatal: fatal.clone() };
     let supervised = control.clone();
     spawn("supervisor".into(), &fatal, move || replicas::supervise(shared, &supervised))?;

@@ -17,6 +17,8 @@ use tracing_subscriber::EnvFilter;
 use crate::clock::Throttle;
 use crate::runaway;
 
+const RESERVED_FILES: u64 = 2048;
+
 /// Lets any thread stop the node, with a reason. The first reason is the one that is shown.
 #[derive(Clone)]
 pub struct Fatal(mpsc::Sender<anyhow::Error>);
@@ -59,10 +61,13 @@ pub fn stop_on_panic() {
     }));
 }
 
-pub fn raise_open_file_limit() {
-    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+/// Returns how many of those files players' sockets may take. The rest are for the store and the other nodes.
+pub fn raise_open_file_limit() -> u64 {
+    let limit = rlimit::increase_nofile_limit(u64::MAX).unwrap_or_else(|error| {
         warn!("cannot raise the limit on open files, so few players can connect: {error}");
-    }
+        rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX)
+    });
+    limit - (limit / 4).min(RESERVED_FILES)
 }
 
 /// The folder is ours for as long as the file stays open.

@@ -5,6 +5,8 @@ mod mailbox;
 mod shard;
 mod socket;
 
+use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,11 +21,13 @@ use tokio_tungstenite::tungstenite::Error;
 use tokio_tungstenite::tungstenite::handshake::server::{Callback, ErrorResponse, Request, Response};
 use tokio_tungstenite::tungstenite::http::header::{CONTENT_LENGTH, SEC_WEBSOCKET_PROTOCOL};
 use tokio_tungstenite::tungstenite::http::{HeaderValue, StatusCode};
+use tracing::warn;
 use unzoned_protocol::Encoding;
 
 pub(crate) use self::connection::limits;
 pub use self::mailbox::Mailbox;
 pub use self::shard::Shard;
+use crate::clock::Throttle;
 use crate::process;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -35,16 +39,22 @@ const KEEPALIVE: TcpKeepalive =
 const NOT_A_WEBSOCKET: &[u8] =
     b"HTTP/1.1 426 Upgrade Required\r\nupgrade: websocket\r\nconnection: close\r\n\r\n\
     This port is for players: open a WebSocket to /play.\n";
+const FULL: &[u8] = b"HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\n\r\nThis node is full: try another.\n";
 
 /// Deals new connections to the gateways in turn, for ever.
 ///
 /// This thread only accepts, and each gateway has a greeter's thread for its handshakes. When a node dies
 /// its players all come at once, and one who finds the kernel's backlog full is not heard for a second.
-pub async fn serve(listener: TcpListener, gateways: Vec<Arc<Mailbox>>, greeters: Vec<Handle>) {
+pub async fn serve(listener: TcpListener, gateways: Vec<Arc<Mailbox>>, greeters: Vec<Handle>, max_files: u64) {
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
     for (gateway, greeter) in gateways.into_iter().zip(greeters).cycle() {
         let permit = handshakes.clone().acquire_owned().await.expect("the semaphore is never closed");
         let Ok(stream) = process::accept(&listener).await.0.into_std() else { continue };
+        // A new file gets the lowest free number, so all below this one are taken.
+        if stream.as_raw_fd() as u64 >= max_files {
+            turn_away(&stream, max_files);
+            continue;
+        }
         greeter.spawn(async move {
             if let Ok(mut stream) = TcpStream::from_std(stream)
                 && let Ok(Some(encoding)) = timeout(HANDSHAKE_TIMEOUT, upgrade(&mut stream)).await
@@ -54,6 +64,15 @@ pub async fn serve(listener: TcpListener, gateways: Vec<Arc<Mailbox>>, greeters:
             }
             drop(permit);
         });
+    }
+}
+
+/// A store that cannot open a file stops its node, so players must not take the last ones.
+fn turn_away(mut stream: &std::net::TcpStream, max_files: u64) {
+    static COMPLAINTS: Throttle = Throttle::new();
+    drop(stream.write(FULL));
+    if COMPLAINTS.allows() {
+        warn!("turning players away, since {max_files} files are open: raise the limit (ulimit -n), or add nodes");
     }
 }
 

@@ -11,6 +11,7 @@ use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async};
 use unzoned_node::NodeConfig;
 use unzoned_protocol::MAX_FRAME_BYTES;
 
+use crate::game::OPEN_FILES;
 use crate::world::{World, count, until, within};
 
 /// A client that speaks JSON by hand, and asks for no subprotocol.
@@ -156,4 +157,17 @@ async fn dev_tokens_are_refused_without_the_insecure_flag() {
     world.nodes[0] = world.spawn(&NodeConfig { insecure: false, ..world.configs[0].clone() });
     world.ready().await;
     assert_eq!(Raw::connect(&world).await.log_in().await["code"], "bad_token");
+}
+
+#[tokio::test]
+async fn more_players_than_the_node_has_files_for_are_turned_away_and_leave_it_some() {
+    let world = World::start(1).await;
+    let player = world.player().await;
+    let mut crowd = Vec::new();
+    while let Ok((socket, _)) = within(connect_async(world.url(0))).await {
+        crowd.push(socket);
+    }
+    assert!(crowd.len() < OPEN_FILES as usize * 3 / 4);
+    assert_eq!(count(&player).await, 1);
+    assert!(world.status(0).await.ready);
 }

@@ -10,6 +10,7 @@ use unzoned_api::prelude::*;
 
 /// Holds the settings, as JSON, when the test binary is started as a node.
 pub const SETTINGS: &str = "UNZONED_TEST_NODE";
+pub const OPEN_FILES: u64 = 512;
 
 #[global_allocator]
 static ALLOCATOR: unzoned_node::Allocator = unzoned_node::Allocator;
@@ -62,6 +63,8 @@ fn recurse(depth: u64) -> u64 {
 #[ignore = "not a test: it is how the tests start a node"]
 fn node() {
     let Ok(settings) = std::env::var(SETTINGS) else { return };
+    // So that a test can reach it.
+    rlimit::Resource::NOFILE.set(OPEN_FILES, OPEN_FILES).unwrap();
     let game = Handlers::default().task(count).task(shout).task(misbehave);
     let game = game.on_new_world(|tx| tx.create(counter(), Counter(0)).map(drop));
     if let Err(error) = unzoned_node::run(serde_json::from_str(&settings).unwrap(), Arc::new(game)) {
