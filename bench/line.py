@@ -30,6 +30,8 @@ def line(report):
         f"lag {figure(report['generator_lateness']['p99_ms'], 1)}",
         f"check {report['check']} audit {report['audit']}",
     ]
+    if report.get("settled_within_ms") is not None:
+        parts.append(f"settled within {report['settled_within_ms']:.0f} ms")
     return "; ".join(parts) + (recovery(report) if report.get("recovery") else "")
 
 

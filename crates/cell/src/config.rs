@@ -22,6 +22,8 @@ pub struct Config {
     pub snapshot_bytes_per_s: u64,
     /// With this many requests queued or waiting for objects, a leader answers new ones with `busy`.
     pub max_waiting: usize,
+    /// At least this many tasks may gather objects from other cells at once, and more while they seldom conflict.
+    pub gathering: usize,
     /// A task that gets no further in gathering its objects for this long is rejected as `unavailable`.
     pub task_deadline: Duration,
     /// A session that is not used for this long expires.
@@ -30,7 +32,7 @@ pub struct Config {
     pub drift_after: Duration,
     /// Read copies are recalled after this long, so that the owner's list of holders stays short.
     pub copy_ttl: Duration,
-    /// How long a borrower holds an idle loan, in case it is needed again.
+    /// The longest that an object is held for a hot object's next task. It should outlast a slow commit.
     pub linger: Duration,
     /// From this many tasks a second a leader's beat has its full period. Below a quarter of it, there is no beat.
     pub busy_tasks_per_s: f32,
@@ -47,11 +49,12 @@ impl Default for Config {
             snapshot_chunk_bytes: 1 << 20,
             snapshot_bytes_per_s: 64 << 20,
             max_waiting: 4096,
+            gathering: 64,
             task_deadline: Duration::from_secs(5),
             session_ttl: Duration::from_secs(3600),
             drift_after: Duration::from_secs(300),
             copy_ttl: Duration::from_secs(60),
-            linger: Duration::from_millis(4),
+            linger: Duration::from_millis(20),
             busy_tasks_per_s: 1600.0,
         }
     }

@@ -28,6 +28,12 @@ impl Layout {
         self.cells.get(cell.0 as usize).map_or(&[], Vec::as_slice)
     }
 
+    /// The cell's place among those that are best led by the same node.
+    pub(crate) fn turn(&self, cell: CellId) -> u32 {
+        let first = self.replicas(cell).first();
+        self.cells.iter().take(cell.0 as usize).filter(|nodes| nodes.first() == first).count() as u32
+    }
+
     /// The cell where this key rests, and which knows where it is otherwise.
     pub fn home(&self, key: &Key) -> CellId {
         Homes::new(CellId(0), self.cells.len()).of(key)

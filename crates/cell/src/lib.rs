@@ -3,9 +3,6 @@
 //! There are no sockets, files, threads or clocks here. A driver hands a [`Replica`] its inputs with
 //! `handle_*`, and collects what it wants sent and stored with [`Replica::poll`].
 
-#[macro_use]
-mod trial;
-
 mod books;
 mod census;
 mod config;

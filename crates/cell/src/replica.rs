@@ -35,6 +35,7 @@ pub struct Output {
 pub struct Replica {
     node: NodeId,
     homes: Homes,
+    turn: u32,
     logic: Arc<dyn Logic>,
     rng: SmallRng,
     replication: Replication,
@@ -61,6 +62,7 @@ macro_rules! setting {
             now: $replica.cx.now.time,
             config: &$replica.cx.config,
             wished: $replica.cx.layout.replicas($replica.homes.here),
+            turn: $replica.turn,
             world_opened: $replica.cx.layout.opened,
         }
     };
@@ -84,6 +86,7 @@ impl Replica {
         Ok(Replica {
             node,
             homes: Homes::new(cell, layout.cells.len()),
+            turn: layout.turn(cell),
             logic,
             replication: Replication::new(node, rng.random(), disk)?,
             replay: Replay::default(),
@@ -187,6 +190,7 @@ impl Replica {
     pub fn handle_layout(&mut self, layout: Arc<Layout>) {
         assert_eq!(layout.cells.len(), self.cx.layout.cells.len(), "a world keeps its number of cells");
         self.cx.routes.set_layout(layout.clone());
+        self.turn = layout.turn(self.homes.here);
         self.cx.layout = layout;
         if let Some(leader) = &mut self.leader {
             leader.handle_layout(&self.cx);

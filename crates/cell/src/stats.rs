@@ -43,9 +43,8 @@ pub enum Event {
     LoansGranted,
     LoansRecalled,
     LoansKept,
-    LoansLingered,
     /// An object stayed, whoever wanted it, because a hot object's next task is likely to need it.
-    TrailsHeld,
+    LoansLingered,
     /// An object that is pulled to and fro stayed a while before its next loan.
     LoansDelayed,
     /// A session was given to another cell, with its player's objects.

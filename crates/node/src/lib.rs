@@ -29,6 +29,6 @@ mod runaway;
 
 pub use admin::NodeStatus;
 pub use config::{NodeArgs, NodeConfig};
+pub use node::run;
 /// The allocator that a game's binary should install with `#[global_allocator]`.
 pub use tikv_jemallocator::Jemalloc as Allocator;
-pub use node::run;

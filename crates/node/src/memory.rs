@@ -25,11 +25,14 @@ const LEAST_DEFAULT_BYTES: u64 = 32 << 20;
 const HUGE_PAGES_FROM_BYTES: u64 = 2 << 30;
 
 /// jemalloc reads its options from this symbol. A task touches memory all over a large heap, so huge pages save
-/// it many walks of the page tables, and giving pages back is work for a thread that no task waits for.
+/// it many walks of the page tables. But a fresh one can take milliseconds, so what a checkpoint frees is kept
+/// for the log that follows, and shared between threads.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static ALLOCATOR_OPTIONS: &[u8; 52] = b"thp:always,metadata_thp:auto,background_thread:true\0";
+static ALLOCATOR_OPTIONS: &u8 =
+    &c"thp:always,metadata_thp:auto,background_thread:true,dirty_decay_ms:120000,narenas:8"
+        .to_bytes_with_nul()[0];
 
 /// A node's memory, in bytes.
 #[derive(Clone, Copy, Debug)]

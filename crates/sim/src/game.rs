@@ -57,7 +57,7 @@ pub struct Schedule {
 }
 
 pub fn handlers() -> Handlers {
-    let lists = Handlers::new().on_new_world(genesis).task(update).task(chase).task(audit);
+    let lists = Handlers::new().on_new_world(genesis).task(update).task(chase).task(bid).task(audit);
     let objects = lists.task(transfer).task(count_gold).task(toggle).task(peek).task(shelve).task(visit);
     objects.task(roam).task(arm).task(disarm).scheduled(ring)
 }
@@ -169,6 +169,19 @@ pub fn chase(tx: &mut Tx, mark: Mark, start: u64, links: u64, hops: u8) -> Resul
     }
     witness.append(&named("link", at), |_| ())?;
     witness.append(&named("link", start), |_| ())?;
+    Ok(witness.notes)
+}
+
+/// A mark names a bidder, and the lot's last mark names the one who is outbid.
+#[task]
+pub fn bid(tx: &mut Tx, mark: Mark, bidders: u64) -> Result<Reply> {
+    let (mut witness, lot) = (Witness::new(tx, mark), named("lot", 0));
+    let bidder = |mark: Mark| named("bidder", mark / MARK_STEP % bidders);
+    witness.append(&bidder(mark), |_| ())?;
+    if let Some(&outbid) = witness.read(&lot, TAIL)?.marks.last() {
+        witness.append(&bidder(outbid), |_| ())?;
+    }
+    witness.append(&lot, |_| ())?;
     Ok(witness.notes)
 }
 

@@ -88,6 +88,11 @@ impl Setup {
             setup.add_crowd(dice);
             setup.workload.mix = vec![(Kind::Market, 1)];
             setup.players.extend_from_within(..);
+        } else if dice.chance(0.1) {
+            setup.workload.mix.push((Kind::Auction, dice.scale(16..=256)));
+        }
+        if dice.chance(0.2) {
+            setup.cell.gathering = dice.scale(1..=4) as usize;
         }
         setup
     }

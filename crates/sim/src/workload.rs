@@ -34,6 +34,8 @@ pub enum Kind {
     Roam,
     /// Several hot lists that are never needed together: shedding.
     Market,
+    /// One hot list, each of whose tasks needs what the last one brought: trails.
+    Auction,
 }
 
 #[derive(Clone, Debug)]
@@ -78,7 +80,8 @@ impl Order {
 impl Workload {
     pub(crate) fn draw(dice: &mut Dice, skew_ms: Option<u64>) -> Workload {
         let share = dice.pick(&[0.15, 0.5, 1.0]);
-        let kinds: Vec<_> = Kind::iter().filter(|kind| !matches!(kind, Kind::Roam | Kind::Market)).collect();
+        let kinds: Vec<_> =
+            Kind::iter().filter(|kind| !matches!(kind, Kind::Roam | Kind::Market | Kind::Auction)).collect();
         let mut mix: Vec<_> = kinds.iter().copied().filter(|_| dice.chance(share)).collect();
         mix.push(dice.pick(&kinds));
         Workload {
@@ -119,6 +122,7 @@ impl Workload {
                     game::chase(mark, dice.below(self.few) as u64, self.few as u64, dice.pick(&[1, 2, 4]));
                 return Order::new(mark, task, &[]);
             }
+            Kind::Auction => return Order::new(mark, game::bid(mark, self.many as u64), &[]),
             Kind::Flag => return flag(dice, mark, self.few),
             Kind::Shelf => return shelf(dice, mark, self.few),
             Kind::Timer => return self.timer(dice, mark, armed),

@@ -151,9 +151,7 @@ impl Worker {
                     break;
                 }
             }
-            let began = Instant::now();
             self.alarm.guard(|| log.write(group.iter().map(|(caller, change)| (caller.cell(), change))))?;
-            if began.elapsed().as_millis() >= 10 { tracing::info!("SLOWSYNC {} {bytes}", began.elapsed().as_millis()); }
             for (caller, change) in group.drain(..) {
                 if let Change::Append(_) = change {
                     self.reply(caller, DiskReply::Appended)?;
@@ -197,7 +195,7 @@ impl Worker {
     fn write(&self, writes: &Receiver<(Caller, Write)>, chores: &Chores) -> Result<(), Fault> {
         let store = &self.engines.objects;
         for (caller, write) in writes {
-            let cell = caller.cell(); let began = Instant::now();
+            let cell = caller.cell();
             let reply = self.alarm.guard(|| match write {
                 Write::Checkpoint(job) => store.checkpoint(cell, &job).map(DiskReply::Checkpointed),
                 Write::Stage { first, objects } => {
@@ -205,7 +203,6 @@ impl Worker {
                 }
                 Write::Install(checkpoint) => store.install(cell, &checkpoint).map(|()| DiskReply::Installed),
             })?;
-            tracing::info!("CHECKPOINT {}", began.elapsed().as_millis());
             self.reply(caller, reply)?;
             chores.wake();
         }

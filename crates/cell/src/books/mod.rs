@@ -143,7 +143,8 @@ impl Books {
             Op::Write { key, .. } => {
                 let is_alone = self.holders(key).is_empty() || planted::is(Bug::SkipRecall);
                 // The leader found the object in its cache, which is as good as a title and spares a lookup.
-                let is_ours = if cfg!(debug_assertions) { is_owned(key) } else { self.tenure_by_loan(key).is_none() };
+                let is_ours =
+                    if cfg!(debug_assertions) { is_owned(key) } else { self.tenure_by_loan(key).is_none() };
                 assert!(is_ours && is_alone, "writing {key} without the sole right to it");
             }
             Op::Lend { key, .. } => {

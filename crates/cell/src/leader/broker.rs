@@ -13,7 +13,6 @@ use unzoned_api::Key;
 use unzoned_api::host::Access;
 
 use super::job::Age;
-use super::linger::Linger;
 use super::mail::{Hint, Want};
 use super::placement::{Lending, MARGIN};
 use super::waiting::Demand;
@@ -29,6 +28,8 @@ const HOPS_BY_SIGHTING: u8 = 2;
 const MAX_HOPS: u8 = 8;
 /// A loan that is used this often is kept.
 const USES_TO_KEEP: u32 = 6;
+/// It must also match what its owner would have used it for in this long, or a busy place would follow its visitors.
+const OWNERS_USES_TO_KEEP: Duration = Duration::from_millis(5);
 /// An object that is asked away this often rests for [`REST`] between loans, though no want waits longer.
 const RESTLESS_PER_S: f32 = 10.0;
 const REST: Duration = Duration::from_millis(22);
@@ -42,7 +43,6 @@ pub(super) struct Broker {
     untended: Vec<Key>,
     /// Keys to tend at a later time, soonest first.
     later: BinaryHeap<Reverse<(Time, Key)>>,
-    linger: Linger,
 }
 
 #[derive(Debug)]
@@ -161,8 +161,10 @@ impl Broker {
     }
 
     fn tend(&mut self, cx: &mut Context, desk: &mut Desk, key: Key) {
-        if let Some(until) = desk.trails.holds(cx.now.time, &key).filter(|_| desk.holdings.get(&key, Access::Write).is_some()) {
-            cx.counters.count(Event::TrailsHeld);
+        if let Some(until) = desk.trails.holds(cx.now.time, &key)
+            && desk.holdings.get(&key, Access::Write).is_some()
+        {
+            cx.counters.count(Event::LoansLingered);
             return self.later.push(Reverse((until, key)));
         }
         let demand = desk.waiting.demand(&key);
@@ -260,7 +262,7 @@ impl Broker {
         }
     }
 
-    /// The object is borrowed: keep it, return it, or hold on to it a little longer.
+    /// The object is borrowed: keep it, return it, or hold on to it for a job that waits here.
     fn end_loan(
         &mut self,
         cx: &mut Context,
@@ -269,33 +271,19 @@ impl Broker {
         demand: Option<Demand>,
         keepable: bool,
     ) {
-        let now = cx.now.time;
         let loan = desk.holdings.loan(&key).expect("a loan without its value is returned at once");
         // Load is no reason to refuse: tasks that need two objects together run one at a time wherever they are.
-        if keepable && loan.uses >= USES_TO_KEEP + (loan.uses_per_s * trial!("KEEP_S", 0.005)) as u32 {
+        if keepable
+            && loan.uses >= USES_TO_KEEP + (loan.uses_per_s * OWNERS_USES_TO_KEEP.as_secs_f32()) as u32
+        {
             return desk.holdings.keep(cx, &key);
         }
-        let goes_back = match (loan.recall, demand) {
-            (Some(recall), Some(demand)) => recall < demand.oldest,
-            (Some(_), None) => true,
-            (None, Some(_)) => false,
-            (None, None) if loan.lingering => now - loan.last_used >= cx.config.linger,
-            // A session is next needed by the request that this one's answer sets off.
-            (None, None) => loan.uses == 0 || key.is_internal() || trial!("LINGER", 1) == 0.0 || !self.linger.pays(&loan.first_used_by),
-        };
-        if goes_back {
+        if demand.is_none_or(|demand| loan.recall.is_some_and(|recall| recall < demand.oldest)) {
             cx.counters.add(Event::PinsBroken, demand.is_some().into());
-            if !key.is_internal() {
-                self.linger.learn(&loan.first_used_by, loan.lingering, loan.shared);
-            }
             desk.holdings.give_back(&key);
             if demand.is_some() {
                 self.handle_letter(key);
             }
-        } else if demand.is_none() {
-            cx.counters.add(Event::LoansLingered, (!loan.lingering).into());
-            loan.lingering = true;
-            self.later.push(Reverse((loan.last_used + cx.config.linger, key)));
         }
     }
 

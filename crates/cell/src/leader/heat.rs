@@ -91,7 +91,7 @@ impl Heat {
 
     /// Whether something that happens so many times a second is a large part of this object's life.
     pub fn is_often(&self, now: Time, per_s: f32) -> bool {
-        per_s >= OFTEN_PER_S.max(trial!("OFTEN", OFTEN_SHARE) * self.uses_per_s(now))
+        per_s >= OFTEN_PER_S.max(OFTEN_SHARE * self.uses_per_s(now))
     }
 
     pub fn was_kept_within(&self, now: Time, span: Duration) -> bool {

@@ -4,7 +4,6 @@
 
 use indexmap::IndexMap;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Value};
 
@@ -12,7 +11,7 @@ use super::Context;
 use super::cache::{self, Cache, Entry};
 use super::draft::Draft;
 use super::heat::{self, Heat};
-use super::job::{Age, Need};
+use super::job::Age;
 use super::mail::{Cargo, Parcel};
 use crate::books::{CopyState, Effect, Holder, Letter, LetterNo, Op, Tenure};
 use crate::delta::Delta;
@@ -40,18 +39,11 @@ pub(super) struct Borrowed {
     patched: usize,
     attended: bool,
     lender: CellId,
-    /// The name of the task that it was fetched for.
-    pub first_used_by: SmolStr,
-    /// It has been used again, and not by its own player, whose tasks merely came together.
-    pub shared: bool,
     /// How hot its owner said it was.
     pub uses_per_s: f32,
-    pub last_used: Time,
     pub uses: u32,
     /// The oldest task that waits for it elsewhere.
     pub recall: Option<Age>,
-    /// It has been chosen to stay a little after its last use.
-    pub lingering: bool,
 }
 
 #[derive(Debug)]
@@ -125,12 +117,7 @@ impl Holdings {
     }
 
     /// A finished task has used the object. Returns its owner and its weight, unless readers get copies of it.
-    pub fn note_use(
-        &mut self,
-        now: Time,
-        &Need { ref key, access, own, .. }: &Need,
-        task: &str,
-    ) -> Option<(CellId, f32)> {
+    pub fn note_use(&mut self, now: Time, key: &Key, access: Access) -> Option<(CellId, f32)> {
         if let Some(Entry { heat, .. }) = self.cache.get_mut(key) {
             heat.note_uses(now, access, 1);
             // A session's place is decided by what its tasks touch: see `household`.
@@ -141,12 +128,7 @@ impl Holdings {
             return draws.then(|| (self.draft.homes.here, heat.weight(now)));
         }
         if let Some(loan) = self.loans.get_mut(key) {
-            if loan.uses == 0 {
-                loan.first_used_by = task.into();
-            } else {
-                loan.shared |= !own;
-            }
-            (loan.uses, loan.last_used) = (loan.uses.saturating_add(1), now);
+            loan.uses = loan.uses.saturating_add(1);
             return Some((loan.lender, heat::weight(loan.uses_per_s)));
         }
         if let Some(copy) = self.copies.get_mut(key) {
@@ -222,19 +204,8 @@ impl Holdings {
         match (&letter, cargo) {
             (Letter::Loan { .. }, Some(Cargo { value, uses_per_s, attended, .. })) => {
                 let value = value.map(Value::new);
-                let loan = Borrowed {
-                    value,
-                    patched: 0,
-                    attended,
-                    lender: from,
-                    shared: false,
-                    first_used_by: SmolStr::default(),
-                    uses_per_s,
-                    last_used: now,
-                    uses: 0,
-                    recall: None,
-                    lingering: false,
-                };
+                let loan =
+                    Borrowed { value, patched: 0, attended, lender: from, uses_per_s, uses: 0, recall: None };
                 self.loans.insert(key.clone(), loan);
             }
             (Letter::Loan { .. }, None) => valueless_loan = true,

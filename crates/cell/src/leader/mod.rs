@@ -21,7 +21,6 @@ mod holdings;
 mod household;
 mod housekeeping;
 mod job;
-mod linger;
 mod mail;
 mod mailroom;
 mod placement;
@@ -126,7 +125,7 @@ impl Leader {
                 gifts: Vec::new(),
                 moves: Default::default(),
             },
-            scheduler: Scheduler::new(Runner::new(logic, last_index, seed)),
+            scheduler: Scheduler::new(cx, Runner::new(logic, last_index, seed)),
             housekeeping: Housekeeping::new(now),
             pulse: Pulse::default(),
             seal_at: now,

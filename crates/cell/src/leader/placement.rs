@@ -237,7 +237,8 @@ impl Placement {
         let mean = (ours + loads.iter().map(|(_, load)| load).sum::<f32>()) / (loads.len() + 1) as f32;
         let idler: Vec<_> = loads.into_iter().filter(|&(_, load)| load < mean).collect();
         let least = idler.iter().map(|&(_, load)| load).fold(mean, f32::min);
-        let is_uneven = ours > 1.1 * mean + LOAD_NOISE / 2.0 || ours > mean && least < 0.8 * mean - LOAD_NOISE;
+        let is_uneven =
+            ours > 1.1 * mean + LOAD_NOISE / 2.0 || ours > mean && least < 0.8 * mean - LOAD_NOISE;
         // Each move drags its users after it, so a mild excess waits until the last move has had its effect.
         let is_due = ours > 1.3 * mean + LOAD_NOISE || is_uneven && now - self.shed_at >= SETTLING;
         let taker = idler.choose_weighted(rng, |(_, load)| (mean - load).powi(2));

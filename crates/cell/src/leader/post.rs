@@ -147,10 +147,9 @@ impl Post {
         })
     }
 
-    /// Whether some cell that has written of late, or owes an answer, has fallen silent.
+    /// Whether any cell that this one deals with has not written just now.
     pub fn misses_any(&self, now: Time) -> bool {
-        self.peers.len() < self.routes.layout().cells.len().min(2) - 1
-            || self.peers.values().any(|peer| peer.heard.is_none_or(|(at, _)| now - at >= MISSED_AFTER))
+        self.peers.values().any(|peer| peer.heard.is_none_or(|(at, _)| now - at >= MISSED_AFTER))
     }
 
     pub fn is_congested(&self, now: Time, cell: CellId) -> bool {

@@ -20,7 +20,7 @@ impl Pulse {
     /// A busy leader uses the full period. A less busy one uses a half, a quarter, and then none.
     pub fn adjust(&mut self, tasks_per_s: f32, busy_tasks_per_s: f32) {
         let share = [1, 2, 4].into_iter().find(|&share| tasks_per_s * share as f32 >= busy_tasks_per_s);
-        self.period_us = share.map_or(0, |share| trial!("PULSE_US", PERIOD_US) as u64 / share);
+        self.period_us = share.map_or(0, |share| PERIOD_US / share);
     }
 
     pub fn period(&self) -> Duration {

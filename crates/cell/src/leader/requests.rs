@@ -3,7 +3,7 @@
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Origin, Rejection};
 
-use super::job::{Age, Need, Needs, Stage, Turn};
+use super::job::{Age, Needs, Stage, Turn};
 use super::runner::{Finished, Order, Runner};
 use super::session::Session;
 use super::{Context, Desk};
@@ -166,7 +166,7 @@ impl Serving<'_> {
 
     fn save(&mut self, key: Key, mut session: Session) {
         session.used_ms = self.cx.now.wall_ms();
-        self.desk.holdings.note_use(self.cx.now.time, &Need::sure(&key, Access::Write), "");
+        self.desk.holdings.note_use(self.cx.now.time, &key, Access::Write);
         self.desk.holdings.write(self.cx.now.time, key, Some(session.to_value()));
     }
 

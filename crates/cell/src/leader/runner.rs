@@ -115,15 +115,15 @@ impl Runner {
         let mut heaviest: Option<(CellId, f32)> = None;
         let mut hottest: Option<(&Key, f32)> = None;
         let mut heavy = SmallVec::<[&Key; 4]>::new();
-        for need @ Need { key, own, .. } in touched[1..].iter().filter(|need| !need.key.is_internal()) {
-            let Some((owner, weight)) = desk.holdings.note_use(now, need, call.name) else {
+        for Need { key, access, own, .. } in touched[1..].iter().filter(|need| !need.key.is_internal()) {
+            let Some((owner, weight)) = desk.holdings.note_use(now, key, *access) else {
                 continue;
             };
             if owner == here && weight >= HEAVY {
                 desk.placement.note_heavy(key);
                 heavy.extend((!own).then_some(key));
             }
-            if owner == here && weight >= hottest.map_or(trial!("HOT", LEAVES_TRAIL), |(_, most)| most) {
+            if owner == here && weight >= hottest.map_or(LEAVES_TRAIL, |(_, most)| most) {
                 hottest = Some((key, weight));
             }
             if *own && owner == here && lives_here {
@@ -136,7 +136,7 @@ impl Runner {
             }
         }
         if let Some((hottest, _)) = hottest {
-            desk.trails.note(now, hottest, &touched[1..]);
+            desk.trails.note(now, cx.config.linger, hottest, &touched[1..]);
         }
         for key in heavy.iter().filter(|_| heavy.len() > 1) {
             desk.holdings.cache.get_mut(key).expect("it is ours").heat.joint_per_s += 1.0;

@@ -66,13 +66,13 @@ pub(super) struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(runner: Runner) -> Scheduler {
+    pub fn new(cx: &Context, runner: Runner) -> Scheduler {
         Scheduler {
             runner,
             broker: Broker::default(),
             fresh: VecDeque::new(),
             visitors: VecDeque::new(),
-            turnstile: Turnstile::default(),
+            turnstile: Turnstile::new(&cx.config),
             full_slices: 0,
         }
     }

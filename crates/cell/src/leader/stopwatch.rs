@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::Time;
 
+/// A commit that comes in meanwhile waits, and so do all the tasks that it would answer.
 const SLICE: Duration = Duration::from_micros(700);
 
 /// The default has no clock, and is never up.
@@ -22,7 +23,7 @@ impl Stopwatch {
     }
 
     pub fn start(&mut self) {
-        self.up_at = self.clock.map_or(Time(0), |clock| clock() + Duration::from_micros(trial!("SLICE", SLICE.as_micros()) as u64));
+        self.up_at = self.clock.map_or(Time(0), |clock| clock() + SLICE);
     }
 
     pub fn is_up(&self) -> bool {

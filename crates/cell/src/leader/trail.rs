@@ -13,10 +13,8 @@ use unzoned_api::Key;
 use super::job::Need;
 use crate::Time;
 
-/// An object of this weight is more likely than not to be used again within [`HOLD`].
+/// An object of this weight is more likely than not to be used again while its trail lingers.
 pub(super) const LEAVES_TRAIL: f32 = 3.0;
-/// Long enough to ride out a slow commit in the cells that the next tasks come from.
-const HOLD: Duration = Duration::from_millis(20);
 const MAX_KEYS: usize = 8;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
 /// A trail is held while at least this share of the recent ones was followed.
@@ -47,7 +45,7 @@ struct Hold {
 
 impl Trails {
     /// A task has used the hot object `of`, among others.
-    pub fn note(&mut self, now: Time, of: &Key, touched: &[Need]) {
+    pub fn note(&mut self, now: Time, linger: Duration, of: &Key, touched: &[Need]) {
         let trail = self.trails.entry(of.clone()).or_default();
         let last = std::mem::take(&mut trail.keys);
         for (key, _) in last.iter().filter(|(_, was_new)| *was_new && trail.followed >= WORTHWHILE) {
@@ -62,7 +60,7 @@ impl Trails {
         trail.at = now;
         trail.followed += (f32::from(is_followed) - trail.followed) / 8.0;
         for (key, _) in trail.keys.iter().filter(|(_, is_new)| *is_new && trail.followed >= WORTHWHILE) {
-            self.held.entry(key.clone()).or_insert(Hold { until: now + HOLD, was_in_the_way: false });
+            self.held.entry(key.clone()).or_insert(Hold { until: now + linger, was_in_the_way: false });
         }
     }
 
@@ -85,6 +83,8 @@ mod tests {
 
     use super::*;
 
+    const HOLD: Duration = Duration::from_millis(20);
+
     fn player(number: u32) -> Key {
         Key::new("player", &number.to_string())
     }
@@ -93,8 +93,9 @@ mod tests {
     fn after(tasks: impl Iterator<Item = Vec<u32>>) -> Trails {
         let mut trails = Trails::default();
         for players in tasks {
-            let need = |&number| Need { own: number == players[0], ..Need::sure(&player(number), Access::Write) };
-            trails.note(Time(0), &"lot".into(), &Vec::from_iter(players.iter().map(need)));
+            let need =
+                |&number| Need { own: number == players[0], ..Need::sure(&player(number), Access::Write) };
+            trails.note(Time(0), HOLD, &"lot".into(), &Vec::from_iter(players.iter().map(need)));
         }
         trails
     }
@@ -102,7 +103,10 @@ mod tests {
     #[test]
     fn only_the_last_bidder_is_held_and_only_for_a_moment() {
         let mut trails = after((1..=20).map(|bidder| vec![bidder, bidder - 1]));
-        assert_eq!([19, 20].map(|number| trails.holds(Time(0), &player(number))), [None, Some(Time(0) + HOLD)]);
+        assert_eq!(
+            [19, 20].map(|number| trails.holds(Time(0), &player(number))),
+            [None, Some(Time(0) + HOLD)]
+        );
         assert_eq!(trails.holds(Time(0) + HOLD, &player(20)), None);
     }
 

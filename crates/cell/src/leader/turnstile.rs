@@ -12,11 +12,12 @@ use std::time::Duration;
 use super::job::{Job, Stage};
 use super::waiting::Waiting;
 use super::{Context, Desk};
-use crate::{Event, Time};
+use crate::{Config, Event, Time};
 
-const MIN_PLACES: usize = 64;
-const MAX_PLACES: usize = 2048;
-const CROWD: usize = 768;
+/// The most places, as a multiple of [`Config::gathering`].
+const MAX_SHARE: usize = 32;
+/// With this many more gathering than there are places, in the same unit, other cells are asked to send no more.
+const CROWD_SHARE: usize = 12;
 /// There are more places while fewer loans than this are recalled, and fewer while half as many again are.
 const CALM: f32 = 0.12;
 /// Fewer loans than this say nothing.
@@ -27,48 +28,52 @@ const OVERDUE: Duration = Duration::from_millis(50);
 /// Longer than [`OVERDUE`], so that the queue rides out a stall of the cells that it waits for.
 const JAMMED: Duration = Duration::from_millis(75);
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Turnstile {
     queue: VecDeque<Box<Job>>,
     /// As of the last sweep.
     overdue: usize,
-    extra_places: usize,
+    least_places: usize,
+    places: usize,
     /// How many loans had been granted and recalled when the places were last adjusted.
     counted: (u64, u64),
 }
 
 impl Turnstile {
+    pub fn new(config: &Config) -> Turnstile {
+        let places = config.gathering;
+        Turnstile { queue: VecDeque::new(), overdue: 0, least_places: places, places, counted: (0, 0) }
+    }
+
     pub fn sweep(&mut self, cx: &Context, desk: &Desk) {
         let now = cx.now.time;
         let is_overdue = |job: &Job| job.turn.stage != Stage::Stalled && now - job.turn.since >= OVERDUE;
         let jobs = desk.waiting.iter().filter(|(_, job)| is_overdue(job));
-        self.overdue = if desk.post.misses_any(now) || trial!("OVERDUE", 0) > 0.0 { jobs.count() } else { 0 };
+        self.overdue = if desk.post.misses_any(now) { jobs.count() } else { 0 };
 
         let counts = (cx.counters.get(Event::LoansGranted), cx.counters.get(Event::LoansRecalled));
         let (granted, recalled) = (counts.0 - self.counted.0, counts.1 - self.counted.1);
         if granted >= SAMPLE {
             self.counted = counts;
-            let (share, places) = (recalled as f32 / granted as f32, self.places());
-            let places = match self.queue.is_empty() {
-                _ if share > 1.5 * trial!("CALM", CALM) => places - places / 8,
-                false if share < trial!("CALM", CALM) => places + places / 8,
-                _ => places,
+            let (share, places) = (recalled as f32 / granted as f32, self.places);
+            let places = if share > 1.5 * CALM {
+                places - places.div_ceil(8)
+            } else if share < CALM && !self.queue.is_empty() {
+                places + places.div_ceil(8)
+            } else {
+                places
             };
-            self.extra_places = places.clamp(MIN_PLACES, MAX_PLACES) - MIN_PLACES;
+            self.places = places.clamp(self.least_places, MAX_SHARE * self.least_places);
         }
     }
 
-    fn places(&self) -> usize {
-        if trial!("PLACES", 0) > 0.0 { trial!("PLACES", 0) as usize } else { MIN_PLACES + self.extra_places }
-    }
-
     pub fn is_open(&self, waiting: &Waiting) -> bool {
-        self.gathering(waiting) < self.places()
+        self.gathering(waiting) < self.places
     }
 
     /// Visitors do not queue here, so there can be many more of them than places.
     pub fn is_overrun(&self, waiting: &Waiting) -> bool {
-        self.gathering(waiting) >= self.places() + trial!("CROWD", CROWD) as usize
+        self.gathering(waiting) >= self.places + CROWD_SHARE * self.least_places
     }
 
     fn gathering(&self, waiting: &Waiting) -> usize {

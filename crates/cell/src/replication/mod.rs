@@ -40,6 +40,8 @@ pub(crate) struct Setting<'a> {
     pub config: &'a Config,
     /// Where the layout wants this cell's replicas.
     pub wished: &'a [NodeId],
+    /// This cell's place among those that the layout wants led by the same node.
+    pub turn: u32,
     pub world_opened: bool,
 }
 
@@ -267,7 +269,7 @@ impl Replication {
         let applicants: Vec<_> = heard.map(|report| report.id).collect();
         let survey = Survey { now, group: &self.group, wished, election_timeout: config.election_timeout };
         let change = self.steward.next_membership(&survey, &applicants).map(Chore::ChangeMembership);
-        change.or_else(|| self.steward.successor(&survey).map(Chore::HandOver))
+        change.or_else(|| self.steward.successor(&survey, setting.turn).map(Chore::HandOver))
     }
 
     fn retry_snapshots(&mut self, &Setting { now, config, .. }: &Setting) {

@@ -13,6 +13,8 @@ const NEARLY: u64 = 64;
 pub(super) const GONE_AFTER: u32 = 30;
 /// In election timeouts: how long a replica must have been caught up before it is handed the lead.
 const STEADY_FOR: u32 = 5;
+/// In election timeouts. A new leader's cache is cold, so a node that returns takes its cells back one at a time.
+const TURN_LASTS: u32 = 4;
 
 /// Made afresh for each term of office.
 #[derive(Debug, Default)]
@@ -40,7 +42,7 @@ impl Steward {
     }
 
     /// The replica that the layout would rather see leading, once it has been fit for a while.
-    pub fn successor(&mut self, survey: &Survey) -> Option<ReplicaId> {
+    pub fn successor(&mut self, survey: &Survey, turn: u32) -> Option<ReplicaId> {
         let Survey { now, group, wished, .. } = *survey;
         let fit_on = |node: NodeId| {
             let voter = group.membership().voters.iter().rfind(|id| id.node() == node).copied();
@@ -50,7 +52,7 @@ impl Steward {
         let best = rivals.iter().find_map(|&node| fit_on(node)).filter(|&id| id != group.id);
         self.successor = best.map(|best| self.successor.filter(|(id, _)| *id == best).unwrap_or((best, now)));
         self.successor
-            .take_if(|(_, since)| now - *since >= STEADY_FOR * survey.election_timeout)
+            .take_if(|(_, since)| now - *since >= (STEADY_FOR + TURN_LASTS * turn) * survey.election_timeout)
             .map(|(id, _)| id)
     }
 

@@ -39,13 +39,19 @@ const KEEPALIVE: TcpKeepalive =
 const NOT_A_WEBSOCKET: &[u8] =
     b"HTTP/1.1 426 Upgrade Required\r\nupgrade: websocket\r\nconnection: close\r\n\r\n\
     This port is for players: open a WebSocket to /play.\n";
-const FULL: &[u8] = b"HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\n\r\nThis node is full: try another.\n";
+const FULL: &[u8] =
+    b"HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\n\r\nThis node is full: try another.\n";
 
 /// Deals new connections to the gateways in turn, for ever.
 ///
 /// This thread only accepts, and each gateway has a greeter's thread for its handshakes. When a node dies
 /// its players all come at once, and one who finds the kernel's backlog full is not heard for a second.
-pub async fn serve(listener: TcpListener, gateways: Vec<Arc<Mailbox>>, greeters: Vec<Handle>, max_files: u64) {
+pub async fn serve(
+    listener: TcpListener,
+    gateways: Vec<Arc<Mailbox>>,
+    greeters: Vec<Handle>,
+    max_files: u64,
+) {
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
     for (gateway, greeter) in gateways.into_iter().zip(greeters).cycle() {
         let permit = handshakes.clone().acquire_owned().await.expect("the semaphore is never closed");
@@ -72,7 +78,9 @@ fn turn_away(mut stream: &std::net::TcpStream, max_files: u64) {
     static COMPLAINTS: Throttle = Throttle::new();
     drop(stream.write(FULL));
     if COMPLAINTS.allows() {
-        warn!("turning players away, since {max_files} files are open: raise the limit (ulimit -n), or add nodes");
+        warn!(
+            "turning players away, since {max_files} files are open: raise the limit (ulimit -n), or add nodes"
+        );
     }
 }
 

@@ -91,7 +91,6 @@ impl Driver {
             output.disk.drain(..).for_each(|request| disk.submit(request));
             self.shared.router.send(&mut output.packets);
 
-            if (clock::time() - now.time).as_millis() >= 8 { info!("SLOWPOLL {}", (clock::time() - now.time).as_millis()); }
             if now.time >= post_at {
                 post_at = now.time + POST_INTERVAL;
                 tally.post(&self.shared.router.board, replica.counters().iter());

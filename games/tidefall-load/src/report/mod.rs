@@ -1,6 +1,7 @@
 //! The result of a run: JSON for programs, and a summary for people.
 
 mod recovery;
+mod settling;
 mod summary;
 #[cfg(test)]
 mod tests;

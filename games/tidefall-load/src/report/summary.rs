@@ -30,6 +30,9 @@ impl Display for Report {
             line(f, "also", mishaps.join(", "))?;
         }
         line(f, "generator", format_args!("{} ms behind at p99", ms(timing.generator_lateness.p99_ms)))?;
+        if let Some(late_ms) = timing.settled_within_ms {
+            line(f, "the lot", format_args!("settled within {} ms of its time", ms(late_ms)))?;
+        }
         let worst_ms = timing.windows.iter().map(|window| window.figures.wait.p99_ms).fold(0.0, f64::max);
         let within = if timing.within_tick { "yes" } else { "NO" };
         line(f, "within the tick", format_args!("{within}: p99 is {} ms in the worst 10 s", ms(worst_ms)))?;

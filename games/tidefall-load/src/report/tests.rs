@@ -90,3 +90,16 @@ fn a_task_that_the_generator_sent_late_waits_from_when_it_was_due() {
 fn a_backlog_that_drains_after_the_end_does_not_count_as_throughput() {
     assert_eq!(time(|ms, record| record.answered_us = ms * 2_000).committed_per_s, 500.0);
 }
+
+#[test]
+fn a_lot_is_settled_by_the_time_that_a_bidder_hears_so() {
+    let timing = time(|ms, record| match ms {
+        20_000 => record.task = Task::CloseLot { lot: 3, after_ms: 1_000 },
+        21_020.. => {
+            (record.task, record.fate) =
+                (Task::Bid { lot: 3, raise: 1 }, Fate::Rejected("the lot is closed".into()))
+        }
+        _ => {}
+    });
+    assert_eq!(timing.settled_within_ms, Some(25.0));
+}

@@ -6,6 +6,7 @@ use std::ops::Range;
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
+use super::settling::Settling;
 use crate::history::{Fate, History, NEVER, Record};
 use crate::traffic::SECOND_US;
 
@@ -84,6 +85,8 @@ pub struct Timing {
     pub answered: Percentiles,
     /// How long after its time the generator got to each task. It is part of the task's wait.
     pub generator_lateness: Percentiles,
+    /// Of a lot that was being bid on heavily: at most how long after its time it was settled.
+    pub settled_within_ms: Option<f64>,
     pub storm: Option<Figures>,
     pub outside_storm: Option<Figures>,
     pub kinds: BTreeMap<&'static str, Figures>,
@@ -99,7 +102,9 @@ impl Timing {
         let mut kinds = BTreeMap::<_, Tally>::new();
         let mut windows = Series { from_us: timed_us.start, step_us: WINDOW_US, stretches: Vec::new() };
         let mut timeline = Series { from_us: 0, step_us: SECOND_US, stretches: Vec::new() };
+        let mut settling = Settling::default();
         for (_, record) in history.iter() {
+            settling.add(&record);
             timeline.at(record.due_us).0.add(&record);
             if record.reply().is_some() {
                 timeline.at(record.answered_us).1 += 1;
@@ -137,6 +142,7 @@ impl Timing {
             all,
             answered: answered.finish(),
             generator_lateness: lateness.finish(),
+            settled_within_ms: settling.finish(),
             outside_storm: storm.is_some().then(|| calm.finish()),
             storm,
             kinds,

@@ -1,0 +1,42 @@
+//! How soon after its time a lot was settled. Nobody hears from `settle`, but bids are rejected from then on.
+
+use std::collections::BTreeMap;
+
+use crate::history::{Fate, NEVER, Record};
+use crate::task::Task;
+
+/// With fewer rejected bids than this, the first says more about the bidders than about the lot.
+const ENOUGH_BIDS: u64 = 1_000;
+
+#[derive(Default)]
+pub struct Settling(BTreeMap<u32, Lot>);
+
+struct Lot {
+    /// Its timer cannot have been due before this.
+    due_us: u64,
+    /// When a bidder first heard that it was closed.
+    heard_us: u64,
+    rejected: u64,
+}
+
+impl Settling {
+    pub fn add(&mut self, record: &Record) {
+        let (Task::CloseLot { lot, .. } | Task::Bid { lot, .. }) = record.task else { return };
+        let lot = self.0.entry(lot).or_insert(Lot { due_us: NEVER, heard_us: NEVER, rejected: 0 });
+        match (&record.task, &record.fate) {
+            (Task::CloseLot { after_ms, .. }, Fate::Committed(_)) => {
+                lot.due_us = lot.due_us.min(record.sent_us.saturating_add(after_ms.saturating_mul(1000)));
+            }
+            (Task::Bid { .. }, Fate::Rejected(why)) if why.contains("closed") => {
+                (lot.heard_us, lot.rejected) = (lot.heard_us.min(record.answered_us), lot.rejected + 1);
+            }
+            _ => {}
+        }
+    }
+
+    /// At most how late the latest of the busy lots was. It includes the waits of `close_lot` and of that bid.
+    pub fn finish(self) -> Option<f64> {
+        let busy = self.0.into_values().filter(|lot| lot.due_us != NEVER && lot.rejected >= ENOUGH_BIDS);
+        busy.map(|lot| lot.heard_us.saturating_sub(lot.due_us)).max().map(|late_us| late_us as f64 / 1e3)
+    }
+}
