@@ -36,6 +36,7 @@ pub(super) struct Heat {
     pub joint_per_s: f32,
     /// When it was last lent because another cell asked, and to whom.
     pub last_lent: Option<(Time, CellId)>,
+    lent_in_a_row: u8,
     pub kept_at: Option<Time>,
     /// When it was last used by the player that it is named after, with the session living here.
     pub attended_at: Option<Time>,
@@ -83,10 +84,13 @@ impl Heat {
     }
 
     /// A loan costs much more than a use. Counting it so makes an object that is pulled about stay put.
-    pub fn note_asked_loan(&mut self, now: Time, to: CellId) {
+    /// Returns how many in a row have gone to this cell.
+    pub fn note_asked_loan(&mut self, now: Time, to: CellId) -> u8 {
         self.uses_per_s += if self.churn_per_s >= 3.0 { 2.0 } else { 0.0 };
         self.churn_per_s += 1.0;
-        self.last_lent = Some((now, to));
+        let is_repeat = self.last_lent.replace((now, to)).is_some_and(|(_, last)| last == to);
+        self.lent_in_a_row = if is_repeat { self.lent_in_a_row.saturating_add(1) } else { 1 };
+        self.lent_in_a_row
     }
 
     /// Whether something that happens so many times a second is a large part of this object's life.

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
-use super::heat::{self, HEAVY};
+use super::heat::{self, HEAVY, HOT};
 use super::holdings::Holdings;
 use super::household::PORTABLE_BYTES;
 use super::job::Need;
@@ -30,6 +30,8 @@ pub(super) const MARGIN: f32 = 0.5;
 /// since a keep logs the whole value.
 const LEAD_TO_KEEP: usize = 2;
 const BYTES_PER_LEAD: usize = 2048;
+/// Fewer loans than this in a row go to one cell by chance. A hot object cannot afford to wait for them.
+const ASKED_IN_A_ROW: u8 = 4;
 /// How long a player's object is taken to be with its session, after a use or a move.
 const ATTENDED_FOR: Duration = Duration::from_secs(5);
 /// Differences in load of fewer tasks a second than this are not worth acting on.
@@ -186,10 +188,10 @@ impl Placement {
             Lending::Carried if key.is_internal() => return false,
             Lending::Carried => {}
             Lending::Asked { .. } => {
-                let is_repeat = heat.last_lent.is_some_and(|(_, last)| last == to);
-                heat.note_asked_loan(now, to);
+                let in_a_row = heat.note_asked_loan(now, to);
+                let is_habit = in_a_row >= if heat.weight(now) >= HOT { 2 } else { ASKED_IN_A_ROW };
                 // It keeps being needed with something heavier over there.
-                if heat.is_often(now, heat.churn_per_s) && is_repeat && !post.is_congested(now, to) {
+                if heat.is_often(now, heat.churn_per_s) && is_habit && !post.is_congested(now, to) {
                     return true;
                 }
             }
@@ -224,7 +226,7 @@ impl Placement {
         rng: &mut impl Rng,
     ) -> Vec<(Key, CellId)> {
         self.heavy.retain(|key| holdings.cache.get(key).is_some_and(|entry| entry.heat.weight(now) >= HEAVY));
-        let (homes, ours) = (holdings.draft.homes, self.load.tasks_per_s);
+        let (homes, ours) = (holdings.draft.homes, self.load.demand_per_s());
         if self.heavy.is_empty() || ours < 4.0 * LOAD_NOISE {
             return Vec::new();
         }
@@ -289,7 +291,9 @@ fn has_room(taker: f32, giver: f32, uses_per_s: f32) -> bool {
 #[derive(Debug, Default)]
 pub(super) struct LoadMeter {
     pub tasks_per_s: f32,
+    refusals_per_s: f32,
     tasks: u32,
+    refusals: u32,
     since: Time,
 }
 
@@ -298,12 +302,22 @@ impl LoadMeter {
         self.tasks += 1;
     }
 
+    pub fn count_refusal(&mut self) {
+        self.refusals += 1;
+    }
+
+    /// What a full cell finishes says too little of its load, and what it refuses too much, since that comes again.
+    fn demand_per_s(&self) -> f32 {
+        self.tasks_per_s + self.refusals_per_s.min(self.tasks_per_s / 2.0)
+    }
+
     pub fn update(&mut self, now: Time) {
         let seconds = (now - self.since).as_secs_f32();
         if seconds > 0.0 {
             let share = 1.0 - (-2.0 * seconds).exp();
             self.tasks_per_s += share * (self.tasks as f32 / seconds - self.tasks_per_s);
-            (self.tasks, self.since) = (0, now);
+            self.refusals_per_s += share * (self.refusals as f32 / seconds - self.refusals_per_s);
+            (self.tasks, self.refusals, self.since) = (0, 0, now);
         }
     }
 }

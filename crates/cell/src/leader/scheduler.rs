@@ -123,6 +123,7 @@ impl Scheduler {
     pub fn admit(&mut self, cx: &mut Context, desk: &mut Desk, errand: Errand, born_us: u64, forwards: u8) {
         let Some(errand) = merge(desk, errand) else { return };
         if self.is_congested(cx, desk) {
+            desk.placement.load.count_refusal();
             return refuse(cx, desk, &errand);
         }
         let job = Job::new(cx.now.time, errand, age(cx, desk, born_us));
