@@ -4,7 +4,8 @@ use std::any::TypeId;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crate::host::{Call, Effects, Host, Logic, MAX_OBJECTS, Origin, Rejection};
+use crate::hooks::Hooks;
+use crate::host::{Call, Effects, Host, Logic, MAX_OBJECTS, Origin, Patience, Rejection};
 use crate::{Handler, Key, Result, Task, Tx, code, encoding, panics, reference, reject};
 
 type NewWorld = dyn Fn(&mut Tx<'_>) -> Result<()> + Send + Sync;
@@ -16,6 +17,7 @@ type NewWorld = dyn Fn(&mut Tx<'_>) -> Result<()> + Send + Sync;
 pub struct Handlers {
     tasks: BTreeMap<&'static str, Registered>,
     new_world: Option<Box<NewWorld>>,
+    pub(crate) hooks: Option<Hooks>,
 }
 
 struct Registered {
@@ -110,6 +112,11 @@ impl Handlers {
         if call.origin == Origin::NewWorld {
             return Tx::attempt(self, call, host, |tx| self.new_world.as_ref().map_or(Ok(()), |run| run(tx)));
         }
+        if let Origin::Hook(hook) = call.origin {
+            let session = str::from_utf8(call.args)?;
+            let run = |tx: &mut Tx<'_>| self.hooks.as_ref().map_or(Ok(()), |it| it.run(hook, tx, session));
+            return Tx::attempt(self, call, host, run);
+        }
         let registered = self.tasks.get(name).ok_or_else(|| {
             reject!(
                 code = code::UNKNOWN_TASK,
@@ -141,11 +148,16 @@ impl Logic for Handlers {
     fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
         self.attempt(call, host).map_err(|error| {
             let rejection = error.into_rejection();
-            if rejection.code == code::PANICKED {
+            // Whoever runs a hook logs its failures.
+            if rejection.code == code::PANICKED && !matches!(call.origin, Origin::Hook(_)) {
                 self.report_panic(call.name, &rejection);
             }
             rejection
         })
+    }
+
+    fn patience(&self) -> Option<Patience> {
+        self.hooks.as_ref().map(|hooks| hooks.patience)
     }
 
     fn references(&self, name: &str, args: &[u8]) -> Vec<Key> {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::Key;
+pub use crate::hooks::{Hook, Patience};
 
 /// The largest encoded object.
 pub const MAX_OBJECT_BYTES: usize = 1 << 20;
@@ -35,6 +36,9 @@ pub trait Logic: Send + Sync {
     /// The objects that a task's arguments refer to, so that they can be fetched together.
     /// Empty if the task is unknown or malformed.
     fn references(&self, name: &str, args: &[u8]) -> Vec<Key>;
+
+    /// `None` if the game does not care when players come and go. Then no [`Hook`] is run.
+    fn patience(&self) -> Option<Patience>;
 }
 
 /// A cell, as an attempt sees it.
@@ -82,6 +86,8 @@ pub enum Origin {
     Timer,
     /// The handler that runs once. A game without one succeeds with no effects.
     NewWorld,
+    /// The call has the hook's name, and its `args` are the session's name, as plain UTF-8.
+    Hook(Hook),
 }
 
 /// All that a successful attempt did.

@@ -27,6 +27,7 @@ mod depth;
 mod encoding;
 mod error;
 mod handlers;
+mod hooks;
 pub mod host;
 mod key;
 mod object;
@@ -42,6 +43,7 @@ mod tx;
 pub use bytes::Bytes;
 pub use error::{Error, Result, code};
 pub use handlers::Handlers;
+pub use hooks::Leaving;
 pub use key::{Key, SLOTS, Slot};
 pub use object::{Object, ReadGuard, WriteGuard};
 pub use rand;
@@ -58,7 +60,7 @@ pub mod prelude {
     pub use serde::{Deserialize, Serialize};
     pub use unzoned_macros::task;
 
-    pub use crate::{Bytes, Object, Ref, Result, Task as _, TimerHandle, Tx, reject};
+    pub use crate::{Bytes, Leaving, Object, Ref, Result, Task as _, TimerHandle, Tx, reject};
 }
 
 /// For the macros' output only.

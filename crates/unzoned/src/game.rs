@@ -2,8 +2,9 @@
 
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
-use unzoned_api::{Handler, Handlers, Result, Tx};
+use unzoned_api::{Handler, Handlers, Leaving, Result, Tx};
 
 /// Lists a game's tasks, and who may start each. Registering a name twice panics.
 #[derive(Default)]
@@ -43,6 +44,74 @@ impl Game {
     /// Does what the command line says: `dev`, `node`, `cluster` or `status`. Return the result from `main`.
     pub fn main(self) -> ExitCode {
         crate::cli::main(Arc::new(self.0))
+    }
+}
+
+/// Hooks: what happens when a player comes and goes. Each is a plain function, without `#[task]`, that runs
+/// as a transaction, once for each event, in order with the session's tasks. It is given the session's name,
+/// and `tx.caller()` is the account.
+///
+/// ```
+/// # use std::time::Duration;
+/// # use unzoned::prelude::*;
+/// #[derive(Object, Serialize, Deserialize, Clone)]
+/// struct Ashore;
+///
+/// fn arrive(tx: &mut Tx, _session: &str) -> Result<()> {
+///     let me = Ref::<Ashore>::named(tx.caller());
+///     if tx.exists(&me)? {
+///         return Err(reject!("you are playing already"));
+///     }
+///     tx.create(me, Ashore)
+/// }
+///
+/// fn depart(tx: &mut Tx, _session: &str, _why: Leaving) -> Result<()> {
+///     tx.delete(Ref::<Ashore>::named(tx.caller()))
+/// }
+///
+/// let game = Game::new().on_login(arrive).on_leave(depart).grace_period(Duration::from_secs(30));
+/// ```
+impl Game {
+    /// Sets the handler that runs before a new session's first task. Its rejection refuses the login.
+    #[track_caller]
+    pub fn on_login(self, handler: impl Fn(&mut Tx<'_>, &str) -> Result<()> + Send + Sync + 'static) -> Game {
+        Game(self.0.on_login(handler))
+    }
+
+    /// Sets the handler that runs when a session has lost its connection. The player may yet resume.
+    #[track_caller]
+    pub fn on_drop(self, handler: impl Fn(&mut Tx<'_>, &str) -> Result<()> + Send + Sync + 'static) -> Game {
+        Game(self.0.on_drop(handler))
+    }
+
+    /// Sets the handler that runs when a dropped session has a connection again.
+    #[track_caller]
+    pub fn on_resume(
+        self,
+        handler: impl Fn(&mut Tx<'_>, &str) -> Result<()> + Send + Sync + 'static,
+    ) -> Game {
+        Game(self.0.on_resume(handler))
+    }
+
+    /// Sets the handler that runs when a session ends for good.
+    #[track_caller]
+    pub fn on_leave(
+        self,
+        handler: impl Fn(&mut Tx<'_>, &str, Leaving) -> Result<()> + Send + Sync + 'static,
+    ) -> Game {
+        Game(self.0.on_leave(handler))
+    }
+
+    /// Sets how long a dropped player has to resume. The default is the node's `--session-ttl-ms`, an hour.
+    pub fn grace_period(self, period: Duration) -> Game {
+        Game(self.0.grace_period(period))
+    }
+
+    /// Sets how soon a player is dropped whose connection ended without a word, as when its node died.
+    /// The default is 15 s. Panics below 1 s.
+    #[track_caller]
+    pub fn drop_after(self, silence: Duration) -> Game {
+        Game(self.0.drop_after(silence))
     }
 }
 

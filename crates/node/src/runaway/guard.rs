@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Call, Effects, Host, Logic, Missing, Rejection, Value};
+use unzoned_api::host::{Access, Call, Effects, Host, Logic, Missing, Patience, Rejection, Value};
 use unzoned_cell::CellId;
 
 use super::bans::Bans;
@@ -50,6 +50,10 @@ impl Logic for Guard {
         let result = self.probe.watch(call.name, fingerprint, || self.game.run(call, &mut host));
         self.breadcrumb.leave(fingerprint, host.whole);
         result
+    }
+
+    fn patience(&self) -> Option<Patience> {
+        self.game.patience()
     }
 
     /// Decoding arguments runs the game's code too.
