@@ -23,6 +23,7 @@
 //! A handler may be started several times before one attempt counts, so it must act only through `tx`.
 //! `docs/handlers.md` specifies every case.
 
+pub mod channels;
 mod depth;
 mod encoding;
 mod error;

@@ -88,8 +88,7 @@ impl Tx<'_> {
                 "{name} cannot be created, because names that start with `~` are the runtime's: choose another"
             ));
         }
-        let place = self.touch(name.key(), Access::Write)?;
-        self.touched.borrow_mut()[place].create(object)
+        self.put(name.key(), object)
     }
 
     /// Makes an object with a name that has never been used. It never has to wait for another cell.
@@ -295,6 +294,12 @@ impl<'a> Tx<'a> {
         let place = touched.find(&key).unwrap_or_else(|| touched.add(key.clone(), Access::Write, None));
         touched[place].access = Access::Write;
         Ok((key, place))
+    }
+
+    /// As `create`, under any name.
+    pub(crate) fn put<T: Object>(&self, key: &Key, object: T) -> Result<()> {
+        let place = self.touch(key, Access::Write)?;
+        self.touched.borrow_mut()[place].create(object)
     }
 
     fn remove(&self, key: &Key) -> Result<bool> {

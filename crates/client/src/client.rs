@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, oneshot};
 use unzoned_protocol::{ClientMessage, Task};
 
 use crate::driver::{Driver, Shared, Waiter};
-use crate::{Answer, Call, Error, Options, Reply, Seq};
+use crate::{Answer, Call, Delivery, Error, Options, Reply, Seq};
 
 /// One session. Clones share it. It ends once the last is dropped and nobody waits for an answer.
 #[derive(Clone, Debug)]
@@ -28,6 +28,9 @@ pub enum Event {
     Answered { tag: u64, seq: Seq, answer: Answer, received_at: Instant },
     /// The session ended before this submitted task was answered. It may or may not have committed.
     Unanswered { tag: u64, error: Error },
+    /// Something has come from the inbox or a channel, as [`Options::listen`] asked. Each comes once, in
+    /// order, whatever happens to the connection.
+    Delivered { delivery: Delivery, received_at: Instant },
     /// A node said `busy`. The client sends the task again by itself.
     Busy { seq: Seq },
     /// The session has been resumed on a new connection, to this one of [`Options::urls`].

@@ -83,8 +83,16 @@ impl Driver {
         }
         let open = ClientMessage::Open { token: options.token.clone() };
         options.encoding.encode_client(&open).map_err(|error| Error::CannotOpen(error.message))?;
+        let mut session = Session::new(options.token.clone(), options.timeouts, rand::random());
+        if let Some(since) = &options.listen {
+            options
+                .encoding
+                .encode_client(&since.request())
+                .map_err(|error| Error::CannotOpen(error.message))?;
+            session = session.listening(since.clone());
+        }
         Ok(Driver {
-            session: Session::new(options.token.clone(), options.timeouts, rand::random()),
+            session,
             shared: Arc::new(Shared { options, unanswered: AtomicUsize::new(0), ending: OnceLock::new() }),
             started: Instant::now(),
             wire: Wire::Down,
@@ -261,6 +269,9 @@ impl Driver {
                         (self.listener)(Event::Answered { tag, seq, answer, received_at });
                     }
                 }
+            }
+            Action::Deliver(delivery) => {
+                (self.listener)(Event::Delivered { delivery, received_at: (self.started + now).into_std() });
             }
             Action::Busy { seq } => (self.listener)(Event::Busy { seq }),
             Action::End(error) => return Err(error),

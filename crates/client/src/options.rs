@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use unzoned_protocol::Encoding;
 
-use crate::Lookout;
+use crate::{Lookout, Since};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -14,6 +14,8 @@ pub struct Options {
     pub urls: Vec<String>,
     pub token: String,
     pub encoding: Encoding,
+    /// Asks for the account's messages, which come as [`Event::Delivered`](crate::Event::Delivered).
+    pub listen: Option<Since>,
     /// The local address to connect from. One address has ports for about 28,000 connections to a node.
     pub bind: Option<IpAddr>,
     /// With this many tasks unanswered, more are refused with [`Error::Backlog`](crate::Error::Backlog).
@@ -31,6 +33,7 @@ impl Options {
             urls: urls.into_iter().map(Into::into).collect(),
             token: token.into(),
             encoding: Encoding::default(),
+            listen: None,
             bind: None,
             max_backlog: 65_536,
             open_timeout: Duration::from_secs(30),

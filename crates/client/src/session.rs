@@ -11,9 +11,9 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use smol_str::SmolStr;
-use unzoned_protocol::{ClientMessage, MAX_UNACKNOWLEDGED, Seq, ServerMessage, Task, code};
+use unzoned_protocol::{ClientMessage, Delivery, MAX_UNACKNOWLEDGED, Seq, ServerMessage, Task, code};
 
-use crate::{Answer, Call, Error, Rejection, Reply, Timeouts};
+use crate::{Answer, Call, Error, Rejection, Reply, Since, Timeouts};
 
 /// How many tasks are sent at first after `busy`, and after a resume. Each answer allows one more.
 const WINDOW_AFTER_BUSY: u64 = 1;
@@ -36,6 +36,8 @@ pub enum Action {
         seq: Seq,
         answer: Answer,
     },
+    /// Each comes once, in order, across all connections.
+    Deliver(Delivery),
     /// For counting only: the task will be sent again.
     Busy {
         seq: Seq,
@@ -65,6 +67,8 @@ pub struct Session {
     /// A `resume` from a connection that this client gave up may run late, and supersede the present one.
     /// This is how many more times that could be the reason.
     stray_resumes: u32,
+    /// Where the next connection is to listen from, if the session listens.
+    listens: Option<Since>,
     actions: VecDeque<Action>,
 }
 
@@ -107,8 +111,19 @@ impl Session {
             failures: 0,
             silences: 0,
             stray_resumes: 0,
+            listens: None,
             actions: VecDeque::new(),
         }
+    }
+
+    /// Makes a new session ask for its account's messages.
+    pub fn listening(self, since: Since) -> Session {
+        Session { listens: Some(since), ..self }
+    }
+
+    /// How far it has listened. A later session of the account can go on from there.
+    pub fn listened(&self) -> Option<&Since> {
+        self.listens.as_ref()
     }
 
     /// The cluster's name for the session, once it has been opened.
@@ -175,6 +190,12 @@ impl Session {
             }
             ServerMessage::Busy { seq, retry_after_ms } => {
                 self.busy(now, seq, Duration::from_millis(retry_after_ms))
+            }
+            ServerMessage::Delivery(delivery) => {
+                if let Some(since) = &mut self.listens {
+                    since.advance(&delivery);
+                    self.actions.push_back(Action::Deliver(delivery));
+                }
             }
             ServerMessage::Error { code, message } => match code.as_str() {
                 code::UNAVAILABLE | code::LOGIN_TIMEOUT => self.leave(now),
@@ -267,6 +288,7 @@ impl Session {
         };
         (self.name, self.state) = (Some(name), State::Open { sending, resumed });
         self.actions.push_back(Action::Opened);
+        self.actions.extend(self.listens.as_ref().map(|since| Action::Send(since.request())));
     }
 
     fn answered(&mut self, now: Duration, seq: Seq, answer: Answer) {

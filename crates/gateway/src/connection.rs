@@ -88,7 +88,7 @@ impl Connection {
             ClientMessage::Resume { token, session } => {
                 self.log_in(now, &token, Some(Key::new(SESSION_KIND, &session)), context);
             }
-            ClientMessage::Watch { .. } | ClientMessage::Unwatch { .. } => {
+            ClientMessage::Listen { .. } | ClientMessage::Watch { .. } | ClientMessage::Unwatch { .. } => {
                 context.error(
                     self.id,
                     code::UNSUPPORTED,

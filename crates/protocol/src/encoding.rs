@@ -70,6 +70,7 @@ impl Encoding {
     pub fn encode_server(self, message: &ServerMessage) -> Vec<u8> {
         let frame = |kind| Frame::new(self, kind);
         match message {
+            ServerMessage::Delivery(delivery) => delivery.frame(self),
             ServerMessage::Opened { session, next } => {
                 frame("opened").field("session", session).field("next", next)
             }
@@ -98,6 +99,8 @@ impl Encoding {
             ClientMessage::Resume { token, session } => {
                 frame("resume").field("token", token).field("session", session)
             }
+            ClientMessage::Listen { cursors: None } => frame("listen"),
+            ClientMessage::Listen { cursors: Some(cursors) } => frame("listen").field("cursors", cursors),
             ClientMessage::Watch { key } => frame("watch").field("key", key),
             ClientMessage::Unwatch { key } => frame("unwatch").field("key", key),
             ClientMessage::Task(task) => {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer};
 use smol_str::{SmolStr, ToSmolStr};
 
 use crate::payload::{self, NIL, Payload, Reader};
-use crate::{ClientMessage, Encoding, Malformed, NO_ARGS, ServerMessage, Task};
+use crate::{ClientMessage, Cursors, Delivery, Encoding, Malformed, NO_ARGS, ServerMessage, Task};
 
 #[derive(Default, Deserialize)]
 pub(crate) struct Fields {
@@ -27,6 +27,12 @@ pub(crate) struct Fields {
     code: Option<SmolStr>,
     message: Option<String>,
     retry_after_ms: Option<u64>,
+    cursors: Option<Cursors>,
+    channel: Option<SmolStr>,
+    number: Option<u64>,
+    body: Option<Payload>,
+    missed: Option<u64>,
+    after: Option<u64>,
 }
 
 impl Fields {
@@ -82,6 +88,12 @@ impl Fields {
             "code" => self.code = Deserialize::deserialize(reader)?,
             "message" => self.message = Deserialize::deserialize(reader)?,
             "retry_after_ms" => self.retry_after_ms = Deserialize::deserialize(reader)?,
+            "cursors" => self.cursors = Deserialize::deserialize(reader)?,
+            "channel" => self.channel = Deserialize::deserialize(reader)?,
+            "number" => self.number = Deserialize::deserialize(reader)?,
+            "body" => self.body = copy(payload::skip(reader)?),
+            "missed" => self.missed = Deserialize::deserialize(reader)?,
+            "after" => self.after = Deserialize::deserialize(reader)?,
             _ => _ = payload::skip(reader)?,
         }
         Ok(())
@@ -96,6 +108,7 @@ impl Fields {
                 ack: self.ack.unwrap_or(0),
                 id: self.id.map(|id| id.0),
             }),
+            "listen" => ClientMessage::Listen { cursors: self.cursors },
             "open" => ClientMessage::Open { token: need(self.token, "token")? },
             "resume" => ClientMessage::Resume {
                 token: need(self.token, "token")?,
@@ -126,6 +139,28 @@ impl Fields {
                 seq: need(self.seq, "seq")?,
                 retry_after_ms: need(self.retry_after_ms, "retry_after_ms")?,
             },
+            "message" => ServerMessage::Delivery(Delivery::Message {
+                channel: self.channel,
+                number: need(self.number, "number")?,
+                body: self.body.map_or(Bytes::from_static(NIL), |body| body.0),
+            }),
+            "gap" => ServerMessage::Delivery(Delivery::Gap {
+                channel: self.channel,
+                number: need(self.number, "number")?,
+                missed: need(self.missed, "missed")?,
+            }),
+            "joined" => ServerMessage::Delivery(Delivery::Joined {
+                channel: need(self.channel, "channel")?,
+                number: need(self.number, "number")?,
+                after: need(self.after, "after")?,
+            }),
+            "left" => ServerMessage::Delivery(Delivery::Left {
+                channel: need(self.channel, "channel")?,
+                number: need(self.number, "number")?,
+            }),
+            "listening" => {
+                ServerMessage::Delivery(Delivery::Listening { cursors: need(self.cursors, "cursors")? })
+            }
             "opened" => ServerMessage::Opened {
                 session: need(self.session, "session")?.0,
                 next: need(self.next, "next")?,

@@ -64,8 +64,8 @@ impl Frame {
     fn value(&mut self, value: &(impl Serialize + ?Sized)) {
         let written = match self.encoding {
             Encoding::Json => serde_json::to_writer(&mut self.bytes, value).is_ok(),
-            Encoding::MessagePack => rmp_serde::encode::write(&mut self.bytes, value).is_ok(),
+            Encoding::MessagePack => rmp_serde::encode::write_named(&mut self.bytes, value).is_ok(),
         };
-        assert!(written, "fields are strings and integers");
+        assert!(written, "fields are plain data");
     }
 }

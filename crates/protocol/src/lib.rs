@@ -3,12 +3,14 @@
 //! `docs/protocol.md` says what they mean. Whichever encoding a client speaks, the arguments and replies
 //! in these types are MessagePack bytes, as they are everywhere inside the cluster.
 
+mod delivery;
 mod encoding;
 mod fields;
 mod frame;
 mod message;
 mod payload;
 
+pub use delivery::{Cursors, Delivery, MAX_CHANNELS};
 pub use encoding::{Encoding, Malformed};
 pub use message::{ClientMessage, Seq, ServerMessage, Task, code};
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use smol_str::SmolStr;
 
-use crate::{MAX_ID_BYTES, MAX_NAME_BYTES, MAX_TOKEN_BYTES, Malformed};
+use crate::{Cursors, Delivery, MAX_ID_BYTES, MAX_NAME_BYTES, MAX_TOKEN_BYTES, Malformed};
 
 /// A task's place in its session, from 1.
 pub type Seq = u64;
@@ -20,6 +20,10 @@ pub enum ClientMessage {
         session: SmolStr,
     },
     Task(Task),
+    /// Asks for the account's messages, from these cursors or from now.
+    Listen {
+        cursors: Option<Cursors>,
+    },
     /// Understood, but not served yet.
     Watch {
         key: String,
@@ -51,6 +55,8 @@ pub enum ServerMessage {
     Rejected { seq: Seq, code: SmolStr, message: String },
     /// The task was not admitted. Send it again, with those that follow it.
     Busy { seq: Seq, retry_after_ms: u64 },
+    /// Only for a connection that listens.
+    Delivery(Delivery),
     /// Never an answer to a task. The codes are in [`code`].
     Error { code: SmolStr, message: String },
 }
@@ -69,6 +75,7 @@ impl ClientMessage {
             ClientMessage::Resume { token, session } => {
                 at_most("token", token, MAX_TOKEN_BYTES).and(at_most("session", session, MAX_NAME_BYTES))
             }
+            ClientMessage::Listen { cursors } => cursors.as_ref().map_or(Ok(()), Cursors::check),
             ClientMessage::Task(task) => match task.id.as_deref() {
                 Some("") => Err(Malformed::new("`id` is empty; leave it out, or give the task an id")),
                 id => at_most("name", &task.name, MAX_NAME_BYTES).and(at_most(
@@ -108,6 +115,8 @@ pub mod code {
     pub const NOT_OPEN: &str = "not_open";
     /// A second `open` or `resume` came on one connection, and was ignored.
     pub const ALREADY_OPEN: &str = "already_open";
+    /// A second `listen` came on one connection, and was ignored.
+    pub const ALREADY_LISTENING: &str = "already_listening";
     /// A task was sent again after its answer had been acknowledged. It does not run again.
     pub const FORGOTTEN: &str = "forgotten";
     /// This version does not serve the message.

@@ -7,7 +7,9 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
 use serde_json::{Value, json};
-use unzoned_protocol::{ClientMessage, Encoding, MAX_DEPTH, MAX_FRAME_BYTES, Malformed, ServerMessage, Task};
+use unzoned_protocol::{
+    ClientMessage, Cursors, Delivery, Encoding, MAX_DEPTH, MAX_FRAME_BYTES, Malformed, ServerMessage, Task,
+};
 
 fn msgpack(value: &impl Serialize) -> Bytes {
     rmp_serde::to_vec_named(value).unwrap().into()
@@ -117,6 +119,28 @@ fn answers_are_spelled_as_the_documents_say() {
             json!({"type": "busy", "seq": 1, "retry_after_ms": 50}),
         ),
         (ServerMessage::error("c", "m"), json!({"type": "error", "code": "c", "message": "m"})),
+        (
+            ServerMessage::Delivery(Delivery::Listening {
+                cursors: Cursors { inbox: 2, channels: [("a".into(), 7)].into() },
+            }),
+            json!({"type": "listening", "cursors": {"inbox": 2, "channels": {"a": 7}}}),
+        ),
+        (
+            ServerMessage::Delivery(Delivery::Message { channel: None, number: 3, body: msgpack(&"hi") }),
+            json!({"type": "message", "number": 3, "body": "hi"}),
+        ),
+        (
+            ServerMessage::Delivery(Delivery::Gap { channel: Some("a".into()), number: 9, missed: 2 }),
+            json!({"type": "gap", "channel": "a", "number": 9, "missed": 2}),
+        ),
+        (
+            ServerMessage::Delivery(Delivery::Joined { channel: "a".into(), number: 2, after: 7 }),
+            json!({"type": "joined", "channel": "a", "number": 2, "after": 7}),
+        ),
+        (
+            ServerMessage::Delivery(Delivery::Left { channel: "a".into(), number: 4 }),
+            json!({"type": "left", "channel": "a", "number": 4}),
+        ),
     ];
     for (message, frame) in cases {
         assert_eq!(serde_json::from_slice::<Value>(&Encoding::Json.encode_server(&message)).unwrap(), frame);
@@ -181,4 +205,18 @@ fn mangled_frames_never_panic() {
             reply_in_json(frame.into());
         }
     }
+}
+
+#[test]
+fn cursors_may_be_absent_or_partial_but_not_endless() {
+    let listen = |cursors: Value| {
+        let frame = json!({"type": "listen", "cursors": cursors});
+        let by_json = Encoding::Json.decode_client(frame.to_string().as_bytes());
+        assert_eq!(Encoding::MessagePack.decode_client(&msgpack(&frame)), by_json);
+        by_json
+    };
+    assert_eq!(listen(Value::Null), Ok(ClientMessage::Listen { cursors: None }));
+    assert_eq!(listen(json!({})), Ok(ClientMessage::Listen { cursors: Some(Cursors::default()) }));
+    let channels = Value::from_iter((0..65).map(|n| (n.to_string(), 1)));
+    assert!(listen(json!({"channels": channels})).unwrap_err().message.contains("64 channels"));
 }

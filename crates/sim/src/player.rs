@@ -165,6 +165,7 @@ impl Player {
                     reach.lines.send_up(reach.env, line, Up::Message(message));
                 }
                 Action::Answer { .. } => drop(self.unanswered.pop_front().expect("one answer for each task")),
+                Action::Deliver(_) => {}
                 Action::Opened => {}
                 Action::Busy { .. } => {
                     if reach.env.dice.chance(self.habits.as_ref().map_or(0.0, |habits| habits.trusts_busy)) {

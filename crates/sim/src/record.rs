@@ -69,6 +69,7 @@ impl Record {
         let (session, node) = (line.session, line.node);
         let (seq, answer) = match message {
             ServerMessage::Opened { next, .. } => return self.check_next(line, *next),
+            ServerMessage::Delivery(_) => return,
             ServerMessage::Busy { seq, .. } => (seq, Answer::Busy),
             ServerMessage::Committed { seq, reply } => {
                 (seq, Answer::Committed(rmp_serde::from_slice(reply).expect("a reply is the handler's own")))

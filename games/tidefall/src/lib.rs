@@ -14,7 +14,7 @@ pub use lore::Lore;
 pub use size::Size;
 pub use turn::{Reply, Seen};
 
-use tasks::{auction, combat, crafting, guilds, sailing, trade};
+use tasks::{auction, chat, combat, crafting, guilds, sailing, trade};
 use unzoned::Game;
 
 /// The whole game: every task, and who may start it.
@@ -22,6 +22,7 @@ pub fn game() -> Game {
     Game::new()
         .task(sailing::sail)
         .task(sailing::gather)
+        .task(chat::say)
         .task(combat::strike)
         .task(combat::broadside)
         .task(combat::hit_boss)

@@ -42,6 +42,9 @@ pub struct Ship {
     pub hull: u64,
     pub guns: u64,
     pub sunk: u64,
+    /// Whether its player is in its sector's channel.
+    #[serde(default)]
+    pub chat: bool,
     pub lore: Lore,
 }
 

@@ -2,6 +2,7 @@
 
 mod arguments;
 mod attempts;
+mod channels;
 mod limits;
 mod objects;
 mod references;

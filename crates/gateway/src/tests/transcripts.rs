@@ -79,6 +79,7 @@ impl Scene {
             ToClient::Message(ServerMessage::Rejected { seq, .. }) => format!("rejected {seq}"),
             ToClient::Message(ServerMessage::Busy { seq, .. }) => format!("busy {seq}"),
             ToClient::Message(ServerMessage::Error { code, .. }) => format!("error {code}"),
+            ToClient::Message(ServerMessage::Delivery(delivery)) => format!("{delivery:?}"),
             ToClient::Close => "close".into(),
         });
         let sent = requests.into_iter().map(|(cell, request)| {

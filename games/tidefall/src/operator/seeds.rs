@@ -21,7 +21,7 @@ impl Seed for Player {
 impl Seed for Ship {
     fn seed(n: u32, size: Size, lore: Lore) -> Ship {
         let (sector, guns) = (Ref::named(n % size.sectors()), u64::from(1 + n % 10));
-        Ship { rev: 0, sector, x: 0, y: 0, hull: Ship::FULL_HULL, guns, sunk: 0, lore }
+        Ship { rev: 0, sector, x: 0, y: 0, hull: Ship::FULL_HULL, guns, sunk: 0, chat: false, lore }
     }
 }
 

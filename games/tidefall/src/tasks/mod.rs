@@ -4,6 +4,7 @@
 //! used, and an [`Amount`] below 1 never reaches the handler.
 
 pub mod auction;
+pub mod chat;
 pub mod combat;
 pub mod crafting;
 pub mod guilds;

@@ -2,12 +2,14 @@
 
 use unzoned::prelude::*;
 
+use super::chat::change_channel;
 use crate::objects::{Pack, Sector, Ship};
 use crate::turn::{Reply, Turn};
 
-/// Moves the caller's ship, within its sector or to another.
+/// Moves the caller's ship, within its sector or to another. `chat` turns the sector's channel on or off,
+/// and it stays so, from sector to sector, until it is given again.
 #[task]
-pub fn sail(tx: &mut Tx, sector: Ref<Sector>, x: i32, y: i32) -> Result<Reply> {
+pub fn sail(tx: &mut Tx, sector: Ref<Sector>, x: i32, y: i32, chat: Option<bool>) -> Result<Reply> {
     let turn = Turn::new(tx);
     let mut ship = turn.write(turn.my::<Ship>())?;
     if ship.sector != sector {
@@ -15,7 +17,9 @@ pub fn sail(tx: &mut Tx, sector: Ref<Sector>, x: i32, y: i32) -> Result<Reply> {
         turn.write(&sector)?.ships += 1;
     }
     let ships = turn.read(&sector)?.ships;
-    (ship.sector, ship.x, ship.y) = (sector, x, y);
+    let chat = chat.unwrap_or(ship.chat);
+    change_channel(tx, ship.chat.then_some(&ship.sector), chat.then_some(&sector))?;
+    (ship.sector, ship.x, ship.y, ship.chat) = (sector, x, y, chat);
     Ok(turn.reply().with("ships", ships))
 }
 

@@ -1,0 +1,169 @@
+//! Channels and direct messages: what a handler can say to players.
+//!
+//! A message is only a write to an ordinary object, a [`Channel`] or an account's [`Inbox`], and gateways
+//! deliver what they find committed there. So messages are atomic with their task, ordered and durable for
+//! the reasons that every write is. Games use the methods of [`Tx`], and never the types here.
+
+mod log;
+mod stored;
+
+use bytes::Bytes;
+use serde::Serialize;
+use smol_str::SmolStr;
+
+pub use self::log::{Entry, Log};
+pub use self::stored::{Channel, Inbox, Membership, Notice, Roster};
+use crate::{Name, Object, Ref, Result, Tx, WriteGuard, code, encoding, reject};
+
+/// The largest encoded message.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 10;
+/// A channel or an inbox keeps no more than this many bytes of messages.
+pub const WINDOW_BYTES: usize = 64 << 10;
+/// The most messages that a channel keeps.
+pub const CHANNEL_WINDOW: usize = 1024;
+/// The most direct messages, joins and leaves that an inbox keeps.
+pub const INBOX_WINDOW: usize = 256;
+/// The most channels that one account can be in.
+pub const MAX_CHANNELS: usize = 64;
+/// The most members of one channel. Each join and leave rewrites the list of them.
+pub const MAX_MEMBERS: usize = 10_000;
+/// The longest name of a channel.
+pub const MAX_CHANNEL_BYTES: usize = 128;
+/// What is left of the largest object, once a full window is in it.
+const MAX_ROSTER_BYTES: usize = 900 << 10;
+
+/// Channels and direct messages. Nothing is delivered unless this task commits. Channels and accounts are
+/// named by strings or integers, and a channel needs no creating.
+impl Tx<'_> {
+    /// Makes the account a member, who gets every message that is sent from now until it leaves. Says
+    /// whether it was not one already. Fails with `too_large` if the channel is full, or the account is in
+    /// too many.
+    ///
+    /// ```
+    /// # use unzoned_api::prelude::*;
+    /// #[task]
+    /// fn enter(tx: &mut Tx, tavern: u32) -> Result<()> {
+    ///     let channel = format!("tavern/{tavern}");
+    ///     tx.send(&channel, &format!("{} comes in", tx.caller()))?;
+    ///     tx.join(&channel, tx.caller())?;
+    ///     tx.send_to(tx.caller(), "Welcome!")
+    /// }
+    /// ```
+    pub fn join(&self, channel: impl Name, account: impl Name) -> Result<bool> {
+        let (channel, inbox) = (channel_named(channel)?, inbox_of(account)?);
+        self.prefetch([inbox.for_write(), channel.for_write()])?;
+        let (name, account) = (channel.name(), inbox.name());
+        let joined = match self.try_read(&inbox)? {
+            Some(old) if old.channels.contains_key(name) => return Ok(false),
+            Some(old) if old.channels.len() >= MAX_CHANNELS => {
+                return Err(reject!(
+                    code = code::TOO_LARGE,
+                    "`{account}` cannot join `{name}`, being in {MAX_CHANNELS} channels already: leave one"
+                ));
+            }
+            old => old.map_or(0, |old| old.log.last()) + 1,
+        };
+        let mut roster = self.try_read(&channel)?.map_or(Ok(Roster::default()), |old| old.roster())?;
+        roster.insert(account, joined);
+        let members = roster.encode();
+        if roster.accounts().len() > MAX_MEMBERS || members.len() > MAX_ROSTER_BYTES {
+            return Err(reject!(
+                code = code::TOO_LARGE,
+                "`{account}` cannot join `{name}`, which is full: spread its members over several channels"
+            ));
+        }
+        let (mut stored, mut inbox) = (self.write_or_create(&channel)?, self.write_or_create(&inbox)?);
+        stored.members = members;
+        let after = stored.log.last();
+        inbox.channels.insert(name.into(), Membership { joined, after });
+        inbox.log.push(Notice::Joined(name.into(), after));
+        Ok(true)
+    }
+
+    /// Ends the account's membership. It still gets what was sent before. Says whether it was a member.
+    pub fn leave(&self, channel: impl Name, account: impl Name) -> Result<bool> {
+        let (channel, inbox) = (channel_named(channel)?, inbox_of(account)?);
+        self.prefetch([inbox.for_write(), channel.for_write()])?;
+        let name = channel.name();
+        let Some(membership) = self.try_read(&inbox)?.and_then(|old| old.channels.get(name).copied()) else {
+            return Ok(false);
+        };
+        let mut stored = self.write(&channel)?;
+        let mut roster = stored.roster()?;
+        roster.remove(inbox.name());
+        stored.members = roster.encode();
+        let mut inbox = self.write(&inbox)?;
+        inbox.channels.remove(name);
+        inbox.log.push(Notice::Left(name.into(), membership, stored.log.last()));
+        Ok(true)
+    }
+
+    /// Sends anything that serde can write to the channel's present members. The caller need not be one.
+    /// Fails with `too_large` above 16 KiB.
+    pub fn send(&self, channel: impl Name, message: &(impl Serialize + ?Sized)) -> Result<()> {
+        let (channel, body) = (channel_named(channel)?, encode(message)?);
+        if let Some(mut channel) = self.try_write(channel)?.filter(|channel| !channel.members.is_empty()) {
+            channel.log.push(body);
+        }
+        Ok(())
+    }
+
+    /// Sends a direct message to one account, whether or not it is connected. Nothing checks that the
+    /// account exists, and its inbox is stored for good, so check a name that a player gave.
+    pub fn send_to(&self, account: impl Name, message: &(impl Serialize + ?Sized)) -> Result<()> {
+        let (inbox, body) = (inbox_of(account)?, encode(message)?);
+        self.write_or_create(&inbox)?.log.push(Notice::Direct(body));
+        Ok(())
+    }
+
+    /// The accounts in the channel, in alphabetical order.
+    pub fn members(&self, channel: impl Name) -> Result<Vec<String>> {
+        let Some(channel) = self.try_read(channel_named(channel)?)? else { return Ok(Vec::new()) };
+        Ok(channel.roster()?.accounts().map(Into::into).collect())
+    }
+
+    /// The channels that the account is in, in alphabetical order.
+    pub fn channels_of(&self, account: impl Name) -> Result<Vec<String>> {
+        let Some(inbox) = self.try_read(inbox_of(account)?)? else { return Ok(Vec::new()) };
+        Ok(inbox.channels.keys().map(SmolStr::to_string).collect())
+    }
+
+    /// Frees the space of the messages that the channel keeps. Whoever has not had them gets a gap, so
+    /// schedule this for a while after the last one.
+    pub fn forget_messages(&self, channel: impl Name) -> Result<()> {
+        if let Some(mut channel) = self.try_write(channel_named(channel)?)? {
+            channel.log.clear();
+        }
+        Ok(())
+    }
+
+    fn write_or_create<T: Object + Default>(&self, object: &Ref<T>) -> Result<WriteGuard<'_, T>> {
+        if let Some(guard) = self.try_write(object)? {
+            return Ok(guard);
+        }
+        self.put(object.key(), T::default())?;
+        self.write(object)
+    }
+}
+
+fn channel_named(name: impl Name) -> Result<Ref<Channel>> {
+    let channel = Ref::<Channel>::named(name);
+    match channel.name().len() {
+        1..=MAX_CHANNEL_BYTES => Ok(channel),
+        length => Err(reject!(
+            code = code::BAD_NAME,
+            "a channel's name must have 1 to {MAX_CHANNEL_BYTES} bytes, and this one has {length}"
+        )),
+    }
+}
+
+fn inbox_of(account: impl Name) -> Result<Ref<Inbox>> {
+    Some(Ref::<Inbox>::named(account)).filter(|inbox| !inbox.name().is_empty()).ok_or(reject!(
+        code = code::BAD_NAME,
+        "an account's name cannot be empty; `tx.caller()` is, in a task that no player started"
+    ))
+}
+
+fn encode(message: &(impl Serialize + ?Sized)) -> Result<Bytes> {
+    encoding::encode(&message, "the message", 0, MAX_MESSAGE_BYTES)
+}

@@ -1,0 +1,150 @@
+//! The two objects behind messages. Their kinds start with `@`, which no game's can.
+//!
+//! A membership is written in both, by one task. A gateway sees each object at its own pace, so each must
+//! be able to speak for itself: the channel, for who may hear its latest message, and the inbox, for where
+//! an ended membership stopped. Neither is ever deleted, or its numbers would be used again.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use super::{CHANNEL_WINDOW, Entry, INBOX_WINDOW, Log};
+use crate::{Object, Result};
+
+/// A channel's members, and its latest messages as MessagePack.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Channel {
+    /// A [`Roster`], left encoded so that a send only copies it. Empty if there are no members.
+    pub members: Bytes,
+    /// The messages.
+    pub log: Log<Bytes>,
+}
+
+/// All that concerns one account.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inbox {
+    /// Its present memberships.
+    pub channels: BTreeMap<SmolStr, Membership>,
+    /// Its direct messages, joins and leaves, in one order.
+    pub log: Log<Notice>,
+}
+
+/// One stay of an account in a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(u64, u64)", into = "(u64, u64)")]
+pub struct Membership {
+    /// The number of the join in the account's inbox, which tells this stay from any other.
+    pub joined: u64,
+    /// The number of the channel's last message before it.
+    pub after: u64,
+}
+
+/// An entry of an [`Inbox`]. Its fields have no names, which would take more room than they do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    /// A message, as MessagePack.
+    Direct(Bytes),
+    /// A channel, and [`Membership::after`].
+    Joined(SmolStr, u64),
+    /// A channel, the stay that ended, and the number of the last message that belongs to it.
+    Left(SmolStr, Membership, u64),
+}
+
+/// A channel's accounts in alphabetical order, each with its [`Membership::joined`].
+#[derive(Clone, Debug, Default)]
+pub struct Roster(Vec<(SmolStr, u64)>);
+
+impl Object for Channel {
+    const KIND: &'static str = "@channel";
+}
+
+impl Object for Inbox {
+    const KIND: &'static str = "@inbox";
+}
+
+impl Channel {
+    /// Decodes the members.
+    pub fn roster(&self) -> Result<Roster> {
+        Ok(Roster(if self.members.is_empty() { Vec::new() } else { rmp_serde::from_slice(&self.members)? }))
+    }
+}
+
+impl Inbox {
+    /// The memberships as they were just after the entry `number`, which is kept or the last one forgotten.
+    pub fn channels_at(&self, number: u64) -> BTreeMap<SmolStr, Membership> {
+        let mut channels = self.channels.clone();
+        for later in (number..self.log.last()).rev().map_while(|earlier| self.log.get(earlier + 1)) {
+            match later {
+                Notice::Direct(_) => None,
+                Notice::Joined(channel, _) => channels.remove(channel),
+                Notice::Left(channel, membership, _) => channels.insert(channel.clone(), *membership),
+            };
+        }
+        channels
+    }
+}
+
+impl Roster {
+    /// Whether this very stay of the account is still going on.
+    pub fn has(&self, account: &str, membership: Membership) -> bool {
+        self.find(account).is_ok_and(|at| self.0[at].1 == membership.joined)
+    }
+
+    pub(super) fn accounts(&self) -> impl ExactSizeIterator<Item = &str> {
+        self.0.iter().map(|(account, _)| account.as_str())
+    }
+
+    pub(super) fn insert(&mut self, account: &str, joined: u64) {
+        match self.find(account) {
+            Ok(at) => self.0[at].1 = joined,
+            Err(at) => self.0.insert(at, (account.into(), joined)),
+        }
+    }
+
+    pub(super) fn remove(&mut self, account: &str) {
+        if let Ok(at) = self.find(account) {
+            self.0.remove(at);
+        }
+    }
+
+    pub(super) fn encode(&self) -> Bytes {
+        if self.0.is_empty() {
+            return Bytes::new();
+        }
+        rmp_serde::to_vec(&self.0).expect("a roster is plain data").into()
+    }
+
+    fn find(&self, account: &str) -> Result<usize, usize> {
+        self.0.binary_search_by(|(member, _)| member.as_str().cmp(account))
+    }
+}
+
+impl Entry for Bytes {
+    const WINDOW: usize = CHANNEL_WINDOW;
+
+    fn bytes(&self) -> usize {
+        self.len()
+    }
+}
+
+impl Entry for Notice {
+    const WINDOW: usize = INBOX_WINDOW;
+
+    fn bytes(&self) -> usize {
+        if let Notice::Direct(body) = self { body.len() } else { 0 }
+    }
+}
+
+impl From<(u64, u64)> for Membership {
+    fn from((joined, after): (u64, u64)) -> Membership {
+        Membership { joined, after }
+    }
+}
+
+impl From<Membership> for (u64, u64) {
+    fn from(membership: Membership) -> (u64, u64) {
+        (membership.joined, membership.after)
+    }
+}
