@@ -58,7 +58,10 @@ impl<T: Object> AnyObject for T {
                 "{key} could not be read back: {error}; check its serde attributes"
             )
         })?;
-        Ok(Value::with_decoded(bytes, Arc::new(decoded)))
+        Ok(Value::with_decoded(
+            bytes,
+            if crate::host::CACHING_AS_WRITTEN.get() { self } else { Arc::new(decoded) },
+        ))
     }
 }
 

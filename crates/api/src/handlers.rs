@@ -76,6 +76,20 @@ impl Handlers {
         self.tasks.keys().copied()
     }
 
+    /// Makes one attempt at a closure, as if it were a handler of this game. For the test kit.
+    #[doc(hidden)]
+    pub fn run_closure<R>(
+        &self,
+        call: &Call<'_>,
+        host: &mut dyn Host,
+        closure: impl FnOnce(&mut Tx<'_>) -> Result<R>,
+    ) -> Result<(R, Effects), Rejection> {
+        let mut reply = None;
+        let effects = Tx::attempt(self, call, host, |tx| closure(tx).map(|value| reply = Some(value)));
+        let effects = effects.map_err(|error| error.into_rejection())?;
+        Ok((reply.expect("the closure has succeeded"), effects))
+    }
+
     #[track_caller]
     fn register<T: Task>(mut self, audience: Audience) -> Handlers {
         let registered = Registered {

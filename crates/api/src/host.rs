@@ -116,6 +116,27 @@ impl Rejection {
     }
 }
 
+impl std::fmt::Display for Rejection {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} ({})", self.message, self.code)
+    }
+}
+
+impl std::error::Error for Rejection {}
+
+thread_local! {
+    pub(crate) static CACHING_AS_WRITTEN: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Makes a debug build cache written objects as a release build does: as the handler left them, and not
+/// as serde reads them back. The test kit compares the two.
+pub fn caching_as_written<R>(attempt: impl FnOnce() -> R) -> R {
+    let outer = CACHING_AS_WRITTEN.replace(true);
+    let outcome = attempt();
+    CACHING_AS_WRITTEN.set(outer);
+    outcome
+}
+
 /// An object's bytes, with the decoded form beside them once somebody has needed it. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Value(Arc<(Bytes, OnceLock<Decoded>)>);

@@ -24,6 +24,7 @@
 
 mod cli;
 mod game;
+pub mod testing;
 
 pub use game::Game;
 pub use unzoned_api::*;

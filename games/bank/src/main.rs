@@ -37,6 +37,13 @@ fn balance(tx: &mut Tx) -> Result<u64> {
     Ok(tx.read(my_account(tx))?.gold)
 }
 
-fn main() -> std::process::ExitCode {
-    Game::new().task(open).task(pay).task(balance).main()
+fn game() -> Game {
+    Game::new().task(open).task(pay).task(balance)
 }
+
+fn main() -> std::process::ExitCode {
+    game().main()
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,9 +1,11 @@
 //! The commands that every game's binary has.
 
 mod admin;
+mod call;
 mod cluster;
 mod dev;
 mod folder;
+mod login;
 mod ports;
 mod status;
 
@@ -34,6 +36,8 @@ enum Command {
     Cluster(cluster::Command),
     /// Show how a cluster's nodes and cells are doing
     Status(status::Status),
+    /// Send one task as a player, and print its reply
+    Call(call::Call),
 }
 
 pub(crate) fn main(logic: Arc<dyn Logic>) -> ExitCode {
@@ -42,6 +46,7 @@ pub(crate) fn main(logic: Arc<dyn Logic>) -> ExitCode {
         Command::Node(node) => unzoned_node::run(node.0, logic),
         Command::Cluster(command) => command.run(),
         Command::Status(status) => status.run(),
+        Command::Call(call) => call.run(),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,0 +1,63 @@
+//! `call`: plays one task from the command line, through the same client and protocol as any player.
+
+use std::io::Write;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use serde_json::{Map, Value};
+use unzoned_client::Client;
+
+use super::login::Login;
+
+#[derive(clap::Args)]
+pub(super) struct Call {
+    #[command(flatten)]
+    login: Login,
+    /// Your own name for this task. For one account it commits at most once, however often it is sent
+    #[arg(long)]
+    id: Option<String>,
+    /// How long to wait for the answer
+    #[arg(long, default_value_t = 30, value_name = "SECONDS")]
+    timeout_s: u32,
+    /// The task's name
+    task: String,
+    /// Its arguments, such as `to=bob gold=5`. A value is JSON if it can be, and otherwise a string
+    #[arg(value_name = "NAME=VALUE", value_parser = argument)]
+    arguments: Vec<(String, Value)>,
+}
+
+impl Call {
+    pub fn run(self) -> anyhow::Result<()> {
+        let options = self.login.options()?;
+        let mut call = unzoned_client::Call::new(&self.task, &Map::from_iter(self.arguments))?;
+        call.id = self.id.map(Into::into);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let reply = runtime.block_on(async {
+            let client = Client::open(options).await?;
+            match tokio::time::timeout(Duration::from_secs(self.timeout_s.into()), client.send(call)).await {
+                Ok(answer) => Ok(answer?),
+                Err(_) => bail!(
+                    "no answer came in {} s, so the task may or may not commit. One with an --id is safe to \
+                     send again",
+                    self.timeout_s
+                ),
+            }
+        })?;
+        let reply =
+            rmpv::decode::read_value(&mut &reply.0[..]).context("the task committed, with a bad reply")?;
+        // A reader such as `head` may leave early.
+        let _ = writeln!(std::io::stdout(), "{}", json(reply));
+        Ok(())
+    }
+}
+
+fn argument(text: &str) -> Result<(String, Value), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("write each argument as NAME=VALUE, such as gold=5")?;
+    Ok((name.into(), serde_json::from_str(value).unwrap_or_else(|_| value.into())))
+}
+
+/// A value as a JSON client would get it.
+pub(super) fn json(value: rmpv::Value) -> String {
+    let text = serde_json::to_string(&value);
+    text.unwrap_or_else(|_| value.to_string())
+}

@@ -1,0 +1,35 @@
+//! The flags with which a command logs in as a player.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use unzoned_client::Options;
+use unzoned_control::local::Addresses;
+
+const OPEN_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(clap::Args)]
+pub(super) struct Login {
+    /// The folder of `cluster up` or `dev`, or the nodes' ws:// addresses with commas between them
+    #[arg(long, env = "UNZONED_CLUSTER", default_value = "unzoned-dev", value_name = "DIR|ADDRESSES")]
+    cluster: String,
+    /// Log in as this account, with a development token
+    #[arg(long = "as", value_name = "ACCOUNT", required_unless_present = "token")]
+    account: Option<String>,
+    /// With --as: log in as an operator
+    #[arg(long, requires = "account")]
+    operator: bool,
+    /// Log in with this token, unless --as is given
+    #[arg(long, env = "UNZONED_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+}
+
+impl Login {
+    pub fn options(&self) -> anyhow::Result<Options> {
+        let urls = self.cluster.parse::<Addresses>()?.play;
+        ensure!(!urls.is_empty(), "give the addresses that players use, like ws://host:7001/play");
+        let scheme = if self.operator { "dev-operator" } else { "dev" };
+        let token = self.account.as_ref().map(|account| format!("{scheme}:{account}")).or(self.token.clone());
+        Ok(Options { open_timeout: OPEN_TIMEOUT, ..Options::new(urls, token.unwrap_or_default()) })
+    }
+}

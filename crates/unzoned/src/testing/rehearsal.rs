@@ -1,0 +1,100 @@
+//! Starts a handler in the ways that a cluster might, and insists that they come to the same.
+//!
+//! Each attempt has the same arguments, clock and random numbers, so any difference comes from something
+//! that is not in the world's bytes. In a cluster, that would show only when an object moved or a node failed.
+
+use std::collections::BTreeMap;
+
+use rmpv::Value as Packed;
+use unzoned_api::host::{Call, Effects, Logic, Rejection};
+
+use super::shelf::{Attempt, Scene, Shelf};
+
+type Outcome = Result<Effects, Rejection>;
+
+const SHOWN_CHARS: usize = 600;
+
+/// Makes the attempts that do not count, and returns the outcome that the one which counts must match.
+pub(super) fn rehearse(logic: &dyn Logic, call: &Call<'_>, shelf: &Shelf) -> Outcome {
+    let mut whole = Attempt::new(shelf, Scene::Stored);
+    let outcome = logic.run(call, &mut whole);
+    if let Some(found) = (call.seed as usize).checked_rem(whole.asked) {
+        drop(logic.run(call, &mut Attempt::new(shelf, Scene::MissingAfter(found))));
+    }
+    outcome
+}
+
+#[track_caller]
+pub(super) fn insist_on_same(task: &str, rehearsed: &Outcome, counted: &Outcome) {
+    let (first, second) = (parts(rehearsed), parts(counted));
+    for part in first.keys().chain(second.keys()) {
+        let (first, second) = (first.get(part), second.get(part));
+        if first == second || first.map(Part::unordered) == second.map(Part::unordered) {
+            continue;
+        }
+        let show = |part: Option<&Part>| -> String {
+            part.map_or("nothing".into(), Part::show).chars().take(SHOWN_CHARS).collect()
+        };
+        panic!(
+            "`{task}` was started twice on the same world, and did different things. They differ in {part}:\n  \
+             with objects read from their bytes: {}\n  with objects as they were written:  {}\n\
+             Either the handler uses something besides `tx`, such as a global variable, the system's clock or \
+             `rand::rng()`, or an object holds data that serde does not store, such as a #[serde(skip)] field.",
+            show(first),
+            show(second)
+        );
+    }
+}
+
+#[derive(PartialEq)]
+enum Part<'a> {
+    Words(String),
+    Bytes(&'a [u8]),
+}
+
+/// All that an attempt did, by name.
+fn parts(outcome: &Outcome) -> BTreeMap<String, Part<'_>> {
+    let (answer, writes) = match outcome {
+        Ok(effects) => (Part::Bytes(&effects.reply), &effects.writes[..]),
+        Err(rejection) => (Part::Words(rejection.to_string()), &[][..]),
+    };
+    let writes = writes.iter().map(|(key, value)| {
+        let part = value.as_ref().map_or(Part::Words("deleted".into()), |value| Part::Bytes(value.bytes()));
+        (format!("the object {key}"), part)
+    });
+    writes.chain([("the answer".into(), answer)]).collect()
+}
+
+impl Part<'_> {
+    fn show(&self) -> String {
+        self.render(Packed::to_string)
+    }
+
+    /// Two equal `HashMap`s or `HashSet`s are encoded in different orders, and that breaks no promise.
+    fn unordered(&self) -> String {
+        self.render(sorted)
+    }
+
+    fn render(&self, render: fn(&Packed) -> String) -> String {
+        match self {
+            Part::Words(words) => words.clone(),
+            Part::Bytes(bytes) => {
+                let mut rest = *bytes;
+                match rmpv::decode::read_value(&mut rest) {
+                    Ok(value) if rest.is_empty() => render(&value),
+                    _ => bytes.escape_ascii().to_string(),
+                }
+            }
+        }
+    }
+}
+
+fn sorted(value: &Packed) -> String {
+    let mut items: Vec<String> = match value {
+        Packed::Array(items) => items.iter().map(sorted).collect(),
+        Packed::Map(pairs) => pairs.iter().map(|(key, value)| sorted(key) + ":" + &sorted(value)).collect(),
+        plain => return plain.to_string(),
+    };
+    items.sort_unstable();
+    format!("[{}]", items.join(","))
+}

@@ -1,0 +1,176 @@
+//! What a cell does for a game, less the cluster: runs tasks one at a time, remembers ids, and fires timers.
+
+use std::collections::BTreeMap;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use unzoned_api::host::{self, Call, Effects, Logic, Origin, Rejection, Timer};
+use unzoned_api::{Bytes, Handlers, Key, Tx};
+
+use super::shelf::{Attempt, Scene, Shelf};
+use super::{Options, rehearsal};
+
+/// A task that schedules itself without a delay would otherwise hang the test.
+const MAX_TIMERS_AT_ONCE: u32 = 100_000;
+
+pub(super) struct Stage {
+    pub game: Handlers,
+    pub state: State,
+    rehearse: bool,
+}
+
+/// All that a [`Snapshot`](super::Snapshot) holds.
+#[derive(Clone)]
+pub(super) struct State {
+    pub shelf: Shelf,
+    pub now_ms: u64,
+    pub unheard: Vec<Unheard>,
+    /// The first reply for each account and id.
+    ids: BTreeMap<(String, String), Bytes>,
+    rng: SmallRng,
+    improvised: u64,
+}
+
+/// The rejection of a task that has nobody to answer, such as a scheduled one. A node would log it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Unheard {
+    /// The task's name.
+    pub task: String,
+    /// The world's clock when it ran.
+    pub at_ms: u64,
+    /// Why it changed nothing.
+    pub rejection: Rejection,
+}
+
+/// A task to be run.
+#[derive(Clone, Copy)]
+pub(super) struct Order<'a> {
+    pub name: &'a str,
+    pub args: &'a [u8],
+    pub caller: &'a str,
+    pub origin: Origin,
+}
+
+impl Stage {
+    #[track_caller]
+    pub fn new(game: Handlers, Options { seed, now_ms, rehearse }: Options) -> Stage {
+        let (shelf, rng) = (Shelf::default(), SmallRng::seed_from_u64(seed));
+        let state = State { shelf, now_ms, unheard: Vec::new(), ids: BTreeMap::new(), rng, improvised: 0 };
+        let mut stage = Stage { game, state, rehearse };
+        if let Err(rejection) = stage.run(Order { name: "", args: &[], caller: "", origin: Origin::NewWorld })
+        {
+            panic!("`on_new_world` was rejected, so nobody could ever log in: {rejection}");
+        }
+        stage
+    }
+
+    #[track_caller]
+    pub fn run(&mut self, Order { name, args, caller, origin }: Order<'_>) -> Result<Bytes, Rejection> {
+        let Stage { game, state, rehearse } = self;
+        let call = Call { name, args, caller, origin, now_ms: state.now_ms, seed: state.rng.random() };
+        let rehearsed = rehearse.then(|| rehearsal::rehearse(game, &call, &state.shelf));
+
+        let mut attempt = Attempt::new(&state.shelf, if *rehearse { Scene::Cached } else { Scene::Stored });
+        let outcome = host::caching_as_written(|| game.run(&call, &mut attempt));
+        if let Some(rehearsed) = rehearsed {
+            let name = if origin == Origin::NewWorld { "on_new_world" } else { name };
+            rehearsal::insist_on_same(name, &rehearsed, &outcome);
+        }
+        let effects = outcome?;
+        attempt.check_writes(&effects);
+        state.shelf.minted = attempt.minted;
+        Ok(state.commit(effects))
+    }
+
+    /// As `run`, for a task with the caller's own id.
+    #[track_caller]
+    pub fn run_once(&mut self, order: Order<'_>, id: String) -> Result<Bytes, Rejection> {
+        let id = (order.caller.to_owned(), id);
+        if let Some(first_reply) = self.state.ids.get(&id) {
+            return Ok(first_reply.clone());
+        }
+        let reply = self.run(order)?;
+        self.state.ids.insert(id, reply.clone());
+        Ok(reply)
+    }
+
+    /// As `run`, for a task whose answer goes to nobody.
+    #[track_caller]
+    pub fn run_unheard(&mut self, order: Order<'_>) {
+        if let Err(rejection) = self.run(order) {
+            // The test runner shows this if the test fails.
+            eprintln!("`{}` was rejected, with nobody to tell: {rejection}", order.name);
+            self.state.unheard.push(Unheard { task: order.name.into(), at_ms: self.state.now_ms, rejection });
+        }
+    }
+
+    /// Runs a test's own closure. It draws no number from the world's luck, so looking changes no later result.
+    pub fn improvise<R>(
+        &mut self,
+        task: impl FnOnce(&mut Tx<'_>) -> crate::Result<R>,
+    ) -> Result<R, Rejection> {
+        let Stage { game, state, .. } = self;
+        state.improvised += 1;
+        let (origin, now_ms, seed) = (Origin::Operator, state.now_ms, state.improvised);
+        let call = Call { name: "the test's closure", args: &[], caller: "", origin, now_ms, seed };
+        let mut attempt = Attempt::new(&state.shelf, Scene::Stored);
+        let (reply, effects) = host::caching_as_written(|| game.run_closure(&call, &mut attempt, task))?;
+        state.shelf.minted = attempt.minted;
+        state.commit(effects);
+        Ok(reply)
+    }
+
+    /// Moves the clock to `until_ms`, and stops at each timer on the way.
+    #[track_caller]
+    pub fn advance(&mut self, until_ms: u64) {
+        let mut at_once = 0;
+        while let Some((key, timer)) = self.state.take_due(until_ms) {
+            at_once = if timer.due_ms > self.state.now_ms { 1 } else { at_once + 1 };
+            assert!(
+                at_once <= MAX_TIMERS_AT_ONCE,
+                "{MAX_TIMERS_AT_ONCE} timers fired while the clock stood still, and `{}` is next: if it schedules \
+                 itself for ever, give it a delay with `schedule_after`",
+                timer.name
+            );
+            self.state.now_ms = self.state.now_ms.max(timer.due_ms);
+            self.fire(key, timer);
+        }
+        self.state.now_ms = until_ms;
+    }
+
+    #[track_caller]
+    fn fire(&mut self, key: Key, timer: Timer) {
+        let Timer { name, args, caller, .. } = &timer;
+        self.run_unheard(Order { name, args, caller, origin: Origin::Timer });
+        let cancelled_itself = self.state.shelf.objects.remove(&key).is_none();
+        let due_ms = timer.period_ms.and_then(|period_ms| timer.due_ms.checked_add(period_ms));
+        if let Some(due_ms) = due_ms.filter(|_| !cancelled_itself) {
+            self.state.shelf.write(key.clone(), Some(Timer { due_ms, ..timer }.to_value()));
+            self.state.set_alarm(key, due_ms);
+        }
+    }
+}
+
+impl State {
+    fn commit(&mut self, effects: Effects) -> Bytes {
+        effects.writes.into_iter().for_each(|(key, value)| self.shelf.write(key, value));
+        effects.alarms.into_iter().for_each(|(key, due_ms)| self.set_alarm(key, due_ms));
+        effects.reply
+    }
+
+    /// A cluster promises no order among timers that are due together, so the seed chooses one.
+    fn set_alarm(&mut self, key: Key, due_ms: u64) {
+        self.shelf.alarms.insert((due_ms, self.rng.random(), key));
+    }
+
+    fn take_due(&mut self, until_ms: u64) -> Option<(Key, Timer)> {
+        while self.shelf.alarms.first()?.0 <= until_ms {
+            let (due_ms, _, key) = self.shelf.alarms.pop_first()?;
+            let timer = self.shelf.objects.get(&key).and_then(Timer::from_value);
+            if let Some(timer) = timer.filter(|timer| timer.due_ms == due_ms) {
+                return Some((key, timer));
+            }
+        }
+        None
+    }
+}

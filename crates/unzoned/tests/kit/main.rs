@@ -1,0 +1,5 @@
+//! The test kit, as `docs/testing.md` specifies it.
+
+mod clock;
+mod objects;
+mod rehearsal;
