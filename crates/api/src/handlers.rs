@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::hooks::Hooks;
 use crate::host::{Call, Effects, Host, Logic, MAX_OBJECTS, Origin, Patience, Rejection};
+use crate::shape::{Shape, Signature};
 use crate::{Handler, Key, Result, Task, Tx, code, encoding, panics, reference, reject};
 
 type NewWorld = dyn Fn(&mut Tx<'_>) -> Result<()> + Send + Sync;
@@ -17,6 +18,7 @@ type NewWorld = dyn Fn(&mut Tx<'_>) -> Result<()> + Send + Sync;
 pub struct Handlers {
     tasks: BTreeMap<&'static str, Registered>,
     new_world: Option<Box<NewWorld>>,
+    messages: Vec<Shape>,
     pub(crate) hooks: Option<Hooks>,
 }
 
@@ -25,6 +27,7 @@ struct Registered {
     task: TypeId,
     attempt: fn(&Handlers, &Call<'_>, &mut dyn Host) -> Result<Effects>,
     decode: fn(&[u8]) -> Result<()>,
+    signature: fn() -> Signature,
     panics: AtomicU64,
 }
 
@@ -71,6 +74,17 @@ impl Handlers {
         self
     }
 
+    /// Names a type that handlers send as a message, so that clients' generated types include it.
+    pub fn message<T: schemars::JsonSchema>(mut self) -> Handlers {
+        self.messages.push(Shape::of::<T>());
+        self
+    }
+
+    /// The types that were named with [`Handlers::message`].
+    pub fn messages(&self) -> &[Shape] {
+        &self.messages
+    }
+
     /// The names of all tasks, in alphabetical order.
     pub fn names(&self) -> impl Iterator<Item = &'static str> {
         self.tasks.keys().copied()
@@ -90,6 +104,16 @@ impl Handlers {
         Ok((reply.expect("the closure has succeeded"), effects))
     }
 
+    /// The tasks that a player may send, or an operator, in alphabetical order.
+    pub fn signatures(&self, for_operators: bool) -> impl Iterator<Item = (&'static str, Signature)> {
+        let may_send = move |task: &Registered| {
+            matches!((task.audience, for_operators), (Audience::Everybody, _) | (Audience::Operators, true))
+        };
+        (self.tasks.iter())
+            .filter(move |(_, task)| may_send(task))
+            .map(|(&name, task)| (name, (task.signature)()))
+    }
+
     #[track_caller]
     fn register<T: Task>(mut self, audience: Audience) -> Handlers {
         let registered = Registered {
@@ -99,6 +123,7 @@ impl Handlers {
                 Tx::attempt(handlers, call, host, |tx| encoding::decode_arguments::<T>(call.args)?.run(tx))
             },
             decode: |args| encoding::decode_arguments::<T>(args).map(drop),
+            signature: T::signature,
             panics: AtomicU64::new(0),
         };
         assert!(

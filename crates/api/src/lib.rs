@@ -35,6 +35,7 @@ mod object;
 mod panics;
 mod random;
 mod reference;
+pub mod shape;
 mod task;
 mod timers;
 mod touched;
@@ -50,6 +51,7 @@ pub use object::{Object, ReadGuard, WriteGuard};
 pub use rand;
 pub use random::Random;
 pub use reference::{Name, Need, Ref};
+pub use schemars;
 pub use task::{Handler, Task};
 pub use timers::TimerHandle;
 pub use tx::Tx;
@@ -58,6 +60,8 @@ pub use unzoned_macros::{Object, task};
 /// What nearly every file of a game uses. Deriving `Serialize` also needs `serde` among its dependencies.
 pub mod prelude {
     pub use rand::Rng as _;
+    // The derive finds its crate by this name, so a game need not depend on it.
+    pub use schemars::{self, JsonSchema};
     pub use serde::{Deserialize, Serialize};
     pub use unzoned_macros::task;
 

@@ -3,6 +3,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::shape::Signature;
 use crate::{Result, Tx};
 
 /// A call of a task, with its arguments, that has not run yet: what `settle(lot)` returns if `settle` is
@@ -21,6 +22,9 @@ pub trait Task: Serialize + DeserializeOwned + 'static {
 
     /// Runs the handler now, as a part of `tx`. If it fails and you carry on, its changes so far remain.
     fn run(self, tx: &mut Tx<'_>) -> Result<Self::Reply>;
+
+    /// What the task takes and returns, for generating clients' types.
+    fn signature() -> Signature;
 }
 
 /// A function marked `#[task]`. `Arguments` is the tuple of its arguments' types, and is always inferred.

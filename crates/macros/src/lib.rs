@@ -3,6 +3,7 @@
 //! Neither adds a name to the module that uses it. Their compile errors are pinned in `crates/api/tests/ui`.
 
 mod object;
+mod shape;
 mod task;
 
 use proc_macro::TokenStream;

@@ -10,6 +10,8 @@ use syn::parse::Parser;
 use syn::spanned::Spanned;
 use syn::{Attribute, Error, FnArg, Ident, ItemFn, LitStr, Pat, Result, ReturnType, Signature, Type};
 
+use crate::shape;
+
 /// As many as `unzoned_api::Handler` is implemented for.
 const MAX_ARGUMENTS: usize = 12;
 const MAX_NAME_BYTES: usize = 64;
@@ -32,6 +34,8 @@ pub fn expand(options: TokenStream, mut handler: ItemFn) -> Result<TokenStream> 
     let types = arguments.iter().map(|argument| &argument.ty);
     let fields = arguments.iter().map(|Argument { serde, name, ty }| quote!(#(#serde)* #name: #ty));
     let reply = quote_spanned!(result.span()=> <#result as #api::__private::Outcome>::Reply);
+    let parameters = arguments.iter().map(|it| shape::parameter(&api, &it.name, &it.ty, &it.serde));
+    let (docs, reply_shape) = (shape::docs(&handler.attrs), shape::of(&api, &reply));
 
     let ItemFn { attrs, vis, mut sig, block } = handler;
     let function = std::mem::replace(&mut sig.ident, quote::format_ident!("__handler"));
@@ -51,6 +55,14 @@ pub fn expand(options: TokenStream, mut handler: ItemFn) -> Result<TokenStream> 
 
                 fn run(self, tx: &mut #api::Tx<'_>) -> #api::Result<Self::Reply> {
                     #api::__private::Outcome::into_result(__handler(tx, #(self.#names),*))
+                }
+
+                fn signature() -> #api::shape::Signature {
+                    #api::shape::Signature {
+                        docs: #docs,
+                        parameters: ::std::vec![#(#parameters),*],
+                        reply: #reply_shape,
+                    }
                 }
             }
 

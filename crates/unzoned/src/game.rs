@@ -41,7 +41,12 @@ impl Game {
         Game(self.0.on_new_world(handler))
     }
 
-    /// Does what the command line says: `dev`, `node`, `cluster` or `status`. Return the result from `main`.
+    /// Names a type that handlers send as a message, so that clients' generated types include it.
+    pub fn message<T: unzoned_api::schemars::JsonSchema>(self) -> Game {
+        Game(self.0.message::<T>())
+    }
+
+    /// Does what the command line says: `dev`, `node`, `cluster` and so on. Return the result from `main`.
     pub fn main(self) -> ExitCode {
         crate::cli::main(Arc::new(self.0))
     }

@@ -6,13 +6,14 @@
 mod lore;
 pub mod objects;
 pub mod operator;
+pub mod replies;
 mod size;
 pub mod tasks;
 mod turn;
 
 pub use lore::Lore;
 pub use size::Size;
-pub use turn::{Reply, Seen};
+pub use turn::Seen;
 
 use tasks::{auction, chat, combat, crafting, guilds, sailing, trade};
 use unzoned::Game;
@@ -42,4 +43,5 @@ pub fn game() -> Game {
         .operator(operator::seed)
         .operator(operator::finish_seeding)
         .operator(operator::survey)
+        .message::<chat::Said>()
 }

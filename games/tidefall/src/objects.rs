@@ -96,7 +96,7 @@ pub struct Item {
 
 /// The maker's account and a count. Counts 0 to 31 are in the maker's pack from the start, 32 is for an
 /// item that it puts up for auction, and what it crafts goes on from 33.
-#[derive(Serialize, Deserialize, Clone, Copy, Debug)]
+#[derive(Serialize, Deserialize, Clone, Copy, Debug, JsonSchema)]
 pub struct ItemId(pub u32, pub u32);
 
 #[derive(Object, Serialize, Deserialize, Clone, Debug)]

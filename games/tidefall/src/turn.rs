@@ -6,12 +6,10 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use serde::Serializer;
-use serde::ser::SerializeMap;
 use unzoned::prelude::*;
 use unzoned::{Key, ReadGuard, WriteGuard};
 
-use crate::objects::{ItemId, Piece};
+use crate::objects::Piece;
 
 /// The `rev` that a task found in each object that it touched.
 pub type Seen = BTreeMap<Key, u64>;
@@ -54,65 +52,8 @@ impl<'t, 'a> Turn<'t, 'a> {
         self.seen.take()
     }
 
-    /// Starts the task's reply. Add to it with [`Reply::with`].
-    pub fn reply(&self) -> Reply {
-        Reply { values: Vec::new(), seen: self.seen() }
-    }
-
     /// Returns the `rev` that the object had when the task first touched it.
     fn note(&self, key: &Key, rev: u64) -> u64 {
         *self.seen.borrow_mut().entry(key.clone()).or_insert(rev)
-    }
-}
-
-/// What every task returns, such as `{"hull": 992, "xp": 7, "seen": {"ship/3": 41, ...}}`.
-#[derive(Debug)]
-pub struct Reply {
-    values: Vec<(&'static str, Value)>,
-    seen: Seen,
-}
-
-impl Reply {
-    pub fn with(mut self, name: &'static str, value: impl Into<Value>) -> Reply {
-        self.values.push((name, value.into()));
-        self
-    }
-}
-
-impl Serialize for Reply {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut map = serializer.serialize_map(Some(self.values.len() + 1))?;
-        for (name, value) in &self.values {
-            map.serialize_entry(name, value)?;
-        }
-        map.serialize_entry("seen", &self.seen)?;
-        map.end()
-    }
-}
-
-/// Something that a task computed.
-#[derive(Debug, Serialize)]
-#[serde(untagged)]
-pub enum Value {
-    Number(u64),
-    Numbers(Vec<u64>),
-    Item(ItemId),
-}
-
-impl From<u64> for Value {
-    fn from(number: u64) -> Value {
-        Value::Number(number)
-    }
-}
-
-impl From<Vec<u64>> for Value {
-    fn from(numbers: Vec<u64>) -> Value {
-        Value::Numbers(numbers)
-    }
-}
-
-impl From<ItemId> for Value {
-    fn from(id: ItemId) -> Value {
-        Value::Item(id)
     }
 }

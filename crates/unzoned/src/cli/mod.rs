@@ -8,13 +8,14 @@ mod folder;
 mod login;
 mod ports;
 mod status;
+mod types;
 
 use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
 use clap::{Args, FromArgMatches, Parser, Subcommand};
-use unzoned_api::host::Logic;
+use unzoned_api::Handlers;
 use unzoned_node::{NodeArgs, NodeConfig};
 
 /// A game server, built on Unzoned
@@ -38,15 +39,18 @@ enum Command {
     Status(status::Status),
     /// Send one task as a player, and print its reply
     Call(call::Call),
+    /// Write the game's types for the TypeScript client
+    Types(types::Types),
 }
 
-pub(crate) fn main(logic: Arc<dyn Logic>) -> ExitCode {
+pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Dev(dev) => dev.run(logic),
         Command::Node(node) => unzoned_node::run(node.0, logic),
         Command::Cluster(command) => command.run(),
         Command::Status(status) => status.run(),
         Command::Call(call) => call.run(),
+        Command::Types(types) => types.run(&logic),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

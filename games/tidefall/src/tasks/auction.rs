@@ -7,11 +7,12 @@ use unzoned::prelude::*;
 
 use super::Amount;
 use crate::objects::{House, Lot, Pack, Player};
-use crate::turn::{Reply, Turn};
+use crate::replies::{Closing, Outbid};
+use crate::turn::Turn;
 
 /// Outbids the last bidder by `raise`. The lot holds the gold until somebody bids higher.
 #[task]
-pub fn bid(tx: &mut Tx, lot: Ref<Lot>, raise: Amount) -> Result<Reply> {
+pub fn bid(tx: &mut Tx, lot: Ref<Lot>, raise: Amount) -> Result<Outbid> {
     let turn = Turn::new(tx);
     let me = turn.my::<Player>();
     tx.prefetch([me.for_write(), lot.for_write()])?;
@@ -27,16 +28,16 @@ pub fn bid(tx: &mut Tx, lot: Ref<Lot>, raise: Amount) -> Result<Reply> {
     lot.price = lot.price.saturating_add(raise.get());
     let mut me = turn.write(me)?;
     me.pay(lot.price)?;
-    Ok(turn.reply().with("price", lot.price).with("gold", me.gold))
+    Ok(Outbid { price: lot.price, gold: me.gold, seen: turn.seen() })
 }
 
 /// Has the lot settled after a while. If this commits, that happens exactly once, whichever servers fail.
 #[task]
-pub fn close_lot(tx: &mut Tx, lot: Ref<Lot>, after_ms: u64) -> Result<Reply> {
+pub fn close_lot(tx: &mut Tx, lot: Ref<Lot>, after_ms: u64) -> Result<Closing> {
     let turn = Turn::new(tx);
     let price = turn.read(&lot)?.price;
     tx.schedule_after(Duration::from_millis(after_ms), settle(lot))?;
-    Ok(turn.reply().with("price", price))
+    Ok(Closing { price, seen: turn.seen() })
 }
 
 /// Closes an open lot: the item to the winner, the fee to the house, and the rest to the seller.

@@ -3,12 +3,13 @@
 use unzoned::prelude::*;
 
 use crate::objects::{Sector, Ship};
-use crate::turn::{Reply, Turn};
+use crate::replies::Spoken;
+use crate::turn::Turn;
 
 const MAX_CHARACTERS: usize = 200;
 
 /// What a sector's channel carries.
-#[derive(Serialize, Deserialize, Clone, Debug)]
+#[derive(Serialize, Deserialize, Clone, Debug, JsonSchema)]
 pub struct Said {
     pub from: Ref<Ship>,
     pub text: String,
@@ -16,7 +17,7 @@ pub struct Said {
 
 /// Speaks to every player in the caller's sector who has chat on.
 #[task]
-pub fn say(tx: &mut Tx, text: String) -> Result<Reply> {
+pub fn say(tx: &mut Tx, text: String) -> Result<Spoken> {
     if !(1..=MAX_CHARACTERS).contains(&text.chars().count()) {
         return Err(reject!("say between 1 and {MAX_CHARACTERS} characters"));
     }
@@ -24,7 +25,7 @@ pub fn say(tx: &mut Tx, text: String) -> Result<Reply> {
     let from = turn.my::<Ship>();
     let ship = turn.read(&from)?;
     tx.send(ship.sector.key().as_str(), &Said { from, text })?;
-    Ok(turn.reply())
+    Ok(Spoken { seen: turn.seen() })
 }
 
 /// Takes the caller from one sector's channel to another's.

@@ -3,23 +3,24 @@
 use unzoned::prelude::*;
 
 use crate::objects::{Boss, Player, Ship};
-use crate::turn::{Reply, Turn};
+use crate::replies::{Raided, Raked, Struck};
+use crate::turn::Turn;
 
 const MAX_TARGETS: usize = 8;
 const XP_FOR_A_KILL: u64 = 1_000;
 
 /// Fires on another player's ship.
 #[task]
-pub fn strike(tx: &mut Tx, target: Ref<Ship>) -> Result<Reply> {
+pub fn strike(tx: &mut Tx, target: Ref<Ship>) -> Result<Struck> {
     let turn = Turn::new(tx);
     let xp = turn.write(turn.my::<Player>())?.earn_xp(1);
     let hull = fire(&turn, &target)?;
-    Ok(turn.reply().with("hull", hull).with("xp", xp))
+    Ok(Struck { hull, xp, seen: turn.seen() })
 }
 
 /// Fires on several ships at the same instant.
 #[task]
-pub fn broadside(tx: &mut Tx, targets: Vec<Ref<Ship>>) -> Result<Reply> {
+pub fn broadside(tx: &mut Tx, targets: Vec<Ref<Ship>>) -> Result<Raked> {
     if !(1..=MAX_TARGETS).contains(&targets.len()) {
         return Err(reject!("a broadside takes 1 to {MAX_TARGETS} targets, not {}", targets.len()));
     }
@@ -33,12 +34,12 @@ pub fn broadside(tx: &mut Tx, targets: Vec<Ref<Ship>>) -> Result<Reply> {
         }
         hulls.push(fire(&turn, target)?);
     }
-    Ok(turn.reply().with("hulls", hulls).with("xp", xp))
+    Ok(Raked { hulls, xp, seen: turn.seen() })
 }
 
 /// Fires on a boss. Exactly one player lands the killing blow.
 #[task]
-pub fn hit_boss(tx: &mut Tx, boss: Ref<Boss>) -> Result<Reply> {
+pub fn hit_boss(tx: &mut Tx, boss: Ref<Boss>) -> Result<Raided> {
     let turn = Turn::new(tx);
     let mut me = turn.write(turn.my::<Player>())?;
     let guns = turn.read(turn.my::<Ship>())?.guns;
@@ -51,7 +52,7 @@ pub fn hit_boss(tx: &mut Tx, boss: Ref<Boss>) -> Result<Reply> {
         boss.kills += 1;
         boss.hp = Boss::FULL_HP;
     }
-    Ok(turn.reply().with("hp", boss.hp).with("xp", me.xp))
+    Ok(Raided { hp: boss.hp, xp: me.xp, seen: turn.seen() })
 }
 
 /// Returns the hull that the target has left.

@@ -4,11 +4,12 @@ use unzoned::prelude::*;
 
 use super::Amount;
 use crate::objects::{Pack, Player, Ship};
-use crate::turn::{Reply, Turn};
+use crate::replies::{Bought, Inspected};
+use crate::turn::Turn;
 
 /// Buys the seller's newest item. The gold and the item change hands together, or not at all.
 #[task]
-pub fn buy(tx: &mut Tx, seller: Ref<Player>, price: Amount) -> Result<Reply> {
+pub fn buy(tx: &mut Tx, seller: Ref<Player>, price: Amount) -> Result<Bought> {
     let turn = Turn::new(tx);
     turn.not_mine(&seller)?;
     let (me, my_pack, their_pack) = (turn.my::<Player>(), turn.my::<Pack>(), seller.sibling::<Pack>());
@@ -21,12 +22,12 @@ pub fn buy(tx: &mut Tx, seller: Ref<Player>, price: Amount) -> Result<Reply> {
     let item =
         turn.write(their_pack)?.items.pop_back().ok_or_else(|| reject!("{seller} has nothing to sell"))?;
     turn.write(my_pack)?.stow(item);
-    Ok(turn.reply().with("gold", me.gold).with("item", item.id))
+    Ok(Bought { gold: me.gold, item: item.id, seen: turn.seen() })
 }
 
 /// Looks at another player. All four figures are from the same instant.
 #[task]
-pub fn inspect(tx: &mut Tx, target: Ref<Player>) -> Result<Reply> {
+pub fn inspect(tx: &mut Tx, target: Ref<Player>) -> Result<Inspected> {
     let turn = Turn::new(tx);
     turn.not_mine(&target)?;
     let (ship, pack) = (target.sibling::<Ship>(), target.sibling::<Pack>());
@@ -34,10 +35,5 @@ pub fn inspect(tx: &mut Tx, target: Ref<Player>) -> Result<Reply> {
 
     let (player, ship, pack) = (turn.read(target)?, turn.read(ship)?, turn.read(pack)?);
     let items = pack.items.len() as u64;
-    Ok(turn
-        .reply()
-        .with("gold", player.gold)
-        .with("xp", player.xp)
-        .with("hull", ship.hull)
-        .with("items", items))
+    Ok(Inspected { gold: player.gold, xp: player.xp, hull: ship.hull, items, seen: turn.seen() })
 }

@@ -1,0 +1,109 @@
+use std::collections::BTreeMap;
+
+use super::{PRELUDE, generate};
+use crate::Handlers;
+use crate::prelude::*;
+
+#[derive(Object, Serialize, Deserialize, Clone, JsonSchema)]
+struct Ship {
+    /// In knots.
+    #[serde(default)]
+    speed: f32,
+    escort: Option<Ref<Ship>>,
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+enum Order {
+    Anchor,
+    Follow(Ref<Ship>),
+    Patrol { route: Vec<(i32, i32)> },
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(tag = "how")]
+enum Outcome {
+    Obeyed(Ship),
+    Mutinied { votes: BTreeMap<u32, u64> },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Secret;
+
+/// Tells a ship what to do.
+#[task]
+fn command(
+    _tx: &mut Tx,
+    #[serde(rename = "ship")] _flagship: Ref<Ship>,
+    order: Order,
+    #[serde(default)] pay: u64,
+    note: Option<String>,
+) -> Result<Outcome> {
+    let _ = (order, pay, note);
+    Ok(Outcome::Mutinied { votes: BTreeMap::new() })
+}
+
+#[task]
+fn refit(_tx: &mut Tx, ship: Ship) -> Result<Ship> {
+    Ok(ship)
+}
+
+#[task(name = "whisper-back")]
+fn whisper(_tx: &mut Tx) -> Result<Vec<Secret>> {
+    Ok(Vec::new())
+}
+
+/// The generated types on one line.
+fn types(handlers: &Handlers, for_operators: bool) -> String {
+    generate(handlers, for_operators).text[PRELUDE.len()..].split_whitespace().collect::<Vec<_>>().join(" ")
+}
+
+#[track_caller]
+fn check(handlers: Handlers, expected: &[&str]) {
+    let types = types(&handlers, false);
+    expected.iter().for_each(|part| assert!(types.contains(part), "`{part}` is not in: {types}"));
+}
+
+#[test]
+fn arguments_follow_their_serde_attributes() {
+    let expected = r#"/** Tells a ship what to do. */ command: { args: { ship: Ref<"ship">; order: Order; pay?: Int64; note?: string | null; }; reply: Outcome; };"#;
+    check(Handlers::new().task(command), &[expected]);
+}
+
+#[test]
+fn enums_are_unions_in_serdes_own_representation() {
+    check(
+        Handlers::new().task(command),
+        &[
+            r#"type Order = "anchor" | { follow: Ref<"ship">; } | { patrol: { route: Array<[number, number]>; }; };"#,
+            r#"type Outcome = (Ship) & ({ how: "Obeyed"; }) | { how: "Mutinied"; votes: { [key: string]: Int64 }; };"#,
+        ],
+    );
+}
+
+#[test]
+fn a_field_that_may_be_left_out_still_always_comes_back() {
+    check(
+        Handlers::new().task(refit),
+        &[
+            "args: { ship: ShipInput; }; reply: Ship;",
+            r#"type Ship = { escort: Ref<"ship"> | null; /** In knots. */ speed: number; };"#,
+            r#"type ShipInput = { escort?: Ref<"ship"> | null; /** In knots. */ speed?: number; };"#,
+        ],
+    );
+}
+
+#[test]
+fn a_type_without_a_schema_is_unknown_and_is_named_in_a_warning() {
+    let handlers = Handlers::new().task(whisper);
+    assert!(generate(&handlers, false).undescribed.first().is_some_and(|rust| rust.ends_with("Secret>")));
+    check(handlers, &[r#""whisper-back": { args: Record<never, never>; reply: unknown; };"#]);
+}
+
+#[test]
+fn a_client_learns_only_of_tasks_that_it_may_send() {
+    let handlers = Handlers::new().operator(refit).scheduled(whisper);
+    assert!(!types(&handlers, false).contains("refit"));
+    assert!(types(&handlers, true).contains("refit"));
+    assert!(!types(&handlers, true).contains("whisper"));
+}
