@@ -32,9 +32,9 @@ impl Trial {
         let cluster = Cluster::new(testbed.to_str().unwrap());
         cluster.up(&["--cells-per-node", "2", "--", "--gateways", "1"]).await;
         let nodes = cluster.file().nodes;
-        let core = (std::thread::available_parallelism().unwrap().get() - 1).to_string();
         for node in nodes.iter().filter(|_| pinned) {
-            Program::new(["taskset", "--all-tasks", "-cp", &core, &node.pid.to_string()]).succeeds().await;
+            let (core, pid) = (last_core(), node.pid.to_string());
+            Program::new(["taskset", "--all-tasks", "-cp", &core, &pid]).succeeds().await;
         }
         let urls: Vec<String> = nodes.into_iter().map(|node| node.url).collect();
         let crowd = Crowd::gather(&urls, players, task).await;
@@ -122,6 +122,13 @@ impl Trial {
         });
         (counted, statuses.iter().filter_map(|status| status["rss_bytes"].as_u64()).max().unwrap_or(0))
     }
+}
+
+/// Of those that this process may use.
+fn last_core() -> String {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let cores = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap();
+    cores.trim().rsplit([',', '-']).next().unwrap().into()
 }
 
 /// The 50th and 99th percentiles, in milliseconds.
