@@ -8,7 +8,7 @@
 use unzoned_api::Key;
 use unzoned_cell::request::{self, Identity, Outcome, Request, Response, SESSION_KIND, Seq, Work};
 use unzoned_cell::{CellId, Now, Time};
-use unzoned_protocol::{ClientMessage, Malformed, ServerMessage, Task, code};
+use unzoned_protocol::{ClientMessage, Malformed, Numbers, ServerMessage, Task, code};
 
 use crate::context::{Context, Load};
 use crate::flight::Flight;
@@ -135,6 +135,11 @@ impl Connection {
                 context.error(self.id, code::NOT_OPEN, "send `open` or `resume` before any task");
             }
         }
+    }
+
+    pub fn refuse_unread(&mut self, task: Numbers, is_late: bool, context: &mut Context) -> bool {
+        let Phase::Open(session) = &mut self.phase else { return false };
+        session.refuse_unread(self.id, task, is_late, context)
     }
 
     pub fn handle_response(&mut self, now: Now, response: Response, context: &mut Context) {

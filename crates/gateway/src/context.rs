@@ -49,6 +49,7 @@ impl Context {
         (2 * self.limiter.latency()).clamp(least, 4 * least)
     }
 
+    #[inline]
     pub fn say(&mut self, id: ConnectionId, message: ServerMessage) {
         self.clients.push((id, ToClient::Message(message)));
     }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -10,7 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use unzoned_cell::packet::LeaderNews;
 use unzoned_cell::request::{self, Response};
 use unzoned_cell::{CellId, GatewayId, Layout, Now, Time};
-use unzoned_protocol::{ClientMessage, Malformed, code};
+use unzoned_protocol::{ClientMessage, Malformed, Numbers, code};
 
 use crate::cells::Cells;
 use crate::connection::Connection;
@@ -125,6 +126,15 @@ impl Gateway {
         self.with(now, id, |connection, context| connection.handle_message(now, message, context));
     }
 
+    /// Refuses a task by its numbers alone, if they are reason enough, as most are in an overload. If this
+    /// returns false it has done nothing, and the whole task is due to [`Gateway::handle_message`].
+    ///
+    /// A task `is_late` if the driver has been too busy to read it in time.
+    pub fn refuse_unread(&mut self, id: ConnectionId, task: Numbers, is_late: bool) -> bool {
+        let Some(Scheduled { connection, .. }) = self.connections.get_mut(&id) else { return false };
+        connection.refuse_unread(task, is_late, &mut self.context)
+    }
+
     /// The client sent a frame that could not be decoded.
     pub fn handle_malformed(&mut self, now: Now, id: ConnectionId, malformed: Malformed) {
         self.with(now, id, |connection, context| connection.handle_malformed(malformed, context));
@@ -147,7 +157,11 @@ impl Gateway {
     pub fn poll(&mut self, now: Now, output: &mut Output) -> Option<Time> {
         self.run_due(now);
         self.context.cells.flush(&mut output.packets);
-        output.clients.append(&mut self.context.clients);
+        if output.clients.is_empty() {
+            std::mem::swap(&mut output.clients, &mut self.context.clients);
+        } else {
+            output.clients.append(&mut self.context.clients);
+        }
         if self.due.is_empty() { self.alarms.first().map(|&(at, _)| at) } else { Some(now.time) }
     }
 
@@ -181,6 +195,11 @@ impl Gateway {
         }
     }
 
+    /// The longest pause that `busy` now asks for. It is long while refusals are many.
+    pub fn pause(&self) -> Duration {
+        self.context.pause.length()
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.context.counters
     }
@@ -196,7 +215,8 @@ impl Gateway {
         }
     }
 
-    /// Every change to a connection goes through here, so the totals and the schedule cannot drift from it.
+    /// Every change to what a connection holds or awaits goes through here, so the totals and the schedule
+    /// cannot drift from it.
     fn with(&mut self, now: Now, id: ConnectionId, change: impl FnOnce(&mut Connection, &mut Context)) {
         let Some(Scheduled { connection, alarm, is_due }) = self.connections.get_mut(&id) else { return };
         let (load, was_flying) = (connection.load(), connection.is_flying());

@@ -88,6 +88,10 @@ impl Line {
         self.ack = self.ack.max(ack.min(self.finished));
     }
 
+    pub fn next(&self) -> Seq {
+        self.next
+    }
+
     pub fn arrive(&mut self, seq: Seq) -> Standing {
         if seq >= self.next {
             return if seq == self.next { Standing::Next } else { Standing::OutOfTurn };

@@ -33,6 +33,10 @@ impl Pause {
         Pause { length: RETRY_AFTER, window_began: Time(0), refusals: 0, is_outage: false }
     }
 
+    pub fn length(&self) -> Duration {
+        self.length
+    }
+
     /// Counts a refusal, and says what it should ask for.
     pub fn refuse(&mut self, id: ConnectionId, reason: Event) -> Duration {
         self.refusals += 1;

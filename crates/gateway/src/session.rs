@@ -1,9 +1,11 @@
 //! A connection's open session: which tasks get in at the door, and what the client hears of them.
 
+use std::cmp::Ordering;
+
 use unzoned_api::Key;
 use unzoned_cell::request::{Seq, Task, Work};
 use unzoned_cell::{CellId, Now, Time};
-use unzoned_protocol::{ServerMessage, code};
+use unzoned_protocol::{Numbers, ServerMessage, code};
 
 use crate::context::Context;
 use crate::line::{Fate, Line, Standing};
@@ -47,6 +49,26 @@ impl Session {
                 self.line.admit(Task { seq, name, args, id: caller_id }, now.wall_us);
             }
         }
+    }
+
+    pub fn refuse_unread(
+        &mut self,
+        id: ConnectionId,
+        task: Numbers,
+        is_late: bool,
+        context: &mut Context,
+    ) -> bool {
+        // While its door is behind, the gateway lets little in, so that the time goes on catching up. It lets
+        // some in, or a crowd that is too large even to refuse would stop all work.
+        let sheds = is_late && context.load.moving_tasks >= context.config.min_in_flight;
+        let reason = match task.seq.cmp(&self.line.next()) {
+            Ordering::Greater => Event::BusyOutOfTurn,
+            Ordering::Equal if sheds => Event::BusyLate,
+            _ => return false,
+        };
+        self.line.acknowledge(task.ack);
+        context.busy(id, task.seq, reason);
+        true
     }
 
     fn lacks_room(&self, context: &Context) -> Option<Event> {

@@ -21,6 +21,8 @@ pub enum Event {
     BusyConnectionFull,
     /// `busy`, because an earlier task was missing or had been refused.
     BusyOutOfTurn,
+    /// `busy`, because the task had waited too long to be read.
+    BusyLate,
     /// `busy`, because the session's cell does not answer.
     BusyUnreachable,
     /// `busy`, because a cell said so.

@@ -1,11 +1,8 @@
 //! The private decoders, for the fuzz targets. Each reads from a slice, so no future ever waits.
 
-use std::io::{Cursor, Read, Write};
 use std::path::Path;
 
 use tokio::io::{join, sink};
-use tokio_tungstenite::tungstenite::WebSocket;
-use tokio_tungstenite::tungstenite::protocol::Role;
 use unzoned_cell::NodeId;
 use unzoned_cell::packet::Packet;
 use unzoned_control::ClusterId;
@@ -48,27 +45,9 @@ async fn peer_frames(mut stream: &[u8]) -> anyhow::Result<()> {
 /// Reads `stream` as a player's request to upgrade, and as the WebSocket that follows one.
 pub async fn player_stream(stream: &[u8]) -> bool {
     let upgraded = players::shake_hands(&mut join(stream, sink())).await.is_some();
-    let socket = Deaf(Cursor::new(stream));
-    let mut websocket = WebSocket::from_raw_socket(socket, Role::Server, Some(players::limits()));
-    upgraded | (std::iter::from_fn(|| websocket.read().ok()).count() > 0)
-}
-
-struct Deaf<R>(R);
-
-impl<R: Read> Read for Deaf<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
-        self.0.read(buffer)
-    }
-}
-
-impl<R> Write for Deaf<R> {
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> std::io::Result<()> {
-        Ok(())
-    }
+    let (mut reader, mut messages) = (players::frames::Reader::default(), 0);
+    _ = stream.to_vec().chunks_mut(100).try_for_each(|bytes| reader.read(bytes, |_, _| messages += 1));
+    upgraded | (messages > 0)
 }
 
 /// Reads, and then replaces, the note of which handler was running.

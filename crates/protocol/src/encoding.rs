@@ -68,22 +68,29 @@ impl Encoding {
 
     /// For JSON, the bytes are UTF-8.
     pub fn encode_server(self, message: &ServerMessage) -> Vec<u8> {
-        let frame = |kind| Frame::new(self, kind);
+        let mut bytes = Vec::with_capacity(128);
+        self.append_server(message, &mut bytes);
+        bytes
+    }
+
+    /// As [`Encoding::encode_server`], at the end of `bytes`.
+    pub fn append_server(self, message: &ServerMessage, bytes: &mut Vec<u8>) {
+        let frame = Frame::new(self, bytes);
         match message {
             ServerMessage::Opened { session, next } => {
-                frame("opened").field("session", session).field("next", next)
+                frame.kind("opened").field("session", session).field("next", next)
             }
             ServerMessage::Committed { seq, reply } => {
-                frame("committed").field("seq", seq).payload("reply", reply)
+                frame.kind("committed").field("seq", seq).payload("reply", reply)
             }
             ServerMessage::Rejected { seq, code, message } => {
-                frame("rejected").field("seq", seq).field("code", code).field("message", message)
+                frame.kind("rejected").field("seq", seq).field("code", code).field("message", message)
             }
             ServerMessage::Busy { seq, retry_after_ms } => {
-                frame("busy").field("seq", seq).field("retry_after_ms", retry_after_ms)
+                frame.kind("busy").field("seq", seq).field("retry_after_ms", retry_after_ms)
             }
             ServerMessage::Error { code, message } => {
-                frame("error").field("code", code).field("message", message)
+                frame.kind("error").field("code", code).field("message", message)
             }
         }
         .finish()
@@ -92,17 +99,18 @@ impl Encoding {
     /// Fails for a message that a gateway would not take.
     pub fn encode_client(self, message: &ClientMessage) -> Result<Vec<u8>, Malformed> {
         message.check()?;
-        let frame = |kind| Frame::new(self, kind);
-        let frame = match message {
-            ClientMessage::Open { token } => frame("open").field("token", token),
+        let mut bytes = Vec::with_capacity(128);
+        let frame = Frame::new(self, &mut bytes);
+        match message {
+            ClientMessage::Open { token } => frame.kind("open").field("token", token),
             ClientMessage::Resume { token, session } => {
-                frame("resume").field("token", token).field("session", session)
+                frame.kind("resume").field("token", token).field("session", session)
             }
-            ClientMessage::Watch { key } => frame("watch").field("key", key),
-            ClientMessage::Unwatch { key } => frame("unwatch").field("key", key),
+            ClientMessage::Watch { key } => frame.kind("watch").field("key", key),
+            ClientMessage::Unwatch { key } => frame.kind("unwatch").field("key", key),
             ClientMessage::Task(task) => {
                 payload::check(&task.args, MAX_DEPTH)?;
-                let frame = frame("task").field("seq", &task.seq).field("name", &task.name);
+                let frame = frame.kind("task").field("seq", &task.seq).field("name", &task.name);
                 let frame = frame.payload("args", &task.args).field("ack", &task.ack);
                 match &task.id {
                     Some(id) => frame.field("id", id),
@@ -111,6 +119,6 @@ impl Encoding {
             }
         }
         .finish();
-        if frame.len() > MAX_FRAME_BYTES { Err(Malformed::too_large()) } else { Ok(frame) }
+        if bytes.len() > MAX_FRAME_BYTES { Err(Malformed::too_large()) } else { Ok(bytes) }
     }
 }

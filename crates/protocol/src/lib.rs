@@ -8,9 +8,11 @@ mod fields;
 mod frame;
 mod message;
 mod payload;
+mod skim;
 
 pub use encoding::{Encoding, Malformed};
 pub use message::{ClientMessage, Seq, ServerMessage, Task, code};
+pub use skim::Numbers;
 
 /// The largest frame that a client may send.
 pub const MAX_FRAME_BYTES: usize = 256 << 10;

@@ -6,8 +6,11 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
-use unzoned_protocol::{ClientMessage, Encoding, MAX_DEPTH, MAX_FRAME_BYTES, Malformed, ServerMessage, Task};
+use unzoned_protocol::{
+    ClientMessage, Encoding, MAX_DEPTH, MAX_FRAME_BYTES, Malformed, Numbers, ServerMessage, Task,
+};
 
 fn msgpack(value: &impl Serialize) -> Bytes {
     rmp_serde::to_vec_named(value).unwrap().into()
@@ -67,6 +70,41 @@ fn both_encodings_read_the_same_messages() {
                 Ok(message.clone())
             );
         }
+    }
+}
+
+#[test]
+fn only_a_task_is_skimmed() {
+    let cases = [
+        (json!({"type": "task", "seq": 3, "name": "pay"}), Some(Numbers { seq: 3, ack: 0 })),
+        (
+            json!({"type": "task", "seq": 300, "ack": 2, "args": {"seq": 5}}),
+            Some(Numbers { seq: 300, ack: 2 }),
+        ),
+        (json!({"type": "open", "seq": 3, "token": "t"}), None),
+        (json!({"type": "task", "seq": -3}), None),
+        (json!({"type": "task"}), None),
+        (json!({"seq": 3}), None),
+        (json!(["task", 3, 2]), None),
+    ];
+    for (frame, expected) in cases {
+        assert_eq!(Encoding::Json.skim_task(frame.to_string().as_bytes()), expected);
+        assert_eq!(Encoding::MessagePack.skim_task(&msgpack(&frame)), expected);
+    }
+}
+
+#[test]
+fn arguments_end_where_another_decoder_says_that_they_do() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for marker in (0..=u8::MAX).cycle().take(256 * 200) {
+        let small =
+            (0..MAX_DEPTH).map(|_| if rng.random_bool(0.9) { rng.random_range(0..2) } else { rng.random() });
+        let value = Vec::from_iter([marker].into_iter().chain(small));
+        let mut rest = &value[..];
+        let is_whole = rmp_serde::from_read::<_, IgnoredAny>(&mut rest).is_ok();
+        let args = &value[..value.len() - if is_whole { rest.len() } else { 0 }];
+        let frame = [b"\x84\xa4type\xa4task\xa3seq\x01\xa4name\xa1a\xa4args", args].concat();
+        assert_eq!(Encoding::MessagePack.decode_client(&frame).is_ok(), is_whole, "{args:x?}");
     }
 }
 
@@ -178,6 +216,12 @@ fn mangled_frames_never_panic() {
             }
             frame.truncate(rng.random_range(0..4 * whole.len()));
             _ = (encoding.decode_client(&frame), encoding.decode_server(&frame));
+            if let (Some(skimmed), Ok(message)) = (encoding.skim_task(&frame), encoding.decode_client(&frame))
+            {
+                assert!(
+                    matches!(message, ClientMessage::Task(Task { seq, ack, .. }) if skimmed == Numbers { seq, ack })
+                );
+            }
             reply_in_json(frame.into());
         }
     }

@@ -11,7 +11,7 @@ use unzoned_cell::Config;
 use unzoned_client::session::{Action, Session};
 use unzoned_client::{Call, Timeouts};
 use unzoned_gateway::{ConnectionId, ToClient};
-use unzoned_protocol::{ClientMessage, Encoding, NO_ARGS, ServerMessage};
+use unzoned_protocol::{ClientMessage, Encoding, NO_ARGS, Numbers, ServerMessage};
 
 use crate::rig::{Disks, Rig};
 use crate::{game, parts};
@@ -25,6 +25,7 @@ pub fn websocket(input: &[u8]) -> bool {
 pub fn frames(input: &[u8]) -> bool {
     let mut understood = false;
     for encoding in Encoding::ALL {
+        let skimmed = encoding.skim_task(input);
         if let Ok(message) = encoding.decode_client(input) {
             understood = true;
             // Spelling out the defaults can take a frame over the limit.
@@ -34,6 +35,9 @@ pub fn frames(input: &[u8]) -> bool {
             if let ClientMessage::Task(task) = message {
                 // A handler may echo its arguments.
                 check_spelling(&ServerMessage::Committed { seq: task.seq, reply: task.args });
+                assert!(skimmed.is_none_or(|it| it == Numbers { seq: task.seq, ack: task.ack }));
+            } else {
+                assert_eq!(skimmed, None);
             }
         }
         if let Ok(message) = encoding.decode_server(input) {

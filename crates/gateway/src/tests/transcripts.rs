@@ -9,7 +9,7 @@ use unzoned_api::Key;
 use unzoned_cell::packet::LeaderNews;
 use unzoned_cell::request::{Outcome, Response, SESSION_KIND, Work};
 use unzoned_cell::{CellId, NodeId};
-use unzoned_protocol::{ClientMessage, ServerMessage};
+use unzoned_protocol::{ClientMessage, Numbers, ServerMessage};
 
 use super::{at_ms, gateway, layout, task};
 use crate::{Config, ConnectionId, Gateway, Output, Status, ToClient};
@@ -37,6 +37,12 @@ impl Scene {
             ["watch"] => say(ClientMessage::Watch { key: "ship/7".into() }),
             ["task", seq, "ack", ack] => say(task(n(seq), n(ack))),
             ["task", ref seqs @ ..] => seqs.iter().for_each(|seq| say(task(n(seq), 0))),
+            [how @ ("skimmed" | "late"), seq, ref rest @ ..] => {
+                let (seq, ack) = (n(seq), rest.last().map_or(0, |ack| n(ack)));
+                if !self.gateway.refuse_unread(ID, Numbers { seq, ack }, how == "late") {
+                    self.gateway.handle_message(now, ID, task(seq, ack));
+                }
+            }
             ["wait", ms] => self.now_ms += n(ms),
             ["disconnect"] => self.gateway.handle_disconnected(now, ID),
             ["isolated"] => self.gateway.set_cut_off(now, true),
@@ -100,7 +106,8 @@ impl Scene {
 #[track_caller]
 fn check(transcript: &str) {
     let keep_alive = Duration::from_secs(60);
-    let config = Config { request_tasks: 4, connection_tasks: 6, keep_alive, ..Config::default() };
+    let config =
+        Config { request_tasks: 4, connection_tasks: 6, min_in_flight: 2, keep_alive, ..Config::default() };
     let mut scene = Scene { gateway: gateway(config), now_ms: 1000, number: 0, session_at: CellId(0) };
     scene.gateway.handle_connected(at_ms(1000), ID);
     for line in transcript.lines().filter(|line| !line.trim().is_empty()) {
@@ -244,6 +251,19 @@ transcripts! {
         #1 busy 0       =>
         wait 100        => c? #2 open
         wait 3900       => error unavailable, close"
+
+    check_open a_task_that_is_refused_by_its_numbers_still_acknowledges "
+        skimmed 1               => c0 #2 [1]
+        skimmed 1, skimmed 3    => busy 3
+        #2 finished 1           => committed 1, committed 1
+        skimmed 4 ack 1         => busy 4
+        skimmed 2               => c0 #3 [2] ack 1"
+
+    check_open only_a_few_late_tasks_are_let_in_and_none_that_may_run_gets_busy "
+        late 1, late 2, late 3, late 4  => busy 3, busy 4, c0 #2 [1 2]
+        late 2                          =>
+        skimmed 3                       =>
+        #2 finished 1, #2 finished 2    => committed 1, committed 2, committed 2, c0 #3 [3]"
 
     check tasks_may_follow_an_open_without_waiting "
         open dev:1, task 1 2    => c0 #1 open

@@ -7,65 +7,46 @@
 //! A closing connection still reads, and discards. To close a socket with unread input is to reset it,
 //! and then the client may never see the error that says why.
 
-use std::io::{self, ErrorKind::WouldBlock};
-use std::net::Shutdown;
 use std::time::Duration;
 
 use mio::event::Event;
 use mio::net::TcpStream;
-use tokio_tungstenite::tungstenite::error::ProtocolError;
-use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
-use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig};
-use tokio_tungstenite::tungstenite::{Error, Message, WebSocket};
 use unzoned_cell::Time;
-use unzoned_protocol::{
-    ClientMessage, Encoding, MAX_FRAME_BYTES, MAX_UNACKNOWLEDGED, Malformed, ServerMessage, code,
-};
+use unzoned_protocol::{Encoding, MAX_FRAME_BYTES, Malformed, ServerMessage, code};
 
-use super::socket::Socket;
+use super::conduct::Conduct;
+use super::frames::{self, End, Kind, Reader};
+use super::socket::{Gone, Socket};
 
 /// A client with this much waiting for it is disconnected.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
 /// So is one that takes nothing of its backlog for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// This much is written without waiting for the end of the round.
+const WRITE_BYTES: usize = 64 << 10;
+/// Room for a few answers, so that the buffer seldom has to grow.
+const FIRST_BUFFER_BYTES: usize = 512;
+const NORMAL_CLOSURE: u16 = 1000;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A client that is refused this often within a second is not read for the rest of it. One that heeds `busy`
-/// can have no more tasks out than half of this, so only a flood is slowed, and TCP holds it back for us.
-const MAX_REFUSALS: u64 = 2 * MAX_UNACKNOWLEDGED;
-const REFUSALS_WITHIN: Duration = Duration::from_secs(1);
 
-pub fn limits() -> WebSocketConfig {
-    WebSocketConfig::default()
-        .read_buffer_size(2 << 10)
-        .write_buffer_size(64 << 10)
-        .max_write_buffer_size(MAX_BACKLOG_BYTES)
-        .max_frame_size(Some(MAX_FRAME_BYTES))
-        .max_message_size(Some(MAX_FRAME_BYTES))
-}
-
-pub enum Received {
-    Message(ClientMessage),
+pub enum Received<'a> {
+    /// Of the type that its encoding takes, and not yet decoded.
+    Frame(Encoding, &'a [u8]),
     Malformed(Malformed),
     /// The client has said goodbye, or has been told why it must go. The connection is closing.
     Ended,
 }
 
-/// The connection is of no more use.
-pub struct Gone;
-
 pub struct Connection {
-    websocket: WebSocket<Socket>,
+    socket: Socket,
+    reader: Reader,
     encoding: Encoding,
-    /// What [`Socket::written_bytes`] will be, at least, once all is sent.
-    queued_bytes: u64,
+    unsent: Vec<u8>,
     /// Since when the client has taken nothing, and what it had taken by then.
     stalled: Option<(Time, u64)>,
     closing_since: Option<Time>,
-    /// How often it has been refused, and when that count ends.
-    refusals: (u64, Time),
-    /// Whether it has been refused since it was last read.
-    pub was_refused: bool,
-    /// Whether it is in its shard's list of connections to read, and in that of those to flush.
+    pub conduct: Conduct,
+    /// Whether it is in one of its shard's lists of connections to read, and in that of those to flush.
     pub to_read: bool,
     pub to_flush: bool,
 }
@@ -73,82 +54,61 @@ pub struct Connection {
 impl Connection {
     pub fn new(stream: TcpStream, encoding: Encoding) -> Connection {
         Connection {
-            websocket: WebSocket::from_raw_socket(Socket::new(stream), Role::Server, Some(limits())),
+            socket: Socket::new(stream),
+            reader: Reader::default(),
             encoding,
-            queued_bytes: 0,
+            unsent: Vec::new(),
             stalled: None,
             closing_since: None,
-            refusals: (0, Time(0)),
-            was_refused: false,
+            conduct: Conduct::default(),
             to_read: false,
             to_flush: false,
         }
     }
 
-    pub fn handle_event(&mut self, event: &Event) {
-        self.websocket.get_mut().handle_event(event);
+    pub fn handle_event(&mut self, now: Time, event: &Event) {
+        if !self.socket.readable {
+            self.conduct.unread_since = now;
+        }
+        self.socket.handle_event(event);
     }
 
     pub fn is_readable(&self) -> bool {
-        self.websocket.get_ref().readable
+        self.socket.readable
     }
 
-    pub fn note_refusal(&mut self, now: Time) {
-        self.was_refused = true;
-        let (count, until) = self.refusals;
-        self.refusals = if now < until { (count + 1, until) } else { (1, now + REFUSALS_WITHIN) };
-    }
-
-    pub fn is_flooding(&self, now: Time) -> bool {
-        self.refusals.0 >= MAX_REFUSALS && now < self.refusals.1
-    }
-
-    /// Reads one turn's worth.
-    pub fn read(&mut self, now: Time, mut receive: impl FnMut(Received)) -> Result<(), Gone> {
-        self.was_refused = false;
-        self.websocket.get_mut().start_turn();
-        while self.closing_since.is_none() {
-            let farewell = match self.websocket.read() {
-                Ok(Message::Close(_)) => None,
-                Ok(frame) => {
-                    self.decode(&frame).map(&mut receive);
-                    continue;
-                }
-                Err(Error::Capacity(_)) => {
-                    let advice =
-                        format!("a frame may have at most {MAX_FRAME_BYTES} bytes: send less at once");
-                    Some(ServerMessage::error(code::TOO_LARGE, advice))
-                }
-                Err(Error::Protocol(ProtocolError::ResetWithoutClosingHandshake)) => return Err(Gone),
-                Err(error @ (Error::Protocol(_) | Error::Utf8(_))) => {
-                    Some(ServerMessage::error(code::MALFORMED, format!("{error}. Connect again")))
-                }
-                Err(error) => return unless_blocked(&error),
-            };
-            farewell.map_or(Ok(()), |error| self.send(&error))?;
-            self.close(now);
-            receive(Received::Ended);
+    /// Reads at most one `buffer` full.
+    pub fn read(
+        &mut self,
+        now: Time,
+        buffer: &mut [u8],
+        mut receive: impl FnMut(Received),
+    ) -> Result<(), Gone> {
+        let bytes = self.socket.read(buffer)?;
+        if self.closing_since.is_some() {
+            return Ok(());
         }
-        match io::copy(self.websocket.get_mut(), &mut io::sink()) {
-            Err(error) if error.kind() == WouldBlock => Ok(()),
-            _ => Err(Gone),
+        let read = self.reader.read(bytes, |kind, frame| match kind {
+            Kind::Ping => frames::write(&mut self.unsent, Kind::Pong, |bytes| bytes.extend(frame)),
+            Kind::Pong => {}
+            _ if kind == kind_of(self.encoding) => receive(Received::Frame(self.encoding, frame)),
+            Kind::Text => receive(wrong_type(self.encoding, "binary")),
+            _ => receive(wrong_type(self.encoding, "text")),
+        });
+        let Err(end) = read else { return self.limit_backlog() };
+        match end {
+            End::Closed => {}
+            End::TooLarge => {
+                let advice = format!("a frame may have at most {MAX_FRAME_BYTES} bytes: send less at once");
+                self.send(&ServerMessage::error(code::TOO_LARGE, advice))?;
+            }
+            End::Broken(why) => {
+                self.send(&ServerMessage::error(code::MALFORMED, format!("{why}. Connect again")))?
+            }
         }
-    }
-
-    /// `None` for pings and pongs, which the WebSocket deals with.
-    fn decode(&self, frame: &Message) -> Option<Received> {
-        let wrong_type = |expected: &str| {
-            let message = format!("{} takes {expected} frames", self.encoding.subprotocol());
-            Err(Malformed { code: code::MALFORMED, message })
-        };
-        let decoded = match (frame, self.encoding) {
-            (Message::Text(text), Encoding::Json) => self.encoding.decode_client(text.as_bytes()),
-            (Message::Binary(bytes), Encoding::MessagePack) => self.encoding.decode_client(bytes),
-            (Message::Binary(_), Encoding::Json) => wrong_type("text"),
-            (Message::Text(_), Encoding::MessagePack) => wrong_type("binary"),
-            _ => return None,
-        };
-        Some(decoded.map_or_else(Received::Malformed, Received::Message))
+        self.close(now);
+        receive(Received::Ended);
+        Ok(())
     }
 
     /// Queues a message, for the next [`Connection::flush`].
@@ -156,44 +116,46 @@ impl Connection {
         if self.closing_since.is_some() {
             return Ok(());
         }
-        let bytes = self.encoding.encode_server(message);
-        self.queued_bytes =
-            self.queued_bytes.max(self.websocket.get_ref().written_bytes) + bytes.len() as u64;
-        let frame = match self.encoding {
-            Encoding::Json => Message::Text(bytes.try_into().expect("JSON is UTF-8")),
-            Encoding::MessagePack => Message::Binary(bytes.into()),
-        };
-        self.websocket.write(frame).or_else(|error| unless_blocked(&error))
+        self.unsent.reserve(FIRST_BUFFER_BYTES.saturating_sub(self.unsent.len()));
+        frames::write(&mut self.unsent, kind_of(self.encoding), |bytes| {
+            self.encoding.append_server(message, bytes)
+        });
+        self.limit_backlog()
+    }
+
+    fn limit_backlog(&mut self) -> Result<(), Gone> {
+        if self.unsent.len() >= WRITE_BYTES {
+            self.socket.write(&mut self.unsent)?;
+        }
+        if self.unsent.len() > MAX_BACKLOG_BYTES { Err(Gone) } else { Ok(()) }
     }
 
     pub fn close(&mut self, now: Time) {
         if self.closing_since.is_none() {
             self.closing_since = Some(now);
-            // Any failure shows again at the flush.
-            drop(self.websocket.close(Some(CloseFrame { code: CloseCode::Normal, reason: "".into() })));
+            frames::write(&mut self.unsent, Kind::Close, |bytes| bytes.extend(NORMAL_CLOSURE.to_be_bytes()));
         }
     }
 
     pub fn flush(&mut self, now: Time) -> Result<(), Gone> {
-        if let Err(error) = self.websocket.flush() {
-            let written = self.websocket.get_ref().written_bytes;
+        self.socket.write(&mut self.unsent)?;
+        if !self.unsent.is_empty() {
+            let written = self.socket.written_bytes;
             self.stalled = self.stalled.filter(|&(_, then)| then == written).or(Some((now, written)));
-            return unless_blocked(&error);
+            return Ok(());
         }
-        self.stalled = None;
-        if self.closing_since.is_some() {
-            self.websocket.get_ref().stream.shutdown(Shutdown::Write).map_err(|_| Gone)?;
-        }
-        Ok(())
+        // The next connection to be answered gets this buffer, while it is in the processor's cache.
+        (self.unsent, self.stalled) = (Vec::new(), None);
+        if self.closing_since.is_some() { self.socket.end_writing() } else { Ok(()) }
     }
 
     pub fn is_stalled(&self) -> bool {
         self.stalled.is_some()
     }
 
-    /// About how much waits here to be sent.
+    /// How much waits here to be sent.
     pub fn backlog_bytes(&self) -> u64 {
-        self.queued_bytes.saturating_sub(self.websocket.get_ref().written_bytes)
+        self.unsent.len() as u64
     }
 
     /// When to give up on a connection that is closing or stalled.
@@ -203,9 +165,14 @@ impl Connection {
     }
 }
 
-fn unless_blocked(error: &Error) -> Result<(), Gone> {
-    match error {
-        Error::Io(error) if error.kind() == WouldBlock => Ok(()),
-        _ => Err(Gone),
+fn kind_of(encoding: Encoding) -> Kind {
+    match encoding {
+        Encoding::Json => Kind::Text,
+        Encoding::MessagePack => Kind::Binary,
     }
+}
+
+fn wrong_type(encoding: Encoding, expected: &str) -> Received<'static> {
+    let message = format!("{} takes {expected} frames", encoding.subprotocol());
+    Received::Malformed(Malformed { code: code::MALFORMED, message })
 }

@@ -1,6 +1,8 @@
 //! Players' WebSockets. Each is upgraded here, at the door, and then belongs to one gateway's thread.
 
+mod conduct;
 mod connection;
+pub(crate) mod frames;
 mod mailbox;
 mod shard;
 mod socket;
@@ -21,10 +23,10 @@ use tokio_tungstenite::tungstenite::Error;
 use tokio_tungstenite::tungstenite::handshake::server::{Callback, ErrorResponse, Request, Response};
 use tokio_tungstenite::tungstenite::http::header::{CONTENT_LENGTH, SEC_WEBSOCKET_PROTOCOL};
 use tokio_tungstenite::tungstenite::http::{HeaderValue, StatusCode};
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tracing::warn;
 use unzoned_protocol::Encoding;
 
-pub(crate) use self::connection::limits;
 pub use self::mailbox::Mailbox;
 pub use self::shard::Shard;
 use crate::clock::Throttle;
@@ -93,8 +95,9 @@ async fn upgrade(stream: &mut TcpStream) -> Option<Encoding> {
 
 pub(crate) async fn shake_hands(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Option<Encoding> {
     let mut encoding = Encoding::Json;
-    let upgraded =
-        accept_hdr_async_with_config(&mut *stream, Negotiate(&mut encoding), Some(connection::limits()));
+    // Its WebSocket is never used, so it needs no buffer.
+    let config = WebSocketConfig::default().read_buffer_size(0);
+    let upgraded = accept_hdr_async_with_config(&mut *stream, Negotiate(&mut encoding), Some(config));
     match upgraded.await.map(drop) {
         Ok(()) => return Some(encoding),
         Err(Error::Http(_) | Error::Io(_)) => {}

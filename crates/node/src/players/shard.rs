@@ -10,12 +10,14 @@ use anyhow::Context;
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::{FxHashMap, FxHashSet};
-use unzoned_cell::Now;
+use unzoned_cell::{Now, Time};
 use unzoned_gateway::{ConnectionId, Gateway, Output, ToClient};
 use unzoned_protocol::ServerMessage;
 
-use super::connection::{Connection, Gone, Received};
+use super::conduct::Lane;
+use super::connection::{Connection, Received};
 use super::mailbox::{Mail, Mailbox};
+use super::socket::Gone;
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
 use crate::router::Router;
@@ -24,9 +26,21 @@ use crate::router::Router;
 const MAX_BACKLOG_BYTES: u64 = 256 << 20;
 /// With fewer connections than this there is little to gather, so a round is not drawn out.
 const CROWD: usize = 32;
-/// A round reads about this much from connections that have just been refused. To refuse all that they have
-/// sent could take hundreds of milliseconds, while the tasks that were let in would wait.
-const SLOW_LANE_MESSAGES: usize = 2048;
+/// The most that is read from one connection before the others have their turn.
+const TURN_BYTES: usize = 4 << 10;
+/// The same, when most of it is likely to be refused.
+const SKIMMED_TURN_BYTES: usize = 64 << 10;
+/// A round does about this much work for each lane, so that it stays short and what was let in is served.
+/// The unit is a task that is refused by its numbers.
+const LANE_WORK: usize = 16_384;
+/// A message that is decoded counts for this much, with all that follows from it.
+const MESSAGE_WORK: usize = 32;
+/// A connection rests in the slow lane for this part of the pause that `busy` asks for. So while refusals are
+/// many, a hundred of them share one read and one write.
+const REST_DIVISOR: u32 = 20;
+/// A connection whose socket has not been emptied for this long is late. In a flood a lap of the slow lane
+/// settles near this, so it is well above the longest rest, and below a client's patience with a ping.
+const LATE_AFTER: Duration = Duration::from_millis(200);
 
 pub struct Shard {
     number: u16,
@@ -38,11 +52,14 @@ pub struct Shard {
     round: Duration,
     connections: FxHashMap<ConnectionId, Connection>,
     last_id: u64,
+    /// All connections are read into this.
+    buffer: Vec<u8>,
+    /// The connections that have something to read, and are in no lane yet.
     to_read: Vec<ConnectionId>,
-    /// Those that would be in `to_read`, but are flooding.
-    to_read_later: Vec<ConnectionId>,
-    /// And those that would be, but have just been refused.
-    slow_lane: VecDeque<ConnectionId>,
+    fast_lane: VecDeque<ConnectionId>,
+    /// With the time at which each has rested.
+    slow_lane: VecDeque<(Time, ConnectionId)>,
+    flooding: Vec<ConnectionId>,
     to_flush: Vec<ConnectionId>,
     /// The connections that may have a deadline.
     lagging: FxHashSet<ConnectionId>,
@@ -51,7 +68,7 @@ pub struct Shard {
 impl Shard {
     /// `poll` is the one that came with the router's mailbox of this number.
     pub fn new(number: u16, gateway: Gateway, router: Arc<Router>, poll: Poll, round: Duration) -> Shard {
-        let (connections, to_read, to_read_later, to_flush, lagging) = Default::default();
+        let (connections, to_read, fast_lane, slow_lane, flooding, to_flush, lagging) = Default::default();
         Shard {
             number,
             gateway,
@@ -60,9 +77,11 @@ impl Shard {
             round,
             connections,
             last_id: 0,
+            buffer: vec![0; SKIMMED_TURN_BYTES],
             to_read,
-            to_read_later,
-            slow_lane: VecDeque::new(),
+            fast_lane,
+            slow_lane,
+            flooding,
             to_flush,
             lagging,
         }
@@ -76,7 +95,7 @@ impl Shard {
         let mut post_at = clock::time();
         let mut wake_at = post_at;
         loop {
-            let idle = !self.has_input() && mailbox.doze();
+            let idle = !self.has_input(clock::time()) && mailbox.doze();
             let timeout = if idle { wake_at - clock::time() } else { Duration::ZERO };
             match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -85,23 +104,24 @@ impl Shard {
             let now = clock::now();
             mailbox.take(&mut mail);
             mail.drain(..).for_each(|mail| self.handle_mail(now, mail));
-            self.handle_events(&events);
+            self.handle_events(now, &events);
             self.read(now);
 
             let poll_at = self.gateway.poll(now, &mut output);
             self.router.send(&mut output.packets);
-            output.clients.drain(..).for_each(|(id, what)| self.queue(now, id, what));
+            output.clients.iter().for_each(|(id, what)| self.queue(now, *id, what));
+            output.clients.clear();
             self.flush(now);
 
             if now.time >= post_at {
                 post_at = now.time + POST_INTERVAL;
                 self.shed_laggards(now);
-                self.to_read.append(&mut self.to_read_later);
+                self.to_read.append(&mut self.flooding);
                 tally.post(&self.router.board, self.gateway.counters().iter());
                 self.router.board.gateways.lock().insert(self.number, self.gateway.status());
             }
-            wake_at = poll_at.map_or(post_at, |poll_at| poll_at.min(post_at));
-            if self.connections.len() >= CROWD && !self.has_input() {
+            wake_at = [poll_at, self.rested_at()].into_iter().flatten().fold(post_at, Time::min);
+            if self.connections.len() >= CROWD && !self.has_input(now.time) {
                 std::thread::sleep(now.time + self.round - clock::time());
             }
         }
@@ -125,11 +145,11 @@ impl Shard {
         }
     }
 
-    fn handle_events(&mut self, events: &Events) {
+    fn handle_events(&mut self, now: Now, events: &Events) {
         for event in events {
             let id = ConnectionId(event.token().0 as u64);
             let Some(connection) = self.connections.get_mut(&id) else { continue };
-            connection.handle_event(event);
+            connection.handle_event(now.time, event);
             if connection.is_readable() {
                 enlist(&mut self.to_read, id, &mut connection.to_read);
             }
@@ -140,59 +160,81 @@ impl Shard {
     }
 
     fn read(&mut self, now: Now) {
-        // Whoever has more to read after its turn is listed again, behind these.
-        let listed = self.to_read.len();
-        for at in 0..listed {
-            let id = self.to_read[at];
-            match self.connections.get(&id) {
-                Some(connection) if connection.is_flooding(now.time) => self.to_read_later.push(id),
-                Some(connection) if connection.was_refused => self.slow_lane.push_back(id),
-                _ => _ = self.take_turn(now, id),
+        let rest = self.gateway.pause() / REST_DIVISOR;
+        for id in self.to_read.drain(..) {
+            let Some(Connection { conduct, .. }) = self.connections.get(&id) else { continue };
+            match conduct.lane(now.time) {
+                Lane::Fast => self.fast_lane.push_back(id),
+                Lane::Slow => self.slow_lane.push_back((conduct.unread_since + rest, id)),
+                Lane::Flooding => self.flooding.push(id),
             }
         }
-        self.to_read.drain(..listed);
-        let mut messages = 0;
-        while let Some(id) = self.slow_lane.pop_front_if(|_| messages < SLOW_LANE_MESSAGES) {
-            messages += self.take_turn(now, id);
+        let mut work = 0;
+        while let Some(id) = self.fast_lane.pop_front_if(|_| work < LANE_WORK) {
+            work += self.take_turn(now, id, Lane::Fast);
+        }
+        work = 0;
+        while let Some((_, id)) = self.slow_lane.pop_front_if(|(at, _)| work < LANE_WORK && *at <= now.time) {
+            work += self.take_turn(now, id, Lane::Slow);
         }
     }
 
-    fn has_input(&self) -> bool {
-        !self.to_read.is_empty() || !self.slow_lane.is_empty()
+    fn has_input(&self, now: Time) -> bool {
+        !self.to_read.is_empty() || !self.fast_lane.is_empty() || self.rested_at().is_some_and(|at| at <= now)
     }
 
-    /// Returns how many messages were read.
-    fn take_turn(&mut self, now: Now, id: ConnectionId) -> usize {
+    fn rested_at(&self) -> Option<Time> {
+        self.slow_lane.front().map(|&(at, _)| at)
+    }
+
+    /// Returns how much work it was. A connection that has more is listed again.
+    fn take_turn(&mut self, now: Now, id: ConnectionId, lane: Lane) -> usize {
         let Some(connection) = self.connections.get_mut(&id) else { return 0 };
-        let mut messages = 0;
-        let read = connection.read(now.time, |received| {
-            messages += 1;
+        let is_late = now.time - connection.conduct.unread_since > LATE_AFTER;
+        let skims = is_late || lane == Lane::Slow;
+        let buffer = &mut self.buffer[..if skims { SKIMMED_TURN_BYTES } else { TURN_BYTES }];
+        let mut work = 0;
+        let read = connection.read(now.time, buffer, |received| {
+            if let (true, Received::Frame(encoding, frame)) = (skims, &received)
+                && let Some(task) = encoding.skim_task(frame)
+                && self.gateway.refuse_unread(id, task, is_late)
+            {
+                return work += 1;
+            }
+            work += MESSAGE_WORK;
             match received {
-                Received::Message(message) => self.gateway.handle_message(now, id, message),
+                Received::Frame(encoding, frame) => match encoding.decode_client(frame) {
+                    Ok(message) => self.gateway.handle_message(now, id, message),
+                    Err(malformed) => self.gateway.handle_malformed(now, id, malformed),
+                },
                 Received::Malformed(malformed) => self.gateway.handle_malformed(now, id, malformed),
                 Received::Ended => self.gateway.handle_disconnected(now, id),
             }
         });
         if let Err(Gone) = read {
             self.disconnect(now, id);
-            return messages;
+            return work;
         }
         // Reading may have queued a pong or a farewell. An empty flush costs no system call.
         enlist(&mut self.to_flush, id, &mut connection.to_flush);
         connection.to_read = connection.is_readable();
         self.to_read.extend(connection.to_read.then_some(id));
-        messages
+        work
     }
 
-    fn queue(&mut self, now: Now, id: ConnectionId, what: ToClient) {
+    fn queue(&mut self, now: Now, id: ConnectionId, what: &ToClient) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         enlist(&mut self.to_flush, id, &mut connection.to_flush);
         match what {
             ToClient::Message(message) => {
-                if matches!(message, ServerMessage::Busy { .. } | ServerMessage::Error { .. }) {
-                    connection.note_refusal(now.time);
+                match *message {
+                    ServerMessage::Busy { retry_after_ms, .. } => {
+                        connection.conduct.note_refusal(now.time, Duration::from_millis(retry_after_ms))
+                    }
+                    ServerMessage::Error { .. } => connection.conduct.note_refusal(now.time, Duration::ZERO),
+                    _ => {}
                 }
-                connection.send(&message).unwrap_or_else(|Gone| self.disconnect(now, id))
+                connection.send(message).unwrap_or_else(|Gone| self.disconnect(now, id))
             }
             ToClient::Close => connection.close(now.time),
         }
