@@ -26,6 +26,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [06](06-one-request-in-flight.md) One request in flight for each connection
 - [12](12-frames-and-a-true-busy.md) Reading frames, and a `busy` that is true
 - [13](13-overload-at-the-door.md) Overload at the door
+- [40](40-cheap-refusals.md) Cheap refusals, and a door that keeps up
 - [32](32-leaving-a-node.md) When a client should leave a node
 
 ## Storage
