@@ -8,7 +8,7 @@ use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer};
 use smol_str::{SmolStr, ToSmolStr};
 
-use crate::payload::{self, NIL, Payload};
+use crate::payload::{self, NIL, Payload, Reader};
 use crate::{ClientMessage, Encoding, Malformed, NO_ARGS, ServerMessage, Task};
 
 #[derive(Default, Deserialize)]
@@ -50,38 +50,39 @@ impl Fields {
     }
 
     /// Walks the outer map by hand, because serde cannot hand over a value's bytes undecoded.
-    fn read_msgpack(mut frame: &[u8], max_depth: usize) -> Result<Fields, Malformed> {
+    fn read_msgpack(frame: &[u8], max_depth: usize) -> Result<Fields, Malformed> {
         let not_a_map = || Malformed::new("a frame must be one MessagePack map, with strings for keys");
+        let mut reader = payload::reader(frame, max_depth);
         let mut fields = Fields::default();
-        for _ in 0..rmp::decode::read_map_len(&mut frame).map_err(|_| not_a_map())? {
-            let name;
-            (name, frame) = rmp::decode::read_str_from_slice(frame).map_err(|_| not_a_map())?;
-            let unreadable =
-                |why: &dyn fmt::Display| Malformed::new(format!("`{name}` cannot be read: {why}"));
-            let value = payload::take(&mut frame, max_depth).map_err(|flaw| unreadable(&flaw))?;
-            fields.read_field(name, value).map_err(|error| unreadable(&error))?;
+        for _ in 0..rmp::decode::read_map_len(reader.get_mut()).map_err(|_| not_a_map())? {
+            let (name, rest) =
+                rmp::decode::read_str_from_slice(*reader.get_ref()).map_err(|_| not_a_map())?;
+            *reader.get_mut() = rest;
+            fields
+                .read_field(name, &mut reader)
+                .map_err(|error| Malformed::new(format!("`{name}` cannot be read: {error}")))?;
         }
-        if frame.is_empty() { Ok(fields) } else { Err(not_a_map()) }
+        if reader.get_ref().is_empty() { Ok(fields) } else { Err(not_a_map()) }
     }
 
-    fn read_field(&mut self, name: &str, value: &[u8]) -> Result<(), rmp_serde::decode::Error> {
-        let copy = || (value != NIL).then(|| Payload(Bytes::copy_from_slice(value)));
+    fn read_field(&mut self, name: &str, reader: &mut Reader<'_>) -> Result<(), rmp_serde::decode::Error> {
+        let copy = |value: &[u8]| (value != NIL).then(|| Payload(Bytes::copy_from_slice(value)));
         match name {
-            "type" => self.r#type = rmp_serde::from_slice(value)?,
-            "token" => self.token = rmp_serde::from_slice(value)?,
-            "session" => self.session = rmp_serde::from_slice(value)?,
-            "seq" => self.seq = rmp_serde::from_slice(value)?,
-            "name" => self.name = rmp_serde::from_slice(value)?,
-            "args" => self.args = copy(),
-            "ack" => self.ack = rmp_serde::from_slice(value)?,
-            "id" => self.id = rmp_serde::from_slice(value)?,
-            "key" => self.key = rmp_serde::from_slice(value)?,
-            "next" => self.next = rmp_serde::from_slice(value)?,
-            "reply" => self.reply = copy(),
-            "code" => self.code = rmp_serde::from_slice(value)?,
-            "message" => self.message = rmp_serde::from_slice(value)?,
-            "retry_after_ms" => self.retry_after_ms = rmp_serde::from_slice(value)?,
-            _ => {}
+            "type" => self.r#type = Deserialize::deserialize(reader)?,
+            "token" => self.token = Deserialize::deserialize(reader)?,
+            "session" => self.session = Deserialize::deserialize(reader)?,
+            "seq" => self.seq = Deserialize::deserialize(reader)?,
+            "name" => self.name = Deserialize::deserialize(reader)?,
+            "args" => self.args = copy(payload::skip(reader)?),
+            "ack" => self.ack = Deserialize::deserialize(reader)?,
+            "id" => self.id = Deserialize::deserialize(reader)?,
+            "key" => self.key = Deserialize::deserialize(reader)?,
+            "next" => self.next = Deserialize::deserialize(reader)?,
+            "reply" => self.reply = copy(payload::skip(reader)?),
+            "code" => self.code = Deserialize::deserialize(reader)?,
+            "message" => self.message = Deserialize::deserialize(reader)?,
+            "retry_after_ms" => self.retry_after_ms = Deserialize::deserialize(reader)?,
+            _ => _ = payload::skip(reader)?,
         }
         Ok(())
     }

@@ -1,7 +1,8 @@
 //! Arguments and replies: any value at all, held as MessagePack. No tree of values is ever built.
 
 use bytes::Bytes;
-use rmp::Marker;
+use rmp_serde::decode::ReadReader;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Deserializer};
 
 use crate::Malformed;
@@ -12,16 +13,8 @@ const MAX_JSON_DEPTH: usize = 100;
 /// MessagePack's `nil`.
 pub(crate) const NIL: &[u8] = &[0xc0];
 
-/// Why some bytes do not start with a value.
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-pub(crate) enum Flaw {
-    #[error("it is cut short")]
-    CutShort,
-    #[error("it is over the depth limit")]
-    TooDeep,
-    #[error("it is not MessagePack")]
-    Reserved,
-}
+/// Reads MessagePack, and can tell what is left.
+pub(crate) type Reader<'a> = rmp_serde::Deserializer<ReadReader<&'a [u8]>>;
 
 /// A value that turns into MessagePack as it is deserialized.
 pub(crate) struct Payload(pub Bytes);
@@ -35,59 +28,23 @@ impl<'de> Deserialize<'de> for Payload {
     }
 }
 
-/// Takes the first value off `bytes`, without decoding it.
-#[inline]
-pub(crate) fn take<'a>(bytes: &mut &'a [u8], max_depth: usize) -> Result<&'a [u8], Flaw> {
-    let whole = *bytes;
-    *bytes = skip(whole, max_depth)?;
-    Ok(&whole[..whole.len() - bytes.len()])
+pub(crate) fn reader(bytes: &[u8], max_depth: usize) -> Reader<'_> {
+    let mut reader = Reader::new(bytes);
+    reader.set_max_depth(max_depth + 1);
+    reader
 }
 
-/// Returns what follows the first value. `rmp_serde` can do this too, but copies every string that it passes.
-#[inline(always)]
-pub(crate) fn skip(bytes: &[u8], max_depth: usize) -> Result<&[u8], Flaw> {
-    let (&marker, mut rest) = bytes.split_first().ok_or(Flaw::CutShort)?;
-    let mut count = |width| {
-        let digits = rest.split_off(..width).ok_or(Flaw::CutShort)?;
-        Ok(digits.iter().fold(0, |count, &digit| count << 8 | u64::from(digit)))
-    };
-    let length = match Marker::from_u8(marker) {
-        Marker::FixPos(_) | Marker::FixNeg(_) | Marker::Null | Marker::True | Marker::False => 0,
-        Marker::FixStr(length) => length.into(),
-        Marker::U8 | Marker::I8 => 1,
-        Marker::U16 | Marker::I16 | Marker::FixExt1 => 2,
-        Marker::FixExt2 => 3,
-        Marker::U32 | Marker::I32 | Marker::F32 => 4,
-        Marker::FixExt4 => 5,
-        Marker::U64 | Marker::I64 | Marker::F64 => 8,
-        Marker::FixExt8 => 9,
-        Marker::FixExt16 => 17,
-        Marker::Str8 | Marker::Bin8 => count(1)?,
-        Marker::Str16 | Marker::Bin16 => count(2)?,
-        Marker::Str32 | Marker::Bin32 => count(4)?,
-        Marker::Ext8 => count(1)? + 1,
-        Marker::Ext16 => count(2)? + 1,
-        Marker::Ext32 => count(4)? + 1,
-        Marker::FixArray(values) => return skip_inner(values.into(), rest, max_depth),
-        Marker::Array16 => return skip_inner(count(2)?, rest, max_depth),
-        Marker::Array32 => return skip_inner(count(4)?, rest, max_depth),
-        Marker::FixMap(pairs) => return skip_inner(2 * u64::from(pairs), rest, max_depth),
-        Marker::Map16 => return skip_inner(2 * count(2)?, rest, max_depth),
-        Marker::Map32 => return skip_inner(2 * count(4)?, rest, max_depth),
-        Marker::Reserved => return Err(Flaw::Reserved),
-    };
-    usize::try_from(length).ok().and_then(|length| rest.get(length..)).ok_or(Flaw::CutShort)
-}
-
-fn skip_inner(values: u64, bytes: &[u8], max_depth: usize) -> Result<&[u8], Flaw> {
-    let max_depth = max_depth.checked_sub(1).ok_or(Flaw::TooDeep)?;
-    (0..values).try_fold(bytes, |rest, _| skip(rest, max_depth))
+/// Steps over the next value, and returns its bytes.
+pub(crate) fn skip<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], rmp_serde::decode::Error> {
+    let before = *reader.get_ref();
+    IgnoredAny::deserialize(&mut *reader)?;
+    Ok(&before[..before.len() - reader.get_ref().len()])
 }
 
 /// Checks that `bytes` are one whole value, no deeper than `max_depth`.
 pub(crate) fn check(bytes: &[u8], max_depth: usize) -> Result<(), Malformed> {
-    match skip(bytes, max_depth) {
-        Ok([]) => Ok(()),
+    match skip(&mut reader(bytes, max_depth)) {
+        Ok(value) if value.len() == bytes.len() => Ok(()),
         Ok(_) => Err(Malformed::new("the arguments are more than one value")),
         Err(error) => {
             Err(Malformed::new(format!("the arguments must be whole, and at most {max_depth} deep: {error}")))

@@ -6,7 +6,6 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde::Serialize;
-use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use unzoned_protocol::{
     ClientMessage, Encoding, MAX_DEPTH, MAX_FRAME_BYTES, Malformed, Numbers, ServerMessage, Task,
@@ -90,21 +89,6 @@ fn only_a_task_is_skimmed() {
     for (frame, expected) in cases {
         assert_eq!(Encoding::Json.skim_task(frame.to_string().as_bytes()), expected);
         assert_eq!(Encoding::MessagePack.skim_task(&msgpack(&frame)), expected);
-    }
-}
-
-#[test]
-fn arguments_end_where_another_decoder_says_that_they_do() {
-    let mut rng = StdRng::seed_from_u64(1);
-    for marker in (0..=u8::MAX).cycle().take(256 * 200) {
-        let small =
-            (0..MAX_DEPTH).map(|_| if rng.random_bool(0.9) { rng.random_range(0..2) } else { rng.random() });
-        let value = Vec::from_iter([marker].into_iter().chain(small));
-        let mut rest = &value[..];
-        let is_whole = rmp_serde::from_read::<_, IgnoredAny>(&mut rest).is_ok();
-        let args = &value[..value.len() - if is_whole { rest.len() } else { 0 }];
-        let frame = [b"\x84\xa4type\xa4task\xa3seq\x01\xa4name\xa1a\xa4args", args].concat();
-        assert_eq!(Encoding::MessagePack.decode_client(&frame).is_ok(), is_whole, "{args:x?}");
     }
 }
 

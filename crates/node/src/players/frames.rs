@@ -1,16 +1,16 @@
-//! A WebSocket's framing (RFC 6455), as a server needs it, without extensions.
+//! Cuts a stream into a WebSocket's messages. `tungstenite` reads and writes each frame's header.
 //!
-//! `tungstenite` makes an owned message of each frame, in buffers that each connection keeps. Here a frame is
+//! Its own stream makes an owned message of each frame, in buffers that each connection keeps. Here a frame is
 //! read where it lies and written where it is sent from, and an idle connection has no buffer.
 
+use std::io::Cursor;
 use std::mem::take;
 
 use strum::FromRepr;
+use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use unzoned_protocol::MAX_FRAME_BYTES;
 
-const FINAL: u8 = 0x80;
-const MASKED: u8 = 0x80;
-/// The longest payload whose length fits in the second byte, and the longest of a control frame.
+/// The longest payload of a control frame.
 const SHORT: usize = 125;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromRepr)]
@@ -34,17 +34,12 @@ pub enum End {
 
 /// Appends a frame, whose payload `fill` appends.
 pub fn write(bytes: &mut Vec<u8>, kind: Kind, fill: impl FnOnce(&mut Vec<u8>)) {
-    bytes.extend([FINAL | kind as u8, 0]);
-    let start = bytes.len();
+    let (start, header) =
+        (bytes.len(), FrameHeader { opcode: (kind as u8).into(), ..FrameHeader::default() });
     fill(bytes);
-    let length = bytes.len() - start;
-    let (code, more) = match length {
-        0..=SHORT => return bytes[start - 1] = length as u8,
-        126..=0xffff => (126, 2),
-        _ => (127, 8),
-    };
-    bytes[start - 1] = code;
-    bytes.splice(start..start, (length as u64).to_be_bytes().into_iter().skip(8 - more));
+    let length = (bytes.len() - start) as u64;
+    header.format(length, bytes).expect("a vector takes anything");
+    bytes[start..].rotate_right(header.len(length));
 }
 
 #[derive(Default)]
@@ -132,26 +127,24 @@ struct Header {
 impl Header {
     /// `None` until all of it has come.
     fn parse(bytes: &[u8]) -> Result<Option<Header>, End> {
-        let [first, second, rest @ ..] = bytes else { return Ok(None) };
-        let kind = Kind::from_repr(first & !FINAL).ok_or(End::Broken("a frame is of an unknown kind"))?;
-        if second & MASKED == 0 {
-            return Err(End::Broken("a client must mask its frames"));
-        }
-        let sized = match second & !MASKED {
-            126 => rest.split_first_chunk().map(|(it, rest)| (u16::from_be_bytes(*it).into(), rest)),
-            127 => rest.split_first_chunk().map(|(it, rest)| (u64::from_be_bytes(*it), rest)),
-            short => Some((short.into(), rest)),
+        const UNKNOWN: End = End::Broken("a frame is of an unknown kind");
+        let mut cursor = Cursor::new(bytes);
+        let Some((header, length)) = FrameHeader::parse(&mut cursor).map_err(|_| UNKNOWN)? else {
+            return Ok(None);
         };
-        let Some((length, rest)) = sized else { return Ok(None) };
-        let Some((&mask, rest)) = rest.split_first_chunk() else { return Ok(None) };
+        let FrameHeader { is_final, rsv1: false, rsv2: false, rsv3: false, opcode, mask } = header else {
+            return Err(UNKNOWN);
+        };
+        let kind = Kind::from_repr(opcode.into()).ok_or(UNKNOWN)?;
+        let mask = mask.ok_or(End::Broken("a client must mask its frames"))?;
         if length > MAX_FRAME_BYTES as u64 {
             return Err(End::TooLarge);
         }
-        let (is_final, payload_bytes) = (first & FINAL != 0, length as usize);
+        let payload_bytes = length as usize;
         if matches!(kind, Kind::Close | Kind::Ping | Kind::Pong) && (!is_final || payload_bytes > SHORT) {
             return Err(End::Broken("a control frame must be short, and in one piece"));
         }
-        Ok(Some(Header { kind, is_final, mask, bytes: bytes.len() - rest.len(), payload_bytes }))
+        Ok(Some(Header { kind, is_final, mask, bytes: cursor.position() as usize, payload_bytes }))
     }
 }
 
@@ -165,8 +158,6 @@ fn unmask(payload: &mut [u8], mask: [u8; 4]) {
 
 #[cfg(test)]
 mod tests {
-    use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
-
     use super::*;
 
     const LENGTHS: [usize; 8] = [0, 3, 125, 126, 127, 0xffff, 0x10000, MAX_FRAME_BYTES];
