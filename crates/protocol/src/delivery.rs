@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::frame::Frame;
-use crate::{Encoding, MAX_NAME_BYTES, Malformed};
+use crate::{MAX_NAME_BYTES, Malformed};
 
 /// The most channels that an account can be in.
 pub const MAX_CHANNELS: usize = 64;
@@ -73,23 +73,23 @@ impl Cursors {
 }
 
 impl Delivery {
-    pub(crate) fn frame(&self, encoding: Encoding) -> Frame {
-        let frame = |kind, channel: Option<&SmolStr>, number: &u64| match channel {
-            Some(channel) => Frame::new(encoding, kind).field("channel", channel).field("number", number),
-            None => Frame::new(encoding, kind).field("number", number),
+    pub(crate) fn frame<'a>(&self, frame: Frame<'a>) -> Frame<'a> {
+        let numbered = |frame: Frame<'a>, channel: Option<&SmolStr>, number: &u64| match channel {
+            Some(channel) => frame.field("channel", channel).field("number", number),
+            None => frame.field("number", number),
         };
         match self {
-            Delivery::Listening { cursors } => Frame::new(encoding, "listening").field("cursors", cursors),
+            Delivery::Listening { cursors } => frame.kind("listening").field("cursors", cursors),
             Delivery::Message { channel, number, body } => {
-                frame("message", channel.as_ref(), number).payload("body", body)
+                numbered(frame.kind("message"), channel.as_ref(), number).payload("body", body)
             }
             Delivery::Gap { channel, number, missed } => {
-                frame("gap", channel.as_ref(), number).field("missed", missed)
+                numbered(frame.kind("gap"), channel.as_ref(), number).field("missed", missed)
             }
             Delivery::Joined { channel, number, after } => {
-                frame("joined", Some(channel), number).field("after", after)
+                numbered(frame.kind("joined"), Some(channel), number).field("after", after)
             }
-            Delivery::Left { channel, number } => frame("left", Some(channel), number),
+            Delivery::Left { channel, number } => numbered(frame.kind("left"), Some(channel), number),
         }
     }
 }

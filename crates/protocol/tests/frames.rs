@@ -8,7 +8,8 @@ use rand::{Rng, SeedableRng};
 use serde::Serialize;
 use serde_json::{Value, json};
 use unzoned_protocol::{
-    ClientMessage, Cursors, Delivery, Encoding, MAX_DEPTH, MAX_FRAME_BYTES, Malformed, ServerMessage, Task,
+    ClientMessage, Cursors, Delivery, Encoding, MAX_DEPTH, MAX_FRAME_BYTES, Malformed, Numbers,
+    ServerMessage, Task,
 };
 
 fn msgpack(value: &impl Serialize) -> Bytes {
@@ -69,6 +70,26 @@ fn both_encodings_read_the_same_messages() {
                 Ok(message.clone())
             );
         }
+    }
+}
+
+#[test]
+fn only_a_task_is_skimmed() {
+    let cases = [
+        (json!({"type": "task", "seq": 3, "name": "pay"}), Some(Numbers { seq: 3, ack: 0 })),
+        (
+            json!({"type": "task", "seq": 300, "ack": 2, "args": {"seq": 5}}),
+            Some(Numbers { seq: 300, ack: 2 }),
+        ),
+        (json!({"type": "open", "seq": 3, "token": "t"}), None),
+        (json!({"type": "task", "seq": -3}), None),
+        (json!({"type": "task"}), None),
+        (json!({"seq": 3}), None),
+        (json!(["task", 3, 2]), None),
+    ];
+    for (frame, expected) in cases {
+        assert_eq!(Encoding::Json.skim_task(frame.to_string().as_bytes()), expected);
+        assert_eq!(Encoding::MessagePack.skim_task(&msgpack(&frame)), expected);
     }
 }
 
@@ -202,6 +223,12 @@ fn mangled_frames_never_panic() {
             }
             frame.truncate(rng.random_range(0..4 * whole.len()));
             _ = (encoding.decode_client(&frame), encoding.decode_server(&frame));
+            if let (Some(skimmed), Ok(message)) = (encoding.skim_task(&frame), encoding.decode_client(&frame))
+            {
+                assert!(
+                    matches!(message, ClientMessage::Task(Task { seq, ack, .. }) if skimmed == Numbers { seq, ack })
+                );
+            }
             reply_in_json(frame.into());
         }
     }
