@@ -5,6 +5,7 @@
 //! tasks that arrive meanwhile go together in the next one.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -49,14 +50,18 @@ pub struct Request {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Work {
-    /// Answered by `Opened` or `Busy`. The session is made in the cell that is asked.
+    /// Answered by `Opened`, `Made` or `Busy`. The session is made in the cell that is asked.
     Open { identity: Identity },
-    /// Answered by `Opened`, `UnknownSession` or `Busy`. Best sent to the session's home.
+    /// Answered by `Opened`, `Refused`, `Dropped`, `UnknownSession` or `Busy`. Best sent to the session's home.
     Resume { identity: Identity, session: Key },
     /// Tasks in rising order, and the client's `ack`. Each is answered by `Finished` or `Forgotten`, until a
-    /// `Busy`, `Superseded` or `UnknownSession` ends the request. With no tasks, it keeps the session from
-    /// expiring, and is answered by `Alive`.
+    /// `Busy`, `Superseded`, `Dropped` or `UnknownSession` ends the request. With no tasks, it keeps the session
+    /// from expiring, and is answered by `Alive`.
     Tasks { session: Key, epoch: u64, ack: Seq, tasks: VecDeque<Task> },
+    /// The connection has ended. Answered by `Dropped`, `UnknownSession` or `Busy`.
+    Drop { session: Key },
+    /// Answered by `LoggedOut`, or refused as `Tasks` are. A second copy finds an `UnknownSession`.
+    Logout { session: Key, epoch: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +93,8 @@ pub enum Outcome {
         session: Key,
         epoch: u64,
         next: Seq,
+        /// If the game has hooks: how often to touch the session while it is idle.
+        heartbeat: Option<Duration>,
     },
     Finished {
         seq: Seq,
@@ -106,6 +113,17 @@ pub enum Outcome {
     Superseded,
     /// The session never existed, has expired, or is another account's.
     UnknownSession,
+    /// The game has hooks, so the new session is of no use until it has been resumed, which logs it in.
+    Made {
+        session: Key,
+    },
+    /// The game has refused the login.
+    Refused {
+        message: String,
+    },
+    /// The session has given this connection up, and waits to be resumed. Also sent unasked.
+    Dropped,
+    LoggedOut,
 }
 
 impl Request {

@@ -39,6 +39,13 @@ pub enum Event {
     SessionsOpened,
     SessionsResumed,
     SessionsExpired,
+    SessionsLoggedOut,
+    SessionsDropped,
+    /// A session was dropped because its gateway had said nothing for too long.
+    SessionsFellSilent,
+    LoginsRefused,
+    /// A hook panicked, or one that cannot refuse was rejected.
+    HooksFailed,
 
     LoansGranted,
     LoansRecalled,

@@ -1,12 +1,13 @@
 //! Judges a [`History`], the record of what clients sent and heard, against the promises.
 //!
 //! Nothing here knows how the runtime works, so the same checkers serve the simulator and real clusters.
-//! Each module is one concern, with one function, `check`. [`check`] runs them all.
+//! Each module is one concern, with one function, `check`. [`check`] runs all that need only a history.
 
 pub mod busy;
 pub mod durability;
 mod graph;
 mod history;
+pub mod hooks;
 mod lists;
 pub mod minority;
 pub mod once;
@@ -24,6 +25,7 @@ pub enum Concern {
     SessionOrder,
     Busy,
     Minority,
+    Hooks,
 }
 
 /// A promise that the history breaks.

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 use unzoned_protocol::{ClientMessage, Task};
 
-use crate::driver::{Driver, Shared, Waiter};
+use crate::driver::{Driver, Shared, Waiter, Wish};
 use crate::{Answer, Call, Delivery, Error, Options, Reply, Seq};
 
 /// One session. Clones share it. It ends once the last is dropped and nobody waits for an answer.
@@ -18,6 +18,7 @@ pub struct Client {
     session: Arc<str>,
     opened_at: usize,
     calls: mpsc::UnboundedSender<(Call, Waiter)>,
+    wishes: mpsc::UnboundedSender<Wish>,
     shared: Arc<Shared>,
 }
 
@@ -51,11 +52,12 @@ impl Client {
     ) -> Result<Client, Error> {
         let (calls, submitted) = mpsc::unbounded_channel();
         let (opened, opening) = oneshot::channel();
-        let driver = Driver::new(options, submitted, opened, Box::new(listener))?;
+        let (wishes, wished) = mpsc::unbounded_channel();
+        let driver = Driver::new(options, submitted, wished, opened, Box::new(listener))?;
         let shared = driver.shared();
         tokio::spawn(driver.run());
         let (session, opened_at) = opening.await.map_err(|_| shared.ending())?;
-        Ok(Client { session, opened_at, calls, shared })
+        Ok(Client { session, opened_at, calls, wishes, shared })
     }
 
     pub fn session(&self) -> &str {
@@ -91,6 +93,26 @@ impl Client {
     /// Sends a task whose answer goes to the listener, with `tag`. On an error, it was not sent.
     pub fn submit(&self, call: Call, tag: u64) -> Result<(), Error> {
         self.queue(call, Waiter::Listener { tag })
+    }
+
+    /// Ends the session for good, after the tasks that have been sent. Merely to drop the client leaves the
+    /// session to expire.
+    pub async fn log_out(&self) -> Result<(), Error> {
+        _ = self.wishes.send(Wish::LogOut);
+        self.wishes.closed().await;
+        match self.shared.ending() {
+            Error::LoggedOut => Ok(()),
+            other => Err(other),
+        }
+    }
+
+    /// Gives the client a fresh token for the same account. Do so before the old one expires, or the session
+    /// cannot be resumed.
+    pub fn set_token(&self, token: impl Into<String>) -> Result<(), Error> {
+        let token = token.into();
+        let open = ClientMessage::Open { token: token.clone() };
+        self.shared.options.encoding.encode_client(&open).map_err(|error| Error::BadCall(error.message))?;
+        self.wishes.send(Wish::UseToken(token)).map_err(|_| self.shared.ending())
     }
 
     /// How many tasks are waiting for their answers.

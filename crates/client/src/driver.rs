@@ -46,6 +46,13 @@ pub(crate) enum Waiter {
     Listener { tag: u64 },
 }
 
+/// What a handle asks of the session itself.
+#[derive(Debug)]
+pub(crate) enum Wish {
+    LogOut,
+    UseToken(String),
+}
+
 enum Wire {
     Down,
     Connecting { link: BoxFuture<'static, Result<Link, Failure>>, since: Duration },
@@ -63,6 +70,7 @@ pub(crate) struct Driver {
     node: usize,
     last_failure: String,
     calls: mpsc::UnboundedReceiver<(Call, Waiter)>,
+    wishes: mpsc::UnboundedReceiver<Wish>,
     /// One for each of the session's unanswered tasks, in order.
     waiters: VecDeque<Waiter>,
     opened: Option<oneshot::Sender<(Arc<str>, usize)>>,
@@ -73,6 +81,7 @@ impl Driver {
     pub fn new(
         options: Options,
         calls: mpsc::UnboundedReceiver<(Call, Waiter)>,
+        wishes: mpsc::UnboundedReceiver<Wish>,
         opened: oneshot::Sender<(Arc<str>, usize)>,
         listener: Box<dyn FnMut(Event) + Send>,
     ) -> Result<Driver, Error> {
@@ -100,6 +109,7 @@ impl Driver {
             node,
             last_failure: "no node has answered".into(),
             calls,
+            wishes,
             waiters: VecDeque::new(),
             opened: Some(opened),
             listener,
@@ -129,6 +139,7 @@ impl Driver {
 
     /// Ready when the session has ended, with the reason.
     fn poll(&mut self, cx: &mut Context<'_>, mut alarm: Pin<&mut Sleep>) -> Poll<Error> {
+        self.take_wishes(cx);
         let is_dropped = self.take_calls(cx);
         loop {
             // Input comes before timeouts: after a pause of this process, the answers may be there already.
@@ -151,7 +162,7 @@ impl Driver {
             if open_by.is_some_and(|deadline| now >= deadline) {
                 return Poll::Ready(Error::CannotOpen(self.last_failure.clone()));
             }
-            if is_dropped && !self.is_awaited() {
+            if is_dropped && !self.is_awaited() && !self.session.is_logging_out() {
                 return Poll::Ready(self.shared.ending());
             }
             // The alarm may be early, so that it need not be moved for every task.
@@ -193,6 +204,22 @@ impl Driver {
 
     fn is_awaited(&self) -> bool {
         self.waiters.iter().any(|waiter| matches!(waiter, Waiter::Future(sender) if !sender.is_closed()))
+    }
+
+    fn take_wishes(&mut self, cx: &mut Context<'_>) {
+        while let Poll::Ready(Some(wish)) = self.wishes.poll_recv(cx) {
+            match wish {
+                Wish::UseToken(token) => self.session.set_token(token),
+                Wish::LogOut => {
+                    self.calls.close();
+                    while let Ok((call, waiter)) = self.calls.try_recv() {
+                        self.session.submit(call);
+                        self.waiters.push_back(waiter);
+                    }
+                    self.session.log_out();
+                }
+            }
+        }
     }
 
     /// True once every handle has been dropped.

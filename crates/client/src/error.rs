@@ -20,6 +20,12 @@ pub enum Error {
     BadReply(String),
     #[error("no session could be opened: {0}")]
     CannotOpen(String),
+    /// The game's login hook said no, with this message.
+    #[error("the game refused the login: {0}")]
+    Refused(String),
+    /// The session has ended, as it was asked to.
+    #[error("the session has been logged out; open a new one")]
+    LoggedOut,
     /// The session expired, was resumed by somebody else, or was closed.
     #[error(
         "the session is over: {message} ({code}). Its unanswered tasks may or may not have committed; \

@@ -69,6 +69,7 @@ pub struct Session {
     stray_resumes: u32,
     /// Where the next connection is to listen from, if the session listens.
     listens: Option<Since>,
+    logout: Logout,
     actions: VecDeque<Action>,
 }
 
@@ -79,6 +80,15 @@ enum State {
     LoggingIn { since: Duration, resumes: bool },
     Open { sending: Sending, resumed: bool },
     Ended,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Logout {
+    Unwanted,
+    /// It goes once every task has its answer.
+    Wanted,
+    /// On some connection, so the session may have ended already.
+    Sent,
 }
 
 /// How far one connection has got.
@@ -93,6 +103,7 @@ struct Sending {
     /// Since when the node has owed an answer and given none. `busy` is none: a node that cannot reach the
     /// session's cell says it for ever.
     owed_since: Option<Duration>,
+    has_sent_logout: bool,
 }
 
 impl Session {
@@ -112,6 +123,7 @@ impl Session {
             silences: 0,
             stray_resumes: 0,
             listens: None,
+            logout: Logout::Unwanted,
             actions: VecDeque::new(),
         }
     }
@@ -135,6 +147,22 @@ impl Session {
     pub fn submit(&mut self, call: Call) -> Seq {
         self.tasks.push_back((call, None));
         self.ack + self.tasks.len() as u64
+    }
+
+    /// Ends the session once its tasks have their answers, with [`Error::LoggedOut`]. Submit no more.
+    pub fn log_out(&mut self) {
+        if self.logout == Logout::Unwanted {
+            self.logout = Logout::Wanted;
+        }
+    }
+
+    pub fn is_logging_out(&self) -> bool {
+        self.logout != Logout::Unwanted
+    }
+
+    /// For the connections to come.
+    pub fn set_token(&mut self, token: String) {
+        self.token = token;
     }
 
     pub fn unanswered(&self) -> usize {
@@ -197,7 +225,10 @@ impl Session {
                     self.actions.push_back(Action::Deliver(delivery));
                 }
             }
+            ServerMessage::LoggedOut => self.end_with(Error::LoggedOut),
             ServerMessage::Error { code, message } => match code.as_str() {
+                code::UNKNOWN_SESSION if self.logout == Logout::Sent => self.end_with(Error::LoggedOut),
+                code::REFUSED => self.end_with(Error::Refused(message)),
                 code::UNAVAILABLE | code::LOGIN_TIMEOUT => self.leave(now),
                 code::SUPERSEDED if self.stray_resumes > 0 => {
                     self.stray_resumes -= 1;
@@ -224,6 +255,12 @@ impl Session {
             State::Down { until } if now >= until => {
                 self.state = State::Connecting { since: now };
                 Some(Action::Connect)
+            }
+            State::Open { ref mut sending, .. }
+                if self.logout != Logout::Unwanted && self.tasks.is_empty() && !sending.has_sent_logout =>
+            {
+                (self.logout, sending.has_sent_logout, sending.owed_since) = (Logout::Sent, true, Some(now));
+                Some(Action::Send(ClientMessage::Logout))
             }
             _ => self.next_task(now).map(|task| Action::Send(ClientMessage::Task(task))),
         }
@@ -285,6 +322,7 @@ impl Session {
             paused_until: None,
             pauses: 0,
             owed_since: None,
+            has_sent_logout: false,
         };
         (self.name, self.state) = (Some(name), State::Open { sending, resumed });
         self.actions.push_back(Action::Opened);
@@ -336,10 +374,14 @@ impl Session {
     }
 
     fn end(&mut self, code: SmolStr, message: String) {
-        self.state = State::Ended;
-        self.actions.push_back(Action::End(match self.name {
+        self.end_with(match self.name {
             Some(_) => Error::SessionLost { code, message },
             None => Error::CannotOpen(format!("{message} ({code})")),
-        }));
+        });
+    }
+
+    fn end_with(&mut self, error: Error) {
+        self.state = State::Ended;
+        self.actions.push_back(Action::End(error));
     }
 }

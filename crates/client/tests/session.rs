@@ -17,6 +17,8 @@ fn input(session: &mut Session, now: &mut Duration, input: &str) {
             return (0..n(count)).for_each(|_| _ = session.submit(Call::new("pay", &()).unwrap()));
         }
         ["wait", ms] => return *now += Duration::from_millis(n(ms)),
+        ["logout"] => return session.log_out(),
+        ["left"] => ServerMessage::LoggedOut,
         ["alive"] => return session.handle_sign_of_life(*now),
         ["connected"] => return session.handle_connected(*now),
         ["disconnected"] => return session.handle_disconnected(*now),
@@ -36,6 +38,8 @@ fn describe(action: Action) -> String {
         Action::Send(ClientMessage::Open { .. }) => "open".into(),
         Action::Send(ClientMessage::Resume { .. }) => "resume".into(),
         Action::Send(ClientMessage::Task(task)) => format!("task {} ack {}", task.seq, task.ack),
+        Action::Send(ClientMessage::Logout) => "logout".into(),
+        Action::End(Error::LoggedOut) => "logged out".into(),
         Action::Opened => "opened".into(),
         Action::Answer { seq, .. } => format!("answer {seq}"),
         Action::Busy { seq } => format!("busy {seq}"),
@@ -70,6 +74,17 @@ macro_rules! transcripts {
 }
 
 transcripts! {
+    check_open a_logout_waits_for_the_answers "
+        submit 1, logout    => task 1 ack 0
+        committed 1         => answer 1, logout
+        left                => logged out"
+
+    check_open a_session_that_is_gone_after_a_lost_logout_has_logged_out "
+        logout                      => logout
+        disconnected, wait 100      => connect
+        connected                   => resume
+        error unknown_session       => logged out"
+
     check_open answers_come_once_and_in_order_and_are_acknowledged "
         submit 2                    => task 1 ack 0, task 2 ack 0
         committed 2, committed 9    =>

@@ -11,6 +11,7 @@ use unzoned_cell::{CellId, Now, Time};
 use unzoned_protocol::{ClientMessage, Malformed, ServerMessage, Task, code};
 
 use crate::context::{Context, Load};
+use crate::farewells::Farewell;
 use crate::flight::Flight;
 use crate::line::{Fate, Line};
 use crate::pause::RETRY_AFTER;
@@ -31,10 +32,19 @@ pub(crate) struct Connection {
 }
 
 enum Phase {
-    New { since: Time },
-    Opening { identity: Identity, resumes: Option<Key>, early: Vec<Task> },
+    New {
+        since: Time,
+    },
+    /// In a game with hooks a new session is first made and then resumed, so `is_new` may go with `resumes`.
+    Opening {
+        identity: Identity,
+        resumes: Option<Key>,
+        is_new: bool,
+        early: Vec<Task>,
+    },
     Open(Session),
-    Closed,
+    /// With its session and where that was, if the game wants to hear of it.
+    Closed(Option<(Key, CellId)>),
 }
 
 impl Connection {
@@ -43,7 +53,7 @@ impl Connection {
     }
 
     pub fn is_closed(&self) -> bool {
-        matches!(self.phase, Phase::Closed)
+        matches!(self.phase, Phase::Closed(_))
     }
 
     pub fn is_flying(&self) -> bool {
@@ -65,7 +75,22 @@ impl Connection {
     }
 
     pub fn handle_disconnected(&mut self) {
-        (self.phase, self.flight) = (Phase::Closed, None);
+        let missed_by = match &self.phase {
+            Phase::Open(session) => session.heartbeat.map(|_| (session.key.clone(), session.at)),
+            _ => None,
+        };
+        (self.phase, self.flight) = (Phase::Closed(missed_by), None);
+    }
+
+    /// What a cell should be told of a connection that is closed.
+    pub fn farewell(&self) -> Option<Farewell> {
+        let Phase::Closed(Some((session, at))) = &self.phase else { return None };
+        Some(Farewell {
+            connection: self.name,
+            last_ticket: self.last_ticket,
+            session: session.clone(),
+            at: *at,
+        })
     }
 
     pub fn close(&mut self, code: &str, message: impl Into<String>, context: &mut Context) {
@@ -84,6 +109,10 @@ impl Connection {
     pub fn handle_message(&mut self, now: Now, message: ClientMessage, context: &mut Context) {
         match message {
             ClientMessage::Task(task) => self.handle_task(now, task, context),
+            ClientMessage::Logout => match &mut self.phase {
+                Phase::Open(session) => (session.is_leaving, session.keep_alive_at) = (true, now.time),
+                _ => context.error(self.id, code::NOT_OPEN, "wait for `opened` before sending `logout`"),
+            },
             ClientMessage::Open { token } => self.log_in(now, &token, None, context),
             ClientMessage::Resume { token, session } => {
                 self.log_in(now, &token, Some(Key::new(SESSION_KIND, &session)), context);
@@ -113,7 +142,8 @@ impl Connection {
                 );
             }
             Ok(identity) => {
-                self.phase = Phase::Opening { identity, resumes, early: Vec::new() };
+                self.phase =
+                    Phase::Opening { identity, is_new: resumes.is_none(), resumes, early: Vec::new() };
                 self.flight = Some(Flight::new(now.time, now.wall_us));
             }
         }
@@ -123,6 +153,9 @@ impl Connection {
         let is_stalled = self.is_stalled();
         match &mut self.phase {
             _ if task.seq == 0 => context.error(self.id, code::MALFORMED, "`seq` counts from 1"),
+            Phase::Open(session) if session.is_leaving => {
+                context.error(self.id, code::NOT_OPEN, "a task cannot follow `logout`; open a new session");
+            }
             Phase::Open(session) => session.handle_task(now, self.id, task, is_stalled, context),
             Phase::Opening { early, .. } => {
                 if early.len() < EARLY_TASKS && task.args.len() <= EARLY_TASK_BYTES {
@@ -131,7 +164,7 @@ impl Connection {
                     context.busy(self.id, task.seq, Event::BusyConnectionFull);
                 }
             }
-            Phase::New { .. } | Phase::Closed => {
+            Phase::New { .. } | Phase::Closed(_) => {
                 context.error(self.id, code::NOT_OPEN, "send `open` or `resume` before any task");
             }
         }
@@ -149,15 +182,36 @@ impl Connection {
         }
         // A late answer to earlier tasks must not pass for the answer to a keep-alive.
         let may_land = asked.is_some() || self.has_tasks_out();
+        let is_logging_out = matches!(&self.phase, Phase::Open(session) if session.is_logging_out());
         match outcome {
-            Outcome::Opened { session: key, epoch, next } => {
-                let keep_alive_at = now.time + context.config.keep_alive;
-                self.opened(
-                    now,
-                    Session { key, epoch, at: session_at, line: Line::new(next), keep_alive_at },
-                    next,
-                    context,
-                );
+            Outcome::Opened { session: key, epoch, next, heartbeat } => {
+                let (line, keep_alive_at) = (Line::new(next), now.time);
+                let mut session =
+                    Session { key, epoch, at: session_at, line, keep_alive_at, heartbeat, is_leaving: false };
+                session.touch(now.time, &context.config);
+                self.opened(now, session, next, context);
+            }
+            Outcome::Made { session } => {
+                if let (Phase::Opening { resumes: resumes @ None, .. }, Some(flight)) =
+                    (&mut self.phase, &mut self.flight)
+                {
+                    *resumes = Some(session);
+                    flight.hurry(now.time);
+                }
+            }
+            Outcome::Refused { message } => self.close(code::REFUSED, message, context),
+            Outcome::Dropped => {
+                let message = "the session heard nothing from this connection for too long; resume it";
+                self.close(code::UNAVAILABLE, message, context);
+            }
+            Outcome::LoggedOut => self.logged_out(context),
+            // An earlier copy has ended it.
+            Outcome::UnknownSession if is_logging_out => self.logged_out(context),
+            Outcome::UnknownSession if matches!(self.phase, Phase::Opening { is_new: true, .. }) => {
+                self.close(code::UNAVAILABLE, "the login took too long; try again", context);
+            }
+            Outcome::Busy { .. } if is_logging_out => {
+                return self.flight.iter_mut().for_each(|flight| flight.hurry(now.time + 2 * RETRY_AFTER));
             }
             Outcome::Finished { seq, answer } => self.settled(now.time, seq, Fate::Finished(answer), context),
             Outcome::Forgotten { seq } => self.settled(now.time, seq, Fate::Forgotten, context),
@@ -181,14 +235,16 @@ impl Connection {
         }
     }
 
+    fn logged_out(&mut self, context: &mut Context) {
+        context.say(self.id, ServerMessage::LoggedOut);
+        context.clients.push((self.id, ToClient::Close));
+        (self.phase, self.flight) = (Phase::Closed(None), None);
+    }
+
     fn opened(&mut self, now: Now, session: Session, next: Seq, context: &mut Context) {
         match &mut self.phase {
-            Phase::Opening { resumes, early, .. } => {
-                context.counters.count(if resumes.is_some() {
-                    Event::SessionsResumed
-                } else {
-                    Event::SessionsOpened
-                });
+            Phase::Opening { is_new, early, .. } => {
+                context.counters.count(if *is_new { Event::SessionsOpened } else { Event::SessionsResumed });
                 context.say(self.id, ServerMessage::Opened { session: session.key.name().into(), next });
                 let early = std::mem::take(early);
                 (self.phase, self.flight) = (Phase::Open(session), None);
@@ -242,7 +298,7 @@ impl Connection {
             (_, Some(flight)) => flight.resend_at.min(self.deadline(flight, config)),
             (Phase::Open(session), None) => session.keep_alive_at,
             (Phase::New { since }, None) => *since + config.login_timeout,
-            (Phase::Opening { .. } | Phase::Closed, None) => Time(u64::MAX),
+            (Phase::Opening { .. } | Phase::Closed(_), None) => Time(u64::MAX),
         }
     }
 
@@ -280,7 +336,9 @@ impl Connection {
 
     fn give_up(&mut self, context: &mut Context) {
         let message = match &self.phase {
-            Phase::Open(session) if !session.line.is_flying() => return self.flight = None,
+            Phase::Open(session) if !session.line.is_flying() && !session.is_leaving => {
+                return self.flight = None;
+            }
             Phase::Open(_) => {
                 "the cluster has not answered, so tasks may or may not have run; resume, at another node if \
                  there is one, and send them again"
@@ -311,7 +369,7 @@ impl Connection {
                 Work::Resume { identity: identity.clone(), session: key.clone() },
             ),
             Phase::Open(session) => {
-                session.keep_alive_at = now + context.config.keep_alive;
+                session.touch(now, &context.config);
                 // The session may have left a cell that has since died. Its home knows where it went.
                 let asks_home = flight.timeouts > 0 && flight.timeouts % 3 == 0;
                 (
@@ -319,7 +377,7 @@ impl Connection {
                     session.work(),
                 )
             }
-            Phase::New { .. } | Phase::Closed => {
+            Phase::New { .. } | Phase::Closed(_) => {
                 unreachable!("only a connection that has logged in has a flight")
             }
         };

@@ -15,6 +15,7 @@ use unzoned_protocol::{ClientMessage, Malformed, code};
 use crate::cells::Cells;
 use crate::connection::Connection;
 use crate::context::{Context, Load};
+use crate::farewells::Farewells;
 use crate::limiter::Limiter;
 use crate::pause::Pause;
 use crate::{Authenticator, Config, ConnectionId, Counters, Event, Output, Status};
@@ -37,6 +38,7 @@ pub struct Gateway {
     /// Cells that have had a new leader since the last poll.
     new_terms: Vec<CellId>,
     is_cut_off: bool,
+    farewells: Farewells,
 }
 
 struct Scheduled {
@@ -76,6 +78,7 @@ impl Gateway {
             flying,
             new_terms,
             is_cut_off,
+            farewells: Farewells::default(),
         }
     }
 
@@ -133,6 +136,7 @@ impl Gateway {
     pub fn handle_responses(&mut self, now: Now, responses: Vec<Response>) {
         for response in responses {
             let id = ConnectionId(response.connection.wrapping_sub(self.first_number));
+            self.farewells.handle_outcome(id, &response.outcome);
             self.with(now, id, |connection, context| connection.handle_response(now, response, context));
         }
     }
@@ -148,7 +152,8 @@ impl Gateway {
         self.run_due(now);
         self.context.cells.flush(&mut output.packets);
         output.clients.append(&mut self.context.clients);
-        if self.due.is_empty() { self.alarms.first().map(|&(at, _)| at) } else { Some(now.time) }
+        let alarm = self.alarms.first().map(|&(at, _)| at).into_iter().chain(self.farewells.wake_at()).min();
+        if self.due.is_empty() { alarm } else { Some(now.time) }
     }
 
     /// The requests that the next poll would seal in packets, which are opaque.
@@ -160,6 +165,7 @@ impl Gateway {
 
     fn run_due(&mut self, now: Now) {
         self.context.pause.adjust(now.time);
+        self.farewells.poll(now.time, &mut self.context.cells);
         if !self.new_terms.is_empty() {
             let cells = std::mem::take(&mut self.new_terms);
             for id in Vec::from_iter(self.flying.iter().copied()) {
@@ -212,6 +218,9 @@ impl Gateway {
         if connection.is_closed() {
             if let Some(at) = *alarm {
                 self.alarms.remove(&(at, id));
+            }
+            if let Some(farewell) = connection.farewell() {
+                self.farewells.begin(now, id, farewell, &mut self.context.cells);
             }
             self.connections.remove(&id);
         } else if wake_at <= now.time {

@@ -9,6 +9,7 @@ mod cells;
 mod config;
 mod connection;
 mod context;
+mod farewells;
 mod flight;
 mod gateway;
 mod limiter;

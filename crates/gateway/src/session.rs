@@ -1,5 +1,7 @@
 //! A connection's open session: which tasks get in at the door, and what the client hears of them.
 
+use std::time::Duration;
+
 use unzoned_api::Key;
 use unzoned_cell::request::{Seq, Task, Work};
 use unzoned_cell::{CellId, Now, Time};
@@ -7,7 +9,7 @@ use unzoned_protocol::{ServerMessage, code};
 
 use crate::context::Context;
 use crate::line::{Fate, Line, Standing};
-use crate::{ConnectionId, Event};
+use crate::{Config, ConnectionId, Event};
 
 pub(crate) struct Session {
     pub key: Key,
@@ -16,6 +18,10 @@ pub(crate) struct Session {
     pub at: CellId,
     pub line: Line,
     pub keep_alive_at: Time,
+    /// If the game has hooks: how often the session must be touched, or its player counts as dropped.
+    pub heartbeat: Option<Duration>,
+    /// The client has sent `logout`, which goes once the line is empty.
+    pub is_leaving: bool,
 }
 
 impl Session {
@@ -75,7 +81,20 @@ impl Session {
         (!is_admitted).then_some(Event::BusyOverloaded)
     }
 
+    /// A request is on its way, so the next keep-alive can wait.
+    pub fn touch(&mut self, now: Time, config: &Config) {
+        let interval = self.heartbeat.map_or(config.keep_alive, |heartbeat| heartbeat.min(config.keep_alive));
+        self.keep_alive_at = if self.is_leaving { now } else { now + interval };
+    }
+
+    pub fn is_logging_out(&self) -> bool {
+        self.is_leaving && self.line.len() == 0
+    }
+
     pub fn work(&self) -> Work {
+        if self.is_logging_out() {
+            return Work::Logout { session: self.key.clone(), epoch: self.epoch };
+        }
         Work::Tasks {
             session: self.key.clone(),
             epoch: self.epoch,

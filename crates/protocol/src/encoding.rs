@@ -83,6 +83,7 @@ impl Encoding {
             ServerMessage::Busy { seq, retry_after_ms } => {
                 frame("busy").field("seq", seq).field("retry_after_ms", retry_after_ms)
             }
+            ServerMessage::LoggedOut => frame("logged_out"),
             ServerMessage::Error { code, message } => {
                 frame("error").field("code", code).field("message", message)
             }
@@ -96,6 +97,7 @@ impl Encoding {
         let frame = |kind| Frame::new(self, kind);
         let frame = match message {
             ClientMessage::Open { token } => frame("open").field("token", token),
+            ClientMessage::Logout => frame("logout"),
             ClientMessage::Resume { token, session } => {
                 frame("resume").field("token", token).field("session", session)
             }

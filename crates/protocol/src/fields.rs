@@ -110,6 +110,7 @@ impl Fields {
             }),
             "listen" => ClientMessage::Listen { cursors: self.cursors },
             "open" => ClientMessage::Open { token: need(self.token, "token")? },
+            "logout" => ClientMessage::Logout,
             "resume" => ClientMessage::Resume {
                 token: need(self.token, "token")?,
                 session: need(self.session, "session")?.0,
@@ -117,7 +118,9 @@ impl Fields {
             "watch" => ClientMessage::Watch { key: need(self.key, "key")? },
             "unwatch" => ClientMessage::Unwatch { key: need(self.key, "key")? },
             other => {
-                return Err(Malformed::new(format!("`type` must be open, resume or task, not `{other}`")));
+                return Err(Malformed::new(format!(
+                    "`type` must be open, resume, logout or task, not `{other}`"
+                )));
             }
         };
         message.check()?;
@@ -161,6 +164,7 @@ impl Fields {
             "listening" => {
                 ServerMessage::Delivery(Delivery::Listening { cursors: need(self.cursors, "cursors")? })
             }
+            "logged_out" => ServerMessage::LoggedOut,
             "opened" => ServerMessage::Opened {
                 session: need(self.session, "session")?.0,
                 next: need(self.next, "next")?,

@@ -24,6 +24,8 @@ pub enum ClientMessage {
     Listen {
         cursors: Option<Cursors>,
     },
+    /// Ends the session for good, after the tasks before it.
+    Logout,
     /// Understood, but not served yet.
     Watch {
         key: String,
@@ -57,6 +59,8 @@ pub enum ServerMessage {
     Busy { seq: Seq, retry_after_ms: u64 },
     /// Only for a connection that listens.
     Delivery(Delivery),
+    /// The session has ended, as the client asked.
+    LoggedOut,
     /// Never an answer to a task. The codes are in [`code`].
     Error { code: SmolStr, message: String },
 }
@@ -76,6 +80,7 @@ impl ClientMessage {
                 at_most("token", token, MAX_TOKEN_BYTES).and(at_most("session", session, MAX_NAME_BYTES))
             }
             ClientMessage::Listen { cursors } => cursors.as_ref().map_or(Ok(()), Cursors::check),
+            ClientMessage::Logout => Ok(()),
             ClientMessage::Task(task) => match task.id.as_deref() {
                 Some("") => Err(Malformed::new("`id` is empty; leave it out, or give the task an id")),
                 id => at_most("name", &task.name, MAX_NAME_BYTES).and(at_most(
@@ -101,6 +106,8 @@ pub mod code {
     pub const UNAVAILABLE: &str = "unavailable";
     /// The token was refused. The connection is closed.
     pub const BAD_TOKEN: &str = "bad_token";
+    /// The game refused the login, and the message is its own. The connection is closed.
+    pub const REFUSED: &str = "refused";
     /// The session never existed, has expired, or is another account's. The connection is closed.
     pub const UNKNOWN_SESSION: &str = "unknown_session";
     /// The session was resumed on another connection. This one is closed.
@@ -111,7 +118,7 @@ pub mod code {
     pub const TOO_LARGE: &str = "too_large";
     /// The frame is not a message of the protocol, and was ignored.
     pub const MALFORMED: &str = "malformed";
-    /// A task came before `open` or `resume`, and was ignored.
+    /// A task came before `open` or `resume`, or after `logout`, and was ignored.
     pub const NOT_OPEN: &str = "not_open";
     /// A second `open` or `resume` came on one connection, and was ignored.
     pub const ALREADY_OPEN: &str = "already_open";

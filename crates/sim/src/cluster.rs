@@ -17,7 +17,7 @@ use crate::network::{ETCD, Network, Weather};
 use crate::node::{Node, USUAL_LAG, Vitals};
 use crate::process::{Around, Input};
 use crate::setup::SKEW;
-use crate::{Setup, game, trace};
+use crate::{Setup, game, hooks, trace};
 
 pub struct Cluster {
     pub(crate) env: Env,
@@ -44,7 +44,8 @@ impl Cluster {
             }
         }
         env.after(0, Happening::Control);
-        let (network, logic) = (Network::new(setup.weather), Arc::new(game::handlers()));
+        let game = setup.hooks.into_iter().fold(game::handlers(), hooks::add_to);
+        let (network, logic) = (Network::new(setup.weather), Arc::new(game));
         Cluster { env, setup, nodes, network, lines: Lines::default(), etcd, logic, leaders: BTreeMap::new() }
     }
 

@@ -41,6 +41,10 @@ impl Lines {
         &self.0[id]
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn dial(&mut self, env: &mut Env, player: usize, session: usize, node: NodeId) -> LineId {
         let encoding = Encoding::ALL[player % Encoding::ALL.len()];
         self.0.push(Line {

@@ -63,6 +63,8 @@ pub struct Player {
     last_sent: Option<Task>,
     ids: u64,
     wake_at: Option<Micros>,
+    /// It opens no more sessions.
+    is_retired: bool,
 }
 
 impl Player {
@@ -82,6 +84,7 @@ impl Player {
             last_sent: None,
             ids: 0,
             wake_at: None,
+            is_retired: false,
         }
     }
 
@@ -104,6 +107,14 @@ impl Player {
     pub fn play(&mut self, reach: &mut Reach<'_>) {
         let Some(habits) = self.habits.clone() else { return };
         let mut pause = reach.env.dice.within(1..=2 * habits.pause);
+        if reach.setup.hooks.is_some() && (self.client.is_logging_out() || reach.env.dice.chance(0.02)) {
+            self.client.log_out();
+            if reach.env.dice.chance(0.1) {
+                self.lose_connection(reach);
+            }
+            self.poll(reach);
+            return reach.env.after(pause, Happening::Play(self.number));
+        }
         for _ in 0..reach.env.dice.within(1..=habits.burst) {
             if self.unanswered.len() < habits.window {
                 let order = self.choose(reach);
@@ -117,6 +128,17 @@ impl Player {
         reach.env.after(pause, Happening::Play(self.number));
     }
 
+    /// Logs out, for good.
+    pub fn retire(&mut self, reach: &mut Reach<'_>) {
+        self.is_retired = true;
+        self.client.log_out();
+        self.poll(reach);
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.is_retired && !self.client.is_connected() && self.client.wake_at().is_none()
+    }
+
     pub fn receive(&mut self, reach: &mut Reach<'_>, id: LineId, signal: Down) {
         let (line, now) = (reach.lines.get(id), Duration::from_micros(reach.env.now));
         trace!(target: "sim::player", "session {} hears on line {id}: {signal:?}", line.session);
@@ -128,7 +150,12 @@ impl Player {
         }
         match signal {
             Down::Connected => self.client.handle_connected(now),
-            Down::Message(message) => self.client.handle_message(now, message),
+            Down::Message(message) => {
+                if reach.setup.hooks.is_some() {
+                    reach.record.visits.heard(self.account, self.session, &message);
+                }
+                self.client.handle_message(now, message);
+            }
             Down::Close => {
                 self.line = None;
                 self.client.handle_disconnected(now);
@@ -157,6 +184,7 @@ impl Player {
                 }
                 Action::Disconnect => self.hang_up(reach),
                 Action::Send(message) => {
+                    reach.record.visits.sent(self.account, self.session, &message);
                     if let ClientMessage::Task(task) = &message {
                         reach.record.sent(reach.env, self.session, task.seq);
                         self.last_sent = Some(task.clone());
@@ -177,10 +205,13 @@ impl Player {
                 Action::End(error) => {
                     let expired =
                         matches!(&error, Error::SessionLost { code, .. } if code == UNKNOWN_SESSION);
-                    assert!(expired, "session {} was lost: {error}", self.session);
+                    let is_meant = matches!(error, Error::LoggedOut | Error::Refused(_));
+                    assert!(expired || is_meant, "session {} was lost: {error}", self.session);
                     reach.env.coverage.count("sim_sessions_lost");
                     self.hang_up(reach);
-                    self.start_over(reach);
+                    if !self.is_retired {
+                        self.start_over(reach);
+                    }
                 }
             }
         }
@@ -196,6 +227,9 @@ impl Player {
     fn choose(&mut self, reach: &mut Reach<'_>) -> Order {
         let (workload, dice, mark) = (&reach.setup.workload, &mut reach.env.dice, reach.record.next_mark());
         let mut order = workload.order(dice, mark, self.number, &reach.record.armed);
+        if reach.setup.hooks.is_some() && dice.chance(0.3) {
+            order = reach.record.visits.signature(mark);
+        }
         if dice.chance(workload.ids) {
             self.ids += 1;
             let id = if dice.chance(0.2) { dice.within(1..=self.ids) } else { self.ids };

@@ -6,6 +6,7 @@ use unzoned_protocol::{Seq, ServerMessage, code};
 
 use crate::env::Env;
 use crate::game::{GENESIS, MARK_STEP, PURSES, REFUSED, named};
+use crate::hooks::Visits;
 use crate::lines::Line;
 use crate::workload::Order;
 
@@ -15,6 +16,7 @@ pub struct Record {
     sessions: Vec<Vec<usize>>,
     /// The marks of the tasks that set timers.
     pub armed: Vec<Mark>,
+    pub visits: Visits,
     last_mark: Mark,
     /// Whether anything in this run could make a session expire.
     expiry_is_possible: bool,
@@ -25,7 +27,14 @@ impl Record {
         let intends = (0..PURSES).map(|n| Key::from(named("purse", n).name())).collect();
         let history =
             History { tasks: vec![Task { mark: GENESIS, intends, ..Task::default() }], splits: vec![] };
-        Record { history, sessions: Vec::new(), armed: Vec::new(), last_mark: 0, expiry_is_possible }
+        Record {
+            history,
+            sessions: Vec::new(),
+            armed: Vec::new(),
+            visits: Visits::default(),
+            last_mark: 0,
+            expiry_is_possible,
+        }
     }
 
     pub fn next_mark(&mut self) -> Mark {
@@ -70,6 +79,7 @@ impl Record {
         let (seq, answer) = match message {
             ServerMessage::Opened { next, .. } => return self.check_next(line, *next),
             ServerMessage::Delivery(_) => return,
+            ServerMessage::LoggedOut => return,
             ServerMessage::Busy { seq, .. } => (seq, Answer::Busy),
             ServerMessage::Committed { seq, reply } => {
                 (seq, Answer::Committed(rmp_serde::from_slice(reply).expect("a reply is the handler's own")))
@@ -88,6 +98,7 @@ impl Record {
             }
             ServerMessage::Error { code, message } => match code.as_str() {
                 code::UNAVAILABLE | code::SUPERSEDED | code::LOGIN_TIMEOUT | code::FORGOTTEN => return,
+                code::REFUSED if message == "not now" => return,
                 code::UNKNOWN_SESSION if self.expiry_is_possible => return,
                 _ => panic!("session {session} got the error {code}: {message}"),
             },

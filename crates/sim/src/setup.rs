@@ -5,12 +5,14 @@
 
 use std::time::Duration;
 
+use unzoned_api::host::Patience;
 use unzoned_client::Timeouts;
 use unzoned_control::Policy;
 
 use crate::dice::Dice;
 use crate::disk::Latency;
 use crate::env::{MS, Micros, SECOND};
+use crate::hooks::{self, FIRST_SEED_WITH_HOOKS};
 use crate::nemesis::{Menace, Temper};
 use crate::network::Weather;
 use crate::player::Habits;
@@ -40,6 +42,8 @@ pub struct Setup {
     pub cache_changes: f64,
     /// How long players play and faults strike.
     pub storm: Micros,
+    /// Whether the game has hooks.
+    pub hooks: Option<Patience>,
 }
 
 impl Setup {
@@ -61,6 +65,7 @@ impl Setup {
             notices_deaths: false,
             cache_changes: 0.0,
             storm: 0,
+            hooks: None,
         }
     }
 
@@ -93,6 +98,9 @@ impl Setup {
         }
         if dice.chance(0.2) {
             setup.cell.gathering = dice.scale(1..=4) as usize;
+        }
+        if seed >= FIRST_SEED_WITH_HOOKS {
+            setup.hooks = Some(hooks::draw(&mut Dice::new(seed.rotate_left(16))));
         }
         setup
     }
@@ -162,12 +170,15 @@ impl Setup {
             notices_deaths: false,
             cache_changes: 0.0,
             storm,
+            hooks: None,
         }
     }
 
     /// Whether anything in this run could make a session expire.
     pub(crate) fn sessions_may_expire(&self) -> bool {
-        self.temper.has(Menace::Clock) || self.cell.session_ttl < unzoned_cell::Config::default().session_ttl
+        self.hooks.is_some()
+            || self.temper.has(Menace::Clock)
+            || self.cell.session_ttl < unzoned_cell::Config::default().session_ttl
     }
 }
 

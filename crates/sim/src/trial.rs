@@ -69,6 +69,9 @@ impl World {
         self.await_answers();
         info!("audit");
         self.audit();
+        if self.cluster.setup.hooks.is_some() {
+            self.judge_hooks();
+        }
         self.settle();
         self.check();
     }

@@ -130,7 +130,7 @@ impl World {
         mark
     }
 
-    fn with_player(&mut self, number: usize, act: impl FnOnce(&mut Player, &mut Reach<'_>)) {
+    pub(crate) fn with_player(&mut self, number: usize, act: impl FnOnce(&mut Player, &mut Reach<'_>)) {
         let Cluster { env, lines, setup, .. } = &mut self.cluster;
         act(&mut self.players[number], &mut Reach { env, lines, setup, record: &mut self.record });
     }

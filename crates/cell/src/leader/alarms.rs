@@ -13,6 +13,7 @@ use unzoned_api::host::{Access, Origin, Timer, Value};
 use super::draft::Draft;
 use super::job::Needs;
 use super::mail::Hint;
+use super::presence;
 use super::requests::Serving;
 use super::runner::Order;
 use super::session::Session;
@@ -70,7 +71,7 @@ pub(super) fn answer(serving: &mut Serving, alarm: &Alarm, set_by: CellId) -> Re
     if let Some(value) = serving.desk.require(&alarm.key, Access::Write, serving.age)? {
         if alarm.key.kind() == SESSION_KIND {
             let session = Session::from_value(&value).filter(|session| session.alarm_ms == alarm.due_ms);
-            session.into_iter().for_each(|session| expire_if_idle(serving, &alarm.key, session, now_ms));
+            session.map_or(Ok(()), |session| presence::look_in(serving, &alarm.key, session, now_ms))?;
         } else if let Some(timer) = Timer::from_value(&value).filter(|timer| timer.due_ms == alarm.due_ms) {
             fire(serving, &alarm.key, timer, now_ms)?;
         }
@@ -99,13 +100,6 @@ fn fire(serving: &mut Serving, key: &Key, timer: Timer, now_ms: u64) -> Result<(
         due_ms.filter(|_| !cancelled_itself).map(|due_ms| (due_ms, Timer { due_ms, ..timer }.to_value()));
     rewind(serving, key, next);
     Ok(())
-}
-
-fn expire_if_idle(serving: &mut Serving, key: &Key, mut session: Session, now_ms: u64) {
-    session.alarm_ms = session.used_ms + serving.cx.config.session_ttl.as_millis() as u64;
-    let lives_on = session.alarm_ms > now_ms;
-    serving.cx.counters.add(Event::SessionsExpired, (!lives_on).into());
-    rewind(serving, key, lives_on.then(|| (session.alarm_ms, session.to_value())));
 }
 
 /// Writes an object with its next alarm, or deletes it.

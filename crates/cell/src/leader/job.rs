@@ -60,7 +60,11 @@ impl Errand {
     pub fn anchor(&self) -> Option<&Key> {
         match self {
             Errand::Request(Request {
-                work: Work::Tasks { session, .. } | Work::Resume { session, .. },
+                work:
+                    Work::Tasks { session, .. }
+                    | Work::Resume { session, .. }
+                    | Work::Drop { session }
+                    | Work::Logout { session, .. },
                 ..
             }) => Some(session),
             Errand::Alarm { alarm, .. } => Some(&alarm.key),

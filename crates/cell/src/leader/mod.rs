@@ -25,6 +25,7 @@ mod mail;
 mod mailroom;
 mod placement;
 mod post;
+mod presence;
 mod pulse;
 mod requests;
 mod runner;

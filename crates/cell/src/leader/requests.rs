@@ -1,15 +1,16 @@
-//! Serves a gateway's request: opens or resumes a session, or runs its tasks in order.
+//! Serves a gateway's request: opens, resumes or ends a session, or runs its tasks in order.
 
-use unzoned_api::Key;
 use unzoned_api::host::{Access, Origin, Rejection};
+use unzoned_api::{Key, Leaving};
 
 use super::job::{Age, Needs, Stage, Turn};
+use super::presence::{self, Presence};
 use super::runner::{Finished, Order, Runner};
 use super::session::Session;
 use super::{Context, Desk};
 use crate::books::{Alarm, Tenure};
 use crate::planted::{self, Bug};
-use crate::request::{Identity, Outcome, Request, Response, SESSION_KIND, Task, Work};
+use crate::request::{Connection, Identity, Outcome, Request, Response, SESSION_KIND, Task, Work};
 use crate::{CellId, Event};
 
 /// After this many of one request's tasks, the others get a turn.
@@ -33,7 +34,10 @@ impl Serving<'_> {
                 self.open(request, identity.clone());
                 return Ok(());
             }
-            Work::Resume { session, .. } | Work::Tasks { session, .. } => session.clone(),
+            Work::Resume { session, .. }
+            | Work::Tasks { session, .. }
+            | Work::Drop { session }
+            | Work::Logout { session, .. } => session.clone(),
         };
         let value = self.desk.require(&key, Access::Write, self.age)?;
         let session = value.as_ref().filter(|_| key.kind() == SESSION_KIND).and_then(Session::from_value);
@@ -43,12 +47,26 @@ impl Serving<'_> {
         };
         let outcome = match (session, &request.work) {
             (Some(session), Work::Resume { identity, .. }) if session.identity == *identity => {
-                self.resume(request, key, session)
+                self.resume(request, key, session)?
             }
             (Some(session), Work::Tasks { epoch, .. }) if session.epoch == *epoch => {
                 return self.run_tasks(request, key, session, owner);
             }
-            (Some(_), Work::Tasks { .. }) => Outcome::Superseded,
+            (Some(session), Work::Logout { epoch, .. }) if session.epoch == *epoch => {
+                presence::leave(self, &key, &session, Leaving::LoggedOut)?;
+                Outcome::LoggedOut
+            }
+            (Some(session), Work::Tasks { .. } | Work::Logout { .. }) => {
+                let is_dropped =
+                    session.presence == Presence::Dropped && session.connection == request.connection;
+                if is_dropped { Outcome::Dropped } else { Outcome::Superseded }
+            }
+            (Some(mut session), Work::Drop { .. }) => {
+                if session.connection == request.connection {
+                    presence::drop_out(self, &key, &mut session, None)?;
+                }
+                Outcome::Dropped
+            }
             _ => Outcome::UnknownSession,
         };
         self.respond(request, owner, outcome);
@@ -61,31 +79,41 @@ impl Serving<'_> {
             return self.desk.refuse(request);
         }
         self.cx.counters.count(Event::SessionsOpened);
-        let ttl_ms = self.cx.config.session_ttl.as_millis() as u64;
-        let session =
+        let has_hooks = self.runner.patience.is_some() && !identity.operator;
+        let presence = if has_hooks { Presence::Arriving } else { Presence::Ignored };
+        let ttl_ms = presence::allowance_ms(self, &presence);
+        let mut session =
             Session::new(identity, request.connection, request.born_us, self.cx.now.wall_ms(), ttl_ms);
+        session.presence = presence;
         let key = self.runner.mint.key(self.desk, SESSION_KIND);
         self.desk.holdings.draft.set_alarm(Alarm { due_ms: session.alarm_ms, key: key.clone() });
-        let outcome = Outcome::Opened { session: key.clone(), epoch: session.epoch, next: session.next };
-        self.save(key, session);
+        let outcome =
+            if has_hooks { Outcome::Made { session: key.clone() } } else { self.opened(&key, &session) };
+        self.save(key, &mut session);
         self.respond(request, here, outcome);
     }
 
     /// A resume is a write, so that a deposed leader cannot answer it with an old `next`.
-    fn resume(&mut self, request: &Request, key: Key, mut session: Session) -> Outcome {
+    fn resume(&mut self, request: &Request, key: Key, mut session: Session) -> Result<Outcome, Needs> {
         if session.has_overtaken(request.born_us) {
-            return request.busy();
+            return Ok(request.busy());
         }
-        self.cx.counters.count(Event::SessionsResumed);
+        let is_login = session.presence == Presence::Arriving;
+        if let Some(refusal) = presence::arrive(self, &key, &mut session, request.connection)? {
+            return Ok(refusal);
+        }
+        self.cx.counters.add(Event::SessionsResumed, (!is_login).into());
         if let Some(shut_out) = session.resume(request.connection, request.born_us) {
-            let session_at = self.desk.here();
-            let notice =
-                Response { connection: shut_out.number, ticket: 0, session_at, outcome: Outcome::Superseded };
-            self.desk.holdings.draft.respond(shut_out.gateway, notice);
+            self.notify(shut_out, Outcome::Superseded);
         }
-        let outcome = Outcome::Opened { session: key.clone(), epoch: session.epoch, next: session.next };
-        self.save(key, session);
-        outcome
+        let outcome = self.opened(&key, &session);
+        self.save(key, &mut session);
+        Ok(outcome)
+    }
+
+    fn opened(&self, key: &Key, session: &Session) -> Outcome {
+        let heartbeat = presence::heartbeat(self, session);
+        Outcome::Opened { session: key.clone(), epoch: session.epoch, next: session.next, heartbeat }
     }
 
     fn run_tasks(
@@ -134,7 +162,7 @@ impl Serving<'_> {
             }
         }
         if session.next > first || keeps_alive {
-            self.save(key, session);
+            self.save(key, &mut session);
         }
         if let Work::Tasks { tasks: rest, .. } = &mut request.work {
             *rest = tasks;
@@ -164,10 +192,17 @@ impl Serving<'_> {
         self.runner.run(self.cx, self.desk, order)
     }
 
-    fn save(&mut self, key: Key, mut session: Session) {
+    pub fn save(&mut self, key: Key, session: &mut Session) {
         session.used_ms = self.cx.now.wall_ms();
         self.desk.holdings.note_use(self.cx.now.time, &key, Access::Write);
         self.desk.holdings.write(self.cx.now.time, key, Some(session.to_value()));
+    }
+
+    /// Tells a connection something that it has not asked.
+    pub fn notify(&mut self, connection: Connection, outcome: Outcome) {
+        let notice =
+            Response { connection: connection.number, ticket: 0, session_at: self.desk.here(), outcome };
+        self.desk.holdings.draft.respond(connection.gateway, notice);
     }
 
     fn respond(&mut self, request: &Request, session_at: CellId, outcome: Outcome) {

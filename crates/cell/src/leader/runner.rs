@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use smallvec::SmallVec;
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Call, Host, Logic, Origin, Value};
+use unzoned_api::host::{Access, Call, Host, Logic, Origin, Patience, Value};
 
 use super::attempt::{Attempt, Mint};
 use super::habits::{self, Habits};
@@ -20,6 +20,8 @@ use crate::{CellId, Event};
 
 pub(super) struct Runner {
     logic: Arc<dyn Logic>,
+    /// `None` if the game has no hooks.
+    pub patience: Option<Patience>,
     pub habits: Habits,
     pub mint: Mint,
     pub rng: SmallRng,
@@ -48,7 +50,13 @@ pub(super) struct Finished {
 
 impl Runner {
     pub fn new(logic: Arc<dyn Logic>, era: u64, seed: u64) -> Runner {
-        Runner { logic, habits: Habits::default(), mint: Mint::new(era), rng: SmallRng::seed_from_u64(seed) }
+        Runner {
+            patience: logic.patience(),
+            logic,
+            habits: Habits::default(),
+            mint: Mint::new(era),
+            rng: SmallRng::seed_from_u64(seed),
+        }
     }
 
     /// Finishes the task, or says what it needs first.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 use unzoned_api::host::Value;
 
+use super::presence::Presence;
 use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, Seq, answer_size};
 
 /// A session with this many bytes of answers unacknowledged runs no more tasks.
@@ -17,13 +18,13 @@ const MAX_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
 /// Beyond that, the gateways' clocks are more likely to disagree.
 const OVERTAKEN_WITHIN_US: u64 = 30_000_000;
 
-/// The fields that every task changes come last, which keeps its delta short.
+/// The fields that every task changes come near the end, which keeps its delta short.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Session {
     pub identity: Identity,
     pub connection: Connection,
     connected_us: u64,
-    /// Raised by each resume, which shuts out the connections before it.
+    /// Raised by each resume and drop, which shuts out the connections before it.
     pub epoch: u64,
     /// The one alarm that counts.
     pub alarm_ms: u64,
@@ -31,6 +32,7 @@ pub(crate) struct Session {
     pub next: Seq,
     /// Those of the tasks just before `next`.
     answers: VecDeque<Answer>,
+    pub presence: Presence,
 }
 
 impl Session {
@@ -51,6 +53,7 @@ impl Session {
             used_ms,
             next: 1,
             answers: VecDeque::new(),
+            presence: Presence::Ignored,
         }
     }
 

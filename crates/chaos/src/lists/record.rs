@@ -68,6 +68,7 @@ impl Record {
     /// Fails on a message that the protocol does not allow here.
     pub fn heard(&mut self, line: Line, message: &ServerMessage) -> Result<()> {
         let (seq, answer) = match message {
+            ServerMessage::LoggedOut => bail!("a session was logged out unasked"),
             ServerMessage::Opened { next, .. } => return self.check_next(line, *next),
             ServerMessage::Delivery(_) => return Ok(()),
             ServerMessage::Busy { seq, .. } => (seq, Answer::Busy),

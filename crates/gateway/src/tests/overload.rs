@@ -56,7 +56,7 @@ fn run(scenario: Scenario) -> Figures {
         let session_at = CellId(if is_dead(identity.account.parse().unwrap()) { 2 } else { 0 });
         let session = Key::from(format!("$s/~{:x}.1", session_at.0 * 8000).as_str());
         let (connection, outcome) =
-            (request.connection.number, Outcome::Opened { session, epoch: 1, next: 1 });
+            (request.connection.number, Outcome::Opened { session, epoch: 1, next: 1, heartbeat: None });
         gateway.handle_responses(
             at_ms(0),
             vec![Response { connection, ticket: request.ticket, session_at, outcome }],

@@ -33,6 +33,7 @@ impl Scene {
         let mut say = |message| self.gateway.handle_message(now, ID, message);
         match input.split_whitespace().collect::<Vec<_>>()[..] {
             ["open", token] => say(ClientMessage::Open { token: token.into() }),
+            ["logout"] => say(ClientMessage::Logout),
             ["resume"] => say(ClientMessage::Resume { token: "dev:1".into(), session: SESSION.into() }),
             ["watch"] => say(ClientMessage::Watch { key: "ship/7".into() }),
             ["task", seq, "ack", ack] => say(task(n(seq), n(ack))),
@@ -50,9 +51,25 @@ impl Scene {
             }
             [ticket, ref outcome @ ..] => {
                 let outcome = match outcome {
-                    ["opened", next] => {
-                        Outcome::Opened { session: Key::new(SESSION_KIND, SESSION), epoch: 1, next: n(next) }
+                    ["opened", next] => Outcome::Opened {
+                        session: Key::new(SESSION_KIND, SESSION),
+                        epoch: 1,
+                        next: n(next),
+                        heartbeat: None,
+                    },
+                    ["entered", ms] => {
+                        let heartbeat = Some(Duration::from_millis(n(ms)));
+                        Outcome::Opened {
+                            session: Key::new(SESSION_KIND, SESSION),
+                            epoch: 1,
+                            next: 1,
+                            heartbeat,
+                        }
                     }
+                    ["made"] => Outcome::Made { session: Key::new(SESSION_KIND, SESSION) },
+                    ["refused"] => Outcome::Refused { message: "banned".into() },
+                    ["dropped"] => Outcome::Dropped,
+                    ["left"] => Outcome::LoggedOut,
                     ["finished", seq] => Outcome::Finished { seq: n(seq), answer: Ok(Bytes::new()) },
                     ["forgotten", seq] => Outcome::Forgotten { seq: n(seq) },
                     ["busy", seq] => Outcome::Busy { seq: n(seq) },
@@ -80,6 +97,7 @@ impl Scene {
             ToClient::Message(ServerMessage::Busy { seq, .. }) => format!("busy {seq}"),
             ToClient::Message(ServerMessage::Error { code, .. }) => format!("error {code}"),
             ToClient::Message(ServerMessage::Delivery(delivery)) => format!("{delivery:?}"),
+            ToClient::Message(ServerMessage::LoggedOut) => "logged out".into(),
             ToClient::Close => "close".into(),
         });
         let sent = requests.into_iter().map(|(cell, request)| {
@@ -87,6 +105,8 @@ impl Scene {
             let work = match request.work {
                 Work::Open { .. } => "open".into(),
                 Work::Resume { .. } => "resume".into(),
+                Work::Drop { .. } => "drop".into(),
+                Work::Logout { .. } => "logout".into(),
                 Work::Tasks { tasks, ack, .. } => {
                     let seqs = Vec::from_iter(tasks.iter().map(|task| task.seq.to_string())).join(" ");
                     if ack == 0 { format!("[{seqs}]") } else { format!("[{seqs}] ack {ack}") }
@@ -259,6 +279,29 @@ transcripts! {
         task 0          => error malformed
         watch           => error unsupported
         task 1          => c0 #2 [1]"
+
+    check with_hooks_only_the_first_session_that_is_made_is_logged_in "
+        open dev:1              => c0 #1 open
+        wait 250                => c? #2 open
+        #1 made                 => c0 #3 resume
+        #2 made                 =>
+        #3 refused              => error refused, close"
+
+    check with_hooks_an_idle_session_is_touched_often_and_hears_of_the_end_of_its_connection "
+        resume                  => c0 #1 resume
+        #1 entered 3000         => opened 1
+        wait 3000               => c0 #2 []
+        disconnect              => c0 #3 drop
+        #2 alive, wait 500      => c0 #4 drop
+        #3 dropped, wait 500    =>"
+
+    check_open a_logout_follows_the_tasks_before_it_and_may_be_sent_twice "
+        task 1, logout, task 2  => error not_open, c0 #2 [1]
+        #2 finished 1           => committed 1, c0 #3 logout
+        #3 busy 0               =>
+        wait 100                => c0 #4 logout
+        wait 250                => c0 #5 logout
+        #5 unknown, #4 left     => logged out, close"
 
     check_open a_node_that_is_cut_off_sends_its_players_away "task 1, isolated => error unavailable, close"
     check a_bad_token_closes_the_connection "open 17 => error bad_token, close"

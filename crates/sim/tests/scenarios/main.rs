@@ -2,6 +2,7 @@
 //! a random seed.
 
 mod broken_drafts;
+mod hooks;
 mod moves;
 mod outages;
 mod stage;

@@ -1,0 +1,69 @@
+//! How soon a game hears that a player has gone.
+
+use std::time::Duration;
+
+use unzoned_api::host::Patience;
+use unzoned_cell::NodeId;
+use unzoned_check::hooks::Event;
+use unzoned_sim::{FIRST_SEED_WITH_HOOKS, Fault, MS, SECOND, Setup, World, run};
+
+const DROP_AFTER: u64 = 4 * SECOND;
+const GRACE: u64 = 10 * SECOND;
+
+/// The player is account 0's and stays with node 1. The reader is account 1's.
+fn play(scenario: impl Fn(&mut World, usize, &dyn Fn(&mut World) -> Vec<Event>)) {
+    for seed in 0..4 {
+        let (drop_after, grace) = (Duration::from_micros(DROP_AFTER), Duration::from_micros(GRACE));
+        let hooks = Some(Patience { drop_after, grace_period: Some(grace) });
+        let mut world = World::new(Setup { hooks, ..Setup::quiet(seed, 3, 3) });
+        world.settle();
+        let [player, other, reader] = [1, 2, 2].map(|node| world.add_player(Some(NodeId(node))));
+        world.run_while(MS, |world| {
+            [player, other].iter().any(|&it| world.session_name(it).is_none()).then(|| "no login".into())
+        });
+        let session = world.session_name(player).unwrap().to_owned();
+        scenario(&mut world, player, &|world| {
+            let diary = world.diary(reader, 0).into_iter();
+            diary.filter(|(name, _)| *name == session).map(|(_, event)| event).collect()
+        });
+        world.finish();
+    }
+}
+
+#[test]
+fn an_idle_player_stays_present_and_is_dropped_in_time_when_its_node_dies() {
+    play(|world, _, life| {
+        world.run_for(5 * DROP_AFTER);
+        assert_eq!(life(world), [Event::Login]);
+        world.cluster.apply(Fault::Crash(NodeId(1)));
+        world.run_for(DROP_AFTER + SECOND);
+        assert_eq!(life(world), [Event::Login, Event::Drop]);
+        world.run_for(GRACE - 3 * SECOND);
+        assert_eq!(life(world), [Event::Login, Event::Drop]);
+        world.run_for(4 * SECOND);
+        assert_eq!(life(world), [Event::Login, Event::Drop, Event::Expiry]);
+    });
+}
+
+#[test]
+fn a_player_who_is_back_before_anybody_has_noticed_still_drops_and_resumes() {
+    play(|world, player, life| {
+        world.cluster.apply(Fault::Crash(NodeId(1)));
+        world.move_player(player, NodeId(3));
+        world.run_for(DROP_AFTER + 2 * GRACE);
+        assert_eq!(life(world), [Event::Login, Event::Drop, Event::Resume]);
+    });
+}
+
+#[test]
+fn hooks_run_once_and_in_order_under_random_faults() {
+    let mut coverage = unzoned_sim::Coverage::default();
+    for seed in FIRST_SEED_WITH_HOOKS..FIRST_SEED_WITH_HOOKS + 40 {
+        let outcome = run(Setup::draw(seed));
+        assert_eq!(outcome.failure, None, "seed {seed}");
+        coverage.merge(&outcome.coverage);
+    }
+    for path in ["logins_refused", "sessions_fell_silent", "sessions_logged_out", "sessions_expired"] {
+        assert!(coverage.times(path) > 0, "{path} was never reached");
+    }
+}
