@@ -90,6 +90,7 @@ impl Encoding {
             ServerMessage::Busy { seq, retry_after_ms } => {
                 frame.kind("busy").field("seq", seq).field("retry_after_ms", retry_after_ms)
             }
+            ServerMessage::LoggedOut => frame.kind("logged_out"),
             ServerMessage::Error { code, message } => {
                 frame.kind("error").field("code", code).field("message", message)
             }
@@ -104,6 +105,7 @@ impl Encoding {
         let frame = Frame::new(self, &mut bytes);
         match message {
             ClientMessage::Open { token } => frame.kind("open").field("token", token),
+            ClientMessage::Logout => frame.kind("logout"),
             ClientMessage::Resume { token, session } => {
                 frame.kind("resume").field("token", token).field("session", session)
             }
