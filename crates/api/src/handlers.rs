@@ -4,10 +4,13 @@ use std::any::TypeId;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use serde::Serialize;
+
 use crate::hooks::Hooks;
 use crate::host::{Call, Effects, Host, Logic, MAX_OBJECTS, Origin, Patience, Rejection};
 use crate::shape::{Shape, Signature};
-use crate::{Handler, Key, Result, Task, Tx, code, encoding, panics, reference, reject};
+use crate::watch::Views;
+use crate::{Handler, Key, Object, Ref, Result, Task, Tx, code, encoding, panics, reference, reject};
 
 type NewWorld = dyn Fn(&mut Tx<'_>) -> Result<()> + Send + Sync;
 
@@ -20,6 +23,9 @@ pub struct Handlers {
     new_world: Option<Box<NewWorld>>,
     messages: Vec<Shape>,
     pub(crate) hooks: Option<Hooks>,
+    views: Views,
+    /// Of all that is not a task.
+    other_panics: AtomicU64,
 }
 
 struct Registered {
@@ -83,6 +89,18 @@ impl Handlers {
     /// The types that were named with [`Handlers::message`].
     pub fn messages(&self) -> &[Shape] {
         &self.messages
+    }
+
+    /// Lets players watch objects of type `T`. Those whom `rule` lets in see what `view` makes of the object.
+    /// Add several views of one type to show more to some than to others: the first rule that says yes counts.
+    /// See [`watch`](crate::watch).
+    pub fn watch<T: Object, V: Serialize>(
+        mut self,
+        rule: impl Fn(&Tx<'_>, &Ref<T>) -> Result<bool> + Send + Sync + 'static,
+        view: impl Fn(&T) -> V + Send + Sync + 'static,
+    ) -> Handlers {
+        self.views.add(rule, view);
+        self
     }
 
     /// The names of all tasks, in alphabetical order.
@@ -156,6 +174,9 @@ impl Handlers {
             let run = |tx: &mut Tx<'_>| self.hooks.as_ref().map_or(Ok(()), |it| it.run(hook, tx, session));
             return Tx::attempt(self, call, host, run);
         }
+        if let Origin::Watcher { .. } | Origin::View(_) = call.origin {
+            return self.views.attempt(self, call, host);
+        }
         let registered = self.tasks.get(name).ok_or_else(|| {
             reject!(
                 code = code::UNKNOWN_TASK,
@@ -176,7 +197,8 @@ impl Handlers {
 
     /// Logs a task's 1st, 2nd, 4th, 8th... panic, so that a bug is seen but cannot flood the log.
     fn report_panic(&self, task: &str, rejection: &Rejection) {
-        let earlier = self.tasks.get(task).map_or(0, |task| task.panics.fetch_add(1, Ordering::Relaxed));
+        let panics = self.tasks.get(task).map_or(&self.other_panics, |task| &task.panics);
+        let earlier = panics.fetch_add(1, Ordering::Relaxed);
         if (earlier + 1).is_power_of_two() {
             tracing::error!(task, count = earlier + 1, reason = ?rejection.message, "a handler panicked");
         }

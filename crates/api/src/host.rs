@@ -88,6 +88,22 @@ pub enum Origin {
     NewWorld,
     /// The call has the hook's name, and its `args` are the session's name, as plain UTF-8.
     Hook(Hook),
+    /// The rules for watching an object, whose key is `args`, as text. The reply is a [`ViewId`].
+    Watcher {
+        operator: bool,
+    },
+    /// One view of an object that exists, whose key is `args`, as text. It reads nothing else.
+    View(ViewId),
+}
+
+/// Which of a kind's views a watcher gets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ViewId(pub u32);
+
+impl ViewId {
+    pub fn from_reply(reply: &[u8]) -> Option<ViewId> {
+        rmp_serde::from_slice(reply).ok()
+    }
 }
 
 /// All that a successful attempt did.

@@ -40,6 +40,7 @@ mod task;
 mod timers;
 mod touched;
 mod tx;
+pub mod watch;
 
 /// A field of raw bytes. Unlike `Vec<u8>` it is stored as one MessagePack `bin`, and cloned without a copy.
 pub use bytes::Bytes;

@@ -142,7 +142,7 @@ impl<'a> Tx<'a> {
 
     /// Whether an operator sent this very task. False in the tasks that it schedules.
     pub fn is_operator(&self) -> bool {
-        self.call.origin == Origin::Operator
+        matches!(self.call.origin, Origin::Operator | Origin::Watcher { operator: true })
     }
 
     /// Milliseconds since the Unix epoch, fixed for the attempt. A later task may run on a machine whose

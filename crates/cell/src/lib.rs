@@ -8,6 +8,7 @@ mod census;
 mod config;
 mod delta;
 pub mod disk;
+pub mod feed;
 #[doc(hidden)]
 pub mod fuzzing;
 mod ids;

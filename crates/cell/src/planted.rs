@@ -21,6 +21,10 @@ pub enum Bug {
     KeepUnsettled,
     /// After a muster, a log that is worse than the best may win the election.
     SkipFloor,
+    /// Watchers are shown what the leader has run, before it has committed.
+    PushBeforeCommit,
+    /// A new watcher is shown the owner's value of an object that is lent.
+    ShowWhileLent,
 }
 
 #[cfg(debug_assertions)]

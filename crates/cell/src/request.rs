@@ -13,6 +13,7 @@ use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_api::host::Rejection;
 
+use crate::feed::{Orders, Push, Update, Verdict};
 use crate::{CellId, GatewayId};
 
 /// The kind of a session's key. Players know a session by the key's name.
@@ -62,6 +63,11 @@ pub enum Work {
     Drop { session: Key },
     /// Answered by `LoggedOut`, or refused as `Tasks` are. A second copy finds an `UnknownSession`.
     Logout { session: Key, epoch: u64 },
+    /// Asks the game's rules whether the session may watch `key`. Answered by `Verdict` or `UnknownSession`.
+    /// These go beside the connection's request in flight, and all copies of one have the same ticket.
+    Watch { session: Key, key: Key },
+    /// For a [feed](crate::feed), whose name stands in for the connection's number. Answered by `Push`.
+    Orders(Orders),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +130,9 @@ pub enum Outcome {
     /// The session has given this connection up, and waits to be resumed. Also sent unasked.
     Dropped,
     LoggedOut,
+    Verdict(Verdict),
+    /// Also sent unasked. `session_at` is the cell that sends it.
+    Push(Box<Push>),
 }
 
 impl Request {
@@ -143,6 +152,7 @@ impl Request {
     pub(crate) fn busy(&self) -> Outcome {
         match &self.work {
             Work::Tasks { tasks, .. } => Outcome::Busy { seq: tasks.front().map_or(0, |task| task.seq) },
+            Work::Watch { .. } => Outcome::Verdict(Verdict::Busy),
             _ => Outcome::Busy { seq: 0 },
         }
     }
@@ -153,6 +163,7 @@ impl Response {
     pub(crate) fn size(&self) -> usize {
         match &self.outcome {
             Outcome::Finished { answer, .. } => 32 + answer_size(answer),
+            Outcome::Push(push) => 64 + push.updates.iter().map(Update::size).sum::<usize>(),
             _ => 64,
         }
     }

@@ -82,6 +82,18 @@ pub enum Event {
     /// A leader that had been deposed without knowing it got mail that was meant for the next one.
     MailForSuccessor,
 
+    /// The game's rules were asked about a watcher.
+    WatchersJudged,
+    /// A message went to a gateway, with all the updates that were due for it.
+    Pushes,
+    UpdatesPushed,
+    /// A gateway was told to subscribe at another cell.
+    SubscriptionsMoved,
+    /// A loan was recalled, because watchers were waiting to see what the borrower had done.
+    SubjectsRecalled,
+    /// A gateway stopped renewing its feed.
+    FeedsLapsed,
+
     LeadersStarted,
     /// A follower had reason to think that its leader had died.
     LeadersSuspected,

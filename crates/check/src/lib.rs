@@ -13,6 +13,7 @@ pub mod minority;
 pub mod once;
 pub mod serializability;
 pub mod session;
+pub mod watching;
 
 pub use history::{Answer, Heard, History, Key, Mark, Micros, Read, Reply, Split, Task, Turn};
 
@@ -26,6 +27,7 @@ pub enum Concern {
     Busy,
     Minority,
     Hooks,
+    Watching,
 }
 
 /// A promise that the history breaks.

@@ -6,11 +6,13 @@ use std::time::Instant;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use smol_str::SmolStr;
 use tokio::sync::{mpsc, oneshot};
 use unzoned_protocol::{ClientMessage, Task};
 
 use crate::driver::{Driver, Shared, Waiter, Wish};
-use crate::{Answer, Call, Delivery, Error, Options, Reply, Seq};
+use crate::watch::Interest;
+use crate::{Answer, Call, Delivery, Error, Options, Reply, Seq, Sight, Watch};
 
 /// One session. Clones share it. It ends once the last is dropped and nobody waits for an answer.
 #[derive(Clone, Debug)]
@@ -32,6 +34,8 @@ pub enum Event {
     /// Something has come from the inbox or a channel, as [`Options::listen`] asked. Each comes once, in
     /// order, whatever happens to the connection.
     Delivered { delivery: Delivery, received_at: Instant },
+    /// Of an object given to [`Client::follow`]. After an error, nothing more comes of it.
+    Changed { key: SmolStr, sight: Sight, received_at: Instant },
     /// A node said `busy`. The client sends the task again by itself.
     Busy { seq: Seq },
     /// The session has been resumed on a new connection, to this one of [`Options::urls`].
@@ -113,6 +117,35 @@ impl Client {
         let open = ClientMessage::Open { token: token.clone() };
         self.shared.options.encoding.encode_client(&open).map_err(|error| Error::BadCall(error.message))?;
         self.wishes.send(Wish::UseToken(token)).map_err(|_| self.shared.ending())
+    }
+
+    /// Watches the object with this key, such as `ship/7`.
+    pub fn watch(&self, key: &str) -> Result<Watch, Error> {
+        Watch::start(self, key)
+    }
+
+    /// Watches an object whose values go to the listener.
+    pub fn follow(&self, key: &str) -> Result<(), Error> {
+        self.wish(key, Interest::Listener(true))
+    }
+
+    /// Undoes [`Client::follow`].
+    pub fn unfollow(&self, key: &str) -> Result<(), Error> {
+        self.wish(key, Interest::Listener(false))
+    }
+
+    pub(crate) fn wish(&self, key: &str, interest: Interest) -> Result<(), Error> {
+        let message = ClientMessage::Watch { key: key.into() };
+        self.shared
+            .options
+            .encoding
+            .encode_client(&message)
+            .map_err(|error| Error::BadCall(error.message))?;
+        self.wishes.send(Wish::Watch(key.into(), interest)).map_err(|_| self.ending())
+    }
+
+    pub(crate) fn ending(&self) -> Error {
+        self.shared.ending()
     }
 
     /// How many tasks are waiting for their answers.

@@ -10,6 +10,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
+use smol_str::SmolStr;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, Sleep, sleep};
 use unzoned_protocol::{ClientMessage, ServerMessage};
@@ -17,6 +18,7 @@ use unzoned_protocol::{ClientMessage, ServerMessage};
 use crate::link::{self, Failure, Link};
 use crate::lookout::Visit;
 use crate::session::{Action, Session};
+use crate::watch::{Interest, Watchers};
 use crate::{Answer, Call, Error, Event, Options};
 
 /// How often a session with nothing to do looks whether anybody still wants it.
@@ -51,6 +53,7 @@ pub(crate) enum Waiter {
 pub(crate) enum Wish {
     LogOut,
     UseToken(String),
+    Watch(SmolStr, Interest),
 }
 
 enum Wire {
@@ -73,6 +76,7 @@ pub(crate) struct Driver {
     wishes: mpsc::UnboundedReceiver<Wish>,
     /// One for each of the session's unanswered tasks, in order.
     waiters: VecDeque<Waiter>,
+    watchers: Watchers,
     opened: Option<oneshot::Sender<(Arc<str>, usize)>>,
     listener: Box<dyn FnMut(Event) + Send>,
 }
@@ -111,6 +115,7 @@ impl Driver {
             calls,
             wishes,
             waiters: VecDeque::new(),
+            watchers: Watchers::default(),
             opened: Some(opened),
             listener,
         })
@@ -156,7 +161,8 @@ impl Driver {
                 continue;
             }
             if let Some(visit) = &mut self.visit {
-                visit.set_waiting(self.session.is_waiting());
+                // A watcher cannot tell a quiet object from a node that has stopped.
+                visit.set_waiting(self.session.is_waiting() || !self.watchers.is_empty());
             }
             let open_by = self.opened.as_ref().map(|_| self.shared.options.open_timeout);
             if open_by.is_some_and(|deadline| now >= deadline) {
@@ -210,6 +216,7 @@ impl Driver {
         while let Poll::Ready(Some(wish)) = self.wishes.poll_recv(cx) {
             match wish {
                 Wish::UseToken(token) => self.session.set_token(token),
+                Wish::Watch(key, interest) => self.watchers.handle_interest(key, interest, &mut self.session),
                 Wish::LogOut => {
                     self.calls.close();
                     while let Ok((call, waiter)) = self.calls.try_recv() {
@@ -299,6 +306,11 @@ impl Driver {
             }
             Action::Deliver(delivery) => {
                 (self.listener)(Event::Delivered { delivery, received_at: (self.started + now).into_std() });
+            }
+            Action::Changed { key, sight } => {
+                self.watchers
+                    .handle_sight(key, sight, (self.started + now).into_std())
+                    .map(&mut self.listener);
             }
             Action::Busy { seq } => (self.listener)(Event::Busy { seq }),
             Action::End(error) => return Err(error),

@@ -18,6 +18,9 @@ pub enum Error {
     /// The task committed.
     #[error("the task committed, but its reply is not of the expected type: {0}")]
     BadReply(String),
+    /// The game refused the watch, or no longer allows it.
+    #[error("the watch is over: {0}")]
+    WatchEnded(Rejection),
     #[error("no session could be opened: {0}")]
     CannotOpen(String),
     /// The game's login hook said no, with this message.

@@ -23,6 +23,7 @@ mod listening;
 mod lookout;
 mod options;
 pub mod session;
+mod watch;
 
 pub use call::{Answer, Call, Rejection, Reply};
 pub use client::{Client, Event};
@@ -31,3 +32,4 @@ pub use listening::{Since, decode_body};
 pub use lookout::Lookout;
 pub use options::{Options, Timeouts};
 pub use unzoned_protocol::{Cursors, Delivery, Encoding, Seq};
+pub use watch::{Sight, Watch};

@@ -5,7 +5,7 @@
 //!    ^──────────────────────┴──── a close, `unavailable` or silence ──┴─────────┘
 //! ```
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use smol_str::SmolStr;
 use unzoned_protocol::{ClientMessage, Delivery, MAX_UNACKNOWLEDGED, Seq, ServerMessage, Task, code};
 
-use crate::{Answer, Call, Error, Rejection, Reply, Since, Timeouts};
+use crate::{Answer, Call, Error, Rejection, Reply, Sight, Since, Timeouts};
 
 /// How many tasks are sent at first after `busy`, and after a resume. Each answer allows one more.
 const WINDOW_AFTER_BUSY: u64 = 1;
@@ -38,6 +38,11 @@ pub enum Action {
     },
     /// Each comes once, in order, across all connections.
     Deliver(Delivery),
+    /// Of a watched object. It never goes backwards, across all connections.
+    Changed {
+        key: SmolStr,
+        sight: Sight,
+    },
     /// For counting only: the task will be sent again.
     Busy {
         seq: Seq,
@@ -70,6 +75,7 @@ pub struct Session {
     /// Where the next connection is to listen from, if the session listens.
     listens: Option<Since>,
     logout: Logout,
+    watches: BTreeSet<SmolStr>,
     actions: VecDeque<Action>,
 }
 
@@ -124,6 +130,7 @@ impl Session {
             stray_resumes: 0,
             listens: None,
             logout: Logout::Unwanted,
+            watches: BTreeSet::new(),
             actions: VecDeque::new(),
         }
     }
@@ -163,6 +170,20 @@ impl Session {
     /// For the connections to come.
     pub fn set_token(&mut self, token: String) {
         self.token = token;
+    }
+
+    /// Watches an object, on this connection and all later ones. If it is watched already, its value comes again.
+    pub fn watch(&mut self, key: &str) {
+        self.watches.insert(key.into());
+        if let State::Open { .. } = self.state {
+            self.actions.push_back(Action::Send(ClientMessage::Watch { key: key.into() }));
+        }
+    }
+
+    pub fn unwatch(&mut self, key: &str) {
+        if self.watches.remove(key) && matches!(self.state, State::Open { .. }) {
+            self.actions.push_back(Action::Send(ClientMessage::Unwatch { key: key.into() }));
+        }
     }
 
     pub fn unanswered(&self) -> usize {
@@ -226,6 +247,16 @@ impl Session {
                 }
             }
             ServerMessage::LoggedOut => self.end_with(Error::LoggedOut),
+            ServerMessage::Changed { key, value } => {
+                if self.watches.contains(&key) {
+                    self.actions.push_back(Action::Changed { key, sight: Ok(value.map(Reply)) });
+                }
+            }
+            ServerMessage::WatchEnded { key, code, message } => {
+                if self.watches.remove(&key) {
+                    self.actions.push_back(Action::Changed { key, sight: Err(Rejection { code, message }) });
+                }
+            }
             ServerMessage::Error { code, message } => match code.as_str() {
                 code::UNKNOWN_SESSION if self.logout == Logout::Sent => self.end_with(Error::LoggedOut),
                 code::REFUSED => self.end_with(Error::Refused(message)),
@@ -326,6 +357,9 @@ impl Session {
         };
         (self.name, self.state) = (Some(name), State::Open { sending, resumed });
         self.actions.push_back(Action::Opened);
+        self.actions.extend(
+            self.watches.iter().map(|key| Action::Send(ClientMessage::Watch { key: key.to_string() })),
+        );
         self.actions.extend(self.listens.as_ref().map(|since| Action::Send(since.request())));
     }
 

@@ -99,6 +99,13 @@ impl Cells {
         }
     }
 
+    /// Something other than tasks has gone unanswered since `sent_at`. It moves the route, and holds nobody back.
+    pub fn doubt(&mut self, now: Time, cell: CellId, sent_at: Time) {
+        if self.health.get(&cell).is_none_or(|health| health.heard_at <= sent_at) {
+            self.routes.doubt(now, cell);
+        }
+    }
+
     pub fn is_unreachable(&self, now: Time, cell: CellId) -> bool {
         self.health.get(&cell).is_some_and(|health| {
             health.timeouts >= SILENT_TIMEOUTS && now - health.silent_since >= self.unreachable_after

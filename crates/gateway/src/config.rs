@@ -30,6 +30,12 @@ pub struct Config {
     pub connection_bytes: usize,
     /// The same, for all connections together.
     pub total_bytes: usize,
+    /// The most objects that one connection may watch.
+    pub connection_watches: usize,
+    /// The same, for all connections together.
+    pub total_watches: usize,
+    /// How often the rules are asked again about a watcher, if they read any object.
+    pub watch_recheck: Duration,
     /// The least that the limit on unanswered tasks can shrink to.
     pub min_in_flight: usize,
     /// The most that it can grow to.
@@ -53,6 +59,9 @@ impl Default for Config {
             connection_tasks: 1024,
             connection_bytes: 4 << 20,
             total_bytes: 256 << 20,
+            connection_watches: 256,
+            total_watches: 1 << 20,
+            watch_recheck: Duration::from_secs(5),
             min_in_flight: 256,
             max_in_flight: 32_768,
             target_latency: Duration::from_millis(100),

@@ -16,6 +16,7 @@ use crate::flight::Flight;
 use crate::line::{Fate, Line};
 use crate::pause::RETRY_AFTER;
 use crate::session::Session;
+use crate::watches::Asker;
 use crate::{Config, ConnectionId, Event, ToClient};
 
 /// How many small tasks are held for a client that sends them without waiting for `opened`.
@@ -54,6 +55,15 @@ impl Connection {
 
     pub fn is_closed(&self) -> bool {
         matches!(self.phase, Phase::Closed(_))
+    }
+
+    pub fn has_logged_in(&self) -> bool {
+        matches!(self.phase, Phase::Opening { .. } | Phase::Open(_))
+    }
+
+    pub fn asker(&self) -> Option<Asker<'_>> {
+        let Phase::Open(session) = &self.phase else { return None };
+        Some(Asker { connection: self.name, session: &session.key, at: session.at })
     }
 
     pub fn is_flying(&self) -> bool {
@@ -117,12 +127,9 @@ impl Connection {
             ClientMessage::Resume { token, session } => {
                 self.log_in(now, &token, Some(Key::new(SESSION_KIND, &session)), context);
             }
+            // After a login, the gateway takes these itself.
             ClientMessage::Listen { .. } | ClientMessage::Watch { .. } | ClientMessage::Unwatch { .. } => {
-                context.error(
-                    self.id,
-                    code::UNSUPPORTED,
-                    "this version cannot watch objects; read them with a task",
-                );
+                context.error(self.id, code::NOT_OPEN, "send `open` or `resume` before any watch");
             }
         }
     }
@@ -221,7 +228,7 @@ impl Connection {
             Outcome::Finished { seq, answer } => self.settled(now.time, seq, Fate::Finished(answer), context),
             Outcome::Forgotten { seq } => self.settled(now.time, seq, Fate::Forgotten, context),
             Outcome::Busy { seq } if asked.is_some() => self.refused(now.time, ticket, seq, context),
-            Outcome::Busy { .. } | Outcome::Alive => {}
+            Outcome::Busy { .. } | Outcome::Alive | Outcome::Verdict(_) | Outcome::Push(_) => {}
             Outcome::Superseded => {
                 self.close(code::SUPERSEDED, "the session has been resumed on another connection", context);
             }

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustc_hash::{FxHashMap, FxHashSet};
 use unzoned_cell::packet::LeaderNews;
-use unzoned_cell::request::{self, Response};
+use unzoned_cell::request::{self, Outcome, Response};
 use unzoned_cell::{CellId, GatewayId, Layout, Now, Time};
 use unzoned_protocol::{ClientMessage, Malformed, Numbers, code};
 
@@ -17,8 +17,10 @@ use crate::cells::Cells;
 use crate::connection::Connection;
 use crate::context::{Context, Load};
 use crate::farewells::Farewells;
+use crate::feeds::Feeds;
 use crate::limiter::Limiter;
 use crate::pause::Pause;
+use crate::watches::Watches;
 use crate::{Authenticator, Config, ConnectionId, Counters, Event, Output, Status};
 
 const CUT_OFF: &str =
@@ -40,6 +42,10 @@ pub struct Gateway {
     new_terms: Vec<CellId>,
     is_cut_off: bool,
     farewells: Farewells,
+    feeds: Feeds,
+    watches: Watches,
+    /// When those two next have something to do.
+    push_at: Option<Time>,
 }
 
 struct Scheduled {
@@ -80,6 +86,9 @@ impl Gateway {
             new_terms,
             is_cut_off,
             farewells: Farewells::default(),
+            feeds: Feeds::new(id, rng.random()),
+            watches: Watches::default(),
+            push_at: None,
         }
     }
 
@@ -126,7 +135,23 @@ impl Gateway {
     }
 
     pub fn handle_message(&mut self, now: Now, id: ConnectionId, message: ClientMessage) {
-        self.with(now, id, |connection, context| connection.handle_message(now, message, context));
+        let has_logged_in = || self.connections.get(&id).is_some_and(|it| it.connection.has_logged_in());
+        match message {
+            ClientMessage::Watch { key } if has_logged_in() => {
+                self.watches.watch(now.time, id, key.as_str().into(), &mut self.feeds, &mut self.context);
+            }
+            ClientMessage::Unwatch { key } if has_logged_in() => {
+                self.watches.unwatch(id, &key.as_str().into(), &mut self.feeds);
+            }
+            _ => self.with(now, id, |connection, context| connection.handle_message(now, message, context)),
+        }
+    }
+
+    /// While a client does not take what it has been sent, its watches are silent. Then it gets the latest.
+    pub fn set_stalled(&mut self, now: Now, id: ConnectionId, is_stalled: bool) {
+        if self.connections.contains_key(&id) {
+            self.watches.set_stalled(now.time, id, is_stalled);
+        }
     }
 
     /// Refuses a task by its numbers alone, if they are reason enough, as most are in an overload. If this
@@ -146,8 +171,27 @@ impl Gateway {
     pub fn handle_responses(&mut self, now: Now, responses: Vec<Response>) {
         for response in responses {
             let id = ConnectionId(response.connection.wrapping_sub(self.first_number));
-            self.farewells.handle_outcome(id, &response.outcome);
-            self.with(now, id, |connection, context| connection.handle_response(now, response, context));
+            let (feeds, context) = (&mut self.feeds, &mut self.context);
+            match response.outcome {
+                Outcome::Push(push) => {
+                    let from = (response.session_at, response.connection);
+                    for update in feeds.handle_push(now.time, from, *push, context) {
+                        self.watches.handle_update(now.time, update, feeds, context);
+                    }
+                }
+                Outcome::Verdict(verdict) => {
+                    self.watches.handle_verdict(now.time, (id, response.ticket), verdict, feeds, context);
+                }
+                _ => {
+                    self.farewells.handle_outcome(id, &response.outcome);
+                    if let Outcome::Opened { .. } = response.outcome {
+                        self.watches.wake(now.time, id);
+                    }
+                    self.with(now, id, |connection, context| {
+                        connection.handle_response(now, response, context)
+                    });
+                }
+            }
         }
     }
 
@@ -166,7 +210,8 @@ impl Gateway {
         } else {
             output.clients.append(&mut self.context.clients);
         }
-        let alarm = self.alarms.first().map(|&(at, _)| at).into_iter().chain(self.farewells.wake_at()).min();
+        let others = [self.farewells.wake_at(), self.push_at].into_iter().flatten();
+        let alarm = others.chain(self.alarms.first().map(|&(at, _)| at)).min();
         if self.due.is_empty() { alarm } else { Some(now.time) }
     }
 
@@ -182,6 +227,8 @@ impl Gateway {
         self.farewells.poll(now.time, &mut self.context.cells);
         if !self.new_terms.is_empty() {
             let cells = std::mem::take(&mut self.new_terms);
+            cells.iter().for_each(|&cell| self.feeds.restart(cell));
+            self.watches.ask_again(now.time);
             for id in Vec::from_iter(self.flying.iter().copied()) {
                 self.with(now, id, |connection, context| {
                     connection.handle_new_terms(now.time, &cells, context)
@@ -199,6 +246,9 @@ impl Gateway {
             }
             self.with(now, id, |connection, context| connection.poll(now, context));
         }
+        let asker = |id| self.connections.get(&id)?.connection.asker();
+        let watches_at = self.watches.poll(now, asker, &mut self.context);
+        self.push_at = watches_at.into_iter().chain(self.feeds.poll(now, &mut self.context)).min();
     }
 
     /// The longest pause that `busy` now asks for. It is long while refusals are many.
@@ -215,6 +265,7 @@ impl Gateway {
         Status {
             connections: self.connections.len(),
             sessions,
+            watches: self.watches.len(),
             tasks,
             task_bytes,
             limit: self.context.limiter.limit(),
@@ -243,6 +294,7 @@ impl Gateway {
                 self.farewells.begin(now, id, farewell, &mut self.context.cells);
             }
             self.connections.remove(&id);
+            self.watches.handle_closed(id, &mut self.feeds);
         } else if wake_at <= now.time {
             if !std::mem::replace(is_due, true) {
                 self.due.push(id);

@@ -4,12 +4,14 @@
 //! and collects what it wants sent with [`Gateway::poll`]. A gateway holds nothing that matters: if it
 //! is lost, its players resume elsewhere.
 
+mod audiences;
 mod auth;
 mod cells;
 mod config;
 mod connection;
 mod context;
 mod farewells;
+mod feeds;
 mod flight;
 mod gateway;
 mod limiter;
@@ -20,6 +22,7 @@ mod session;
 mod stats;
 #[cfg(test)]
 mod tests;
+mod watches;
 
 pub use auth::{Authenticator, DevTokens, NoTokens};
 pub use config::Config;

@@ -35,6 +35,12 @@ pub enum Event {
     /// A request was not sent again, because its cell was still working through older ones.
     ResendsPostponed,
     KeepAlives,
+    /// `changed` went to a watcher.
+    ChangesSent,
+    /// A watch was refused, or ended against its client's will.
+    WatchesRefused,
+    /// A push from a cell went missing, so all subscriptions there were made again.
+    FeedsBroken,
     /// An `error` other than `unavailable` went to a client.
     Errors,
     /// A connection was closed as `unavailable`.
@@ -56,6 +62,7 @@ pub struct Status {
     pub connections: usize,
     /// Connections that have a session.
     pub sessions: usize,
+    pub watches: usize,
     /// Tasks admitted and not yet answered.
     pub tasks: usize,
     /// The memory that those tasks take.

@@ -91,6 +91,13 @@ impl Encoding {
                 frame.kind("busy").field("seq", seq).field("retry_after_ms", retry_after_ms)
             }
             ServerMessage::LoggedOut => frame.kind("logged_out"),
+            ServerMessage::Changed { key, value } => frame
+                .kind("changed")
+                .field("key", key)
+                .payload("value", value.as_deref().unwrap_or(payload::NIL)),
+            ServerMessage::WatchEnded { key, code, message } => {
+                frame.kind("error").field("key", key).field("code", code).field("message", message)
+            }
             ServerMessage::Error { code, message } => {
                 frame.kind("error").field("code", code).field("message", message)
             }

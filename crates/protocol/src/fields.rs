@@ -24,6 +24,7 @@ pub(crate) struct Fields {
     key: Option<String>,
     next: Option<u64>,
     reply: Option<Payload>,
+    value: Option<Payload>,
     code: Option<SmolStr>,
     message: Option<String>,
     retry_after_ms: Option<u64>,
@@ -85,6 +86,7 @@ impl Fields {
             "key" => self.key = Deserialize::deserialize(reader)?,
             "next" => self.next = Deserialize::deserialize(reader)?,
             "reply" => self.reply = copy(payload::skip(reader)?),
+            "value" => self.value = copy(payload::skip(reader)?),
             "code" => self.code = Deserialize::deserialize(reader)?,
             "message" => self.message = Deserialize::deserialize(reader)?,
             "retry_after_ms" => self.retry_after_ms = Deserialize::deserialize(reader)?,
@@ -119,7 +121,7 @@ impl Fields {
             "unwatch" => ClientMessage::Unwatch { key: need(self.key, "key")? },
             other => {
                 return Err(Malformed::new(format!(
-                    "`type` must be open, resume, logout or task, not `{other}`"
+                    "`type` must be open, resume, logout, task, listen, watch or unwatch, not `{other}`"
                 )));
             }
         };
@@ -168,6 +170,15 @@ impl Fields {
             "opened" => ServerMessage::Opened {
                 session: need(self.session, "session")?.0,
                 next: need(self.next, "next")?,
+            },
+            "changed" => ServerMessage::Changed {
+                key: need(self.key, "key")?.into(),
+                value: self.value.map(|value| value.0),
+            },
+            "error" if self.key.is_some() => ServerMessage::WatchEnded {
+                key: need(self.key, "key")?.into(),
+                code: need(self.code, "code")?,
+                message: need(self.message, "message")?,
             },
             "error" => ServerMessage::Error {
                 code: need(self.code, "code")?,

@@ -24,6 +24,8 @@ pub const MAX_DEPTH: usize = 32;
 pub const MAX_NAME_BYTES: usize = 128;
 /// The longest id that a caller may give a task.
 pub const MAX_ID_BYTES: usize = 128;
+/// The longest key of an object.
+pub const MAX_KEY_BYTES: usize = 512;
 /// The longest token.
 pub const MAX_TOKEN_BYTES: usize = 8 << 10;
 /// How far a client may run ahead of its `ack`.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use smol_str::SmolStr;
 
-use crate::{Cursors, Delivery, MAX_ID_BYTES, MAX_NAME_BYTES, MAX_TOKEN_BYTES, Malformed};
+use crate::{Cursors, Delivery, MAX_ID_BYTES, MAX_KEY_BYTES, MAX_NAME_BYTES, MAX_TOKEN_BYTES, Malformed};
 
 /// A task's place in its session, from 1.
 pub type Seq = u64;
@@ -26,7 +26,7 @@ pub enum ClientMessage {
     },
     /// Ends the session for good, after the tasks before it.
     Logout,
-    /// Understood, but not served yet.
+    /// Asks for `Changed`, now and after commits, for as long as the connection lasts.
     Watch {
         key: String,
     },
@@ -61,6 +61,10 @@ pub enum ServerMessage {
     Delivery(Delivery),
     /// The session has ended, as the client asked.
     LoggedOut,
+    /// What the game shows of a watched object, as MessagePack. `None` if the object does not exist.
+    Changed { key: SmolStr, value: Option<Bytes> },
+    /// A watch was refused, or is over. On the wire it is an `error` with a `key`.
+    WatchEnded { key: SmolStr, code: SmolStr, message: String },
     /// Never an answer to a task. The codes are in [`code`].
     Error { code: SmolStr, message: String },
 }
@@ -89,7 +93,9 @@ impl ClientMessage {
                     MAX_ID_BYTES,
                 )),
             },
-            ClientMessage::Watch { .. } | ClientMessage::Unwatch { .. } => Ok(()),
+            ClientMessage::Watch { key } | ClientMessage::Unwatch { key } => {
+                at_most("key", key, MAX_KEY_BYTES)
+            }
         }
     }
 }
@@ -126,6 +132,6 @@ pub mod code {
     pub const ALREADY_LISTENING: &str = "already_listening";
     /// A task was sent again after its answer had been acknowledged. It does not run again.
     pub const FORGOTTEN: &str = "forgotten";
-    /// This version does not serve the message.
-    pub const UNSUPPORTED: &str = "unsupported";
+    /// The connection, or its node, has as many watches as it may.
+    pub const TOO_MANY_WATCHES: &str = "too_many_watches";
 }

@@ -11,6 +11,7 @@ const EPOCH_US: u64 = 1_800_000_000_000_000;
 
 /// The pace of a clock that keeps time.
 pub const TRUE_PACE: u64 = 1000;
+pub const FASTEST_PACE: u64 = 4000;
 
 pub struct Clock {
     /// The instant when it was last set, and what it showed then.

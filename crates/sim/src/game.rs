@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 use unzoned_api::prelude::*;
-use unzoned_api::{Error, Handlers};
+use unzoned_api::{Error, Handlers, watch};
 use unzoned_check::{Mark, Read, Reply};
 
 /// The code of a rejection that a correct runtime never lets a client hear.
@@ -59,7 +59,29 @@ pub struct Schedule {
 pub fn handlers() -> Handlers {
     let lists = Handlers::new().on_new_world(genesis).task(update).task(chase).task(bid).task(audit);
     let objects = lists.task(transfer).task(count_gold).task(toggle).task(peek).task(shelve).task(visit);
-    objects.task(roam).task(arm).task(disarm).scheduled(ring)
+    let watched = objects.watch(is_usher, |list| tail(list, 1)).watch(is_public, |list| tail(list, TAIL));
+    watched.watch(watch::anyone, |flag: &Flag| flag.0).task(roam).task(arm).task(disarm).scheduled(ring)
+}
+
+pub fn may_be_watched(key: &str) -> bool {
+    !key.starts_with("list/alarm")
+}
+
+fn is_public(_: &Tx, list: &Ref<List>) -> Result<bool> {
+    Ok(may_be_watched(list.key().as_str()))
+}
+
+/// For half of the accounts, which view they get hangs on a list that is often elsewhere, and keeps changing.
+fn is_usher(tx: &Tx, list: &Ref<List>) -> Result<bool> {
+    let is_odd = |list: unzoned_api::ReadGuard<List>| list.marks.len() % 2 == 1;
+    let is_asked = tx.caller().ends_with(['1', '3', '5']) && is_public(tx, list)?;
+    Ok(is_asked && tx.try_read(named("few", 0))?.is_some_and(is_odd))
+}
+
+/// How many marks are left out, and the rest.
+fn tail(list: &List, length: usize) -> (usize, Vec<Mark>) {
+    let skipped = list.marks.len().saturating_sub(length);
+    (skipped, list.marks[skipped..].to_vec())
 }
 
 pub fn named(family: &str, number: impl std::fmt::Display) -> Ref<List> {

@@ -27,6 +27,7 @@ mod sweep;
 pub mod trace;
 mod trap;
 mod trial;
+mod watching;
 mod workload;
 mod world;
 
@@ -42,5 +43,6 @@ pub use player::Habits;
 pub use setup::Setup;
 pub use sweep::sweep;
 pub use trial::{Outcome, run};
+pub use watching::FIRST_SEED_WITH_WATCHERS;
 pub use workload::{Kind, Workload};
 pub use world::World;

@@ -27,6 +27,8 @@ pub struct Line {
     pub session: usize,
     pub node: NodeId,
     pub dialled_at: Micros,
+    /// When each `changed` was sent.
+    pub changes_left_at: Vec<Micros>,
     encoding: Encoding,
     /// Nothing arrives before these instants.
     up_clear: Micros,
@@ -52,6 +54,7 @@ impl Lines {
             session,
             node,
             dialled_at: env.now,
+            changes_left_at: Vec::new(),
             encoding,
             up_clear: 0,
             down_clear: 0,
@@ -75,6 +78,7 @@ impl Lines {
         if let Down::Message(message) = &mut signal {
             let frame = line.encoding.encode_server(message);
             env.witness(&frame);
+            line.changes_left_at.extend(matches!(message, ServerMessage::Changed { .. }).then_some(env.now));
             *message = line.encoding.decode_server(&frame).expect("a frame decodes as it was encoded");
         }
         line.down_clear = line.down_clear.max(env.now + env.dice.within(50..=400));

@@ -8,7 +8,7 @@ use strum::IntoEnumIterator;
 use unzoned_cell::{CellId, NodeId};
 use unzoned_check::Split;
 
-use crate::clock::TRUE_PACE;
+use crate::clock::{FASTEST_PACE, TRUE_PACE};
 use crate::cluster::Cluster;
 use crate::dice::Dice;
 use crate::disk::Latency;
@@ -182,7 +182,7 @@ impl Nemesis {
             Menace::Etcd if dice.chance(0.5) => (Fault::EtcdDown(true), Fault::EtcdDown(false)),
             Menace::Etcd => self.cut(Cut::between(&[node], &[ETCD])),
             Menace::Clock if dice.chance(0.4) => {
-                (Fault::ClockPace(node, dice.scale(250..=4000)), Fault::ClockPace(node, TRUE_PACE))
+                (Fault::ClockPace(node, dice.scale(250..=FASTEST_PACE)), Fault::ClockPace(node, TRUE_PACE))
             }
             Menace::Clock => {
                 let by = dice.scale(10 * MS..=100_000 * SECOND) as i64 * dice.pick(&[-1, 1]);

@@ -1,21 +1,22 @@
 //! A player: the production client, on bad connections, in the hands of somebody impatient.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tracing::trace;
 use unzoned_cell::NodeId;
+use unzoned_check::Key;
 use unzoned_client::Error;
 use unzoned_client::session::{Action, Session};
 use unzoned_protocol::code::UNKNOWN_SESSION;
 use unzoned_protocol::{ClientMessage, Task};
 
-use crate::Setup;
 use crate::dice::Dice;
 use crate::env::{Env, Happening, MS, Micros, SECOND};
 use crate::lines::{Down, LineId, Lines, Up};
 use crate::record::Record;
 use crate::workload::{Order, account_of};
+use crate::{Setup, game};
 
 /// How a player behaves when it plays by itself.
 #[derive(Clone, Debug)]
@@ -30,6 +31,8 @@ pub struct Habits {
     pub mischief: f64,
     /// The chance that it takes a `busy` at its word, and never sends the task again.
     pub trusts_busy: f64,
+    /// The chance that a move also starts or ends a watch.
+    pub watches: f64,
 }
 
 impl Habits {
@@ -37,7 +40,14 @@ impl Habits {
     pub(crate) fn draw(dice: &mut Dice, per_s: u64, mischief: f64) -> Habits {
         let burst = dice.pick(&[1, 1, 1, 3, 12]);
         let window = dice.pick(&[1, 4, 16, 64]);
-        Habits { pause: SECOND * (burst + 1) / (2 * per_s.max(1)), burst, window, mischief, trusts_busy: 0.0 }
+        Habits {
+            pause: SECOND * (burst + 1) / (2 * per_s.max(1)),
+            burst,
+            window,
+            mischief,
+            trusts_busy: 0.0,
+            watches: 0.0,
+        }
     }
 }
 
@@ -57,7 +67,9 @@ pub struct Player {
     pub habits: Option<Habits>,
     client: Session,
     session: usize,
-    line: Option<LineId>,
+    pub line: Option<LineId>,
+    /// The lists that it watches, each with its flag if it has one.
+    pub watched: BTreeSet<Key>,
     unanswered: VecDeque<Order>,
     /// On the present connection.
     last_sent: Option<Task>,
@@ -80,6 +92,7 @@ impl Player {
             client,
             session,
             line: None,
+            watched: BTreeSet::new(),
             unanswered,
             last_sent: None,
             ids: 0,
@@ -121,6 +134,9 @@ impl Player {
                 self.submit(reach, order);
             }
         }
+        if habits.watches > 0.0 && reach.env.dice.chance(habits.watches) {
+            self.change_watches(reach);
+        }
         self.poll(reach);
         if reach.env.dice.chance(habits.mischief) {
             pause += self.misbehave(reach);
@@ -144,6 +160,7 @@ impl Player {
         trace!(target: "sim::player", "session {} hears on line {id}: {signal:?}", line.session);
         if let Down::Message(message) = &signal {
             reach.record.heard(reach.env, line, message);
+            reach.record.watches.heard(reach.env, (id, line), message);
         }
         if self.line != Some(id) {
             return;
@@ -190,11 +207,19 @@ impl Player {
                         self.last_sent = Some(task.clone());
                     }
                     let line = self.line.expect("the client sends only while it is connected");
+                    if let ClientMessage::Watch { key } = &message {
+                        reach.record.watches.sent(reach.env.now, line, key);
+                    }
                     reach.lines.send_up(reach.env, line, Up::Message(message));
                 }
                 Action::Answer { .. } => drop(self.unanswered.pop_front().expect("one answer for each task")),
                 Action::Deliver(_) => {}
                 Action::Opened => {}
+                Action::Changed { key, sight } => {
+                    if let (Some((_, list)), Err(_)) = (key.split_once('/'), sight) {
+                        self.set_watched(list.into(), false);
+                    }
+                }
                 Action::Busy { .. } => {
                     if reach.env.dice.chance(self.habits.as_ref().map_or(0.0, |habits| habits.trusts_busy)) {
                         // Sending its ids again at once would only earn more `busy`, and so on without end.
@@ -236,6 +261,26 @@ impl Player {
             order.call = order.call.with_id(id);
         }
         order
+    }
+
+    /// Starts to watch a list that some task has been writing of late, or stops.
+    fn change_watches(&mut self, reach: &mut Reach<'_>) {
+        let (tasks, dice) = (&reach.record.history.tasks, &mut reach.env.dice);
+        let recent = &tasks[tasks.len().saturating_sub(16)..];
+        let Some(list) = recent[dice.below(recent.len())].intends.last().cloned() else { return };
+        if self.watched.contains(&list) {
+            self.set_watched(list, false);
+        } else if !self.line.is_some_and(|line| reach.record.watches.has(line, &list)) {
+            self.set_watched(list, true);
+        }
+    }
+
+    fn set_watched(&mut self, list: Key, is_watched: bool) {
+        for kind in ["list"].into_iter().chain(game::has_flag(&list).then_some("flag")) {
+            let key = format!("{kind}/{list}");
+            if is_watched { self.client.watch(&key) } else { self.client.unwatch(&key) }
+        }
+        _ = if is_watched { self.watched.insert(list) } else { self.watched.remove(&list) };
     }
 
     /// Returns how long the player then stays idle.
@@ -281,6 +326,7 @@ impl Player {
     fn start_over(&mut self, reach: &mut Reach<'_>) {
         let fresh = Player::new(reach, self.number, self.node);
         (self.client, self.session, self.line) = (fresh.client, fresh.session, None);
+        self.watched.clone().into_iter().for_each(|list| self.set_watched(list, true));
         for id in std::mem::take(&mut self.unanswered).into_iter().filter_map(|order| order.call.id) {
             let mut order = self.choose(reach);
             order.call.id = Some(id);

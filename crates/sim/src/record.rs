@@ -8,10 +8,12 @@ use crate::env::Env;
 use crate::game::{GENESIS, MARK_STEP, PURSES, REFUSED, named};
 use crate::hooks::Visits;
 use crate::lines::Line;
+use crate::watching::Watches;
 use crate::workload::Order;
 
 pub struct Record {
     pub history: History,
+    pub watches: Watches,
     /// For each session, the place in the history of each of its tasks.
     sessions: Vec<Vec<usize>>,
     /// The marks of the tasks that set timers.
@@ -32,6 +34,7 @@ impl Record {
             sessions: Vec::new(),
             armed: Vec::new(),
             visits: Visits::default(),
+            watches: Watches::default(),
             last_mark: 0,
             expiry_is_possible,
         }
@@ -77,6 +80,7 @@ impl Record {
     pub fn heard(&mut self, env: &mut Env, line: &Line, message: &ServerMessage) {
         let (session, node) = (line.session, line.node);
         let (seq, answer) = match message {
+            ServerMessage::Changed { .. } | ServerMessage::WatchEnded { .. } => return,
             ServerMessage::Opened { next, .. } => return self.check_next(line, *next),
             ServerMessage::Delivery(_) => return,
             ServerMessage::LoggedOut => return,

@@ -16,6 +16,7 @@ use crate::hooks::{self, FIRST_SEED_WITH_HOOKS};
 use crate::nemesis::{Menace, Temper};
 use crate::network::Weather;
 use crate::player::Habits;
+use crate::watching::FIRST_SEED_WITH_WATCHERS;
 use crate::workload::{Kind, Workload};
 
 /// How far apart wall clocks start.
@@ -101,6 +102,12 @@ impl Setup {
         }
         if seed >= FIRST_SEED_WITH_HOOKS {
             setup.hooks = Some(hooks::draw(&mut Dice::new(seed.rotate_left(16))));
+        }
+        if seed / FIRST_SEED_WITH_WATCHERS % 2 == 1 {
+            let watches = dice.pick(&[0.02, 0.1, 0.5]);
+            setup.players.iter_mut().for_each(|habits| habits.watches = watches);
+            setup.gateway.watch_recheck = millis(dice, 50, 1000, setup.gateway.watch_recheck);
+            setup.gateway.connection_watches = shrunk(dice, 4, 64, setup.gateway.connection_watches);
         }
         setup
     }

@@ -67,8 +67,11 @@ impl World {
         }
         self.settle();
         self.await_answers();
+        self.await_watchers();
         info!("audit");
         self.audit();
+        self.await_watchers();
+        self.check_watches(true);
         if self.cluster.setup.hooks.is_some() {
             self.judge_hooks();
         }
@@ -122,6 +125,7 @@ impl World {
         if let Err(anomaly) = unzoned_check::check(&self.history()) {
             panic!("{anomaly}");
         }
+        self.check_watches(false);
     }
 
     fn await_answers(&mut self) {
@@ -158,7 +162,12 @@ impl World {
     }
 
     /// Commits a task for each list. Only a pending timer or an expired session is a reason to try again.
-    fn commit_all(&mut self, players: &[usize], lists: &[&Key], order: impl Fn(Mark, &Key) -> Order) {
+    pub(crate) fn commit_all(
+        &mut self,
+        players: &[usize],
+        lists: &[&Key],
+        order: impl Fn(Mark, &Key) -> Order,
+    ) {
         let (mut left, end) = (lists.to_vec(), self.now() + PATIENCE);
         loop {
             let turns = left.iter().zip(players.iter().cycle());

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use unzoned_sim::{Setup, run, sweep};
+use unzoned_sim::{FIRST_SEED_WITH_WATCHERS, Setup, run, sweep};
 
 /// Leaves room for the other tests.
 fn threads() -> usize {
@@ -19,6 +19,11 @@ fn all_pass(seeds: impl Iterator<Item = u64> + Send) {
 #[test]
 fn the_first_seeds_pass() {
     all_pass(0..200);
+}
+
+#[test]
+fn the_first_seeds_with_watchers_pass() {
+    all_pass((FIRST_SEED_WITH_WATCHERS..).take(100));
 }
 
 #[test]
@@ -50,8 +55,10 @@ fn every_planted_bug_is_caught() {
         // Few seeds catch this one, so time is not spent on those that hardly could.
         let is_apt =
             |&seed: &u64| bug != Bug::KeepUnsettled || Setup::draw(seed).temper.has(Menace::SlowNotice);
+        let needs_watchers = matches!(bug, Bug::PushBeforeCommit | Bug::ShowWhileLent);
+        let first = if needs_watchers { FIRST_SEED_WITH_WATCHERS } else { 0 };
         let mut caught = None;
-        sweep((0..).filter(is_apt).take(2000), threads(), Some(bug), |seed, outcome| {
+        sweep((first..).filter(is_apt).take(2000), threads(), Some(bug), |seed, outcome| {
             caught = outcome.failure.map(|_| seed);
             caught.map_or(ControlFlow::Continue(()), |_| ControlFlow::Break(()))
         });

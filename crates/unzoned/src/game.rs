@@ -4,7 +4,8 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use unzoned_api::{Handler, Handlers, Leaving, Result, Tx};
+use unzoned_api::prelude::Serialize;
+use unzoned_api::{Handler, Handlers, Leaving, Object, Ref, Result, Tx};
 
 /// Lists a game's tasks, and who may start each. Registering a name twice panics.
 #[derive(Default)]
@@ -44,6 +45,17 @@ impl Game {
     /// Names a type that handlers send as a message, so that clients' generated types include it.
     pub fn message<T: unzoned_api::schemars::JsonSchema>(self) -> Game {
         Game(self.0.message::<T>())
+    }
+
+    /// Lets players watch objects of type `T`. Those whom `rule` lets in see what `view` makes of the object.
+    /// Add several views of one type to show more to some than to others: the first rule that says yes counts.
+    /// See [`watch`](mod@crate::watch).
+    pub fn watch<T: Object, V: Serialize>(
+        self,
+        rule: impl Fn(&Tx<'_>, &Ref<T>) -> Result<bool> + Send + Sync + 'static,
+        view: impl Fn(&T) -> V + Send + Sync + 'static,
+    ) -> Game {
+        Game(self.0.watch(rule, view))
     }
 
     /// Does what the command line says: `dev`, `node`, `cluster` and so on. Return the result from `main`.

@@ -148,7 +148,11 @@ impl Draft {
 
     /// Whether somebody is waiting for the open entry, and there is room for it.
     pub fn is_awaited(&self) -> bool {
-        !self.outputs.is_empty() && self.in_flight.len() < MAX_IN_FLIGHT
+        !self.outputs.is_empty() && self.has_room()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.in_flight.len() < MAX_IN_FLIGHT
     }
 
     /// Closes the open entry, unless it is of no use. Never call it in the middle of a task.

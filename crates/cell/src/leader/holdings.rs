@@ -13,6 +13,7 @@ use super::draft::Draft;
 use super::heat::{self, Heat};
 use super::job::Age;
 use super::mail::{Cargo, Parcel};
+use super::subjects::Subjects;
 use crate::books::{CopyState, Effect, Holder, Letter, LetterNo, Op, Tenure};
 use crate::delta::Delta;
 use crate::overlay::Change;
@@ -27,6 +28,8 @@ const DELTAS_PER_PUT: usize = 8;
 pub(super) struct Holdings {
     pub draft: Draft,
     pub cache: Cache,
+    /// Told of every change to one of our objects, and of every loan of one.
+    pub subjects: Subjects,
     loans: FxHashMap<Key, Borrowed>,
     copies: IndexMap<Key, ReadCopy, FxBuildHasher>,
     copy_bytes: usize,
@@ -55,7 +58,8 @@ struct ReadCopy {
 impl Holdings {
     pub fn new(cx: &mut Context, draft: Draft, first_ticket: u64) -> Holdings {
         let (cache, loans, copies) = (Cache::new(first_ticket), FxHashMap::default(), IndexMap::default());
-        let mut holdings = Holdings { draft, cache, loans, copies, copy_bytes: 0 };
+        let mut holdings =
+            Holdings { draft, cache, subjects: Subjects::default(), loans, copies, copy_bytes: 0 };
         // The values of these went with the last leader.
         for key in cx.committed_books.borrowed() {
             cx.counters.count(Event::LoansWithoutValue);
@@ -151,6 +155,7 @@ impl Holdings {
             (entry.and_then(Entry::value).unwrap_or(&None), entry.map_or(0, |entry| entry.patched));
         if let Some(change) = change_between(old, &new, &mut patched) {
             self.cache.set(now, &key, self.draft.index(), new).patched = patched;
+            self.subjects.note_change(&key);
             self.draft.record(Op::Write { key, change });
         }
     }
@@ -158,6 +163,7 @@ impl Holdings {
     /// Lends an object that is owned, in memory, and not copied.
     pub fn lend(&mut self, cx: &mut Context, key: &Key, to: CellId, keep: bool) {
         cx.counters.count(Event::LoansGranted);
+        self.subjects.touch(key);
         let cargo = self.pack(cx.now.time, key).expect("only what is in memory is lent");
         self.draft.grant(Op::Lend { key: key.clone(), to }, Cargo { keep, ..cargo });
     }
@@ -215,13 +221,15 @@ impl Holdings {
                 self.draft.send_receipt(from);
             }
             (Letter::Return { changes, uses, .. }, _) => {
+                self.subjects.note_return(&key, !changes.is_empty());
                 if let Some(entry) = self.cache.get_mut(&key) {
                     // The first use was counted when the loan was asked for.
                     let access = if changes.is_empty() { Access::Read } else { Access::Write };
                     entry.heat.note_uses(now, access, uses.saturating_sub(1));
                 }
             }
-            (Letter::Copy { .. } | Letter::Kept { .. } | Letter::Moved { .. }, _) => {}
+            (Letter::Kept { .. }, _) => self.subjects.note_change(&key),
+            (Letter::Copy { .. } | Letter::Moved { .. }, _) => {}
         }
         let leaves = matches!(letter, Letter::Kept { .. });
         self.draft.record_and(Op::Take { from, letter }, |effect| match effect {
@@ -265,7 +273,7 @@ impl Holdings {
     pub fn evict(&mut self, cx: &mut Context, applied: u64, needed: impl Fn(&Key) -> bool) {
         let (limit, draft) = (cx.config.cache_bytes.saturating_sub(self.copy_bytes), &self.draft);
         let is_lent = |key: &Key| draft.books().tenure_by_loan(key).is_some();
-        self.cache.evict(cx, limit, applied, |key| needed(key) || is_lent(key));
+        self.cache.evict(cx, limit, applied, |key| needed(key) || is_lent(key) || self.subjects.is_due(key));
     }
 
     /// Forgets copies beyond a quarter of the cache. Their owners need not know: a copy that is missed is

@@ -43,6 +43,7 @@ pub(super) enum Errand {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) enum ErrandId {
     Request(Connection, u64),
+    Watch(Connection, u32),
     Alarm(Alarm, CellId),
     Begin,
 }
@@ -50,6 +51,9 @@ pub(super) enum ErrandId {
 impl Errand {
     pub fn id(&self) -> ErrandId {
         match self {
+            Errand::Request(Request { connection, ticket, work: Work::Watch { .. }, .. }) => {
+                ErrandId::Watch(*connection, *ticket)
+            }
             Errand::Request(request) => ErrandId::Request(request.connection, request.born_us),
             Errand::Alarm { alarm, set_by } => ErrandId::Alarm(alarm.clone(), *set_by),
             Errand::Begin => ErrandId::Begin,
@@ -63,6 +67,7 @@ impl Errand {
                 work:
                     Work::Tasks { session, .. }
                     | Work::Resume { session, .. }
+                    | Work::Watch { session, .. }
                     | Work::Drop { session }
                     | Work::Logout { session, .. },
                 ..

@@ -8,6 +8,8 @@
 //! | [`scheduler`]        | [`broker`]          | [`placement`]                  |
 //! | [`requests`]         | [`holdings`]        | [`heat`]                       |
 //! | [`runner`]           | [`post`]            | [`habits`]                     |
+//!
+//! What watchers see goes through [`subjects`], [`publisher`] and [`views`].
 
 mod alarms;
 mod attempt;
@@ -26,15 +28,18 @@ mod mailroom;
 mod placement;
 mod post;
 mod presence;
+mod publisher;
 mod pulse;
 mod requests;
 mod runner;
 mod scheduler;
 mod session;
 mod stopwatch;
+mod subjects;
 mod trail;
 mod travel;
 mod turnstile;
+mod views;
 mod waiting;
 
 use std::sync::Arc;
@@ -53,6 +58,7 @@ pub(crate) use self::mail::Mail;
 use self::mail::{Hint, Load};
 use self::mailroom::Mailroom;
 use self::post::Post;
+use self::publisher::Publisher;
 use self::pulse::Pulse;
 use self::runner::Runner;
 use self::scheduler::{MAX_UNCOMMITTED_BYTES, Scheduler};
@@ -64,6 +70,7 @@ use crate::layout::Homes;
 use crate::overlay::Overlay;
 use crate::packet::{Body, Input, LeaderNews, Packet};
 use crate::postmark::Seen;
+use crate::request::Work;
 use crate::{Config, Counters, Event, Layout, Now, Output, Routes, Time};
 
 /// How often timeouts are looked for, and ops that nobody waits for are committed.
@@ -93,6 +100,7 @@ pub(crate) struct Leader {
     desk: Desk,
     scheduler: Scheduler,
     ringer: Ringer,
+    publisher: Publisher,
     housekeeping: Housekeeping,
     pulse: Pulse,
     /// The open entry is not sealed before this.
@@ -117,6 +125,7 @@ impl Leader {
             Draft::new(Homes::new(here.cell, cx.layout.cells.len()), cx.committed_books.clone(), last_index);
         Leader {
             ringer: Ringer::new(&draft),
+            publisher: Publisher::new(logic.clone(), seed),
             desk: Desk {
                 holdings: Holdings::new(cx, draft, seed),
                 waiting: Default::default(),
@@ -150,6 +159,11 @@ impl Leader {
             Input::Requests(..) if !is_first => {}
             Input::Requests(_, requests) => {
                 for request in requests {
+                    if let Work::Orders(orders) = request.work {
+                        let subjects = &mut self.desk.holdings.subjects;
+                        self.publisher.handle_orders(cx.now.time, subjects, request.connection, orders);
+                        continue;
+                    }
                     let born_us = request.born_us;
                     self.scheduler.admit(cx, &mut self.desk, Errand::Request(request), born_us, 0);
                 }
@@ -219,6 +233,7 @@ impl Leader {
             self.scheduler.enqueue(cx, &mut self.desk, Errand::Alarm { alarm, set_by }, born_us);
         }
         self.scheduler.work(cx, &mut self.desk);
+        self.publisher.work(cx, &mut self.desk);
         // What came in time for a beat should not miss it for being late in the queue.
         let grace = if self.scheduler.has_work(&self.desk) { self.pulse.period() } else { Duration::ZERO };
         let draft = &mut self.desk.holdings.draft;
@@ -239,6 +254,7 @@ impl Leader {
         self.flush_due = true;
         desk.post.sweep(cx, &desk.holdings);
         desk.trails.sweep(now);
+        self.publisher.sweep(cx, &mut desk.holdings.subjects);
         scheduler.sweep(cx, desk);
         housekeeping.tidy(cx, desk);
         housekeeping.balance(cx, desk, scheduler.rng());
@@ -273,7 +289,8 @@ impl Leader {
         });
         let jobs = self.scheduler.has_work(&self.desk).then_some(cx.now.time);
         let loans = self.scheduler.broker.wake_at().map(|at| at.max(self.listens_from(cx.now)));
-        [alarm, jobs, loans, draft.is_awaited().then_some(self.seal_at)]
+        let pass = self.publisher.wake_at(&self.desk).map(|at| at.max(self.listens_from(cx.now)));
+        [alarm, jobs, loans, pass, draft.is_awaited().then_some(self.seal_at)]
             .into_iter()
             .flatten()
             .fold(self.next_sweep, Time::min)

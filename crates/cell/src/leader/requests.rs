@@ -7,7 +7,7 @@ use super::job::{Age, Needs, Stage, Turn};
 use super::presence::{self, Presence};
 use super::runner::{Finished, Order, Runner};
 use super::session::Session;
-use super::{Context, Desk};
+use super::{Context, Desk, views};
 use crate::books::{Alarm, Tenure};
 use crate::planted::{self, Bug};
 use crate::request::{Connection, Identity, Outcome, Request, Response, SESSION_KIND, Task, Work};
@@ -36,8 +36,11 @@ impl Serving<'_> {
             }
             Work::Resume { session, .. }
             | Work::Tasks { session, .. }
+            | Work::Watch { session, .. }
             | Work::Drop { session }
             | Work::Logout { session, .. } => session.clone(),
+            // Orders go straight to the publisher, and are never a job.
+            Work::Orders(_) => return Ok(()),
         };
         let value = self.desk.require(&key, Access::Write, self.age)?;
         let session = value.as_ref().filter(|_| key.kind() == SESSION_KIND).and_then(Session::from_value);
@@ -66,6 +69,9 @@ impl Serving<'_> {
                     presence::drop_out(self, &key, &mut session, None)?;
                 }
                 Outcome::Dropped
+            }
+            (Some(session), Work::Watch { key: watched, .. }) => {
+                Outcome::Verdict(views::judge(self, &key, &session.identity, watched)?)
             }
             _ => Outcome::UnknownSession,
         };

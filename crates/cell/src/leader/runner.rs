@@ -19,7 +19,7 @@ use crate::request::Answer;
 use crate::{CellId, Event};
 
 pub(super) struct Runner {
-    logic: Arc<dyn Logic>,
+    pub logic: Arc<dyn Logic>,
     /// `None` if the game has no hooks.
     pub patience: Option<Patience>,
     pub habits: Habits,

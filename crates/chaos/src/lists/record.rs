@@ -69,6 +69,7 @@ impl Record {
     pub fn heard(&mut self, line: Line, message: &ServerMessage) -> Result<()> {
         let (seq, answer) = match message {
             ServerMessage::LoggedOut => bail!("a session was logged out unasked"),
+            ServerMessage::Changed { .. } | ServerMessage::WatchEnded { .. } => return Ok(()),
             ServerMessage::Opened { next, .. } => return self.check_next(line, *next),
             ServerMessage::Delivery(_) => return Ok(()),
             ServerMessage::Busy { seq, .. } => (seq, Answer::Busy),

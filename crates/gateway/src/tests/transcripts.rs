@@ -104,12 +104,15 @@ impl Scene {
             ToClient::Message(ServerMessage::Error { code, .. }) => format!("error {code}"),
             ToClient::Message(ServerMessage::Delivery(delivery)) => format!("{delivery:?}"),
             ToClient::Message(ServerMessage::LoggedOut) => "logged out".into(),
+            ToClient::Message(other) => format!("{other:?}"),
             ToClient::Close => "close".into(),
         });
         let sent = requests.into_iter().map(|(cell, request)| {
             self.number = request.connection.number;
             let work = match request.work {
                 Work::Open { .. } => "open".into(),
+                Work::Watch { .. } => "watch".into(),
+                Work::Orders(_) => "orders".into(),
                 Work::Resume { .. } => "resume".into(),
                 Work::Drop { .. } => "drop".into(),
                 Work::Logout { .. } => "logout".into(),
@@ -293,11 +296,11 @@ transcripts! {
 
     check messages_out_of_place_get_errors_and_change_nothing "
         task 1          => error not_open
+        watch           => error not_open
         open dev:1      => c0 #1 open
         #1 opened 1     => opened 1
         resume          => error already_open
         task 0          => error malformed
-        watch           => error unsupported
         task 1          => c0 #2 [1]"
 
     check with_hooks_only_the_first_session_that_is_made_is_logged_in "

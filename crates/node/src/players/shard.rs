@@ -63,6 +63,8 @@ pub struct Shard {
     to_flush: Vec<ConnectionId>,
     /// The connections that may have a deadline.
     lagging: FxHashSet<ConnectionId>,
+    /// A stalled client has taken all that it was sent, so the gateway may have more for it.
+    has_caught_up: bool,
 }
 
 impl Shard {
@@ -84,6 +86,7 @@ impl Shard {
             flooding,
             to_flush,
             lagging,
+            has_caught_up: false,
         }
     }
 
@@ -95,7 +98,8 @@ impl Shard {
         let mut post_at = clock::time();
         let mut wake_at = post_at;
         loop {
-            let idle = !self.has_input(clock::time()) && mailbox.doze();
+            let idle =
+                !std::mem::take(&mut self.has_caught_up) && !self.has_input(clock::time()) && mailbox.doze();
             let timeout = if idle { wake_at - clock::time() } else { Duration::ZERO };
             match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -231,7 +235,9 @@ impl Shard {
                     ServerMessage::Busy { retry_after_ms, .. } => {
                         connection.conduct.note_refusal(now.time, Duration::from_millis(retry_after_ms))
                     }
-                    ServerMessage::Error { .. } => connection.conduct.note_refusal(now.time, Duration::ZERO),
+                    ServerMessage::Error { .. } | ServerMessage::WatchEnded { .. } => {
+                        connection.conduct.note_refusal(now.time, Duration::ZERO)
+                    }
                     _ => {}
                 }
                 connection.send(message).unwrap_or_else(|Gone| self.disconnect(now, id))
@@ -245,7 +251,13 @@ impl Shard {
         for id in to_flush.drain(..) {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.to_flush = false;
-            if let Err(Gone) = connection.flush(now.time) {
+            let was_stalled = connection.is_stalled();
+            let flushed = connection.flush(now.time);
+            if connection.is_stalled() != was_stalled {
+                self.gateway.set_stalled(now, id, !was_stalled);
+                self.has_caught_up |= was_stalled;
+            }
+            if let Err(Gone) = flushed {
                 self.disconnect(now, id);
             } else if connection.deadline().is_some() {
                 self.lagging.insert(id);

@@ -81,7 +81,7 @@ impl Ledger {
                     waiting[turned_away].refused = true;
                 }
             }
-            Event::Delivered { .. } => {}
+            Event::Delivered { .. } | Event::Changed { .. } => {}
             Event::Resumed { node } => {
                 let now_us = self.clock.map_or(0, |clock| clock.now_us());
                 self.sessions[place].itinerary.nodes.push((now_us, nodes[node]));

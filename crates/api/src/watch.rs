@@ -1,0 +1,125 @@
+//! Who may watch an object, and what they see of it. Nobody may watch a kind that has no view.
+//!
+//! A *view* is a function of the object alone, so a cell works it out once, however many are watching. Its
+//! *rule* is asked about each watcher, and may read the world as a task does. Of a kind's views, a watcher gets
+//! the first whose rule says yes.
+//!
+//! ```
+//! use unzoned_api::prelude::*;
+//! use unzoned_api::watch;
+//!
+//! #[derive(Object, Serialize, Deserialize, Clone)]
+//! struct Ship { x: i32, y: i32, gold: u64, fleet: u32 }
+//!
+//! fn same_fleet(tx: &Tx, ship: &Ref<Ship>) -> Result<bool> {
+//!     Ok(tx.read(ship)?.fleet == tx.read(Ref::<Ship>::named(tx.caller()))?.fleet)
+//! }
+//!
+//! let game = unzoned_api::Handlers::new()
+//!     .watch(watch::owner, Ship::clone)
+//!     .watch(same_fleet, |ship| (ship.x, ship.y));
+//! ```
+
+use std::any::type_name;
+
+use serde::Serialize;
+
+use crate::host::{Call, Effects, Host, MAX_NAME_BYTES, Origin, ViewId};
+use crate::{Handlers, Key, Object, Ref, Result, Tx, code, reject};
+
+/// A rule that lets in everybody who has logged in.
+pub fn anyone<T: Object>(_: &Tx<'_>, _: &Ref<T>) -> Result<bool> {
+    Ok(true)
+}
+
+/// A rule that lets in the account that the object is named after.
+pub fn owner<T: Object>(tx: &Tx<'_>, object: &Ref<T>) -> Result<bool> {
+    Ok(object.name() == tx.caller())
+}
+
+/// A rule that lets in operators.
+pub fn operators<T: Object>(tx: &Tx<'_>, _: &Ref<T>) -> Result<bool> {
+    Ok(tx.is_operator())
+}
+
+type Rule = dyn Fn(&Tx<'_>, &Key) -> Result<bool> + Send + Sync;
+type Look = dyn Fn(&Handlers, &Call<'_>, &mut dyn Host, &Key) -> Result<Effects> + Send + Sync;
+
+/// A game's views, in the order in which they were added.
+#[derive(Default)]
+pub(crate) struct Views(Vec<View>);
+
+struct View {
+    kind: &'static str,
+    id: ViewId,
+    rule: Box<Rule>,
+    look: Box<Look>,
+}
+
+impl Views {
+    pub fn add<T: Object, V: Serialize>(
+        &mut self,
+        rule: impl Fn(&Tx<'_>, &Ref<T>) -> Result<bool> + Send + Sync + 'static,
+        view: impl Fn(&T) -> V + Send + Sync + 'static,
+    ) {
+        // The type is part of the id, so that a node with another build does not show one view for another.
+        let place = self.of(T::KIND).count() as u64;
+        let id = ViewId(xxhash_rust::xxh3::xxh3_64_with_seed(type_name::<V>().as_bytes(), place) as u32);
+        self.0.push(View {
+            kind: T::KIND,
+            id,
+            rule: Box::new(move |tx, key| rule(tx, &Ref::from_key(key.clone()))),
+            look: Box::new(move |handlers, call, host, key| {
+                Tx::attempt(handlers, call, host, |tx| Ok(view(&*tx.read(Ref::<T>::from_key(key.clone()))?)))
+            }),
+        });
+    }
+
+    fn of(&self, kind: &str) -> impl Iterator<Item = &View> {
+        self.0.iter().filter(move |view| view.kind == kind)
+    }
+
+    /// For [`Origin::Watcher`] and [`Origin::View`].
+    pub fn attempt(&self, handlers: &Handlers, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects> {
+        let key = Key::from(&*String::from_utf8_lossy(call.args));
+        let Origin::View(id) = call.origin else { return self.choose(handlers, call, host, &key) };
+        let view = self.of(key.kind()).find(|view| view.id == id).ok_or_else(|| {
+            reject!(code = code::FORBIDDEN, "the game no longer has this view of {key}: watch it again")
+        })?;
+        (view.look)(handlers, call, host, &key)
+    }
+
+    fn choose(
+        &self,
+        handlers: &Handlers,
+        call: &Call<'_>,
+        host: &mut dyn Host,
+        key: &Key,
+    ) -> Result<Effects> {
+        let kind = key.kind();
+        if self.of(kind).next().is_none() {
+            return Err(reject!(
+                code = code::FORBIDDEN,
+                "nobody may watch objects of the kind `{kind}`: a game allows it with `.watch(rule, view)`"
+            ));
+        }
+        if key.name().len() > MAX_NAME_BYTES {
+            return Err(reject!(code = code::BAD_NAME, "a name may have at most {MAX_NAME_BYTES} bytes"));
+        }
+        let effects = Tx::attempt(handlers, call, host, |tx| {
+            for view in self.of(kind) {
+                if (view.rule)(tx, key)? {
+                    return Ok(view.id);
+                }
+            }
+            Err(reject!(code = code::FORBIDDEN, "the game does not let this account watch {key}"))
+        })?;
+        if !effects.writes.is_empty() {
+            return Err(reject!(
+                code = code::FORBIDDEN,
+                "the rule for watching `{kind}` tried to change the world: a rule may only read"
+            ));
+        }
+        Ok(effects)
+    }
+}

@@ -1,0 +1,151 @@
+//! The fan-out. All of a gateway's watchers of one view of one object are an audience, with one subscription.
+//!
+//! An audience keeps only the latest value. So a watcher who must wait, for its tick or because its client is
+//! not reading, costs no memory, and later gets the latest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use smol_str::SmolStr;
+use unzoned_api::host::ViewId;
+use unzoned_api::{Bytes, Key};
+use unzoned_cell::Time;
+use unzoned_cell::feed::{Lens, Round, SubscriptionId, TICK};
+use unzoned_protocol::ServerMessage;
+
+use crate::context::Context;
+use crate::feeds::Feeds;
+use crate::{ConnectionId, Event};
+
+#[derive(Default)]
+pub(crate) struct Audiences {
+    ids: FxHashMap<(Key, ViewId), SubscriptionId>,
+    all: FxHashMap<SubscriptionId, Audience>,
+    /// At most one for each audience.
+    alarms: BTreeSet<(Time, SubscriptionId)>,
+    /// Connections whose clients are not taking what they have been sent.
+    stalled: FxHashSet<ConnectionId>,
+}
+
+struct Audience {
+    key: Key,
+    text: SmolStr,
+    view: ViewId,
+    value: Option<Bytes>,
+    /// Counts the values from 1.
+    edition: u64,
+    round: Round,
+    watchers: BTreeMap<ConnectionId, Watcher>,
+    alarm: Option<Time>,
+}
+
+struct Watcher {
+    /// A value of an earlier round may be older than what the client has seen elsewhere.
+    needs: Round,
+    edition: u64,
+    next_at: Time,
+}
+
+impl Audiences {
+    /// The watcher is sent nothing before `next_at`.
+    pub fn join(
+        &mut self,
+        who: ConnectionId,
+        (key, view): (&Key, ViewId),
+        next_at: Time,
+        feeds: &mut Feeds,
+        context: &Context,
+    ) {
+        let subscribe = || feeds.subscribe(key.clone(), Lens::View(view), context.cells.layout().home(key));
+        let id = *self.ids.entry((key.clone(), view)).or_insert_with(subscribe);
+        let audience = self.all.entry(id).or_insert_with(|| {
+            let (value, edition, round, watchers, alarm) = Default::default();
+            Audience {
+                key: key.clone(),
+                text: key.as_str().into(),
+                view,
+                value,
+                edition,
+                round,
+                watchers,
+                alarm,
+            }
+        });
+        audience.watchers.insert(who, Watcher { needs: feeds.refresh(id), edition: 0, next_at });
+    }
+
+    /// Returns when the watcher's tick ends.
+    pub fn leave(&mut self, who: ConnectionId, (key, view): (&Key, ViewId), feeds: &mut Feeds) -> Time {
+        let id = self.ids[&(key.clone(), view)];
+        let audience = self.all.get_mut(&id).expect("an id goes with its audience");
+        let watcher = audience.watchers.remove(&who).expect("only a watcher leaves");
+        if audience.watchers.is_empty() {
+            if let Some(at) = audience.alarm {
+                self.alarms.remove(&(at, id));
+            }
+            self.ids.remove(&(audience.key.clone(), audience.view));
+            self.all.remove(&id);
+            feeds.cancel(id);
+        }
+        watcher.next_at
+    }
+
+    pub fn members(&self, id: SubscriptionId) -> Vec<(ConnectionId, Key)> {
+        let audience = self.all.get(&id).into_iter();
+        audience.flat_map(|it| it.watchers.keys().map(|&who| (who, it.key.clone()))).collect()
+    }
+
+    pub fn handle_value(&mut self, now: Time, id: SubscriptionId, round: Round, value: Option<Bytes>) {
+        let Some(audience) = self.all.get_mut(&id) else { return };
+        // A change that the view hides must not give itself away by a message.
+        if audience.edition == 0 || audience.value != value {
+            (audience.value, audience.edition) = (value, audience.edition + 1);
+        } else if audience.round == round {
+            return;
+        }
+        audience.round = round;
+        self.wake(now, id);
+    }
+
+    pub fn set_stalled(&mut self, who: ConnectionId, is_stalled: bool) {
+        _ = if is_stalled { self.stalled.insert(who) } else { self.stalled.remove(&who) };
+    }
+
+    /// One of its watchers may be behind.
+    pub fn catch_up(&mut self, now: Time, (key, view): (&Key, ViewId)) {
+        self.wake(now, self.ids[&(key.clone(), view)]);
+    }
+
+    fn wake(&mut self, at: Time, id: SubscriptionId) {
+        let alarm = &mut self.all.get_mut(&id).expect("only an audience is woken").alarm;
+        if alarm.is_none_or(|other| at < other) {
+            if let Some(other) = alarm.replace(at) {
+                self.alarms.remove(&(other, id));
+            }
+            self.alarms.insert((at, id));
+        }
+    }
+
+    /// Sends the values that are due, and says when more are.
+    pub fn poll(&mut self, now: Time, context: &mut Context) -> Option<Time> {
+        while let Some(&(_, id)) = self.alarms.first().filter(|(at, _)| *at <= now) {
+            self.alarms.pop_first();
+            let Audience { text, value, edition, round, watchers, alarm, .. } =
+                self.all.get_mut(&id).expect("an alarm goes with its audience");
+            *alarm = None;
+            for (&who, watcher) in watchers {
+                if watcher.edition == *edition || watcher.needs > *round || self.stalled.contains(&who) {
+                    continue;
+                } else if now < watcher.next_at {
+                    *alarm = Some(alarm.map_or(watcher.next_at, |at| at.min(watcher.next_at)));
+                    continue;
+                }
+                (watcher.edition, watcher.next_at) = (*edition, now + TICK);
+                context.counters.count(Event::ChangesSent);
+                context.say(who, ServerMessage::Changed { key: text.clone(), value: value.clone() });
+            }
+            self.alarms.extend(alarm.map(|at| (at, id)));
+        }
+        self.alarms.first().map(|&(at, _)| at)
+    }
+}

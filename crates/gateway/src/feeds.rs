@@ -1,0 +1,183 @@
+//! The gateway's end of its [feeds](unzoned_cell::feed). It keeps each subscription with the cell that owns
+//! its object, through moves, lost packets and changes of leader, and passes on updates that never go backwards.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use unzoned_api::Key;
+use unzoned_cell::feed::{Content, Lens, Order, Orders, Push, Round, SubscriptionId, Update};
+use unzoned_cell::request::{Connection, Request, Work};
+use unzoned_cell::{CellId, GatewayId, Now, Time};
+
+use crate::Event;
+use crate::context::Context;
+
+/// An idle feed is renewed this often. The answer shows whether its last push was lost.
+const RENEW_AFTER: Duration = Duration::from_millis(500);
+/// One batch is under way at a time, so this also paces a feed that starts again.
+const BATCH_ORDERS: usize = 512;
+
+pub(crate) struct Feeds {
+    gateway: GatewayId,
+    subscriptions: FxHashMap<SubscriptionId, Subscription>,
+    feeds: BTreeMap<CellId, Feed>,
+    last_id: u64,
+    /// Starts at random, so that no feed is taken for one of an earlier run.
+    last_name: u64,
+    /// The round of the next batch.
+    round: Round,
+}
+
+struct Subscription {
+    key: Key,
+    lens: Lens,
+    cell: CellId,
+    /// Updates of earlier rounds are from an earlier stay at this cell.
+    since: Round,
+}
+
+#[derive(Default)]
+struct Feed {
+    name: u64,
+    members: BTreeSet<SubscriptionId>,
+    /// Those of which the cell must be told: to subscribe if they are members, and otherwise to cancel.
+    untold: BTreeSet<SubscriptionId>,
+    untaken: Option<Orders>,
+    sent_at: Time,
+    send_at: Time,
+    /// The incarnation and number of the last push.
+    last_push: Option<(u64, u64)>,
+    heard_at: Time,
+}
+
+impl Feeds {
+    pub fn new(gateway: GatewayId, seed: u64) -> Feeds {
+        let (subscriptions, feeds) = Default::default();
+        Feeds { gateway, subscriptions, feeds, last_id: 0, last_name: seed, round: Round(1) }
+    }
+
+    /// `home` is the key's.
+    pub fn subscribe(&mut self, key: Key, lens: Lens, home: CellId) -> SubscriptionId {
+        self.last_id += 1;
+        let id = SubscriptionId(self.last_id);
+        self.place(id, Subscription { key, lens, cell: home, since: self.round });
+        id
+    }
+
+    /// Asks for an update whether or not anything has changed. Those of the returned round, and of later ones,
+    /// are no older than this moment.
+    pub fn refresh(&mut self, id: SubscriptionId) -> Round {
+        if let Some(cell) = self.subscriptions.get(&id).map(|subscription| subscription.cell) {
+            self.feed(cell).untold.insert(id);
+        }
+        self.round
+    }
+
+    pub fn cancel(&mut self, id: SubscriptionId) {
+        self.take(id);
+    }
+
+    fn place(&mut self, id: SubscriptionId, subscription: Subscription) {
+        let feed = self.feed(subscription.cell);
+        feed.members.insert(id);
+        feed.untold.insert(id);
+        self.subscriptions.insert(id, subscription);
+    }
+
+    fn take(&mut self, id: SubscriptionId) -> Option<Subscription> {
+        let subscription = self.subscriptions.remove(&id)?;
+        let feed = self.feed(subscription.cell);
+        feed.members.remove(&id);
+        feed.untold.insert(id);
+        // A cell that is down must not be owed more cancellations without end.
+        if feed.untold.len() > 2 * feed.members.len() + 8 * BATCH_ORDERS {
+            self.restart(subscription.cell);
+        }
+        Some(subscription)
+    }
+
+    fn feed(&mut self, cell: CellId) -> &mut Feed {
+        self.feeds.entry(cell).or_insert_with(|| {
+            self.last_name = self.last_name.wrapping_add(1);
+            Feed { name: self.last_name, ..Feed::default() }
+        })
+    }
+
+    /// Subscribes to everything at this cell again, as when it has a new leader.
+    pub fn restart(&mut self, cell: CellId) {
+        if let Some(Feed { members, .. }) = self.feeds.remove(&cell) {
+            let feed = self.feed(cell);
+            (feed.untold, feed.members) = (members.clone(), members);
+        }
+    }
+
+    /// Returns the updates that count, in order. None of them is `Moved`.
+    pub fn handle_push(
+        &mut self,
+        now: Time,
+        from: (CellId, u64),
+        push: Push,
+        context: &mut Context,
+    ) -> Vec<Update> {
+        let ((cell, name), Push { incarnation, number, taken, mut updates }) = (from, push);
+        let Some(feed) = self.feeds.get_mut(&cell).filter(|feed| feed.name == name) else {
+            return Vec::new();
+        };
+        let (known, last) = feed.last_push.unwrap_or((incarnation, 0));
+        if incarnation != known || number > last + 1 {
+            context.counters.count(Event::FeedsBroken);
+            self.restart(cell);
+            return Vec::new();
+        } else if number <= last {
+            return Vec::new();
+        }
+        (feed.last_push, feed.heard_at) = (Some((incarnation, number)), now);
+        if feed.untaken.take_if(|orders| orders.round <= taken).is_some() {
+            feed.send_at = now + RENEW_AFTER;
+        }
+        updates.retain(|&Update { id, round, ref content }| {
+            let counts = self.subscriptions.get(&id).is_some_and(|it| it.cell == cell && it.since <= round);
+            let Content::Moved(to) = *content else { return counts };
+            if let Some(subscription) = counts.then(|| self.take(id)).flatten() {
+                self.place(id, Subscription { cell: to, since: self.round, ..subscription });
+            }
+            false
+        });
+        updates
+    }
+
+    /// Sends the orders that are due, and says when more may be.
+    pub fn poll(&mut self, now: Now, context: &mut Context) -> Option<Time> {
+        self.feeds.retain(|&cell, feed| {
+            if now.time < feed.send_at && (feed.untaken.is_some() || feed.untold.is_empty()) {
+                return true;
+            }
+            if feed.members.is_empty() && (feed.untold.is_empty() || feed.untaken.is_some()) {
+                // Whatever the cell still has lapses with the feed.
+                return false;
+            }
+            if feed.untaken.is_some() && feed.heard_at <= feed.sent_at {
+                context.cells.doubt(now.time, cell, feed.sent_at);
+            }
+            let orders = feed.untaken.get_or_insert_with(|| {
+                let ids = std::iter::from_fn(|| feed.untold.pop_first()).take(BATCH_ORDERS);
+                let orders = ids.map(|id| match self.subscriptions.get(&id).filter(|it| it.cell == cell) {
+                    Some(Subscription { key, lens, .. }) => {
+                        Order::Subscribe { id, key: key.clone(), lens: *lens }
+                    }
+                    None => Order::Cancel(id),
+                });
+                let (round, orders) = (self.round, orders.collect());
+                self.round.0 += 1;
+                Orders { round, orders }
+            });
+            let (connection, work) =
+                (Connection { gateway: self.gateway, number: feed.name }, Work::Orders(orders.clone()));
+            context.cells.send(cell, Request { connection, ticket: 0, born_us: now.wall_us, work });
+            (feed.sent_at, feed.send_at) = (now.time, now.time + context.resend_after().max(RENEW_AFTER / 2));
+            true
+        });
+        self.feeds.values().map(|feed| feed.send_at).min()
+    }
+}

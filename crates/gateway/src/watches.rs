@@ -1,0 +1,273 @@
+//! What each connection watches, and by whose leave.
+//!
+//! ```text
+//!   watch ──> the rules are asked ── allowed ──> in an audience ── unwatch, close, a failed view ──> gone
+//!                  │      ^                            │
+//!          refused v      └─── if they read objects ───┘
+//!                 gone
+//! ```
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use unzoned_api::Key;
+use unzoned_api::host::{Rejection, ViewId};
+use unzoned_cell::feed::{Content, Update, Verdict};
+use unzoned_cell::request::{Connection, Request, Work};
+use unzoned_cell::{CellId, Now, Time};
+use unzoned_protocol::{ServerMessage, code};
+
+use crate::audiences::Audiences;
+use crate::context::Context;
+use crate::feeds::Feeds;
+use crate::{ConnectionId, Event};
+
+/// How many of one connection's watches are put to the rules at a time.
+const MAX_ASKS: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Watches {
+    lists: FxHashMap<ConnectionId, List>,
+    audiences: Audiences,
+    /// At most one for each list.
+    alarms: BTreeSet<(Time, ConnectionId)>,
+    total: usize,
+}
+
+#[derive(Default)]
+struct List {
+    watches: BTreeMap<Key, Watch>,
+    /// An ask keeps its place until it is answered or overdue, even if its watch has ended. So a client that
+    /// keeps changing its mind makes no more work for cells than any other.
+    asks: Vec<Ask>,
+    last_ticket: u32,
+    alarm: Option<Time>,
+}
+
+struct Watch {
+    view: Option<ViewId>,
+    leave: Leave,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Leave {
+    ToAsk { at: Time },
+    Asked { ticket: u32 },
+    ForGood,
+}
+
+struct Ask {
+    key: Key,
+    ticket: u32,
+    born_us: u64,
+    send_at: Time,
+    copies: u32,
+    /// Where and when it was last sent, unless a change of leader explains the silence.
+    last_copy: Option<(CellId, Time)>,
+}
+
+/// What an ask needs to know of a connection with a session.
+pub(crate) struct Asker<'a> {
+    pub connection: Connection,
+    pub session: &'a Key,
+    pub at: CellId,
+}
+
+impl Watches {
+    pub fn len(&self) -> usize {
+        self.total
+    }
+
+    pub fn watch(
+        &mut self,
+        now: Time,
+        who: ConnectionId,
+        key: Key,
+        feeds: &mut Feeds,
+        context: &mut Context,
+    ) {
+        self.unwatch(who, &key, feeds);
+        let (list, most) = (self.lists.entry(who).or_default(), context.config.connection_watches);
+        let message = if list.watches.len() >= most {
+            format!("a connection may watch {most} objects; unwatch some first")
+        } else if self.total >= context.config.total_watches {
+            "this node has as many watches as it can; try later, or at another node".into()
+        } else {
+            list.watches.insert(key, Watch { view: None, leave: Leave::ToAsk { at: now } });
+            self.total += 1;
+            return self.wake(now, who);
+        };
+        refuse(who, &key, Rejection::new(code::TOO_MANY_WATCHES, message), context);
+    }
+
+    pub fn unwatch(&mut self, who: ConnectionId, key: &Key, feeds: &mut Feeds) {
+        if let Some(watch) = self.lists.get_mut(&who).and_then(|list| list.watches.remove(key)) {
+            self.end(who, key, watch, feeds);
+        }
+    }
+
+    pub fn handle_closed(&mut self, who: ConnectionId, feeds: &mut Feeds) {
+        self.audiences.set_stalled(who, false);
+        let Some(list) = self.lists.remove(&who) else { return };
+        if let Some(at) = list.alarm {
+            self.alarms.remove(&(at, who));
+        }
+        list.watches.into_iter().for_each(|(key, watch)| self.end(who, &key, watch, feeds));
+    }
+
+    fn end(&mut self, who: ConnectionId, key: &Key, watch: Watch, feeds: &mut Feeds) {
+        self.total -= 1;
+        if let Some(view) = watch.view {
+            self.audiences.leave(who, (key, view), feeds);
+        }
+    }
+
+    pub fn set_stalled(&mut self, now: Time, who: ConnectionId, is_stalled: bool) {
+        self.audiences.set_stalled(who, is_stalled);
+        let watches = self.lists.get(&who).filter(|_| !is_stalled).into_iter().flat_map(|list| &list.watches);
+        for viewed in watches.filter_map(|(key, watch)| Some((key, watch.view?))) {
+            self.audiences.catch_up(now, viewed);
+        }
+    }
+
+    /// A cell has a new leader, and the old one may have had any of the asks.
+    pub fn ask_again(&mut self, now: Time) {
+        let asking = self.lists.iter_mut().filter(|(_, list)| !list.asks.is_empty()).map(|(&who, list)| {
+            list.asks.iter_mut().for_each(|ask| (ask.send_at, ask.last_copy) = (now, None));
+            who
+        });
+        Vec::from_iter(asking).into_iter().for_each(|who| self.wake(now, who));
+    }
+
+    pub fn handle_verdict(
+        &mut self,
+        now: Time,
+        (who, ticket): (ConnectionId, u32),
+        verdict: Verdict,
+        feeds: &mut Feeds,
+        context: &mut Context,
+    ) {
+        // A busy cell is asked again when the ask is overdue.
+        let Some(list) = self.lists.get_mut(&who).filter(|_| verdict != Verdict::Busy) else { return };
+        let Some(Ask { key, .. }) = list.asks.extract_if(.., |ask| ask.ticket == ticket).next() else {
+            return;
+        };
+        match (list.watches.get_mut(&key).filter(|watch| watch.leave == Leave::Asked { ticket }), verdict) {
+            (Some(watch), Verdict::Allowed { view, may_lapse }) => {
+                let again = Leave::ToAsk { at: now + context.config.watch_recheck };
+                watch.leave = if may_lapse { again } else { Leave::ForGood };
+                let before = watch.view.replace(view);
+                if before != Some(view) {
+                    let next_at =
+                        before.map_or(now, |before| self.audiences.leave(who, (&key, before), feeds));
+                    self.audiences.join(who, (&key, view), next_at, feeds, context);
+                }
+            }
+            (Some(_), Verdict::Refused(why)) => {
+                self.unwatch(who, &key, feeds);
+                refuse(who, &key, why, context);
+            }
+            (None, _) | (_, Verdict::Busy) => {}
+        }
+        self.wake(now, who);
+    }
+
+    /// Ignores an update that is not for an audience.
+    pub fn handle_update(&mut self, now: Time, update: Update, feeds: &mut Feeds, context: &mut Context) {
+        match update.content {
+            Content::Shown(value) => self.audiences.handle_value(now, update.id, update.round, value),
+            Content::Failed(why) => {
+                for (who, key) in self.audiences.members(update.id) {
+                    self.unwatch(who, &key, feeds);
+                    refuse(who, &key, why.clone(), context);
+                }
+            }
+            Content::Moved(_) => {}
+        }
+    }
+
+    /// Has the connection's list looked at, if it has one.
+    pub fn wake(&mut self, at: Time, who: ConnectionId) {
+        let Some(List { alarm, .. }) = self.lists.get_mut(&who) else { return };
+        if alarm.is_none_or(|other| at < other) {
+            if let Some(other) = alarm.replace(at) {
+                self.alarms.remove(&(other, who));
+            }
+            self.alarms.insert((at, who));
+        }
+    }
+
+    /// Sends the asks and the values that are due, and says when more are. A connection for which `asker` has
+    /// nothing must be woken when its session opens.
+    pub fn poll<'a>(
+        &mut self,
+        now: Now,
+        asker: impl Fn(ConnectionId) -> Option<Asker<'a>>,
+        context: &mut Context,
+    ) -> Option<Time> {
+        while let Some(&(_, who)) = self.alarms.first().filter(|(at, _)| *at <= now.time) {
+            self.alarms.pop_first();
+            let list = self.lists.get_mut(&who).expect("an alarm goes with its list");
+            list.alarm = asker(who).and_then(|asker| list.ask(now, &asker, context));
+            self.alarms.extend(list.alarm.map(|at| (at, who)));
+        }
+        let values_at = self.audiences.poll(now.time, context);
+        values_at.into_iter().chain(self.alarms.first().map(|&(at, _)| at)).min()
+    }
+}
+
+impl List {
+    /// Returns when it next has something to send, which is later than now.
+    fn ask(&mut self, now: Now, asker: &Asker, context: &mut Context) -> Option<Time> {
+        let List { watches, asks, last_ticket, .. } = self;
+        let is_wanted = |&Ask { ref key, ticket, .. }: &Ask| {
+            watches.get(key).is_some_and(|watch| watch.leave == Leave::Asked { ticket })
+        };
+        asks.retain(|ask| now.time < ask.send_at || is_wanted(ask));
+        let mut next_at = None;
+        for (key, watch) in watches {
+            match watch.leave {
+                Leave::ToAsk { at } if now.time < at => {
+                    next_at = Some(next_at.map_or(at, |other| at.min(other)))
+                }
+                Leave::ToAsk { .. } if asks.len() < MAX_ASKS => {
+                    *last_ticket = last_ticket.wrapping_add(1);
+                    let (key, ticket) = (key.clone(), *last_ticket);
+                    watch.leave = Leave::Asked { ticket };
+                    asks.push(Ask {
+                        key,
+                        ticket,
+                        born_us: now.wall_us,
+                        send_at: now.time,
+                        copies: 0,
+                        last_copy: None,
+                    });
+                }
+                _ => {}
+            }
+        }
+        for ask in asks.iter_mut().filter(|ask| ask.send_at <= now.time) {
+            // An idle session's last known cell may have died since it left. Its home knows where it went.
+            let cell =
+                if ask.copies % 3 == 2 { context.cells.layout().home(asker.session) } else { asker.at };
+            if let Some((cell, at)) = ask.last_copy.replace((cell, now.time)) {
+                context.cells.doubt(now.time, cell, at);
+            }
+            let work = Work::Watch { session: asker.session.clone(), key: ask.key.clone() };
+            let request =
+                Request { connection: asker.connection, ticket: ask.ticket, born_us: ask.born_us, work };
+            context.cells.send(cell, request);
+            ask.send_at = now.time + context.resend_after() * (1 << ask.copies.min(2));
+            ask.copies += 1;
+        }
+        asks.iter().map(|ask| ask.send_at).chain(next_at).min()
+    }
+}
+
+fn refuse(who: ConnectionId, key: &Key, why: Rejection, context: &mut Context) {
+    context.counters.count(Event::WatchesRefused);
+    context.say(
+        who,
+        ServerMessage::WatchEnded { key: key.as_str().into(), code: why.code, message: why.message },
+    );
+}
