@@ -10,6 +10,7 @@ pub mod replies;
 mod size;
 pub mod tasks;
 mod turn;
+pub mod views;
 
 pub use lore::Lore;
 pub use size::Size;
@@ -18,9 +19,9 @@ pub use turn::Seen;
 use tasks::{auction, chat, combat, crafting, guilds, sailing, trade};
 use unzoned::Game;
 
-/// The whole game: every task, and who may start it.
+/// The whole game: every task, who may start it, and what may be watched.
 pub fn game() -> Game {
-    Game::new()
+    views::add_to(Game::new())
         .task(sailing::sail)
         .task(sailing::gather)
         .task(chat::say)

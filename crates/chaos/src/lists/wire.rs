@@ -108,7 +108,7 @@ impl Wire {
                 Action::Disconnect => self.connection = None,
                 Action::Send(message) => self.send(&message).await?,
                 Action::Answer { .. } => drop(self.unanswered.pop_front()),
-                Action::Deliver(_) => {}
+                Action::Changed { .. } | Action::Deliver(_) => {}
                 Action::Opened | Action::Busy { .. } => {}
                 Action::End(error) => bail!("session {} was lost: {error}", self.number),
             }
