@@ -28,12 +28,9 @@ pub(super) struct Call {
 
 impl Call {
     pub fn run(self) -> anyhow::Result<()> {
-        let options = self.login.options()?;
         let mut call = unzoned_client::Call::new(&self.task, &Map::from_iter(self.arguments))?;
         call.id = self.id.map(Into::into);
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let reply = runtime.block_on(async {
-            let client = Client::open(options).await?;
+        let reply = self.login.play(async |client: &Client| {
             match tokio::time::timeout(Duration::from_secs(self.timeout_s.into()), client.send(call)).await {
                 Ok(answer) => Ok(answer?),
                 Err(_) => bail!(

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use unzoned_client::Options;
+use unzoned_client::{Client, Options};
 use unzoned_control::local::Addresses;
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(15);
+const LOGOUT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub(super) struct Login {
@@ -25,7 +26,19 @@ pub(super) struct Login {
 }
 
 impl Login {
-    pub fn options(&self) -> anyhow::Result<Options> {
+    /// Runs `play` in a session of its own, which is then ended, so that the game does not wait for a resume.
+    pub fn play<R>(&self, play: impl AsyncFnOnce(&Client) -> anyhow::Result<R>) -> anyhow::Result<R> {
+        let options = self.options()?;
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let client = Client::open(options).await?;
+            let outcome = play(&client).await;
+            // If this fails, the session expires by itself.
+            let _ = tokio::time::timeout(LOGOUT_TIMEOUT, client.log_out()).await;
+            outcome
+        })
+    }
+
+    fn options(&self) -> anyhow::Result<Options> {
         let urls = self.cluster.parse::<Addresses>()?.play;
         ensure!(!urls.is_empty(), "give the addresses that players use, like ws://host:7001/play");
         let scheme = if self.operator { "dev-operator" } else { "dev" };

@@ -8,6 +8,7 @@ mod folder;
 mod login;
 mod ports;
 mod status;
+mod watch;
 mod types;
 
 use std::process::ExitCode;
@@ -39,6 +40,8 @@ enum Command {
     Status(status::Status),
     /// Send one task as a player, and print its reply
     Call(call::Call),
+    /// Watch an object as a player, and print it whenever it changes
+    Watch(watch::Watch),
     /// Write the game's types for the TypeScript client
     Types(types::Types),
 }
@@ -50,6 +53,7 @@ pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
         Command::Cluster(command) => command.run(),
         Command::Status(status) => status.run(),
         Command::Call(call) => call.run(),
+        Command::Watch(watch) => watch.run(),
         Command::Types(types) => types.run(&logic),
     };
     match outcome {

@@ -39,6 +39,7 @@
 
 mod player;
 mod rehearsal;
+mod sessions;
 mod shelf;
 mod stage;
 mod world;

@@ -1,32 +1,27 @@
 //! Somebody who plays in a test's world, and all that a real client could do there.
 
+use std::cell::RefMut;
 use std::fmt::{self, Display};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use unzoned_api::Task;
-use unzoned_api::host::{Origin, Rejection};
+use unzoned_api::{Leaving, Object, Ref, Task};
+use unzoned_api::host::{Origin, Rejection, ViewId};
 
 use super::World;
-use super::stage::Order;
+use super::sessions::Session;
+use super::stage::{Order, Stage};
 
 /// One session of a player or an operator. [`World::player`] and [`World::operator`] make them.
+///
+/// It stays connected until the test says otherwise, even if this value is dropped.
 pub struct Player {
     world: World,
-    account: String,
-    origin: Origin,
+    session: Session,
 }
 
+/// Tasks and watches. These panic if the player is not connected.
 impl Player {
-    pub(super) fn new(world: &World, account: String, origin: Origin) -> Player {
-        Player { world: world.share(), account, origin }
-    }
-
-    /// What the handlers of this player's tasks get from [`Tx::caller`](crate::Tx::caller).
-    pub fn account(&self) -> &str {
-        &self.account
-    }
-
     /// Sends a task, and returns its final answer. The reply is decoded from its bytes, as a client's would be.
     ///
     /// Tasks that it schedules, even without a delay, wait for [`World::advance`] or [`World::settle`].
@@ -44,7 +39,7 @@ impl Player {
         task: T,
     ) -> Result<T::Reply, Rejection> {
         let args = encode(T::NAME, &task);
-        let reply = self.world.stage().run_once(self.order(T::NAME, &args), id.to_string())?;
+        let reply = self.connected().run_once(self.session.task(T::NAME, &args), id.to_string())?;
         Ok(decode(T::NAME, &reply))
     }
 
@@ -56,18 +51,89 @@ impl Player {
         name: &str,
         args: &impl Serialize,
     ) -> Result<R, Rejection> {
-        let reply = self.world.stage().run(self.order(name, &encode(name, args)))?;
+        let reply = self.connected().run(self.session.task(name, &encode(name, args)))?;
         Ok(decode(name, &reply))
     }
 
-    fn order<'a>(&'a self, name: &'a str, args: &'a [u8]) -> Order<'a> {
-        Order { name, args, caller: &self.account, origin: self.origin }
+    /// What a watch of the object would show this player now, read as a `V`: `None` if the object does not
+    /// exist, and a rejection if the game does not allow it.
+    ///
+    /// ```
+    /// # use unzoned::prelude::*;
+    /// # use unzoned::testing::World;
+    /// #[derive(Object, Serialize, Deserialize, Clone)]
+    /// struct Purse { gold: u64 }
+    ///
+    /// let world = World::new(Game::new().watch(unzoned::watch::owner, |purse: &Purse| purse.gold));
+    /// let purse = Ref::named("ann");
+    /// world.plant(&purse, Purse { gold: 5 });
+    /// assert_eq!(world.player("ann").watch(&purse), Ok(Some(5)));
+    /// assert_eq!(world.player("bob").watch::<u64>(&purse).unwrap_err().code, "forbidden");
+    /// ```
+    #[track_caller]
+    pub fn watch<V: DeserializeOwned>(&self, object: &Ref<impl Object>) -> Result<Option<V>, Rejection> {
+        let (stage, key) = (self.connected(), object.key());
+        let name = format!("watch {}", key.kind());
+        let origin = Origin::Watcher { operator: self.session.operator };
+        let rules = Order { origin, ..self.session.task(&name, key.as_str().as_bytes()) };
+        let view = ViewId::from_reply(&stage.look(rules)?).expect("the rules name a view");
+        if !stage.state.shelf.objects.contains_key(key) {
+            return Ok(None);
+        }
+        let shown = stage.look(Order { origin: Origin::View(view), caller: "", ..rules })?;
+        Ok(Some(decode(&name, &shown)))
+    }
+
+    #[track_caller]
+    fn connected(&self) -> RefMut<'_, Stage> {
+        let stage = self.world.stage();
+        self.session.insist_on_connection(&stage);
+        stage
+    }
+}
+
+/// Coming and going. A hook that fails here is among [`World::take_unheard`].
+impl Player {
+    #[track_caller]
+    pub(super) fn log_in(world: &World, account: String, operator: bool) -> Result<Player, Rejection> {
+        let session = Session::open(&mut world.stage(), account, operator)?;
+        Ok(Player { world: world.share(), session })
+    }
+
+    /// What the handlers of this player's tasks get from [`Tx::caller`](crate::Tx::caller).
+    pub fn account(&self) -> &str {
+        &self.session.account
+    }
+
+    /// The session's name, which hooks are given.
+    pub fn session(&self) -> &str {
+        &self.session.name
+    }
+
+    /// Loses the connection, so `on_drop` runs. Unless the player resumes, `on_leave` runs when the clock
+    /// reaches the end of the grace period.
+    #[track_caller]
+    pub fn disconnect(&self) {
+        self.session.disconnect(&mut self.world.stage());
+    }
+
+    /// Connects again, so `on_resume` runs, after `on_drop` if the player was still connected. Fails with
+    /// `unknown_session` if the session has expired.
+    #[track_caller]
+    pub fn resume(&self) -> Result<(), Rejection> {
+        self.session.resume(&mut self.world.stage())
+    }
+
+    /// Ends the session for good, so `on_leave` runs.
+    #[track_caller]
+    pub fn log_out(self) {
+        self.session.end(&mut self.connected(), Leaving::LoggedOut);
     }
 }
 
 impl fmt::Debug for Player {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_tuple("Player").field(&self.account).finish()
+        f.debug_tuple("Player").field(&self.account()).finish()
     }
 }
 
@@ -84,7 +150,7 @@ fn decode<R: DeserializeOwned>(task: &str, reply: &[u8]) -> R {
     match rmp_serde::from_slice(reply) {
         Ok(reply) => reply,
         Err(error) => {
-            panic!("`{task}` committed, but its reply is no `{}`: {error}", std::any::type_name::<R>())
+            panic!("`{task}` succeeded, but what it gave is no `{}`: {error}", std::any::type_name::<R>())
         }
     }
 }

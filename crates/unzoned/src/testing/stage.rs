@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use unzoned_api::host::{self, Call, Effects, Logic, Origin, Rejection, Timer};
-use unzoned_api::{Bytes, Handlers, Key, Tx};
+use unzoned_api::{Bytes, Handlers, Key, Leaving, Tx};
 
+use super::sessions::Away;
 use super::shelf::{Attempt, Scene, Shelf};
 use super::{Options, rehearsal};
 
@@ -16,6 +17,7 @@ const MAX_TIMERS_AT_ONCE: u32 = 100_000;
 pub(super) struct Stage {
     pub game: Handlers,
     pub state: State,
+    pub sessions_opened: u64,
     rehearse: bool,
 }
 
@@ -24,6 +26,7 @@ pub(super) struct Stage {
 pub(super) struct State {
     pub shelf: Shelf,
     pub now_ms: u64,
+    pub away: Away,
     pub unheard: Vec<Unheard>,
     /// The first reply for each account and id.
     ids: BTreeMap<(String, String), Bytes>,
@@ -31,7 +34,7 @@ pub(super) struct State {
     improvised: u64,
 }
 
-/// The rejection of a task that has nobody to answer, such as a scheduled one. A node would log it.
+/// The rejection of a task that has nobody to answer: a scheduled one or a hook. A node would log it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Unheard {
     /// The task's name.
@@ -55,8 +58,8 @@ impl Stage {
     #[track_caller]
     pub fn new(game: Handlers, Options { seed, now_ms, rehearse }: Options) -> Stage {
         let (shelf, rng) = (Shelf::default(), SmallRng::seed_from_u64(seed));
-        let state = State { shelf, now_ms, unheard: Vec::new(), ids: BTreeMap::new(), rng, improvised: 0 };
-        let mut stage = Stage { game, state, rehearse };
+        let state = State { shelf, now_ms, away: Away::default(), unheard: Vec::new(), ids: BTreeMap::new(), rng, improvised: 0 };
+        let mut stage = Stage { game, state, sessions_opened: 0, rehearse };
         if let Err(rejection) = stage.run(Order { name: "", args: &[], caller: "", origin: Origin::NewWorld })
         {
             panic!("`on_new_world` was rejected, so nobody could ever log in: {rejection}");
@@ -66,7 +69,7 @@ impl Stage {
 
     #[track_caller]
     pub fn run(&mut self, Order { name, args, caller, origin }: Order<'_>) -> Result<Bytes, Rejection> {
-        let Stage { game, state, rehearse } = self;
+        let Stage { game, state, rehearse, .. } = self;
         let call = Call { name, args, caller, origin, now_ms: state.now_ms, seed: state.rng.random() };
         let rehearsed = rehearse.then(|| rehearsal::rehearse(game, &call, &state.shelf));
 
@@ -120,9 +123,24 @@ impl Stage {
         Ok(reply)
     }
 
-    /// Moves the clock to `until_ms`, and stops at each timer on the way.
+    /// Runs a rule or a view, which changes nothing.
+    pub fn look(&self, Order { name, args, caller, origin }: Order<'_>) -> Result<Bytes, Rejection> {
+        let call = Call { name, args, caller, origin, now_ms: self.state.now_ms, seed: 0 };
+        Ok(self.game.run(&call, &mut Attempt::new(&self.state.shelf, Scene::Stored))?.reply)
+    }
+
+    /// Moves the clock to `until_ms`, and stops on the way for each timer and each session that expires.
     #[track_caller]
     pub fn advance(&mut self, until_ms: u64) {
+        while let Some((at_ms, session)) = self.state.away.next_to_expire().filter(|next| next.0 <= until_ms) {
+            self.fire_until(at_ms);
+            session.end(self, Leaving::Expired);
+        }
+        self.fire_until(until_ms);
+    }
+
+    #[track_caller]
+    fn fire_until(&mut self, until_ms: u64) {
         let mut at_once = 0;
         while let Some((key, timer)) = self.state.take_due(until_ms) {
             at_once = if timer.due_ms > self.state.now_ms { 1 } else { at_once + 1 };

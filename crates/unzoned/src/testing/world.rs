@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::Serialize;
-use unzoned_api::host::{Origin, Rejection, Value};
+use unzoned_api::host::{Rejection, Value};
 use unzoned_api::{Handlers, Key, Object, Ref, Result, Tx};
 
 use super::stage::{Stage, State};
@@ -65,16 +65,24 @@ impl World {
         World(Rc::new(RefCell::new(Stage::new(game.into(), options))))
     }
 
-    /// Opens a new session for a player. An account may have many.
+    /// Logs a player in, with a new session. An account may have many. Panics if `on_login` refuses.
     #[track_caller]
     pub fn player(&self, account: impl Display) -> Player {
-        Player::new(self, account.to_string(), Origin::Player)
+        match self.try_player(&account) {
+            Ok(player) => player,
+            Err(rejection) => panic!("`{account}` could not log in: {rejection}"),
+        }
     }
 
-    /// Opens a new session for an operator, who may also send the game's operator tasks.
+    /// As [`player`](World::player), but returns the rejection of `on_login`.
     #[track_caller]
+    pub fn try_player(&self, account: impl Display) -> Result<Player, Rejection> {
+        Player::log_in(self, account.to_string(), false)
+    }
+
+    /// Logs in an operator, who may also send the game's operator tasks. No hook runs for it.
     pub fn operator(&self, account: impl Display) -> Player {
-        Player::new(self, account.to_string(), Origin::Operator)
+        Player::log_in(self, account.to_string(), true).expect("only a hook refuses a login")
     }
 
     pub(super) fn share(&self) -> World {
@@ -94,7 +102,8 @@ impl World {
     }
 
     /// Moves the clock on, by whole milliseconds. Each timer that comes due fires in its turn, and sees the
-    /// time for which it was set. That includes timers that are set on the way.
+    /// time for which it was set. That includes timers that are set on the way. Disconnected players leave
+    /// when their grace period ends.
     #[track_caller]
     pub fn advance(&self, by: Duration) {
         let until_ms = self.now_ms().saturating_add(by.as_millis().try_into().unwrap_or(u64::MAX));
@@ -188,7 +197,7 @@ impl World {
 
 /// Going back, and changing the game.
 impl World {
-    /// The world as it is now: its objects, timers, ids, clock and luck.
+    /// The world as it is now: its objects, timers, ids, sessions, clock and luck.
     pub fn snapshot(&self) -> Snapshot {
         Snapshot(self.stage().state.clone())
     }

@@ -2,4 +2,5 @@
 
 mod clock;
 mod objects;
+mod players;
 mod rehearsal;
