@@ -66,7 +66,7 @@ pub mod prelude {
     pub use serde::{Deserialize, Serialize};
     pub use unzoned_macros::task;
 
-    pub use crate::{Bytes, Leaving, Object, Ref, Result, Task as _, TimerHandle, Tx, reject};
+    pub use crate::{Bytes, Leaving, Object, Ref, Result, Task as _, TimerHandle, Tx, reject, watch};
 }
 
 /// For the macros' output only.

@@ -36,7 +36,8 @@ fn the_tutorials_rust_is_this_game() {
 async fn the_tutorials_commands_print_what_it_says() {
     let cluster = Cluster::new(PROGRAM);
     let project = tempfile::tempdir().unwrap();
-    let link = |original: &Path, name| std::os::unix::fs::symlink(original, project.path().join(name)).unwrap();
+    let link =
+        |original: &Path, name| std::os::unix::fs::symlink(original, project.path().join(name)).unwrap();
     std::fs::create_dir_all(project.path().join("target/debug")).unwrap();
     link(Path::new(PROGRAM), "target/debug/dig");
     link(cluster.dir(), "world");

@@ -8,8 +8,8 @@ mod folder;
 mod login;
 mod ports;
 mod status;
-mod watch;
 mod types;
+mod watch;
 
 use std::process::ExitCode;
 use std::sync::Arc;

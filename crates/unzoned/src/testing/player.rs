@@ -5,8 +5,8 @@ use std::fmt::{self, Display};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use unzoned_api::{Leaving, Object, Ref, Task};
 use unzoned_api::host::{Origin, Rejection, ViewId};
+use unzoned_api::{Leaving, Object, Ref, Task};
 
 use super::World;
 use super::sessions::Session;
@@ -64,7 +64,7 @@ impl Player {
     /// #[derive(Object, Serialize, Deserialize, Clone)]
     /// struct Purse { gold: u64 }
     ///
-    /// let world = World::new(Game::new().watch(unzoned::watch::owner, |purse: &Purse| purse.gold));
+    /// let world = World::new(Game::new().watch(watch::owner, |purse: &Purse| purse.gold));
     /// let purse = Ref::named("ann");
     /// world.plant(&purse, Purse { gold: 5 });
     /// assert_eq!(world.player("ann").watch(&purse), Ok(Some(5)));

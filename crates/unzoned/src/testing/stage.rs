@@ -58,7 +58,15 @@ impl Stage {
     #[track_caller]
     pub fn new(game: Handlers, Options { seed, now_ms, rehearse }: Options) -> Stage {
         let (shelf, rng) = (Shelf::default(), SmallRng::seed_from_u64(seed));
-        let state = State { shelf, now_ms, away: Away::default(), unheard: Vec::new(), ids: BTreeMap::new(), rng, improvised: 0 };
+        let state = State {
+            shelf,
+            now_ms,
+            away: Away::default(),
+            unheard: Vec::new(),
+            ids: BTreeMap::new(),
+            rng,
+            improvised: 0,
+        };
         let mut stage = Stage { game, state, sessions_opened: 0, rehearse };
         if let Err(rejection) = stage.run(Order { name: "", args: &[], caller: "", origin: Origin::NewWorld })
         {
@@ -132,7 +140,8 @@ impl Stage {
     /// Moves the clock to `until_ms`, and stops on the way for each timer and each session that expires.
     #[track_caller]
     pub fn advance(&mut self, until_ms: u64) {
-        while let Some((at_ms, session)) = self.state.away.next_to_expire().filter(|next| next.0 <= until_ms) {
+        while let Some((at_ms, session)) = self.state.away.next_to_expire().filter(|next| next.0 <= until_ms)
+        {
             self.fire_until(at_ms);
             session.end(self, Leaving::Expired);
         }

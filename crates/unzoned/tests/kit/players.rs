@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use unzoned::prelude::*;
 use unzoned::testing::{Options, World};
-use unzoned::watch;
 
 const GRACE: Duration = Duration::from_secs(30);
 
