@@ -22,6 +22,7 @@ pub struct Handlers {
     tasks: BTreeMap<&'static str, Registered>,
     new_world: Option<Box<NewWorld>>,
     messages: Vec<Shape>,
+    described: Vec<Shape>,
     pub(crate) hooks: Option<Hooks>,
     views: Views,
     /// Of all that is not a task.
@@ -101,6 +102,19 @@ impl Handlers {
     ) -> Handlers {
         self.views.add(rule, view);
         self
+    }
+
+    /// Gives a view its type in clients' generated types. A view that is the whole object needs no such call.
+    pub fn describe<V: schemars::JsonSchema>(mut self) -> Handlers {
+        self.described.push(Shape::of::<V>());
+        self
+    }
+
+    /// The kind and the type of each view.
+    pub fn views(&self) -> impl Iterator<Item = (&'static str, Shape)> {
+        self.views.shapes().map(|(kind, shape)| {
+            (kind, self.described.iter().copied().find(|known| known.rust == shape.rust).unwrap_or(shape))
+        })
     }
 
     /// The names of all tasks, in alphabetical order.

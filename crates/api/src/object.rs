@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::shape::Shape;
 use crate::touched::{Place, Touched};
 
 /// A type whose values live in the world, each under a name. Derive it:
@@ -30,6 +31,12 @@ use crate::touched::{Place, Touched};
 pub trait Object: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     /// The first part of these objects' keys. It is stored, so keep it when you rename the type.
     const KIND: &'static str;
+
+    /// What these objects look like, for generating clients' types.
+    #[doc(hidden)]
+    fn shape() -> Shape {
+        Shape::unknown::<Self>()
+    }
 }
 
 /// An object as it was when [`Tx::read`](crate::Tx::read) returned. It does not see later writes.

@@ -25,6 +25,7 @@ use std::any::type_name;
 use serde::Serialize;
 
 use crate::host::{Call, Effects, Host, MAX_NAME_BYTES, Origin, ViewId};
+use crate::shape::Shape;
 use crate::{Handlers, Key, Object, Ref, Result, Tx, code, reject};
 
 /// A rule that lets in everybody who has logged in.
@@ -52,6 +53,7 @@ pub(crate) struct Views(Vec<View>);
 struct View {
     kind: &'static str,
     id: ViewId,
+    shape: Shape,
     rule: Box<Rule>,
     look: Box<Look>,
 }
@@ -68,11 +70,17 @@ impl Views {
         self.0.push(View {
             kind: T::KIND,
             id,
+            shape: if type_name::<V>() == type_name::<T>() { T::shape() } else { Shape::unknown::<V>() },
             rule: Box::new(move |tx, key| rule(tx, &Ref::from_key(key.clone()))),
             look: Box::new(move |handlers, call, host, key| {
                 Tx::attempt(handlers, call, host, |tx| Ok(view(&*tx.read(Ref::<T>::from_key(key.clone()))?)))
             }),
         });
+    }
+
+    /// The kind and the type of each.
+    pub fn shapes(&self) -> impl Iterator<Item = (&'static str, Shape)> {
+        self.0.iter().map(|view| (view.kind, view.shape))
     }
 
     fn of(&self, kind: &str) -> impl Iterator<Item = &View> {

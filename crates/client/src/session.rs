@@ -246,6 +246,7 @@ impl Session {
                     self.actions.push_back(Action::Deliver(delivery));
                 }
             }
+            ServerMessage::Pong => {}
             ServerMessage::LoggedOut => self.end_with(Error::LoggedOut),
             ServerMessage::Changed { key, value } => {
                 if self.watches.contains(&key) {

@@ -123,6 +123,7 @@ impl Connection {
                 Phase::Open(session) => (session.is_leaving, session.keep_alive_at) = (true, now.time),
                 _ => context.error(self.id, code::NOT_OPEN, "wait for `opened` before sending `logout`"),
             },
+            ClientMessage::Ping => context.say(self.id, ServerMessage::Pong),
             ClientMessage::Open { token } => self.log_in(now, &token, None, context),
             ClientMessage::Resume { token, session } => {
                 self.log_in(now, &token, Some(Key::new(SESSION_KIND, &session)), context);

@@ -24,10 +24,15 @@ pub fn expand(item: DeriveInput) -> Result<TokenStream> {
         }
     }
     let (api, name, kind) = (crate::api_path(), &item.ident, kind(&item)?);
+    let shape = crate::shape::of(&api, name);
     Ok(quote! {
         #[automatically_derived]
         impl #api::Object for #name {
             const KIND: &'static str = #kind;
+
+            fn shape() -> #api::shape::Shape {
+                #shape
+            }
         }
     })
 }

@@ -91,6 +91,7 @@ impl Encoding {
                 frame.kind("busy").field("seq", seq).field("retry_after_ms", retry_after_ms)
             }
             ServerMessage::LoggedOut => frame.kind("logged_out"),
+            ServerMessage::Pong => frame.kind("pong"),
             ServerMessage::Changed { key, value } => frame
                 .kind("changed")
                 .field("key", key)
@@ -113,6 +114,7 @@ impl Encoding {
         match message {
             ClientMessage::Open { token } => frame.kind("open").field("token", token),
             ClientMessage::Logout => frame.kind("logout"),
+            ClientMessage::Ping => frame.kind("ping"),
             ClientMessage::Resume { token, session } => {
                 frame.kind("resume").field("token", token).field("session", session)
             }

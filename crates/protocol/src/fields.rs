@@ -113,6 +113,7 @@ impl Fields {
             "listen" => ClientMessage::Listen { cursors: self.cursors },
             "open" => ClientMessage::Open { token: need(self.token, "token")? },
             "logout" => ClientMessage::Logout,
+            "ping" => ClientMessage::Ping,
             "resume" => ClientMessage::Resume {
                 token: need(self.token, "token")?,
                 session: need(self.session, "session")?.0,
@@ -121,7 +122,7 @@ impl Fields {
             "unwatch" => ClientMessage::Unwatch { key: need(self.key, "key")? },
             other => {
                 return Err(Malformed::new(format!(
-                    "`type` must be open, resume, logout, task, listen, watch or unwatch, not `{other}`"
+                    "`type` must be open, resume, logout, task, listen, watch, unwatch or ping, not `{other}`"
                 )));
             }
         };
@@ -167,6 +168,7 @@ impl Fields {
                 ServerMessage::Delivery(Delivery::Listening { cursors: need(self.cursors, "cursors")? })
             }
             "logged_out" => ServerMessage::LoggedOut,
+            "pong" => ServerMessage::Pong,
             "opened" => ServerMessage::Opened {
                 session: need(self.session, "session")?.0,
                 next: need(self.next, "next")?,

@@ -26,6 +26,8 @@ pub enum ClientMessage {
     },
     /// Ends the session for good, after the tasks before it.
     Logout,
+    /// For clients that cannot send a WebSocket ping, as in a browser.
+    Ping,
     /// Asks for `Changed`, now and after commits, for as long as the connection lasts.
     Watch {
         key: String,
@@ -61,6 +63,8 @@ pub enum ServerMessage {
     Delivery(Delivery),
     /// The session has ended, as the client asked.
     LoggedOut,
+    /// The answer to `Ping`.
+    Pong,
     /// What the game shows of a watched object, as MessagePack. `None` if the object does not exist.
     Changed { key: SmolStr, value: Option<Bytes> },
     /// A watch was refused, or is over. On the wire it is an `error` with a `key`.
@@ -84,7 +88,7 @@ impl ClientMessage {
                 at_most("token", token, MAX_TOKEN_BYTES).and(at_most("session", session, MAX_NAME_BYTES))
             }
             ClientMessage::Listen { cursors } => cursors.as_ref().map_or(Ok(()), Cursors::check),
-            ClientMessage::Logout => Ok(()),
+            ClientMessage::Logout | ClientMessage::Ping => Ok(()),
             ClientMessage::Task(task) => match task.id.as_deref() {
                 Some("") => Err(Malformed::new("`id` is empty; leave it out, or give the task an id")),
                 id => at_most("name", &task.name, MAX_NAME_BYTES).and(at_most(

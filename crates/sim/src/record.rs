@@ -83,7 +83,7 @@ impl Record {
             ServerMessage::Changed { .. } | ServerMessage::WatchEnded { .. } => return,
             ServerMessage::Opened { next, .. } => return self.check_next(line, *next),
             ServerMessage::Delivery(_) => return,
-            ServerMessage::LoggedOut => return,
+            ServerMessage::LoggedOut | ServerMessage::Pong => return,
             ServerMessage::Busy { seq, .. } => (seq, Answer::Busy),
             ServerMessage::Committed { seq, reply } => {
                 (seq, Answer::Committed(rmp_serde::from_slice(reply).expect("a reply is the handler's own")))

@@ -58,6 +58,11 @@ impl Game {
         Game(self.0.watch(rule, view))
     }
 
+    /// Gives a view its type in clients' generated types. A view that is the whole object needs no such call.
+    pub fn describe<V: unzoned_api::schemars::JsonSchema>(self) -> Game {
+        Game(self.0.describe::<V>())
+    }
+
     /// Does what the command line says: `dev`, `node`, `cluster` and so on. Return the result from `main`.
     pub fn main(self) -> ExitCode {
         crate::cli::main(Arc::new(self.0))

@@ -7,7 +7,8 @@ use unzoned::watch::{anyone, owner};
 use crate::objects::{Boss, ItemId, Lot, Pack, Player, Sector, Ship, Vault};
 
 pub(crate) fn add_to(game: Game) -> Game {
-    game.watch(anyone, ShipView::of)
+    describe_all(game)
+        .watch(anyone, ShipView::of)
         .watch(anyone, SectorView::of)
         .watch(anyone, BossView::of)
         .watch(anyone, LotView::of)
@@ -22,7 +23,11 @@ fn is_in_the_guild(tx: &Tx, vault: &Ref<Vault>) -> Result<bool> {
 
 /// Structs of an object's `rev`, some of its other fields, and perhaps some that are worked out.
 macro_rules! views {
-    ($($view:ident of $it:ident: $object:ty { $($field:ident: $type:ty $(= $value:expr)?),* })*) => {$(
+    ($($view:ident of $it:ident: $object:ty { $($field:ident: $type:ty $(= $value:expr)?),* })*) => {
+        fn describe_all(game: Game) -> Game {
+            game$(.describe::<$view>())*
+        }
+    $(
         #[derive(Serialize, Deserialize, JsonSchema, Debug)]
         pub struct $view {
             pub rev: u64,

@@ -68,6 +68,7 @@ impl Record {
     /// Fails on a message that the protocol does not allow here.
     pub fn heard(&mut self, line: Line, message: &ServerMessage) -> Result<()> {
         let (seq, answer) = match message {
+            ServerMessage::Pong => bail!("a pong came with no ping"),
             ServerMessage::LoggedOut => bail!("a session was logged out unasked"),
             ServerMessage::Changed { .. } | ServerMessage::WatchEnded { .. } => return Ok(()),
             ServerMessage::Opened { next, .. } => return self.check_next(line, *next),

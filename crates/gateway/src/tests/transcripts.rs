@@ -34,6 +34,7 @@ impl Scene {
         match input.split_whitespace().collect::<Vec<_>>()[..] {
             ["open", token] => say(ClientMessage::Open { token: token.into() }),
             ["logout"] => say(ClientMessage::Logout),
+            ["ping"] => say(ClientMessage::Ping),
             ["resume"] => say(ClientMessage::Resume { token: "dev:1".into(), session: SESSION.into() }),
             ["watch"] => say(ClientMessage::Watch { key: "ship/7".into() }),
             ["task", seq, "ack", ack] => say(task(n(seq), n(ack))),
@@ -164,6 +165,10 @@ transcripts! {
         task 1                => c0 #2 [1]
         task 2 3 4 5 6 7      => busy 7
         #2 finished 1         => committed 1, c0 #3 [2 3 4 5]"
+
+    check_open a_ping_is_answered_at_once_however_slow_the_cells_are "
+        task 1 => c0 #2 [1]
+        ping   => Pong"
 
     check_open answers_reach_the_client_once_and_in_order "
         task 1 2 3                   => c0 #2 [1 2 3]

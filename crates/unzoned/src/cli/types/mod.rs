@@ -4,7 +4,7 @@
 mod tests;
 mod typescript;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
@@ -44,7 +44,8 @@ impl Types {
         let Generated { text, undescribed } = generate(handlers, self.operator);
         for rust in undescribed {
             eprintln!(
-                "warning: `{rust}` is `unknown` in TypeScript: derive `JsonSchema` for your types in it"
+                "warning: `{rust}` is `unknown` in TypeScript: derive `JsonSchema` for your types in it, \
+                 and if it is a view, name it with `.describe`"
             );
         }
         let Some(out) = &self.out else {
@@ -96,6 +97,8 @@ fn generate(handlers: &Handlers, for_operators: bool) -> Generated {
         received.schema(*reply);
     }
     let messages: Vec<_> = handlers.messages().iter().map(|&shape| received.schema(shape)).collect();
+    let mut views = BTreeMap::<_, Vec<_>>::new();
+    handlers.views().for_each(|(kind, shape)| views.entry(kind).or_default().push(received.schema(shape)));
     let (inputs, outputs) = (sent.generator.definitions().clone(), received.generator.definitions().clone());
     let shared = || inputs.keys().filter(|name| outputs.contains_key(*name));
     let differ = shared().any(|name| inputs[name] != outputs[name]);
@@ -111,7 +114,13 @@ fn generate(handlers: &Handlers, for_operators: bool) -> Generated {
         Member { docs: docs.join("\n"), ..Member::new(name, block(halves, 2)) }
     });
     let message = if messages.is_empty() { json!(true) } else { json!({ "anyOf": messages }) };
-    let game = [Member::new("tasks", block(tasks, 1)), Member::new("message", of_output.print(&message, 1))];
+    let objects =
+        views.iter().map(|(kind, views)| Member::new(kind, of_output.print(&json!({ "anyOf": views }), 2)));
+    let game = [
+        Member::new("tasks", block(tasks, 1)),
+        Member::new("objects", block(objects, 1)),
+        Member::new("message", of_output.print(&message, 1)),
+    ];
     let game = block(game, 0);
 
     let mut text = format!("{PRELUDE}\nexport type Game = {game};\n");

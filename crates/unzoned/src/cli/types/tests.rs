@@ -3,6 +3,7 @@ use std::collections::BTreeMap;
 use super::{PRELUDE, generate};
 use crate::Handlers;
 use crate::prelude::*;
+use crate::watch::{anyone, owner};
 
 #[derive(Object, Serialize, Deserialize, Clone, JsonSchema)]
 struct Ship {
@@ -106,4 +107,17 @@ fn a_client_learns_only_of_tasks_that_it_may_send() {
     assert!(!types(&handlers, false).contains("refit"));
     assert!(types(&handlers, true).contains("refit"));
     assert!(!types(&handlers, true).contains("whisper"));
+}
+
+#[test]
+fn a_watched_kind_has_the_types_of_its_views() {
+    let watched = || Handlers::new().watch(owner, Ship::clone).watch(anyone, |_: &Ship| Order::Anchor);
+    check(watched(), &["objects: { ship: Ship | unknown; };"]);
+    check(watched().describe::<Order>(), &["objects: { ship: Ship | Order; };"]);
+}
+
+#[test]
+fn a_message_is_any_of_the_types_that_the_game_names() {
+    check(Handlers::new(), &["message: unknown;"]);
+    check(Handlers::new().message::<Order>().message::<String>(), &["message: Order | string;"]);
 }
