@@ -22,6 +22,7 @@ use unzoned_api::Key;
 use unzoned_api::host::{Rejection, ViewId};
 
 use crate::CellId;
+pub use crate::delta::Delta;
 
 /// The least time between two updates of one object.
 pub const TICK: Duration = Duration::from_millis(50);
@@ -41,6 +42,8 @@ pub struct Round(pub u64);
 pub enum Lens {
     /// One of the game's views, whole each time.
     View(ViewId),
+    /// The stored bytes, whole at first in each round, and then as edits. It is never shown to a client.
+    Stored,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -83,6 +86,8 @@ pub struct Update {
 pub enum Content {
     /// What the lens shows, as MessagePack. `None` if the object does not exist.
     Shown(Option<Bytes>),
+    /// What turns the last bytes of [`Lens::Stored`] into the new ones.
+    Edited(Delta),
     /// The game's view has failed.
     Failed(Rejection),
     /// The object is not this cell's, and the subscription is over. That cell may know more.
@@ -107,6 +112,7 @@ impl Update {
     pub(crate) fn size(&self) -> usize {
         16 + match &self.content {
             Content::Shown(shown) => shown.as_ref().map_or(0, Bytes::len),
+            Content::Edited(delta) => delta.len(),
             Content::Failed(rejection) => rejection.message.len(),
             Content::Moved(_) => 0,
         }

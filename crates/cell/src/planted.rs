@@ -25,6 +25,8 @@ pub enum Bug {
     PushBeforeCommit,
     /// A new watcher is shown the owner's value of an object that is lent.
     ShowWhileLent,
+    /// A gateway delivers a channel's messages to whoever its copy of the inbox still calls a member.
+    TrustInbox,
 }
 
 #[cfg(debug_assertions)]
@@ -37,11 +39,13 @@ pub fn plant(bug: Option<Bug>) {
 }
 
 #[cfg(debug_assertions)]
-pub(crate) fn is(bug: Bug) -> bool {
+/// Whether this bug is planted.
+pub fn is(bug: Bug) -> bool {
     PLANTED.get() == Some(bug)
 }
 
 #[cfg(not(debug_assertions))]
-pub(crate) const fn is(_: Bug) -> bool {
+/// Whether this bug is planted.
+pub const fn is(_: Bug) -> bool {
     false
 }

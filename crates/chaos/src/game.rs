@@ -1,6 +1,7 @@
 //! The list-append game. It shares a world with Tidefall, so that both meet the same faults.
 
 use unzoned::prelude::*;
+use unzoned_check::messages::{Deed, Said};
 use unzoned_check::{Key, Mark, Read, Reply};
 
 /// The code of a refusal that was asked for. Its message is the ends of the lists that it read, as JSON.
@@ -60,11 +61,31 @@ fn transact(tx: &mut Tx, mark: Mark, order: Order) -> Result<Reply> {
     Ok(Reply { mark, reads, appends: order.appends })
 }
 
+/// Does the deeds, and appends its mark to the list of each channel and inbox that they concern.
+#[task]
+pub fn speak(tx: &mut Tx, mark: Mark, deeds: Vec<Deed>, refuse: bool) -> Result<()> {
+    for (place, deed) in deeds.iter().enumerate() {
+        match deed {
+            Deed::Join { channel, account } => _ = tx.join(channel, account)?,
+            Deed::Leave { channel, account } => _ = tx.leave(channel, account)?,
+            Deed::Send { channel, bytes } => tx.send(channel, &Said(mark, place).text(*bytes))?,
+            Deed::SendTo { account, bytes } => tx.send_to(account, &Said(mark, place).text(*bytes))?,
+        }
+    }
+    let order = Order { appends: Deed::lists(&deeds), refuse, ..Order::default() };
+    transact(mark, order).run(tx).map(drop)
+}
+
+#[task]
+pub fn read_whole(tx: &mut Tx, lists: Vec<Key>) -> Result<Vec<Read>> {
+    Ok(transact(0, Order { reads: lists, prefetch: true, ..Order::default() }).run(tx)?.reads)
+}
+
 pub fn list(key: &str) -> Ref<List> {
     Ref::named(key)
 }
 
 /// All of Tidefall, and the lists.
 pub fn arena() -> Game {
-    tidefall::game().task(transact)
+    tidefall::game().task(transact).task(speak).task(read_whole)
 }

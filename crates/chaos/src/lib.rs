@@ -1,7 +1,7 @@
 //! Fault tests on real processes. `docs/fault-tests.md` is the guide.
 //!
 //! ```text
-//! nemesis ──breaks──> rig <──plays── lists, tidefall ──history──> judge
+//! nemesis ──breaks──> rig <──plays── lists, talk, tidefall ──history──> judge
 //! ```
 //!
 //! [`run`] joins these in rounds. Only [`rig`] and [`nemesis`] need the cluster to be on this machine.
@@ -12,6 +12,7 @@ pub mod lists;
 pub mod nemesis;
 pub mod rig;
 pub mod run;
+pub mod talk;
 mod tidefall;
 
 use std::fmt::Display;

@@ -9,13 +9,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{ValueEnum, value_parser};
-use unzoned_check::{History, Split};
+use unzoned_check::Split;
 
 use crate::judge::{Census, judge};
 use crate::lists::{self, Crowd, Legacy};
 use crate::nemesis::{Fault, Nemesis};
 use crate::rig::{Rig, Shape, Tally};
-use crate::{say, tidefall};
+use crate::{say, talk, tidefall};
 
 /// The counters that show whether a run reached the paths that matter.
 const PATHS: &str = "leaders_started musters_founded membership_changes checkpoints snapshots_installed \
@@ -41,6 +41,9 @@ pub struct Load {
     /// Players of Tidefall, who send 5 tasks a second each. 0 leaves it out
     #[arg(long, default_value_t = 300)]
     pub tidefall_players: u32,
+    /// Players who join, leave, send and listen, 10 tasks a second each. 0 leaves them out
+    #[arg(long, default_value_t = 12, value_parser = value_parser!(u16).range(0..=100))]
+    pub talkers: u16,
     /// Save every round's history, and not only one that fails
     #[arg(long)]
     pub keep: bool,
@@ -118,6 +121,8 @@ struct Run<'a> {
     lists: Census,
     resumes: usize,
     sent_to_minorities: usize,
+    /// The messages and the gaps that were delivered.
+    talk: (usize, usize),
     tidefall: Vec<tidefall::Outcome>,
     /// From the end of a round's faults to the end of its last read.
     longest_finish: Duration,
@@ -126,7 +131,20 @@ struct Run<'a> {
 impl<'a> Run<'a> {
     fn new(chaos: &'a Path, dir: &'a Path, urls: Vec<String>, load: &'a Load) -> Run<'a> {
         let (legacies, lists, resumes, sent_to_minorities, tidefall, longest_finish) = Default::default();
-        Run { chaos, dir, urls, load, legacies, lists, resumes, sent_to_minorities, tidefall, longest_finish }
+        let talk = (0, 0);
+        Run {
+            chaos,
+            dir,
+            urls,
+            load,
+            legacies,
+            lists,
+            resumes,
+            sent_to_minorities,
+            talk,
+            tidefall,
+            longest_finish,
+        }
     }
 
     /// `rage` injects faults for about as long as it is told, undoes them, and says what splits it made.
@@ -155,6 +173,7 @@ impl<'a> Run<'a> {
         let tidefall = if players > 0 { Some(tidefall::Round::start(plan, report).await?) } else { None };
         let mut lists = lists::Round::new(&self.urls);
         lists.play(self.load.crowd, seed);
+        let talk = talk::Round::start(&self.urls, self.load.talkers, seed);
         say(format_args!("round {number} begins"));
 
         let (mut progress, splits) = rage(Duration::from_secs(seconds)).await;
@@ -176,6 +195,13 @@ impl<'a> Run<'a> {
         self.lists.add(&history);
         verdict.and(progress)?;
         self.legacies.push(Legacy::of(&history));
+        let talk = talk.finish().await?;
+        let verdict = talk.judge();
+        if self.load.keep || verdict.is_err() {
+            save(&talk, self.dir.join(format!("talk-{number}.json")))?;
+        }
+        verdict?;
+        self.talk = (self.talk.0 + talk.census().0, self.talk.1 + talk.census().1);
         if let Some(tidefall) = tidefall {
             self.tidefall.push(tidefall.finish().await?);
         }
@@ -186,6 +212,7 @@ impl<'a> Run<'a> {
     fn summarize(&self) {
         let sum = |part: fn(&tidefall::Outcome) -> u64| self.tidefall.iter().map(part).sum::<u64>();
         println!("lists     {}; {} resumes", self.lists, self.resumes);
+        println!("talk      {} messages and {} gaps were delivered", self.talk.0, self.talk.1);
         if self.sent_to_minorities > 0 {
             println!("splits    {} new tasks were sent to a minority", self.sent_to_minorities);
         }
@@ -203,7 +230,7 @@ impl<'a> Run<'a> {
     }
 }
 
-fn save(history: &History, path: PathBuf) -> Result<()> {
+fn save(history: &impl serde::Serialize, path: PathBuf) -> Result<()> {
     let mut file =
         BufWriter::new(File::create(&path).with_context(|| format!("cannot write {}", path.display()))?);
     serde_json::to_writer(&mut file, history)?;

@@ -9,6 +9,7 @@ mod graph;
 mod history;
 pub mod hooks;
 mod lists;
+pub mod messages;
 pub mod minority;
 pub mod once;
 pub mod serializability;
@@ -28,6 +29,7 @@ pub enum Concern {
     Minority,
     Hooks,
     Watching,
+    Messages,
 }
 
 /// A promise that the history breaks.

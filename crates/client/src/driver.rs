@@ -102,7 +102,7 @@ impl Driver {
                 .encoding
                 .encode_client(&since.request())
                 .map_err(|error| Error::CannotOpen(error.message))?;
-            session = session.listening(since.clone());
+            session.listen(since.clone());
         }
         Ok(Driver {
             session,
@@ -161,8 +161,9 @@ impl Driver {
                 continue;
             }
             if let Some(visit) = &mut self.visit {
-                // A watcher cannot tell a quiet object from a node that has stopped.
-                visit.set_waiting(self.session.is_waiting() || !self.watchers.is_empty());
+                // Who waits for pushes cannot tell a quiet world from a node that has stopped.
+                let awaits_push = !self.watchers.is_empty() || self.session.listened().is_some();
+                visit.set_waiting(self.session.is_waiting() || awaits_push);
             }
             let open_by = self.opened.as_ref().map(|_| self.shared.options.open_timeout);
             if open_by.is_some_and(|deadline| now >= deadline) {

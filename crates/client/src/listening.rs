@@ -22,7 +22,8 @@ impl Since {
         }
     }
 
-    pub(crate) fn advance(&mut self, delivery: &Delivery) {
+    /// Moves past a delivery. Keep a copy up to date with this, to start a later client where this one ends.
+    pub fn advance(&mut self, delivery: &Delivery) {
         match (&mut *self, delivery) {
             (Since::Cursors(cursors), _) => cursors.advance(delivery),
             (Since::Now, Delivery::Listening { cursors }) => *self = Since::Cursors(cursors.clone()),

@@ -135,9 +135,12 @@ impl Session {
         }
     }
 
-    /// Makes a new session ask for its account's messages.
-    pub fn listening(self, since: Since) -> Session {
-        Session { listens: Some(since), ..self }
+    /// Asks for the account's messages, on this connection and all later ones. A second call does nothing.
+    pub fn listen(&mut self, since: Since) {
+        if self.listens.is_none() && matches!(self.state, State::Open { .. }) {
+            self.actions.push_back(Action::Send(since.request()));
+        }
+        self.listens.get_or_insert(since);
     }
 
     /// How far it has listened. A later session of the account can go on from there.

@@ -5,6 +5,7 @@
 //!    └──────────────────────────┴─────────────────┴── an error that ends it, or a deadline ──> Closed
 //! ```
 
+use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_cell::request::{self, Identity, Outcome, Request, Response, SESSION_KIND, Seq, Work};
 use unzoned_cell::{CellId, Now, Time};
@@ -28,6 +29,8 @@ pub(crate) struct Connection {
     /// What cells know it by.
     name: request::Connection,
     phase: Phase,
+    /// Empty until it has logged in.
+    pub account: SmolStr,
     flight: Option<Flight>,
     last_ticket: u32,
 }
@@ -50,7 +53,14 @@ enum Phase {
 
 impl Connection {
     pub fn new(now: Time, id: ConnectionId, name: request::Connection) -> Connection {
-        Connection { id, name, phase: Phase::New { since: now }, flight: None, last_ticket: 0 }
+        Connection {
+            id,
+            name,
+            account: SmolStr::default(),
+            phase: Phase::New { since: now },
+            flight: None,
+            last_ticket: 0,
+        }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -130,7 +140,7 @@ impl Connection {
             }
             // After a login, the gateway takes these itself.
             ClientMessage::Listen { .. } | ClientMessage::Watch { .. } | ClientMessage::Unwatch { .. } => {
-                context.error(self.id, code::NOT_OPEN, "send `open` or `resume` before any watch");
+                context.error(self.id, code::NOT_OPEN, "send `open` or `resume` before `listen` or `watch`");
             }
         }
     }
@@ -150,6 +160,7 @@ impl Connection {
                 );
             }
             Ok(identity) => {
+                self.account = identity.account.clone();
                 self.phase =
                     Phase::Opening { identity, is_new: resumes.is_none(), resumes, early: Vec::new() };
                 self.flight = Some(Flight::new(now.time, now.wall_us));

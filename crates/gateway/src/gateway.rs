@@ -19,6 +19,7 @@ use crate::context::{Context, Load};
 use crate::farewells::Farewells;
 use crate::feeds::Feeds;
 use crate::limiter::Limiter;
+use crate::listeners::Listeners;
 use crate::pause::Pause;
 use crate::watches::Watches;
 use crate::{Authenticator, Config, ConnectionId, Counters, Event, Output, Status};
@@ -44,7 +45,8 @@ pub struct Gateway {
     farewells: Farewells,
     feeds: Feeds,
     watches: Watches,
-    /// When those two next have something to do.
+    listeners: Listeners,
+    /// When those three next have something to do.
     push_at: Option<Time>,
 }
 
@@ -88,6 +90,7 @@ impl Gateway {
             farewells: Farewells::default(),
             feeds: Feeds::new(id, rng.random()),
             watches: Watches::default(),
+            listeners: Listeners::default(),
             push_at: None,
         }
     }
@@ -140,6 +143,11 @@ impl Gateway {
             ClientMessage::Watch { key } if has_logged_in() => {
                 self.watches.watch(now.time, id, key.as_str().into(), &mut self.feeds, &mut self.context);
             }
+            ClientMessage::Listen { cursors } if has_logged_in() => {
+                let account = self.connections[&id].connection.account.clone();
+                self.listeners.listen(id, account, cursors, &mut self.context);
+                self.start_listener(id);
+            }
             ClientMessage::Unwatch { key } if has_logged_in() => {
                 self.watches.unwatch(id, &key.as_str().into(), &mut self.feeds);
             }
@@ -147,10 +155,18 @@ impl Gateway {
         }
     }
 
-    /// While a client does not take what it has been sent, its watches are silent. Then it gets the latest.
+    /// Messages wait for the session, which the game may yet refuse.
+    fn start_listener(&mut self, id: ConnectionId) {
+        if self.connections.get(&id).is_some_and(|it| it.connection.asker().is_some()) {
+            self.listeners.handle_open(id, &mut self.feeds, &self.context);
+        }
+    }
+
+    /// While a client does not take what it has been sent, nothing is pushed to it. Then it catches up.
     pub fn set_stalled(&mut self, now: Now, id: ConnectionId, is_stalled: bool) {
         if self.connections.contains_key(&id) {
             self.watches.set_stalled(now.time, id, is_stalled);
+            self.listeners.set_stalled(id, is_stalled);
         }
     }
 
@@ -176,7 +192,10 @@ impl Gateway {
                 Outcome::Push(push) => {
                     let from = (response.session_at, response.connection);
                     for update in feeds.handle_push(now.time, from, *push, context) {
-                        self.watches.handle_update(now.time, update, feeds, context);
+                        match self.listeners.has(update.id) {
+                            true => self.listeners.handle_update(update, context),
+                            false => self.watches.handle_update(now.time, update, feeds, context),
+                        }
                     }
                 }
                 Outcome::Verdict(verdict) => {
@@ -184,12 +203,14 @@ impl Gateway {
                 }
                 _ => {
                     self.farewells.handle_outcome(id, &response.outcome);
-                    if let Outcome::Opened { .. } = response.outcome {
-                        self.watches.wake(now.time, id);
-                    }
+                    let opens = matches!(response.outcome, Outcome::Opened { .. });
                     self.with(now, id, |connection, context| {
                         connection.handle_response(now, response, context)
                     });
+                    if opens {
+                        self.watches.wake(now.time, id);
+                        self.start_listener(id);
+                    }
                 }
             }
         }
@@ -248,7 +269,9 @@ impl Gateway {
         }
         let asker = |id| self.connections.get(&id)?.connection.asker();
         let watches_at = self.watches.poll(now, asker, &mut self.context);
-        self.push_at = watches_at.into_iter().chain(self.feeds.poll(now, &mut self.context)).min();
+        let listeners_at = self.listeners.poll(now.time, &mut self.feeds, &mut self.context);
+        let feeds_at = self.feeds.poll(now, &mut self.context);
+        self.push_at = [watches_at, listeners_at, feeds_at].into_iter().flatten().min();
     }
 
     /// The longest pause that `busy` now asks for. It is long while refusals are many.
@@ -266,6 +289,7 @@ impl Gateway {
             connections: self.connections.len(),
             sessions,
             watches: self.watches.len(),
+            listeners: self.listeners.len(),
             tasks,
             task_bytes,
             limit: self.context.limiter.limit(),
@@ -295,6 +319,7 @@ impl Gateway {
             }
             self.connections.remove(&id);
             self.watches.handle_closed(id, &mut self.feeds);
+            self.listeners.handle_closed(id, &mut self.feeds);
         } else if wake_at <= now.time {
             if !std::mem::replace(is_due, true) {
                 self.due.push(id);

@@ -39,6 +39,12 @@ pub enum Event {
     ChangesSent,
     /// A watch was refused, or ended against its client's will.
     WatchesRefused,
+    /// A message, or news of a join or a leave, went to a listener.
+    DeliveriesSent,
+    /// A listener was told that it had missed something.
+    GapsSent,
+    /// An inbox or a channel could not be decoded, so its listeners hear nothing new. It should never happen.
+    SourcesUnreadable,
     /// A push from a cell went missing, so all subscriptions there were made again.
     FeedsBroken,
     /// An `error` other than `unavailable` went to a client.
@@ -63,6 +69,7 @@ pub struct Status {
     /// Connections that have a session.
     pub sessions: usize,
     pub watches: usize,
+    pub listeners: usize,
     /// Tasks admitted and not yet answered.
     pub tasks: usize,
     /// The memory that those tasks take.

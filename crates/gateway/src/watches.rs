@@ -182,7 +182,7 @@ impl Watches {
                     refuse(who, &key, why.clone(), context);
                 }
             }
-            Content::Moved(_) => {}
+            Content::Edited(_) | Content::Moved(_) => {}
         }
     }
 

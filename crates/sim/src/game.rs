@@ -11,6 +11,8 @@ use unzoned_api::prelude::*;
 use unzoned_api::{Error, Handlers, watch};
 use unzoned_check::{Mark, Read, Reply};
 
+use crate::talk;
+
 /// The code of a rejection that a correct runtime never lets a client hear.
 pub const IMPOSSIBLE: &str = "impossible";
 /// The code of a refusal whose message is what the handler had read, as JSON.
@@ -59,6 +61,7 @@ pub struct Schedule {
 pub fn handlers() -> Handlers {
     let lists = Handlers::new().on_new_world(genesis).task(update).task(chase).task(bid).task(audit);
     let objects = lists.task(transfer).task(count_gold).task(toggle).task(peek).task(shelve).task(visit);
+    let objects = objects.task(talk::speak).task(talk::read_whole);
     let watched = objects.watch(is_usher, |list| tail(list, 1)).watch(is_public, |list| tail(list, TAIL));
     watched.watch(watch::anyone, |flag: &Flag| flag.0).task(roam).task(arm).task(disarm).scheduled(ring)
 }
@@ -94,18 +97,18 @@ pub fn has_flag(list: &str) -> bool {
 }
 
 /// A transaction that keeps notes.
-struct Witness<'a, 'b> {
+pub(crate) struct Witness<'a, 'b> {
     tx: &'a Tx<'b>,
     notes: Reply,
 }
 
 impl<'a, 'b> Witness<'a, 'b> {
-    fn new(tx: &'a Tx<'b>, mark: Mark) -> Self {
+    pub fn new(tx: &'a Tx<'b>, mark: Mark) -> Self {
         Witness { tx, notes: Reply { mark, ..Reply::default() } }
     }
 
     /// The list, which is empty if it does not exist. Reports its last `tail` marks, the first time.
-    fn read(&mut self, name: &Ref<List>, tail: usize) -> Result<List> {
+    pub fn read(&mut self, name: &Ref<List>, tail: usize) -> Result<List> {
         let list = self.tx.try_read(name)?.map_or_else(List::default, |list| List::clone(&list));
         let sound = list.marks.is_empty() || list.checksum == FxBuildHasher.hash_one(&list.padding);
         require(sound, || format!("the bytes of {name} are not those that were written"))?;
@@ -118,7 +121,7 @@ impl<'a, 'b> Witness<'a, 'b> {
     }
 
     /// Makes the change, and appends the mark unless it is there already.
-    fn append(&mut self, name: &Ref<List>, change: impl FnOnce(&mut List)) -> Result<()> {
+    pub fn append(&mut self, name: &Ref<List>, change: impl FnOnce(&mut List)) -> Result<()> {
         let exists = self.tx.try_write(name)?.is_some();
         let mut list = self.read(name, TAIL)?;
         if self.notes.appends.iter().all(|key| key != name.name()) {
@@ -132,6 +135,14 @@ impl<'a, 'b> Witness<'a, 'b> {
         list.checksum = FxBuildHasher.hash_one(&list.padding);
         change(&mut list);
         if exists { self.tx.write(name).map(|mut old| *old = list) } else { self.tx.create(name, list) }
+    }
+
+    pub fn end(self, ending: Ending) -> Result<Reply> {
+        match ending {
+            Ending::Commit => Ok(self.notes),
+            Ending::Refuse => Err(self.refusal()),
+            Ending::Panic => panic!("on purpose"),
+        }
     }
 
     fn refusal(&self) -> Error {
@@ -173,11 +184,7 @@ pub fn update(
     let mut witness = Witness::new(tx, mark);
     reads.iter().try_for_each(|list| witness.read(list, TAIL).map(drop))?;
     appends.iter().try_for_each(|list| witness.append(list, |_| ()))?;
-    match ending {
-        Ending::Commit => Ok(witness.notes),
-        Ending::Refuse => Err(witness.refusal()),
-        Ending::Panic => panic!("on purpose"),
-    }
+    witness.end(ending)
 }
 
 /// Each list's last mark points at the next list, so every commit changes what the other chasers need.

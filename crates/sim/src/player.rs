@@ -144,11 +144,19 @@ impl Player {
         reach.env.after(pause, Happening::Play(self.number));
     }
 
+    pub fn listen(&mut self, reach: &mut Reach<'_>) {
+        self.client.listen(reach.record.transcripts.add_listener(self.number));
+    }
+
     /// Logs out, for good.
     pub fn retire(&mut self, reach: &mut Reach<'_>) {
         self.is_retired = true;
         self.client.log_out();
         self.poll(reach);
+    }
+
+    pub fn is_logging_out(&self) -> bool {
+        self.client.is_logging_out()
     }
 
     pub fn is_gone(&self) -> bool {
@@ -213,7 +221,9 @@ impl Player {
                     reach.lines.send_up(reach.env, line, Up::Message(message));
                 }
                 Action::Answer { .. } => drop(self.unanswered.pop_front().expect("one answer for each task")),
-                Action::Deliver(_) => {}
+                Action::Deliver(delivery) => {
+                    reach.record.transcripts.heard(reach.env.now, self.number, delivery)
+                }
                 Action::Opened => {}
                 Action::Changed { key, sight } => {
                     if let (Some((_, list)), Err(_)) = (key.split_once('/'), sight) {
@@ -252,6 +262,9 @@ impl Player {
     fn choose(&mut self, reach: &mut Reach<'_>) -> Order {
         let (workload, dice, mark) = (&reach.setup.workload, &mut reach.env.dice, reach.record.next_mark());
         let mut order = workload.order(dice, mark, self.number, &reach.record.armed);
+        if let Some(chatter) = reach.setup.chatter.as_ref().filter(|chatter| dice.chance(chatter.share)) {
+            order = chatter.order(dice, mark);
+        }
         if reach.setup.hooks.is_some() && dice.chance(0.3) {
             order = reach.record.visits.signature(mark);
         }
@@ -324,7 +337,8 @@ impl Player {
 
     /// Opens a new session, and uses again the ids of the tasks whose fate it does not know.
     fn start_over(&mut self, reach: &mut Reach<'_>) {
-        let fresh = Player::new(reach, self.number, self.node);
+        let mut fresh = Player::new(reach, self.number, self.node);
+        self.client.listened().into_iter().for_each(|since| fresh.client.listen(since.clone()));
         (self.client, self.session, self.line) = (fresh.client, fresh.session, None);
         self.watched.clone().into_iter().for_each(|list| self.set_watched(list, true));
         for id in std::mem::take(&mut self.unanswered).into_iter().filter_map(|order| order.call.id) {

@@ -8,12 +8,14 @@ use crate::env::Env;
 use crate::game::{GENESIS, MARK_STEP, PURSES, REFUSED, named};
 use crate::hooks::Visits;
 use crate::lines::Line;
+use crate::talk::Transcripts;
 use crate::watching::Watches;
 use crate::workload::Order;
 
 pub struct Record {
     pub history: History,
     pub watches: Watches,
+    pub transcripts: Transcripts,
     /// For each session, the place in the history of each of its tasks.
     sessions: Vec<Vec<usize>>,
     /// The marks of the tasks that set timers.
@@ -35,6 +37,7 @@ impl Record {
             armed: Vec::new(),
             visits: Visits::default(),
             watches: Watches::default(),
+            transcripts: Transcripts::default(),
             last_mark: 0,
             expiry_is_possible,
         }
@@ -52,6 +55,7 @@ impl Record {
 
     /// The order is the session's next task.
     pub fn submitted(&mut self, env: &Env, session: usize, account: usize, order: &Order) {
+        self.transcripts.submitted(env.now, order);
         let tasks = &mut self.history.tasks;
         self.sessions[session].push(tasks.len());
         tasks.push(Task {

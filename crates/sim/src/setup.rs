@@ -16,6 +16,7 @@ use crate::hooks::{self, FIRST_SEED_WITH_HOOKS};
 use crate::nemesis::{Menace, Temper};
 use crate::network::Weather;
 use crate::player::Habits;
+use crate::talk::{Chatter, FIRST_SEED_WITH_TALK};
 use crate::watching::FIRST_SEED_WITH_WATCHERS;
 use crate::workload::{Kind, Workload};
 
@@ -45,6 +46,8 @@ pub struct Setup {
     pub storm: Micros,
     /// Whether the game has hooks.
     pub hooks: Option<Patience>,
+    /// Whether players talk and listen.
+    pub chatter: Option<Chatter>,
 }
 
 impl Setup {
@@ -67,6 +70,7 @@ impl Setup {
             cache_changes: 0.0,
             storm: 0,
             hooks: None,
+            chatter: None,
         }
     }
 
@@ -102,6 +106,9 @@ impl Setup {
         }
         if seed >= FIRST_SEED_WITH_HOOKS {
             setup.hooks = Some(hooks::draw(&mut Dice::new(seed.rotate_left(16))));
+        }
+        if seed / FIRST_SEED_WITH_TALK % 2 == 1 {
+            setup.chatter = Some(Chatter::draw(&mut Dice::new(seed.rotate_left(8)), setup.players.len()));
         }
         if seed / FIRST_SEED_WITH_WATCHERS % 2 == 1 {
             let watches = dice.pick(&[0.02, 0.1, 0.5]);
@@ -178,6 +185,7 @@ impl Setup {
             cache_changes: 0.0,
             storm,
             hooks: None,
+            chatter: None,
         }
     }
 

@@ -15,6 +15,7 @@ use crate::env::{Happening, MS, Micros, SECOND};
 use crate::faults::Fault;
 use crate::game::{self, Ending, REFUSED};
 use crate::nemesis::Menace;
+use crate::player::Player;
 use crate::workload::Order;
 use crate::world::PATIENCE;
 use crate::{Coverage, Setup, World, trace};
@@ -67,7 +68,12 @@ impl World {
         }
         self.settle();
         self.await_answers();
+        // What follows gives players tasks, which must not come after a logout.
+        self.run_while(10 * MS, |world| {
+            world.players.iter().any(Player::is_logging_out).then(|| "a player cannot log out".into())
+        });
         self.await_watchers();
+        self.check_talk();
         info!("audit");
         self.audit();
         self.await_watchers();
@@ -94,6 +100,9 @@ impl World {
             let node = dice.chance(0.3).then(|| dice.pick(&nodes));
             let player = self.add_player(node);
             self.players[player].habits = Some(habits);
+            if setup.chatter.is_some() {
+                self.with_player(player, Player::listen);
+            }
             self.cluster.env.after(0, Happening::Play(player));
         }
         self.nemesis.until = self.now() + setup.storm;
@@ -128,7 +137,7 @@ impl World {
         self.check_watches(false);
     }
 
-    fn await_answers(&mut self) {
+    pub(crate) fn await_answers(&mut self) {
         self.run_while(10 * MS, |world| {
             let order = world.players.iter().find_map(|player| player.unanswered().next())?;
             Some(format!("{}, a `{}`, is still waiting", world.record.by_mark(order.mark), order.call.name))

@@ -2,6 +2,7 @@
 
 use strum::IntoEnumIterator;
 use unzoned_api::{Ref, Task};
+use unzoned_check::messages::Deed;
 use unzoned_check::{Key, Mark};
 use unzoned_client::Call;
 
@@ -59,12 +60,20 @@ pub struct Order {
     pub(crate) intends: Vec<Key>,
     /// How many runs its timer has, and which lists they append to.
     pub(crate) timer: Option<(u64, Vec<Key>)>,
+    /// What it does with channels and inboxes.
+    pub(crate) deeds: Vec<Deed>,
 }
 
 impl Order {
     pub(crate) fn new<T: Task>(mark: Mark, task: T, intends: &[Ref<List>]) -> Order {
         let call = Call::new(T::NAME, &task).expect("arguments are plain data");
-        Order { mark, call, intends: intends.iter().map(|list| list.name().into()).collect(), timer: None }
+        Order {
+            mark,
+            call,
+            intends: intends.iter().map(|list| list.name().into()).collect(),
+            timer: None,
+            deeds: Vec::new(),
+        }
     }
 
     pub(crate) fn update(

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use unzoned_sim::{FIRST_SEED_WITH_WATCHERS, Setup, run, sweep};
+use unzoned_sim::{FIRST_SEED_WITH_TALK, FIRST_SEED_WITH_WATCHERS, Setup, run, sweep};
 
 /// Leaves room for the other tests.
 fn threads() -> usize {
@@ -24,6 +24,12 @@ fn the_first_seeds_pass() {
 #[test]
 fn the_first_seeds_with_watchers_pass() {
     all_pass((FIRST_SEED_WITH_WATCHERS..).take(100));
+}
+
+#[test]
+fn the_first_seeds_with_talk_pass() {
+    // Alone, with watchers, with hooks, and with both.
+    all_pass([1, 3, 5, 7].into_iter().flat_map(|stretch| (stretch * FIRST_SEED_WITH_TALK..).take(20)));
 }
 
 #[test]
@@ -55,8 +61,11 @@ fn every_planted_bug_is_caught() {
         // Few seeds catch this one, so time is not spent on those that hardly could.
         let is_apt =
             |&seed: &u64| bug != Bug::KeepUnsettled || Setup::draw(seed).temper.has(Menace::SlowNotice);
-        let needs_watchers = matches!(bug, Bug::PushBeforeCommit | Bug::ShowWhileLent);
-        let first = if needs_watchers { FIRST_SEED_WITH_WATCHERS } else { 0 };
+        let first = match bug {
+            Bug::PushBeforeCommit | Bug::ShowWhileLent => FIRST_SEED_WITH_WATCHERS,
+            Bug::TrustInbox => FIRST_SEED_WITH_TALK,
+            _ => 0,
+        };
         let mut caught = None;
         sweep((first..).filter(is_apt).take(2000), threads(), Some(bug), |seed, outcome| {
             caught = outcome.failure.map(|_| seed);

@@ -1,15 +1,18 @@
 //! The latest of a run of numbered entries.
 
-use std::collections::VecDeque;
+use std::marker::PhantomData;
 
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::WINDOW_BYTES;
+use crate::Result;
 
 /// What a [`Log`] holds.
-pub trait Entry {
+pub trait Entry: Serialize + DeserializeOwned {
     /// How many of them are kept.
-    const WINDOW: usize;
+    const WINDOW: u64;
 
     /// What this one counts for, against [`WINDOW_BYTES`].
     fn bytes(&self) -> usize;
@@ -18,19 +21,61 @@ pub trait Entry {
 /// Entries are numbered from 1, and a number is never used twice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Log<T> {
-    /// How many entries came before those that are kept.
+    /// The number of the last entry that is no longer kept.
     forgotten: u64,
+    last: u64,
     bytes: usize,
-    kept: VecDeque<T>,
+    /// The entries as MessagePack, end to end, so that adding one only copies the others.
+    kept: Bytes,
+    #[serde(skip)]
+    entry: PhantomData<T>,
+}
+
+/// A [`Log`], decoded for reading.
+#[derive(Debug)]
+pub struct Window<T> {
+    forgotten: u64,
+    kept: Vec<T>,
 }
 
 impl<T> Default for Log<T> {
     fn default() -> Self {
-        Log { forgotten: 0, bytes: 0, kept: VecDeque::new() }
+        Log { forgotten: 0, last: 0, bytes: 0, kept: Bytes::new(), entry: PhantomData }
     }
 }
 
 impl<T: Entry> Log<T> {
+    /// The number of the latest entry.
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
+    /// Decodes every entry that is kept.
+    pub fn window(&self) -> Result<Window<T>> {
+        let (mut rest, mut kept) = (&self.kept[..], Vec::new());
+        while !rest.is_empty() {
+            kept.push(rmp_serde::from_read(&mut rest)?);
+        }
+        Ok(Window { forgotten: self.forgotten, kept })
+    }
+
+    pub(super) fn push(&mut self, entry: T) -> Result<()> {
+        let mut rest = &self.kept[..];
+        (self.last, self.bytes) = (self.last + 1, self.bytes + entry.bytes());
+        while self.last - self.forgotten > T::WINDOW || self.bytes > WINDOW_BYTES {
+            self.bytes -= rmp_serde::from_read::<_, T>(&mut rest)?.bytes();
+            self.forgotten += 1;
+        }
+        self.kept = [rest, &rmp_serde::to_vec(&entry)?].concat().into();
+        Ok(())
+    }
+
+    pub(super) fn clear(&mut self) {
+        *self = Log { forgotten: self.last, last: self.last, ..Log::default() };
+    }
+}
+
+impl<T> Window<T> {
     /// The number of the last entry that is no longer kept.
     pub fn forgotten(&self) -> u64 {
         self.forgotten
@@ -44,20 +89,5 @@ impl<T: Entry> Log<T> {
     /// The entry with this number, if it is kept.
     pub fn get(&self, number: u64) -> Option<&T> {
         self.kept.get(usize::try_from(number.checked_sub(self.forgotten)?.checked_sub(1)?).ok()?)
-    }
-
-    pub(super) fn push(&mut self, entry: T) {
-        self.bytes += entry.bytes();
-        self.kept.push_back(entry);
-        while (self.kept.len() > T::WINDOW || self.bytes > WINDOW_BYTES)
-            && let Some(oldest) = self.kept.pop_front()
-        {
-            self.bytes -= oldest.bytes();
-            self.forgotten += 1;
-        }
-    }
-
-    pub(super) fn clear(&mut self) {
-        *self = Log { forgotten: self.last(), ..Log::default() };
     }
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use smol_str::SmolStr;
 
-pub use self::log::{Entry, Log};
+pub use self::log::{Entry, Log, Window};
 pub use self::stored::{Channel, Inbox, Membership, Notice, Roster};
 use crate::{Name, Object, Ref, Result, Tx, WriteGuard, code, encoding, reject};
 
@@ -20,9 +20,9 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 10;
 /// A channel or an inbox keeps no more than this many bytes of messages.
 pub const WINDOW_BYTES: usize = 64 << 10;
 /// The most messages that a channel keeps.
-pub const CHANNEL_WINDOW: usize = 1024;
+pub const CHANNEL_WINDOW: u64 = 1024;
 /// The most direct messages, joins and leaves that an inbox keeps.
-pub const INBOX_WINDOW: usize = 256;
+pub const INBOX_WINDOW: u64 = 256;
 /// The most channels that one account can be in.
 pub const MAX_CHANNELS: usize = 64;
 /// The most members of one channel. Each join and leave rewrites the list of them.
@@ -63,7 +63,8 @@ impl Tx<'_> {
             }
             old => old.map_or(0, |old| old.log.last()) + 1,
         };
-        let mut roster = self.try_read(&channel)?.map_or(Ok(Roster::default()), |old| old.roster())?;
+        let old = self.try_read(&channel)?.map_or_else(Channel::default, |old| Channel::clone(&old));
+        let mut roster = old.roster()?;
         roster.insert(account, joined);
         let members = roster.encode();
         if roster.accounts().len() > MAX_MEMBERS || members.len() > MAX_ROSTER_BYTES {
@@ -76,7 +77,7 @@ impl Tx<'_> {
         stored.members = members;
         let after = stored.log.last();
         inbox.channels.insert(name.into(), Membership { joined, after });
-        inbox.log.push(Notice::Joined(name.into(), after));
+        inbox.log.push(Notice::Joined(name.into(), after))?;
         Ok(true)
     }
 
@@ -89,12 +90,12 @@ impl Tx<'_> {
             return Ok(false);
         };
         let mut stored = self.write(&channel)?;
-        let mut roster = stored.roster()?;
+        let mut roster = stored.roster::<&str>()?;
         roster.remove(inbox.name());
         stored.members = roster.encode();
         let mut inbox = self.write(&inbox)?;
         inbox.channels.remove(name);
-        inbox.log.push(Notice::Left(name.into(), membership, stored.log.last()));
+        inbox.log.push(Notice::Left(name.into(), membership, stored.log.last()))?;
         Ok(true)
     }
 
@@ -103,7 +104,7 @@ impl Tx<'_> {
     pub fn send(&self, channel: impl Name, message: &(impl Serialize + ?Sized)) -> Result<()> {
         let (channel, body) = (channel_named(channel)?, encode(message)?);
         if let Some(mut channel) = self.try_write(channel)?.filter(|channel| !channel.members.is_empty()) {
-            channel.log.push(body);
+            channel.log.push(body)?;
         }
         Ok(())
     }
@@ -112,14 +113,13 @@ impl Tx<'_> {
     /// account exists, and its inbox is stored for good, so check a name that a player gave.
     pub fn send_to(&self, account: impl Name, message: &(impl Serialize + ?Sized)) -> Result<()> {
         let (inbox, body) = (inbox_of(account)?, encode(message)?);
-        self.write_or_create(&inbox)?.log.push(Notice::Direct(body));
-        Ok(())
+        self.write_or_create(&inbox)?.log.push(Notice::Direct(body))
     }
 
     /// The accounts in the channel, in alphabetical order.
     pub fn members(&self, channel: impl Name) -> Result<Vec<String>> {
         let Some(channel) = self.try_read(channel_named(channel)?)? else { return Ok(Vec::new()) };
-        Ok(channel.roster()?.accounts().map(Into::into).collect())
+        Ok(channel.roster::<&str>()?.accounts().map(Into::into).collect())
     }
 
     /// The channels that the account is in, in alphabetical order.

@@ -53,8 +53,8 @@ pub enum Notice {
 }
 
 /// A channel's accounts in alphabetical order, each with its [`Membership::joined`].
-#[derive(Clone, Debug, Default)]
-pub struct Roster(Vec<(SmolStr, u64)>);
+#[derive(Debug)]
+pub struct Roster<S>(Vec<(S, u64)>);
 
 impl Object for Channel {
     const KIND: &'static str = "@channel";
@@ -65,41 +65,38 @@ impl Object for Inbox {
 }
 
 impl Channel {
-    /// Decodes the members.
-    pub fn roster(&self) -> Result<Roster> {
-        Ok(Roster(if self.members.is_empty() { Vec::new() } else { rmp_serde::from_slice(&self.members)? }))
+    /// From its stored bytes, of which a channel that does not exist has none.
+    pub fn decode(stored: &[u8]) -> Result<Channel> {
+        decode(stored)
+    }
+
+    /// Decodes the members. `S` is `&str` to change them, and an owned string to keep them.
+    pub fn roster<'a, S: Deserialize<'a>>(&'a self) -> Result<Roster<S>> {
+        decode(&self.members).map(Roster)
     }
 }
 
 impl Inbox {
-    /// The memberships as they were just after the entry `number`, which is kept or the last one forgotten.
-    pub fn channels_at(&self, number: u64) -> BTreeMap<SmolStr, Membership> {
-        let mut channels = self.channels.clone();
-        for later in (number..self.log.last()).rev().map_while(|earlier| self.log.get(earlier + 1)) {
-            match later {
-                Notice::Direct(_) => None,
-                Notice::Joined(channel, _) => channels.remove(channel),
-                Notice::Left(channel, membership, _) => channels.insert(channel.clone(), *membership),
-            };
-        }
-        channels
+    /// From its stored bytes, of which an inbox that does not exist has none.
+    pub fn decode(stored: &[u8]) -> Result<Inbox> {
+        decode(stored)
     }
 }
 
-impl Roster {
+impl<S: AsRef<str> + Serialize> Roster<S> {
     /// Whether this very stay of the account is still going on.
     pub fn has(&self, account: &str, membership: Membership) -> bool {
         self.find(account).is_ok_and(|at| self.0[at].1 == membership.joined)
     }
 
     pub(super) fn accounts(&self) -> impl ExactSizeIterator<Item = &str> {
-        self.0.iter().map(|(account, _)| account.as_str())
+        self.0.iter().map(|(account, _)| account.as_ref())
     }
 
-    pub(super) fn insert(&mut self, account: &str, joined: u64) {
-        match self.find(account) {
+    pub(super) fn insert(&mut self, account: S, joined: u64) {
+        match self.find(account.as_ref()) {
             Ok(at) => self.0[at].1 = joined,
-            Err(at) => self.0.insert(at, (account.into(), joined)),
+            Err(at) => self.0.insert(at, (account, joined)),
         }
     }
 
@@ -117,12 +114,16 @@ impl Roster {
     }
 
     fn find(&self, account: &str) -> Result<usize, usize> {
-        self.0.binary_search_by(|(member, _)| member.as_str().cmp(account))
+        self.0.binary_search_by(|(member, _)| member.as_ref().cmp(account))
     }
 }
 
+fn decode<'a, T: Deserialize<'a> + Default>(stored: &'a [u8]) -> Result<T> {
+    Ok(if stored.is_empty() { T::default() } else { rmp_serde::from_slice(stored)? })
+}
+
 impl Entry for Bytes {
-    const WINDOW: usize = CHANNEL_WINDOW;
+    const WINDOW: u64 = CHANNEL_WINDOW;
 
     fn bytes(&self) -> usize {
         self.len()
@@ -130,7 +131,7 @@ impl Entry for Bytes {
 }
 
 impl Entry for Notice {
-    const WINDOW: usize = INBOX_WINDOW;
+    const WINDOW: u64 = INBOX_WINDOW;
 
     fn bytes(&self) -> usize {
         if let Notice::Direct(body) = self { body.len() } else { 0 }

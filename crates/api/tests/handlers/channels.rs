@@ -37,7 +37,7 @@ fn a_message_for_nobody_is_not_stored() {
 fn a_channel_keeps_a_window_and_never_uses_a_number_twice() {
     let mut world = World::new();
     let window = |world: &World| {
-        let log = stored::<Channel>(world, "a").log;
+        let log = stored::<Channel>(world, "a").log.window().unwrap();
         (log.forgotten(), log.last())
     };
     world.run(|tx| tx.join("a", 1).and((0..1030).try_for_each(|n| tx.send("a", &n)))).unwrap();

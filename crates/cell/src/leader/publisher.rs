@@ -17,7 +17,7 @@ use super::mail::Hint;
 use super::subjects::{Absence, Subject, Subjects};
 use super::{Context, Desk, views};
 use crate::books::{LoanId, Tenure};
-use crate::feed::{Content, LEASE, Lens, Order, Orders, Push, Round, SubscriptionId, TICK, Update};
+use crate::feed::{Content, Delta, LEASE, Lens, Order, Orders, Push, Round, SubscriptionId, TICK, Update};
 use crate::planted::{self, Bug};
 use crate::request::{Connection, Outcome, Response};
 use crate::{CellId, Event, GatewayId, Time};
@@ -169,20 +169,27 @@ impl Publisher {
     }
 
     fn show(&mut self, cx: &mut Context, key: &Key, subject: &mut Subject, value: &Option<Value>) {
-        let mut shown = SmallVec::<[(Lens, Content); 2]>::new();
+        let mut shown = SmallVec::<[((Lens, bool), Content); 2]>::new();
+        let stored = value.as_ref().map(Value::bytes);
         for subscriber in &mut subject.subscribers {
             let is_owed = subject.has_changed || subscriber.answered != subscriber.confirmed;
             let Some(round) = subscriber.confirmed.filter(|_| is_owed) else { continue };
-            let at = shown.iter().position(|(lens, _)| *lens == subscriber.lens).unwrap_or_else(|| {
-                let content = match subscriber.lens {
-                    Lens::View(view) => views::show(cx, &*self.logic, key, view, value),
+            let way =
+                (subscriber.lens, subscriber.lens == Lens::Stored && subscriber.answered == Some(round));
+            let at = shown.iter().position(|(other, _)| *other == way).unwrap_or_else(|| {
+                let content = match (way, subject.stored.as_ref().zip(stored)) {
+                    ((Lens::View(view), _), _) => views::show(cx, &*self.logic, key, view, value),
+                    ((Lens::Stored, true), Some((old, new))) => Content::Edited(Delta::between(old, new)),
+                    ((Lens::Stored, _), _) => Content::Shown(stored.cloned()),
                 };
-                shown.push((subscriber.lens, content));
+                shown.push((way, content));
                 shown.len() - 1
             });
             subscriber.answered = Some(round);
             self.add(subscriber.gateway, Update { id: subscriber.id, round, content: shown[at].1.clone() });
         }
+        subject.stored =
+            stored.filter(|_| subject.subscribers.iter().any(|it| it.lens == Lens::Stored)).cloned();
         (subject.has_changed, subject.next_at) = (false, cx.now.time + TICK);
     }
 

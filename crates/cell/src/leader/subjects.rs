@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use unzoned_api::Key;
 
@@ -25,6 +26,8 @@ pub(super) struct Subject {
     /// It is not shown again before this.
     pub next_at: Time,
     pub absence: Option<Absence>,
+    /// What the subscribers through [`Lens::Stored`] have, if there are any.
+    pub stored: Option<Bytes>,
 }
 
 /// A loan of a subject. What the borrower writes cannot be shown until it ends.

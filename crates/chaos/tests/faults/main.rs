@@ -5,6 +5,7 @@
 mod big_owner;
 mod long_pause;
 mod lost_majority;
+mod messages;
 mod planted;
 mod random;
 mod rebuild;

@@ -37,6 +37,7 @@
 //! encoded, and every limit and rejection is the real one. As in a cell, a handler is started more than once.
 //! If its attempts disagree, the test fails and says how. `docs/testing.md` has the details.
 
+mod ear;
 mod player;
 mod rehearsal;
 mod sessions;
@@ -44,6 +45,7 @@ mod shelf;
 mod stage;
 mod world;
 
+pub use ear::{Delivery, Ear};
 pub use player::Player;
 pub use stage::Unheard;
 pub use unzoned_api::host::Rejection;

@@ -1,0 +1,150 @@
+//! What one listening connection is owed, worked out from its cursors, its inbox and its channels.
+//!
+//! The objects are seen at different ages, and the cursors come from a stranger. So a message is delivered
+//! only on proof that it lies within a membership: its start is in the inbox, and either its end is there
+//! too, or the very version of the channel that has the message still lists the member.
+
+use std::collections::BTreeMap;
+
+use smol_str::SmolStr;
+use unzoned_api::Bytes;
+use unzoned_api::channels::{Membership, Notice, Window};
+use unzoned_cell::planted::{self, Bug};
+use unzoned_protocol::{Cursors, Delivery};
+
+use crate::{ChannelView, InboxView};
+
+/// About how much one turn delivers. It keeps a crowd that is catching up from filling the node's buffers.
+const TURN_BYTES: usize = 64 << 10;
+/// What a delivery costs besides its body.
+const FRAME_BYTES: usize = 48;
+
+/// One account's place in its messages.
+#[derive(Debug)]
+pub struct Listener {
+    account: SmolStr,
+    /// `None` until a client that gave none has been told where it starts.
+    cursors: Option<Cursors>,
+    /// The memberships at the inbox's cursor. `None` until the channels' cursors are known to match them.
+    memberships: Option<BTreeMap<SmolStr, Membership>>,
+}
+
+/// The deliveries of one turn.
+#[derive(Debug, Default)]
+pub struct Turn {
+    pub deliveries: Vec<Delivery>,
+    bytes: usize,
+}
+
+impl Turn {
+    /// Whether there may be more for another turn.
+    pub fn is_full(&self) -> bool {
+        self.bytes >= TURN_BYTES
+    }
+
+    fn give(&mut self, cursors: &mut Cursors, delivery: Delivery) {
+        self.bytes +=
+            FRAME_BYTES + if let Delivery::Message { body, .. } = &delivery { body.len() } else { 0 };
+        cursors.advance(&delivery);
+        self.deliveries.push(delivery);
+    }
+}
+
+impl Listener {
+    pub fn new(account: SmolStr, cursors: Option<Cursors>) -> Listener {
+        Listener { account, cursors, memberships: None }
+    }
+
+    /// The channels that the next turn should be able to see.
+    pub fn needs<'a>(&'a self, inbox: &'a InboxView) -> impl Iterator<Item = &'a SmolStr> {
+        let channels = if self.cursors.is_some() { self.memberships.as_ref() } else { Some(&inbox.channels) };
+        channels.into_iter().flat_map(BTreeMap::keys)
+    }
+
+    /// Delivers what these versions allow. The inbox must be no older than the cursors or than an earlier
+    /// turn's. Any committed version of a channel will do.
+    pub fn turn<'a>(&mut self, inbox: &InboxView, view: impl Fn(&str) -> Option<&'a ChannelView>) -> Turn {
+        let mut turn = Turn::default();
+        // Such cursors are of another world, and would skip this one's messages in silence.
+        self.cursors.take_if(|cursors| cursors.inbox > inbox.log.last());
+        if self.cursors.is_none() {
+            let latest = |(name, membership): (&SmolStr, &Membership)| {
+                Some((name.clone(), view(name)?.log.last().max(membership.after)))
+            };
+            let Some(channels) = inbox.channels.iter().map(latest).collect() else { return turn };
+            let cursors = Cursors { inbox: inbox.log.last(), channels };
+            turn.give(self.cursors.insert(Cursors::default()), Delivery::Listening { cursors });
+        }
+        let cursors = self.cursors.as_mut().expect("it has started");
+        if let Some(gap) = gap(None, &inbox.log, cursors.inbox, u64::MAX) {
+            turn.give(cursors, gap);
+            self.memberships = None;
+        }
+        let memberships = self.memberships.get_or_insert_with(|| reconcile(inbox, cursors, &mut turn));
+
+        while let Some(notice) = inbox.log.get(cursors.inbox + 1).filter(|_| !turn.is_full()) {
+            let number = cursors.inbox + 1;
+            let delivery = match notice.clone() {
+                Notice::Direct(body) => Delivery::Message { channel: None, number, body },
+                Notice::Joined(channel, after) => {
+                    memberships.insert(channel.clone(), Membership { joined: number, after });
+                    Delivery::Joined { channel, number, after }
+                }
+                Notice::Left(channel, _, until) => {
+                    if let Some(view) = view(&channel) {
+                        relay(&channel, &view.log, until, cursors, &mut turn);
+                    }
+                    if cursors.channels.get(&channel).is_some_and(|&cursor| cursor < until) {
+                        break;
+                    }
+                    memberships.remove(&channel);
+                    Delivery::Left { channel, number }
+                }
+            };
+            turn.give(cursors, delivery);
+        }
+        for (channel, &membership) in memberships.iter() {
+            if let Some(view) = view(channel)
+                && (view.roster.has(&self.account, membership) || planted::is(Bug::TrustInbox))
+            {
+                relay(channel, &view.log, u64::MAX, cursors, &mut turn);
+            }
+        }
+        turn
+    }
+}
+
+/// Makes the client's channels those that the account was in at the inbox's cursor, and returns them.
+fn reconcile(inbox: &InboxView, cursors: &mut Cursors, turn: &mut Turn) -> BTreeMap<SmolStr, Membership> {
+    let (number, memberships) = (cursors.inbox, inbox.channels_at(cursors.inbox));
+    for (channel, cursor) in cursors.channels.clone() {
+        if memberships.get(&channel).is_none_or(|membership| cursor < membership.after) {
+            turn.give(cursors, Delivery::Left { channel, number });
+        }
+    }
+    for (channel, &Membership { after, .. }) in &memberships {
+        if !cursors.channels.contains_key(channel) {
+            turn.give(cursors, Delivery::Joined { channel: channel.clone(), number, after });
+        }
+    }
+    memberships
+}
+
+/// Delivers a channel's messages, up to `until` at most.
+fn relay(channel: &SmolStr, log: &Window<Bytes>, until: u64, cursors: &mut Cursors, turn: &mut Turn) {
+    while let Some(&cursor) =
+        cursors.channels.get(channel).filter(|&&cursor| cursor < until && !turn.is_full())
+    {
+        let message = || {
+            let (number, body) = (cursor + 1, log.get(cursor + 1)?.clone());
+            Some(Delivery::Message { channel: Some(channel.clone()), number, body })
+        };
+        let Some(delivery) = gap(Some(channel), log, cursor, until).or_else(message) else { return };
+        turn.give(cursors, delivery);
+    }
+}
+
+fn gap<T>(channel: Option<&SmolStr>, log: &Window<T>, cursor: u64, until: u64) -> Option<Delivery> {
+    let number = log.forgotten().min(until);
+    (cursor < number).then(|| Delivery::Gap { channel: channel.cloned(), number, missed: number - cursor })
+}

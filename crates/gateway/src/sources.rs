@@ -1,0 +1,148 @@
+//! The inboxes and channels that a gateway is subscribed to, each decoded once for all of its listeners.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use smol_str::SmolStr;
+use unzoned_api::channels::{Channel, Inbox, Membership, Notice, Roster, Window};
+use unzoned_api::{Bytes, Key, Object};
+use unzoned_cell::feed::{Content, Lens, Round, SubscriptionId, Update};
+
+use crate::context::Context;
+use crate::feeds::Feeds;
+use crate::{ConnectionId, Event};
+
+/// One version of a channel.
+#[derive(Debug)]
+pub struct ChannelView {
+    pub(crate) roster: Roster<SmolStr>,
+    pub(crate) log: Window<Bytes>,
+}
+
+/// One version of an inbox.
+#[derive(Debug)]
+pub struct InboxView {
+    pub(crate) channels: BTreeMap<SmolStr, Membership>,
+    pub(crate) log: Window<Notice>,
+}
+
+#[derive(Default)]
+pub(crate) struct Sources {
+    ids: FxHashMap<Key, SubscriptionId>,
+    all: FxHashMap<SubscriptionId, Source>,
+}
+
+struct Source {
+    key: Key,
+    /// What the next edit applies to. Empty if the object does not exist.
+    stored: Bytes,
+    view: Option<View>,
+    listeners: BTreeSet<ConnectionId>,
+}
+
+enum View {
+    Inbox(InboxView, Round),
+    Channel(ChannelView),
+}
+
+impl ChannelView {
+    pub fn new(channel: Channel) -> unzoned_api::Result<ChannelView> {
+        Ok(ChannelView { roster: channel.roster()?, log: channel.log.window()? })
+    }
+}
+
+impl InboxView {
+    pub fn new(inbox: Inbox) -> unzoned_api::Result<InboxView> {
+        Ok(InboxView { log: inbox.log.window()?, channels: inbox.channels })
+    }
+
+    /// The memberships as they were just after the entry `number`, which is kept or the last one forgotten.
+    pub(crate) fn channels_at(&self, number: u64) -> BTreeMap<SmolStr, Membership> {
+        let mut channels = self.channels.clone();
+        for later in (number..self.log.last()).rev().map_while(|earlier| self.log.get(earlier + 1)) {
+            match later {
+                Notice::Direct(_) => None,
+                Notice::Joined(channel, _) => channels.remove(channel),
+                Notice::Left(channel, membership, _) => channels.insert(channel.clone(), *membership),
+            };
+        }
+        channels
+    }
+}
+
+impl Sources {
+    pub fn join(
+        &mut self,
+        who: ConnectionId,
+        key: Key,
+        feeds: &mut Feeds,
+        context: &Context,
+    ) -> SubscriptionId {
+        let subscribe = || feeds.subscribe(key.clone(), Lens::Stored, context.cells.layout().home(&key));
+        let id = *self.ids.entry(key.clone()).or_insert_with(subscribe);
+        let new = || Source { key, stored: Bytes::new(), view: None, listeners: BTreeSet::new() };
+        self.all.entry(id).or_insert_with(new).listeners.insert(who);
+        id
+    }
+
+    pub fn leave(&mut self, who: ConnectionId, id: SubscriptionId, feeds: &mut Feeds) {
+        let source = self.all.get_mut(&id).expect("only a joined source is left");
+        source.listeners.remove(&who);
+        if source.listeners.is_empty() {
+            self.ids.remove(&source.key);
+            self.all.remove(&id);
+            feeds.cancel(id);
+        }
+    }
+
+    pub fn has(&self, id: SubscriptionId) -> bool {
+        self.all.contains_key(&id)
+    }
+
+    /// The inbox, once it has come in the round `needs` or a later one.
+    pub fn inbox(&self, id: SubscriptionId, needs: Round) -> Option<&InboxView> {
+        let View::Inbox(view, round) = self.all[&id].view.as_ref()? else { return None };
+        (*round >= needs).then_some(view)
+    }
+
+    pub fn channel(&self, id: SubscriptionId) -> Option<&ChannelView> {
+        if let View::Channel(view) = self.all[&id].view.as_ref()? { Some(view) } else { None }
+    }
+
+    /// Returns the listeners, if there is news for them.
+    pub fn handle_update(
+        &mut self,
+        update: Update,
+        context: &mut Context,
+    ) -> Option<&BTreeSet<ConnectionId>> {
+        let source = self.all.get_mut(&update.id)?;
+        let Some(is_news) = source.update(update) else {
+            context.counters.count(Event::SourcesUnreadable);
+            return None;
+        };
+        is_news.then_some(&source.listeners)
+    }
+}
+
+impl Source {
+    /// Says whether there is news. `None` if the update cannot be read.
+    fn update(&mut self, update: Update) -> Option<bool> {
+        self.stored = match update.content {
+            Content::Shown(stored) => stored.unwrap_or_default(),
+            Content::Edited(delta) => delta.apply(&std::mem::take(&mut self.stored)).ok()?.into(),
+            Content::Failed(_) | Content::Moved(_) => return None,
+        };
+        if self.key.kind() == Inbox::KIND {
+            self.view =
+                Some(View::Inbox(Inbox::decode(&self.stored).and_then(InboxView::new).ok()?, update.round));
+            return Some(true);
+        }
+        let channel = Channel::decode(&self.stored).ok()?;
+        // Joins and leaves are no news: an older version serves until there is a new message.
+        if matches!(&self.view, Some(View::Channel(view)) if view.log.last() == channel.log.last()) {
+            return Some(false);
+        }
+        self.view = Some(View::Channel(ChannelView::new(channel).ok()?));
+        Some(true)
+    }
+}
