@@ -14,7 +14,7 @@ use crate::model::Model;
 use crate::part::Part;
 use crate::play::Clock;
 use crate::progress::step;
-use crate::report::{Cost, Fault, PASSED, Recovery, Report, Setup, Timing, Verdict};
+use crate::report::{Cost, Fault, PASSED, Reach, Recovery, Report, Setup, Timing, Verdict};
 use crate::world::World;
 
 /// A `settle` that is due within this long of the last answer is waited for.
@@ -43,13 +43,19 @@ pub fn judge(
     let recovery =
         fault.map(|it| Recovery::of(&it, &played, script.size(), start_unix_us, script.timed_us(), &nodes));
     let depth = depth.unwrap_or(Depth::for_tasks(played.history.len()));
+    let to_watchers = Reach::of(&played.history, &played.pushes, script.timed_us());
+    let mut verdict = verdict(world, played.history, opening, depth, tolerance_us);
+    if verdict.check == PASSED && !played.pushes.complaints.is_empty() {
+        verdict.check = format!("FAILED watching: {}", played.pushes.complaints.join("; "));
+    }
     Ok(Report {
         setup: Setup::new(&script, start_unix_us),
-        verdict: verdict(world, played.history, opening, depth, tolerance_us),
+        verdict,
         cost: Cost::new(&nodes, &timing),
         timing,
         resumes: played.resumes,
         recovery,
+        to_watchers,
         nodes,
         machines,
     })

@@ -27,6 +27,7 @@ pub enum Task {
     HitBoss { boss: u32 },
     Inspect { target: u32 },
     Retune { recipe: u32, xp: i64 },
+    Say { text: Box<str> },
 }
 
 /// What a task writes if it commits, as far as its arguments tell.
@@ -50,6 +51,13 @@ impl Task {
         encoded
     }
 
+    /// As [`Task::args`], for a player who wants to be in its sector's channel.
+    pub fn args_with_chat(&self) -> Vec<u8> {
+        let Task::Sail { sector, x, y } = *self else { return self.args() };
+        let args = serde_json::json!({ "sector": sector, "x": x, "y": y, "chat": true });
+        rmp_serde::to_vec_named(&args).expect("a task is plain data")
+    }
+
     /// Whether the task wrote `object`, one of the `touched` objects that its reply lists.
     pub fn wrote(&self, me: u32, object: Object, touched: usize) -> bool {
         match self {
@@ -61,7 +69,7 @@ impl Task {
             Task::Join { .. } => object.kind != Kind::Vault,
             Task::Bid { .. } => object.kind != Kind::House,
             Task::Retune { .. } => object.kind == Kind::Recipe,
-            Task::CloseLot { .. } | Task::Inspect { .. } => false,
+            Task::CloseLot { .. } | Task::Inspect { .. } | Task::Say { .. } => false,
             Task::Quest { .. }
             | Task::Buy { .. }
             | Task::Deposit { .. }
@@ -94,7 +102,7 @@ impl Task {
                 (smallvec![Lot.at(lot), HOUSE], smallvec![Player, Pack])
             }
             Task::HitBoss { boss } => (smallvec![player, Boss.at(boss)], smallvec![]),
-            Task::Inspect { .. } => (smallvec![], smallvec![]),
+            Task::Inspect { .. } | Task::Say { .. } => (smallvec![], smallvec![]),
             Task::Retune { recipe, .. } => (smallvec![Recipe.at(recipe)], smallvec![]),
         };
         Reach { objects, kinds }

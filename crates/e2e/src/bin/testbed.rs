@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use unzoned::prelude::*;
+use unzoned::watch::anyone;
 
 #[derive(Object, Serialize, Deserialize, Clone, Default)]
 struct Wallet {
@@ -18,7 +19,7 @@ struct List {
     timer: Option<TimerHandle>,
 }
 
-#[derive(Object, Serialize, Deserialize, Clone)]
+#[derive(Object, Serialize, Deserialize, Clone, Default)]
 struct Blob {
     filling: Bytes,
 }
@@ -121,6 +122,15 @@ fn recite(_: &mut Tx, bytes: usize) -> Result<String> {
     Ok("a".repeat(bytes))
 }
 
+#[task]
+fn fill(tx: &mut Tx, blob: Ref<Blob>, bytes: usize) -> Result<()> {
+    change(tx, &blob, |blob| blob.filling = vec![7; bytes].into())
+}
+
+fn is_in_debt(tx: &Tx, _: &Ref<Wallet>) -> Result<bool> {
+    Ok(tx.try_read(Ref::<Wallet>::named(tx.caller()))?.is_some_and(|wallet| wallet.gold < 0))
+}
+
 fn found(tx: &mut Tx) -> Result<()> {
     change(tx, &Ref::<List>::named("foundings"), |list| list.entries.push(tx.now_ms()))
 }
@@ -139,6 +149,10 @@ fn main() -> ExitCode {
         .task(append_and_panic)
         .task(toil)
         .task(recite)
+        .task(fill)
+        .watch(anyone, |list: &List| list.entries.clone())
+        .watch(anyone, |blob: &Blob| "a".repeat(blob.filling.len()))
+        .watch(is_in_debt, |wallet| wallet.gold)
         .on_new_world(found)
         .main()
 }

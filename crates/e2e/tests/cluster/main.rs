@@ -10,6 +10,7 @@ mod load;
 mod overload;
 mod sessions;
 mod timers;
+mod watching;
 
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};

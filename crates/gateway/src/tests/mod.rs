@@ -2,6 +2,7 @@
 
 mod overload;
 mod transcripts;
+mod watching;
 
 use std::sync::Arc;
 

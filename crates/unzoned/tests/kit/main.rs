@@ -5,3 +5,4 @@ mod messages;
 mod objects;
 mod players;
 mod rehearsal;
+mod watching;

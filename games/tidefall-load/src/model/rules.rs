@@ -27,6 +27,9 @@ pub fn always_refused(me: u32, task: &Task, size: Size) -> Option<Refusal> {
         Task::Broadside { ref targets } => targets.iter().enumerate().find_map(|(nth, target)| {
             other(*target).or(targets[..nth].contains(target).then_some("it repeats a target"))
         }),
+        Task::Say { ref text } => {
+            (!(1..=200).contains(&text.chars().count())).then_some("it is empty or too long")
+        }
         Task::Gather {} | Task::Settle { .. } => None,
         Task::Craft { recipe } => exists(Kind::Recipe, recipe),
         Task::Quest { quest } => u8::try_from(quest).is_err().then_some("there is no such quest"),
@@ -101,6 +104,7 @@ impl Step<'_> {
                 self.say([(Field::Price, price)]);
             }
             Task::Settle { lot } => self.settle(lot)?,
+            Task::Say { .. } => _ = self.read::<Ship>(me),
             Task::HitBoss { boss } => self.hit_boss(boss),
             Task::Inspect { target } => {
                 let Player { gold, xp, .. } = *self.read::<Player>(target);

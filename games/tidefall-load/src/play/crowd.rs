@@ -7,13 +7,14 @@ use std::sync::{Arc, Mutex, MutexGuard, mpsc as blocking};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{mpsc, oneshot};
-use unzoned_client::{Client, Lookout, Options};
+use unzoned_client::{Client, Lookout, Options, Since};
 
 use super::ledger::Ledger;
 use super::{Clock, Job, Played, Players, Pulse, Share};
+use crate::object::Kind;
 use crate::traffic::{Arrival, Traffic};
 
 /// Traffic is dealt in slices of this much time, and at most [`SLICES_AHEAD`] before it is due.
@@ -25,6 +26,10 @@ const BURST: usize = 64;
 /// waits include that, but a wake-up for each answer would cost more than the answer does.
 const ROUND: Duration = Duration::from_millis(1);
 const LOGINS_AT_ONCE: usize = 256;
+/// How long the watches may take to show their first values.
+const WATCHES_WITHIN: Duration = Duration::from_secs(60);
+/// Watchers stay this long after their own last answer, to see the last of everybody's tasks.
+const LINGER: Duration = Duration::from_secs(2);
 const PULSE_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -50,7 +55,7 @@ pub struct Crowd {
 impl Crowd {
     /// Returns when every player of the job has a session.
     pub fn connect(job: &Job) -> Result<Crowd> {
-        let traffic = job.script.traffic()?;
+        let (traffic, raiders) = (job.script.traffic()?, job.script.raiders()?);
         let (connected, all_connected) = blocking::channel();
         let (mut shards, mut hands) = (Vec::new(), Vec::new());
         for share in job.share.split(job.threads) {
@@ -59,14 +64,18 @@ impl Crowd {
             let (hand, slices) = mpsc::channel(SLICES_AHEAD);
             let (start, started) = oneshot::channel();
             let (job, books, connected) = (Job { share, ..job.clone() }, ledger.clone(), connected.clone());
+            let raiders = raiders.clone();
             let play = async move {
-                let clients = log_in(&job, &books).await;
+                let clients = log_in(&job, raiders.as_deref(), &books).await;
                 let _ = connected.send(clients.is_ok());
                 drop(connected);
                 let clients = clients?;
                 if let Ok(clock) = started.await {
                     send_on_time(job.share, &clients, &books, slices, clock).await;
                     drain(&books, clock.instant(job.script.timed_us().end + job.patience_us)).await;
+                    if raiders.is_some() {
+                        tokio::time::sleep(LINGER).await;
+                    }
                 }
                 Ok(())
             };
@@ -143,7 +152,8 @@ fn deal(traffic: Traffic, share: Share, hands: &[mpsc::Sender<Vec<Arrival>>]) ->
     hand_out(&mut slices)
 }
 
-async fn log_in(job: &Job, ledger: &SharedLedger) -> Result<Vec<Client>> {
+/// With `raiders`, all players watch and listen.
+async fn log_in(job: &Job, raiders: Option<&[u32]>, ledger: &SharedLedger) -> Result<Vec<Client>> {
     let lookout = Lookout::default();
     let logins = job.share.players(job.script.size()).enumerate().map(|(place, player)| {
         let mut nodes: Vec<_> = (0..job.urls.len()).collect();
@@ -155,6 +165,7 @@ async fn log_in(job: &Job, ledger: &SharedLedger) -> Result<Vec<Client>> {
         let options = Options {
             lookout: lookout.clone(),
             bind: source(job, player),
+            listen: raiders.map(|_| Since::Now),
             ..Options::new(urls, format!("dev:{player}"))
         };
         async move {
@@ -163,10 +174,20 @@ async fn log_in(job: &Job, ledger: &SharedLedger) -> Result<Vec<Client>> {
                 Client::open_with(options, move |event| books.lock().hear(place, &order, event)).await;
             let client = client.with_context(|| format!("player {player} cannot log in"))?;
             ledger.lock().logged_in(place, player, client.session(), nodes[client.opened_at()]);
-            Ok(client)
+            let boss = raiders.is_some_and(|raiders| raiders.contains(&player)).then_some(Kind::Boss.at(0));
+            for object in raiders.map(|_| Kind::Ship.at(player)).into_iter().chain(boss) {
+                ledger.lock().watch(place, player, &client, object)?;
+            }
+            anyhow::Ok(client)
         }
     });
-    stream::iter(logins).buffered(LOGINS_AT_ONCE).try_collect().await
+    let clients = stream::iter(logins).buffered(LOGINS_AT_ONCE).try_collect().await?;
+    let deadline = Instant::now() + WATCHES_WITHIN;
+    while !ledger.lock().is_watching() {
+        ensure!(Instant::now() < deadline, "some watches have shown nothing for {WATCHES_WITHIN:?}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    Ok(clients)
 }
 
 /// On Linux, `connect` takes a long time to find a port once one address has 14,000 connections to a node. If

@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 
-use unzoned_client::{Call, Client, Event};
+use unzoned_client::{Call, Client, Error, Event};
 
-use super::{Clock, Itinerary, Played, Pulse};
+use super::{Clock, Itinerary, Played, Pulse, Watch};
 use crate::history::{Fate, NEVER, Record};
+use crate::object::Object;
 use crate::reply::Reply;
 use crate::report::is_slow;
 use crate::traffic::Arrival;
@@ -23,6 +24,8 @@ pub struct Ledger {
 struct Session {
     itinerary: Itinerary,
     submitted: u64,
+    /// The keys that it watches, each with its place among the pushes. Whoever watches also chats.
+    watches: Vec<(String, usize)>,
     /// In order of `seq`, which is the order in which answers come.
     waiting: VecDeque<Record>,
 }
@@ -38,10 +41,25 @@ impl Ledger {
         itinerary.nodes.insert(0, (0, node));
     }
 
+    pub fn watch(&mut self, place: usize, player: u32, client: &Client, object: Object) -> Result<(), Error> {
+        let (key, watches) = (object.to_string(), &mut self.played.pushes.watches);
+        client.follow(&key)?;
+        self.sessions[place].watches.push((key, watches.len()));
+        watches.push(Watch { player, object, sights: Vec::new() });
+        Ok(())
+    }
+
+    /// Whether every watch has had its first value, or something is wrong already.
+    pub fn is_watching(&self) -> bool {
+        let pushes = &self.played.pushes;
+        pushes.watches.iter().all(|watch| !watch.sights.is_empty()) || !pushes.complaints.is_empty()
+    }
+
     pub fn send(&mut self, place: usize, client: &Client, arrival: Arrival) {
         let Arrival { due_us, player, task, storm } = arrival;
         let session = &mut self.sessions[place];
-        let (seq, call) = (session.submitted + 1, Call::raw(task.name(), task.args()));
+        let args = if session.watches.is_empty() { task.args() } else { task.args_with_chat() };
+        let (seq, call) = (session.submitted + 1, Call::raw(task.name(), args));
         let sent_us = self.clock.expect("the run has started").now_us();
         let fate = Fate::Unknown;
         let record =
@@ -81,7 +99,15 @@ impl Ledger {
                     waiting[turned_away].refused = true;
                 }
             }
-            Event::Delivered { .. } | Event::Changed { .. } => {}
+            Event::Delivered { delivery, received_at } => {
+                self.played.pushes.hear(delivery, self.clock.map_or(0, |clock| clock.read_us(received_at)));
+            }
+            Event::Changed { key, sight, received_at } => {
+                let at_us = self.clock.map_or(0, |clock| clock.read_us(received_at));
+                if let Some(&(_, watch)) = self.sessions[place].watches.iter().find(|(it, _)| *it == key) {
+                    self.played.pushes.see(watch, sight, at_us);
+                }
+            }
             Event::Resumed { node } => {
                 let now_us = self.clock.map_or(0, |clock| clock.now_us());
                 self.sessions[place].itinerary.nodes.push((now_us, nodes[node]));

@@ -7,6 +7,7 @@
 mod clock;
 mod crowd;
 mod ledger;
+mod pushes;
 pub mod workers;
 
 use std::ops::{Add, Range};
@@ -19,9 +20,10 @@ use tidefall::Size;
 
 pub use clock::{Clock, unix_us};
 pub use crowd::Crowd;
+pub use pushes::{Pushes, Watch};
 
 use crate::history::History;
-use crate::traffic::{Generator, Plan, Traffic, play_per_s, trace};
+use crate::traffic::{Generator, Plan, Scenario, Traffic, play_per_s, trace};
 
 /// What is to be played.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,6 +53,12 @@ impl Script {
             }
             Script::Trace { size, .. } => play_per_s(*size, true),
         }
+    }
+
+    /// Those who watch the boss, if this is a script in which players watch and listen.
+    pub fn raiders(&self) -> Result<Option<Vec<u32>>> {
+        let Script::Scenario(plan @ Plan { scenario: Scenario::Crowd, .. }) = self else { return Ok(None) };
+        Ok(Some(Generator::new(plan.clone())?.raiders().to_vec()))
     }
 
     pub fn traffic(&self) -> Result<Traffic> {
@@ -147,6 +155,7 @@ pub struct Played {
     pub sessions: Vec<Itinerary>,
     /// How many processes kept the time.
     pub clocks: u32,
+    pub pushes: Pushes,
 }
 
 impl Played {
@@ -155,6 +164,7 @@ impl Played {
         self.resumes += other.resumes;
         self.sessions.extend(other.sessions);
         self.clocks += other.clocks;
+        self.pushes.absorb(other.pushes);
     }
 }
 

@@ -1,5 +1,6 @@
 //! The result of a run: JSON for programs, and a summary for people.
 
+mod reach;
 mod recovery;
 mod settling;
 mod summary;
@@ -13,6 +14,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use sysinfo::{CpuRefreshKind, MemoryRefreshKind, RefreshKind, System};
 
+pub use reach::Reach;
 pub use recovery::{Fault, Recovery};
 pub use timing::{Timing, is_slow};
 
@@ -35,6 +37,8 @@ pub struct Report {
     /// How often a session moved to a new connection.
     pub resumes: u64,
     pub recovery: Option<Recovery>,
+    /// Only if players watched.
+    pub to_watchers: Option<Reach>,
     pub nodes: Vec<NodeLoad>,
     /// Those that the players ran on.
     pub machines: Vec<Machine>,

@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use indicatif::{HumanBytes, HumanCount};
 
 use super::timing::{FOREVER_MS, Figures};
-use super::{Cost, Recovery, Report, Setup, Verdict};
+use super::{Cost, Reach, Recovery, Report, Setup, Verdict};
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -36,6 +36,7 @@ impl Display for Report {
         let worst_ms = timing.windows.iter().map(|window| window.figures.wait.p99_ms).fold(0.0, f64::max);
         let within = if timing.within_tick { "yes" } else { "NO" };
         line(f, "within the tick", format_args!("{within}: p99 is {} ms in the worst 10 s", ms(worst_ms)))?;
+        self.to_watchers.iter().try_for_each(|reach| reach.fmt(f))?;
         self.recovery.iter().try_for_each(|recovery| recovery.fmt(f))?;
         write!(f, "{}", self.verdict)
     }
@@ -98,6 +99,23 @@ impl Display for Setup {
             "Tidefall, {scenario}: {players} players, {seconds:.0} s timed after {warm_up_s:.0} s of warm-up"
         )?;
         self.seed.map_or(Ok(()), |seed| write!(f, ", seed {seed}"))
+    }
+}
+
+impl Display for Reach {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        for (name, it) in
+            [("ship to watcher", &self.ships), ("boss to watchers", &self.boss), ("chat", &self.messages)]
+        {
+            let [p50, p99, max] = [it.delay.p50_ms, it.delay.p99_ms, it.delay.max_ms].map(ms);
+            line(f, name, format_args!("p50 {p50}, p99 {p99}, max {max} ms, of {}", HumanCount(it.pairs)))?;
+        }
+        if self.messages_missed > 0 {
+            line(f, "", format_args!("{} messages were lost in gaps", HumanCount(self.messages_missed)))?;
+        }
+        let (within, per_s) =
+            (if self.within_100_ms { "yes" } else { "NO" }, HumanCount(self.values_per_s as u64));
+        line(f, "seen within 100 ms", format_args!("{within}: watchers got {per_s} values a second"))
     }
 }
 

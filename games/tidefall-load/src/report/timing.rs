@@ -206,7 +206,7 @@ impl Tally {
 }
 
 /// Durations in microseconds, to three digits.
-struct Spread(Histogram<u64>);
+pub(super) struct Spread(Histogram<u64>);
 
 impl Default for Spread {
     fn default() -> Spread {
@@ -215,11 +215,11 @@ impl Default for Spread {
 }
 
 impl Spread {
-    fn add(&mut self, duration_us: u64) {
+    pub fn add(&mut self, duration_us: u64) {
         self.0.record(duration_us).expect("the histogram grows as needed");
     }
 
-    fn finish(self) -> Percentiles {
+    pub fn finish(self) -> Percentiles {
         let ms = |quantile| (self.0.value_at_quantile(quantile) as f64 / 1e3).min(FOREVER_MS);
         Percentiles { p50_ms: ms(0.5), p99_ms: ms(0.99), p999_ms: ms(0.999), max_ms: ms(1.0) }
     }

@@ -25,6 +25,8 @@ pub enum Scenario {
     Thrash,
     /// Nothing but trade between random players: no locality at all
     Uniform,
+    /// Peak, while everybody watches their ship and chats, and the raiders watch the boss
+    Crowd,
     /// Peak, while crowds move from one boss, lot or vault to the next
     Roaming,
     /// Peak, while eight players' ships and packs, and two sectors, are needed together

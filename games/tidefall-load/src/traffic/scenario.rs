@@ -24,6 +24,7 @@ use crate::task::Task;
 const TASKS_PER_PLAYER_PER_S: f64 = 5.0;
 const PLAYERS_PER_RAIDER: u32 = 60;
 const HITS_PER_RAIDER_PER_S: f64 = 6.0;
+const SAYS_PER_PLAYER_PER_S: f64 = 1.0 / 60.0;
 /// The shares of all tasks but `hit_boss`, in percent.
 const EVERYDAY_PERCENT: u32 = 98;
 const THRASHED_VAULTS: usize = 50;
@@ -43,6 +44,7 @@ enum Source {
     Trade,
     Storm,
     Hammer,
+    Chat,
     Untidy(Storm),
 }
 
@@ -130,6 +132,10 @@ impl Generator {
         })
     }
 
+    pub fn raiders(&self) -> &[u32] {
+        &self.raiders
+    }
+
     fn sender(&mut self, source: Source) -> u32 {
         let rng = &mut self.rng;
         match source {
@@ -140,7 +146,7 @@ impl Generator {
         }
     }
 
-    fn task(&mut self, source: Source, me: u32) -> Task {
+    fn task(&mut self, source: Source, me: u32, due_us: u64) -> Task {
         let rng = &mut self.rng;
         let close = |lot| Task::CloseLot { lot, after_ms: SETTLE_AFTER_MS };
         match (source, self.plan.scenario) {
@@ -157,6 +163,8 @@ impl Generator {
                 close(*self.lots.less_popular_half().choose(rng).expect("there are lots"))
             }
             (Source::Untidy(_), _) => unreachable!("an untidy storm draws a task with its sender"),
+            // Those who hear it can then tell how long it took.
+            (Source::Chat, _) => Task::Say { text: due_us.to_string().into() },
             (Source::Hammer, _) => close(self.lots.most_popular()),
             (Source::Trade, _) => {
                 Task::Buy { seller: other(me, self.plan.size.players, rng), price: rng.random_range(1..=100) }
@@ -244,10 +252,10 @@ impl Iterator for Generator {
         let player = self.sender(source);
         let storm = source == Source::Storm;
         if std::mem::replace(&mut self.has_sailed[player as usize], true) {
-            return Some(Arrival { due_us, player, task: self.task(source, player), storm });
+            return Some(Arrival { due_us, player, task: self.task(source, player, due_us), storm });
         }
         if source != Source::Everyday {
-            self.held = Some(Arrival { due_us, player, task: self.task(source, player), storm });
+            self.held = Some(Arrival { due_us, player, task: self.task(source, player, due_us), storm });
         }
         Some(self.first_sail(due_us, player))
     }
@@ -282,6 +290,9 @@ fn streams(plan: &Plan, raiders: usize, rng: &mut impl Rng) -> Vec<Stream> {
         stream(Source::Retune, 1.0, -0.5 * second..end),
         stream(Source::Closing, 0.1, -5.0 * second..end),
     ];
+    if plan.scenario == Scenario::Crowd {
+        streams.push(stream(Source::Chat, SAYS_PER_PLAYER_PER_S * f64::from(plan.size.players), 0.0..end));
+    }
     if plan.scenario.has_bursts() {
         let extra = stream(Source::Everyday, everyday_per_s * (RATE_IN_A_BURST - steady), 0.0..end);
         let next_us = rng.random_range(LULL_US);

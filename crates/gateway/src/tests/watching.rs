@@ -1,0 +1,211 @@
+//! Watchers of one object at one gateway, with the test in the place of the cells.
+
+use std::collections::BTreeMap;
+
+use unzoned_api::host::ViewId;
+use unzoned_api::{Bytes, Key};
+use unzoned_cell::CellId;
+use unzoned_cell::feed::{Content, Order, Push, Round, SubscriptionId, Update, Verdict};
+use unzoned_cell::request::{Outcome, Request, Response, SESSION_KIND, Work};
+use unzoned_protocol::{ClientMessage, ServerMessage};
+
+use super::{at_ms, gateway};
+use crate::{Config, ConnectionId, Gateway, Output, ToClient};
+
+/// Its home is cell 0.
+const BOSS: &str = "boss/~0.1";
+
+struct Scene {
+    gateway: Gateway,
+    now_ms: u64,
+    feeds: BTreeMap<u32, Feed>,
+}
+
+/// A cell's side.
+#[derive(Default)]
+struct Feed {
+    name: u64,
+    pushes: u64,
+    taken: Round,
+    subscriptions: BTreeMap<SubscriptionId, Round>,
+}
+
+impl Scene {
+    /// Each of these connections logs in, and watches the boss without waiting.
+    fn new(watchers: u64, config: Config) -> Scene {
+        let mut scene = Scene { gateway: gateway(config), now_ms: 1000, feeds: BTreeMap::new() };
+        (1..=watchers).for_each(|id| scene.join(id));
+        assert_eq!(scene.settle(), "");
+        scene
+    }
+
+    fn join(&mut self, id: u64) {
+        self.gateway.handle_connected(at_ms(self.now_ms), ConnectionId(id));
+        self.say(id, ClientMessage::Open { token: format!("dev:{id}") });
+        self.say(id, ClientMessage::Watch { key: BOSS.into() });
+    }
+
+    fn say(&mut self, id: u64, message: ClientMessage) {
+        self.gateway.handle_message(at_ms(self.now_ms), ConnectionId(id), message);
+    }
+
+    fn respond(&mut self, cell: u32, connection: u64, ticket: u32, outcome: Outcome) {
+        let response = Response { connection, ticket, session_at: CellId(cell), outcome };
+        self.gateway.handle_responses(at_ms(self.now_ms), vec![response]);
+    }
+
+    /// Allows everything, takes all orders, and returns what watchers were sent, such as `1:7 2:7`.
+    fn settle(&mut self) -> String {
+        while let requests @ [_, ..] = &self.gateway.take_requests(at_ms(self.now_ms))[..] {
+            requests.iter().cloned().for_each(|(cell, request)| self.serve(cell.0, request));
+        }
+        let mut output = Output::default();
+        self.gateway.poll(at_ms(self.now_ms), &mut output);
+        let said = output.clients.into_iter().filter_map(|(ConnectionId(id), said)| match said {
+            ToClient::Message(ServerMessage::Changed { value, .. }) => Some(format!("{id}:{}", value?[0])),
+            ToClient::Message(ServerMessage::WatchEnded { code, .. }) => Some(format!("{id}:{code}")),
+            _ => None,
+        });
+        Vec::from_iter(said).join(" ")
+    }
+
+    fn serve(&mut self, cell: u32, Request { connection, ticket, work, .. }: Request) {
+        let outcome = match work {
+            Work::Watch { .. } => Outcome::Verdict(Verdict::Allowed { view: ViewId(0), may_lapse: false }),
+            Work::Orders(orders) => {
+                let feed = self.feeds.entry(cell).or_default();
+                if feed.name != connection.number {
+                    *feed = Feed { name: connection.number, ..Feed::default() };
+                }
+                feed.taken = orders.round;
+                for order in orders.orders {
+                    match order {
+                        Order::Subscribe { id, .. } => feed.subscriptions.insert(id, orders.round),
+                        Order::Cancel(id) => feed.subscriptions.remove(&id),
+                    };
+                }
+                return self.push(cell, Vec::new());
+            }
+            _ => Outcome::Opened {
+                session: Key::new(SESSION_KIND, "~0.1"),
+                epoch: 1,
+                next: 1,
+                heartbeat: None,
+            },
+        };
+        self.respond(cell, connection.number, ticket, outcome);
+    }
+
+    fn push(&mut self, cell: u32, updates: Vec<Update>) {
+        let feed = self.feeds.get_mut(&cell).unwrap();
+        feed.pushes += 1;
+        let (name, push) =
+            (feed.name, Push { incarnation: 1, number: feed.pushes, taken: feed.taken, updates });
+        self.respond(cell, name, 0, Outcome::Push(Box::new(push)));
+    }
+
+    /// An update for each of the cell's subscriptions, as it stands now.
+    fn updates(&self, cell: u32, content: Content) -> Vec<Update> {
+        let subscriptions = self.feeds[&cell].subscriptions.iter();
+        subscriptions.map(|(&id, &round)| Update { id, round, content: content.clone() }).collect()
+    }
+
+    fn show(&mut self, cell: u32, hp: u8) -> String {
+        self.push(cell, self.updates(cell, shown(hp)));
+        self.settle()
+    }
+
+    fn wait(&mut self, ms: u64) -> String {
+        self.now_ms += ms;
+        self.settle()
+    }
+}
+
+fn shown(hp: u8) -> Content {
+    Content::Shown(Some(Bytes::from(vec![hp])))
+}
+
+#[test]
+fn five_thousand_watchers_share_one_subscription_which_ends_with_the_last_of_them() {
+    let mut scene = Scene::new(5000, Config::default());
+    assert_eq!(scene.feeds[&0].subscriptions.len(), 1);
+    assert_eq!(scene.show(0, 9).split(' ').count(), 5000);
+    (2..=5000).for_each(|id| scene.gateway.handle_disconnected(at_ms(1000), ConnectionId(id)));
+    scene.wait(50);
+    assert_eq!(scene.show(0, 8), "1:8");
+    scene.say(1, ClientMessage::Unwatch { key: BOSS.into() });
+    scene.settle();
+    assert_eq!((scene.feeds[&0].subscriptions.len(), scene.gateway.status().watches), (0, 0));
+}
+
+#[test]
+fn values_that_come_together_leave_a_tick_apart_and_one_that_looks_the_same_not_at_all() {
+    let mut scene = Scene::new(1, Config::default());
+    assert_eq!([9, 8, 7].map(|hp| scene.show(0, hp)), ["1:9", "", ""]);
+    assert_eq!([49, 1, 50].map(|ms| scene.wait(ms)), ["", "1:7", ""]);
+    assert_eq!(scene.show(0, 7), "");
+}
+
+#[test]
+fn a_newcomer_gets_nothing_that_was_read_before_it_came() {
+    let mut scene = Scene::new(1, Config::default());
+    scene.show(0, 9);
+    let on_its_way = scene.updates(0, shown(8));
+    scene.join(2);
+    assert_eq!(scene.wait(50), "");
+    scene.push(0, on_its_way);
+    assert_eq!(scene.settle(), "1:8");
+    assert_eq!(scene.show(0, 8), "2:8");
+}
+
+#[test]
+fn a_subscription_follows_its_object_and_ignores_what_was_sent_before_it_left() {
+    let mut scene = Scene::new(1, Config::default());
+    let stale = scene.updates(0, shown(9));
+    for (from, to) in [(0, 1), (1, 0)] {
+        scene.push(from, scene.updates(from, Content::Moved(CellId(to))));
+        scene.settle();
+    }
+    scene.push(0, stale);
+    assert_eq!(scene.settle(), "");
+    assert_eq!(scene.show(0, 7), "1:7");
+}
+
+#[test]
+fn a_lost_push_shows_at_the_next_renewal_and_the_feed_starts_again() {
+    let mut scene = Scene::new(1, Config::default());
+    let name = scene.feeds[&0].name;
+    scene.feeds.get_mut(&0).unwrap().pushes += 1;
+    scene.wait(500);
+    assert_ne!(scene.feeds[&0].name, name);
+    assert_eq!(scene.show(0, 7), "1:7");
+}
+
+#[test]
+fn a_stalled_client_holds_nobody_back_and_then_gets_the_latest() {
+    let mut scene = Scene::new(2, Config::default());
+    scene.gateway.set_stalled(at_ms(1000), ConnectionId(2), true);
+    assert_eq!([9, 8].map(|hp| scene.wait(50) + &scene.show(0, hp)), ["1:9", "1:8"]);
+    scene.gateway.set_stalled(at_ms(1100), ConnectionId(2), false);
+    assert_eq!(scene.settle(), "2:8");
+}
+
+#[test]
+fn a_connection_and_a_gateway_each_have_room_for_only_so_many_watches() {
+    let mut scene = Scene::new(2, Config { connection_watches: 2, total_watches: 3, ..Config::default() });
+    for (id, key) in [(1, "ship/1"), (1, BOSS), (1, "ship/2"), (2, "ship/2")] {
+        scene.say(id, ClientMessage::Watch { key: key.into() });
+    }
+    assert_eq!(scene.settle(), "1:too_many_watches 2:too_many_watches");
+}
+
+#[test]
+fn a_client_that_keeps_changing_its_mind_has_only_a_few_asks_under_way() {
+    let mut scene = Scene::new(1, Config::default());
+    let asks = (0..100).map(|_| {
+        scene.say(1, ClientMessage::Watch { key: BOSS.into() });
+        let requests = scene.gateway.take_requests(at_ms(1000));
+        requests.iter().filter(|(_, request)| matches!(request.work, Work::Watch { .. })).count()
+    });
+    assert_eq!(asks.sum::<usize>(), 8);
+}
