@@ -40,6 +40,8 @@ struct Health {
     silent_since: Time,
     timeouts: u32,
     probed_at: Time,
+    /// When it last answered something other than tasks, which says nothing of its queue.
+    reached_at: Time,
 }
 
 impl Cells {
@@ -99,9 +101,14 @@ impl Cells {
         }
     }
 
+    /// The cell has answered something other than tasks, so the route to it is good.
+    pub fn reached(&mut self, now: Time, cell: CellId) {
+        self.health.entry(cell).or_default().reached_at = now;
+    }
+
     /// Something other than tasks has gone unanswered since `sent_at`. It moves the route, and holds nobody back.
     pub fn doubt(&mut self, now: Time, cell: CellId, sent_at: Time) {
-        if self.health.get(&cell).is_none_or(|health| health.heard_at <= sent_at) {
+        if self.health.get(&cell).is_none_or(|health| health.heard_at.max(health.reached_at) <= sent_at) {
             self.routes.doubt(now, cell);
         }
     }

@@ -48,7 +48,6 @@ struct Feed {
     send_at: Time,
     /// The incarnation and number of the last push.
     last_push: Option<(u64, u64)>,
-    heard_at: Time,
 }
 
 impl Feeds {
@@ -132,8 +131,9 @@ impl Feeds {
         } else if number <= last {
             return Vec::new();
         }
-        (feed.last_push, feed.heard_at) = (Some((incarnation, number)), now);
+        feed.last_push = Some((incarnation, number));
         if feed.untaken.take_if(|orders| orders.round <= taken).is_some() {
+            context.cells.reached(now, cell);
             feed.send_at = now + RENEW_AFTER;
         }
         updates.retain(|&Update { id, round, ref content }| {
@@ -157,7 +157,7 @@ impl Feeds {
                 // Whatever the cell still has lapses with the feed.
                 return false;
             }
-            if feed.untaken.is_some() && feed.heard_at <= feed.sent_at {
+            if feed.untaken.is_some() {
                 context.cells.doubt(now.time, cell, feed.sent_at);
             }
             let orders = feed.untaken.get_or_insert_with(|| {

@@ -199,6 +199,7 @@ impl Gateway {
                     }
                 }
                 Outcome::Verdict(verdict) => {
+                    context.cells.reached(now.time, response.session_at);
                     self.watches.handle_verdict(now.time, (id, response.ticket), verdict, feeds, context);
                 }
                 _ => {

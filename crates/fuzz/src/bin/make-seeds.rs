@@ -131,6 +131,9 @@ fn players() {
         for tasks in tasks.chunks(6) {
             let step = |how: u8, message| [vec![how], frame(&message)].concat();
             let mut script = vec![step(b'H', open())];
+            script.extend(
+                ["ship/0", "vault/0"].map(|key| step(b'H', ClientMessage::Watch { key: key.into() })),
+            );
             script.extend((1..).zip(tasks).map(|(seq, it)| step(b'D', task(seq, it))));
             script.extend([step(b'I', resume.clone()), step(b'I', task(tasks.len() as u64, &tasks[0]))]);
             save("gateway", &script);

@@ -95,6 +95,7 @@ pub fn gateway(input: &[u8]) -> bool {
     connections.into_iter().flatten().for_each(|id| rig.gateway.handle_disconnected(rig.now, id));
     let left = rig.gateway.status();
     assert_eq!((left.connections, left.sessions, left.tasks, left.task_bytes), (0, 0, 0, 0));
+    assert_eq!(left.watches, 0);
 
     let mut committed = false;
     for (_, said) in &rig.said {
