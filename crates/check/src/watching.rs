@@ -19,6 +19,7 @@ pub struct Watch {
 /// One `changed`.
 #[derive(Clone, Debug)]
 pub struct Sight {
+    pub node: u16,
     /// When it left the node.
     pub left: Micros,
     /// When the client had it.
@@ -29,6 +30,7 @@ pub struct Sight {
 /// The history need not be finished.
 pub fn check(history: &History, watches: &[Watch], tick: Micros) -> Result<(), Anomaly> {
     let (mut lists, known) = (Lists::of(history)?.0, lengths_known(history, watches));
+    let began: BTreeMap<_, _> = history.tasks.iter().map(|task| (task.mark, task.began())).collect();
     for Watch { key, sent, sights } in watches {
         let broken = |sight: &Sight, how: String| {
             let (length, at) = (sight.read.end(), sight.at);
@@ -44,6 +46,12 @@ pub fn check(history: &History, watches: &[Watch], tick: Micros) -> Result<(), A
             least = sight.read.end();
             if let Some(last) = sights[..number].last().filter(|last| sight.left - last.left < tick) {
                 return broken(sight, format!("only {} µs after the last time", sight.left - last.left));
+            }
+            // A task that is lost is sent again, and often lands in the same place, so the lists alone say little.
+            let newest = sight.read.marks.last().and_then(|mark| began.get(mark)).copied().unwrap_or(0);
+            let mut splits = history.splits.iter().filter(|split| split.minority.contains(&sight.node));
+            if let Some(split) = splits.find(|split| split.from < newest && sight.at < split.until) {
+                return broken(sight, format!("with a task that cannot have committed during {split:?}"));
             }
             for (position, &mark) in (sight.read.skipped..).zip(&sight.read.marks) {
                 let other = *lists.entry(key).or_default().entry(position).or_insert(mark);

@@ -68,6 +68,7 @@ impl Watches {
         });
         let place = self.places.get(&(id, name.into())).unwrap_or_else(|| panic!("nobody asked for {key}"));
         self.all[*place].sights.push(Sight {
+            node: line.node.0,
             left,
             at: env.now,
             read: Read { key: name.into(), skipped, marks },
@@ -80,7 +81,7 @@ impl World {
         // A tick is measured by its node's clock, which may run fast.
         let fastest = if self.cluster.setup.temper.has(Menace::Clock) { FASTEST_PACE } else { TRUE_PACE };
         let tick = unzoned_cell::feed::TICK.as_micros() as Micros * TRUE_PACE / fastest - 1;
-        let (history, watches) = (&self.record.history, &self.record.watches.all);
+        let (history, watches) = (&self.history(), &self.record.watches.all);
         let lasting = || if is_audited { watching::check_lasting(history, watches) } else { Ok(()) };
         if let Err(anomaly) = watching::check(history, watches, tick).and_then(|()| lasting()) {
             panic!("{anomaly}");
@@ -89,6 +90,10 @@ impl World {
 
     /// Waits until all watches show the latest. It writes nothing, since a write would repair a missed push.
     pub(crate) fn await_watchers(&mut self) {
+        self.run_while(10 * MS, |world| {
+            let is_leaving = world.players.iter().any(|it| it.is_logging_out() && !it.watched.is_empty());
+            is_leaving.then(|| "a watcher is still logging out".into())
+        });
         let watchers: Vec<usize> =
             (0..self.players.len()).filter(|&it| !self.players[it].watched.is_empty()).collect();
         if watchers.is_empty() {
