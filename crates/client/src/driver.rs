@@ -278,10 +278,10 @@ impl Driver {
     fn act(&mut self, cx: &Context<'_>, now: Duration, action: Action) -> Result<(), Error> {
         match action {
             Action::Connect => {
-                let Options { urls, encoding, bind, lookout, .. } = &self.shared.options;
+                let Options { urls, encoding, bind, lookout, trust, .. } = &self.shared.options;
                 let others = (1..urls.len()).map(|step| (self.node + step) % urls.len());
                 self.node = others.min_by_key(|&node| lookout.avoids(&urls[node])).unwrap_or(self.node);
-                let link = Box::pin(Link::connect(urls[self.node].clone(), *encoding, *bind));
+                let link = Box::pin(Link::connect(urls[self.node].clone(), *encoding, *bind, trust.clone()));
                 self.visit = Some(lookout.visit(&urls[self.node], cx.waker()));
                 self.wire = Wire::Connecting { link, since: now };
             }

@@ -23,6 +23,7 @@ mod listening;
 mod lookout;
 mod options;
 pub mod session;
+mod trust;
 mod watch;
 
 pub use call::{Answer, Call, Rejection, Reply};
@@ -31,5 +32,6 @@ pub use error::Error;
 pub use listening::{Since, decode_body};
 pub use lookout::Lookout;
 pub use options::{Options, Timeouts};
+pub use trust::Trust;
 pub use unzoned_protocol::{Cursors, Delivery, Encoding, Seq};
 pub use watch::{Sight, Watch};

@@ -6,13 +6,17 @@ use std::task::{Context, Poll, ready};
 
 use futures_util::{SinkExt, StreamExt};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::handshake::client::Request;
 use tokio_tungstenite::tungstenite::http::HeaderValue;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
+use tokio_util::either::Either;
 use unzoned_protocol::{ClientMessage, Encoding, ServerMessage};
+
+use crate::Trust;
 
 /// The library's default is 128 KiB, which 50,000 sessions cannot afford. Larger messages still fit.
 const BUFFER_BYTES: usize = 2048;
@@ -20,7 +24,7 @@ const BUFFER_BYTES: usize = 2048;
 pub(crate) type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 pub(crate) struct Link {
-    socket: WebSocketStream<TcpStream>,
+    socket: WebSocketStream<Either<TcpStream, Box<TlsStream<TcpStream>>>>,
     encoding: Encoding,
     unsent: VecDeque<Message>,
     is_flushed: bool,
@@ -30,26 +34,42 @@ pub(crate) struct Link {
 
 /// The handshake for this URL, or what is wrong with the URL.
 pub(crate) fn request(url: &str, encoding: Encoding) -> Result<Request, String> {
-    let request = url.into_client_request().ok().filter(|request| request.uri().scheme_str() == Some("ws"));
+    let request = url
+        .into_client_request()
+        .ok()
+        .filter(|request| matches!(request.uri().scheme_str(), Some("ws" | "wss")));
     let mut request = request.ok_or_else(|| format!("`{url}` is not a URL like ws://127.0.0.1:7001/play"))?;
     request.headers_mut().insert("Sec-WebSocket-Protocol", HeaderValue::from_static(encoding.subprotocol()));
     Ok(request)
 }
 
 impl Link {
-    pub async fn connect(url: String, encoding: Encoding, bind: Option<IpAddr>) -> Result<Link, Failure> {
+    pub async fn connect(
+        url: String,
+        encoding: Encoding,
+        bind: Option<IpAddr>,
+        trust: Trust,
+    ) -> Result<Link, Failure> {
         let request = request(&url, encoding)?;
         let host = request.uri().host().unwrap_or_default().trim_matches(['[', ']']);
+        let is_secure = request.uri().scheme_str() == Some("wss");
+        let port = request.uri().port_u16().unwrap_or(if is_secure { 443 } else { 80 });
         let mut stream = Err(Failure::from(format!("{host} has no address")));
-        for address in lookup_host((host, request.uri().port_u16().unwrap_or(80))).await? {
+        for address in lookup_host((host, port)).await? {
             stream = dial(address, bind).await;
             if stream.is_ok() {
                 break;
             }
         }
+        let stream = match is_secure {
+            true => Either::Right(Box::new(
+                Box::pin(trust.connector().connect(host.to_owned().try_into()?, stream?)).await?,
+            )),
+            false => Either::Left(stream?),
+        };
         let config =
             WebSocketConfig::default().read_buffer_size(BUFFER_BYTES).write_buffer_size(BUFFER_BYTES);
-        let (socket, _) = client_async_with_config(request, stream?, Some(config)).await?;
+        let (socket, _) = client_async_with_config(request, stream, Some(config)).await?;
         Ok(Link { socket, encoding, unsent: VecDeque::new(), is_flushed: true, is_drained: false })
     }
 
@@ -84,8 +104,10 @@ impl Link {
     }
 
     fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<Option<Result<Message, Error>>> {
-        if self.is_drained {
-            ready!(self.socket.get_ref().poll_read_ready(cx))?;
+        if self.is_drained
+            && let Either::Left(plain) = self.socket.get_ref()
+        {
+            ready!(plain.poll_read_ready(cx))?;
         }
         let frame = self.socket.poll_next_unpin(cx);
         self.is_drained = frame.is_pending();

@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use unzoned_protocol::Encoding;
 
-use crate::{Lookout, Since};
+use crate::{Lookout, Since, Trust};
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Nodes, as `ws://host:port/play`. They are tried in turn from the first, so rotate or shuffle the
-    /// list to spread many clients.
+    /// Nodes, as `ws://host:port/play` or `wss://`. They are tried in turn from the first, so rotate or
+    /// shuffle the list to spread many clients.
     pub urls: Vec<String>,
     pub token: String,
+    pub trust: Trust,
     pub encoding: Encoding,
     /// Asks for the account's messages, which come as [`Event::Delivered`](crate::Event::Delivered).
     pub listen: Option<Since>,
@@ -32,6 +33,7 @@ impl Options {
         Options {
             urls: urls.into_iter().map(Into::into).collect(),
             token: token.into(),
+            trust: Trust::default(),
             encoding: Encoding::default(),
             listen: None,
             bind: None,

@@ -29,6 +29,7 @@ pub const TARGETS: &[Target] = &[
     target("websocket", players::websocket),
     target("frames", players::frames),
     Target { memory_mib: 256, mutations: 1000, ..target("gateway", players::gateway) },
+    Target { mutations: 2000, ..target("token", players::token) },
     target("client", players::client),
     target("arguments", targets::handlers::arguments),
     target("objects", targets::handlers::objects),

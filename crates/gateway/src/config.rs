@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Rate;
+
 /// The defaults suit a data centre. Tests shrink them to reach rare paths sooner.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -20,6 +22,8 @@ pub struct Config {
     pub unreachable_after: Duration,
     /// How often the session of an idle connection is touched. Keep it well under the cells' `session_ttl`.
     pub keep_alive: Duration,
+    /// A player's connection gets `busy` for new tasks beyond this. An operator's does not.
+    pub task_rate: Option<Rate>,
     /// The most tasks in one request.
     pub request_tasks: usize,
     /// A request takes no more tasks once it has this many bytes.
@@ -54,6 +58,7 @@ impl Default for Config {
             answer_deadline: Duration::from_secs(8),
             unreachable_after: Duration::from_millis(1500),
             keep_alive: Duration::from_secs(600),
+            task_rate: None,
             request_tasks: 256,
             request_bytes: 256 << 10,
             connection_tasks: 1024,

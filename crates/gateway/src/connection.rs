@@ -18,7 +18,7 @@ use crate::line::{Fate, Line};
 use crate::pause::RETRY_AFTER;
 use crate::session::Session;
 use crate::watches::Asker;
-use crate::{Config, ConnectionId, Event, ToClient};
+use crate::{Config, ConnectionId, Event, Pace, Refusal, ToClient, Verdict};
 
 /// How many small tasks are held for a client that sends them without waiting for `opened`.
 const EARLY_TASKS: usize = 64;
@@ -41,7 +41,8 @@ enum Phase {
     },
     /// In a game with hooks a new session is first made and then resumed, so `is_new` may go with `resumes`.
     Opening {
-        identity: Identity,
+        /// `None` while the token is being checked.
+        identity: Option<Identity>,
         resumes: Option<Key>,
         is_new: bool,
         early: Vec<Task>,
@@ -150,8 +151,20 @@ impl Connection {
             let message = "this connection has its session already; use a new connection for another";
             return context.error(self.id, code::ALREADY_OPEN, message);
         }
-        match context.authenticator.authenticate(token) {
-            Err(why) => self.close(code::BAD_TOKEN, why, context),
+        self.phase = Phase::Opening { identity: None, is_new: resumes.is_none(), resumes, early: Vec::new() };
+        if let Some(verdict) = context.authenticator.authenticate(self.id, token) {
+            self.handle_verdict(now, verdict, context);
+        }
+    }
+
+    pub fn handle_verdict(&mut self, now: Now, verdict: Verdict, context: &mut Context) {
+        let Phase::Opening { identity: identity @ None, .. } = &mut self.phase else { return };
+        match verdict {
+            Err(Refusal::BadToken(why)) => {
+                context.counters.count(Event::TokensRefused);
+                self.close(code::BAD_TOKEN, why, context);
+            }
+            Err(Refusal::NotNow(why)) => self.close(code::UNAVAILABLE, why, context),
             Ok(_) if !context.cells.layout().opened => {
                 self.close(
                     code::UNAVAILABLE,
@@ -159,11 +172,9 @@ impl Connection {
                     context,
                 );
             }
-            Ok(identity) => {
-                self.account = identity.account.clone();
-                self.phase =
-                    Phase::Opening { identity, is_new: resumes.is_none(), resumes, early: Vec::new() };
-                self.flight = Some(Flight::new(now.time, now.wall_us));
+            Ok(proven) => {
+                self.account = proven.account.clone();
+                (*identity, self.flight) = (Some(proven), Some(Flight::new(now.time, now.wall_us)));
             }
         }
     }
@@ -210,8 +221,16 @@ impl Connection {
         match outcome {
             Outcome::Opened { session: key, epoch, next, heartbeat } => {
                 let (line, keep_alive_at) = (Line::new(next), now.time);
-                let mut session =
-                    Session { key, epoch, at: session_at, line, keep_alive_at, heartbeat, is_leaving: false };
+                let mut session = Session {
+                    key,
+                    epoch,
+                    at: session_at,
+                    line,
+                    keep_alive_at,
+                    heartbeat,
+                    is_leaving: false,
+                    pace: None,
+                };
                 session.touch(now.time, &context.config);
                 self.opened(now, session, next, context);
             }
@@ -265,9 +284,10 @@ impl Connection {
         (self.phase, self.flight) = (Phase::Closed(None), None);
     }
 
-    fn opened(&mut self, now: Now, session: Session, next: Seq, context: &mut Context) {
+    fn opened(&mut self, now: Now, mut session: Session, next: Seq, context: &mut Context) {
         match &mut self.phase {
-            Phase::Opening { is_new, early, .. } => {
+            Phase::Opening { identity: Some(identity), is_new, early, .. } => {
+                session.pace = (!identity.operator).then(Pace::default);
                 context.counters.count(if *is_new { Event::SessionsOpened } else { Event::SessionsResumed });
                 context.say(self.id, ServerMessage::Opened { session: session.key.name().into(), next });
                 let early = std::mem::take(early);
@@ -384,11 +404,11 @@ impl Connection {
             flight.timeouts += 1;
         }
         let (cell, work) = match &mut self.phase {
-            Phase::Opening { identity, resumes: None, .. } => {
+            Phase::Opening { identity: Some(identity), resumes: None, .. } => {
                 let failed = flight.last().map(|last| last.cell);
                 (context.cells.for_new_session(now, failed), Work::Open { identity: identity.clone() })
             }
-            Phase::Opening { identity, resumes: Some(key), .. } => (
+            Phase::Opening { identity: Some(identity), resumes: Some(key), .. } => (
                 context.cells.layout().home(key),
                 Work::Resume { identity: identity.clone(), session: key.clone() },
             ),
@@ -401,7 +421,7 @@ impl Connection {
                     session.work(),
                 )
             }
-            Phase::New { .. } | Phase::Closed(_) => {
+            Phase::New { .. } | Phase::Opening { identity: None, .. } | Phase::Closed(_) => {
                 unreachable!("only a connection that has logged in has a flight")
             }
         };

@@ -179,6 +179,11 @@ impl Gateway {
         connection.refuse_unread(task, is_late, &mut self.context)
     }
 
+    /// The authenticator has made up its mind about a connection's token.
+    pub fn handle_verdict(&mut self, now: Now, id: ConnectionId, verdict: crate::Verdict) {
+        self.with(now, id, |connection, context| connection.handle_verdict(now, verdict, context));
+    }
+
     /// The client sent a frame that could not be decoded.
     pub fn handle_malformed(&mut self, now: Now, id: ConnectionId, malformed: Malformed) {
         self.with(now, id, |connection, context| connection.handle_malformed(malformed, context));

@@ -10,7 +10,7 @@ use unzoned_protocol::{Numbers, ServerMessage, code};
 
 use crate::context::Context;
 use crate::line::{Fate, Line, Standing};
-use crate::{Config, ConnectionId, Event};
+use crate::{Config, ConnectionId, Event, Pace};
 
 pub(crate) struct Session {
     pub key: Key,
@@ -23,6 +23,8 @@ pub(crate) struct Session {
     pub heartbeat: Option<Duration>,
     /// The client has sent `logout`, which goes once the line is empty.
     pub is_leaving: bool,
+    /// `None` for an operator.
+    pub pace: Option<Pace>,
 }
 
 impl Session {
@@ -43,9 +45,10 @@ impl Session {
             Standing::OutOfTurn => Some(Event::BusyOutOfTurn),
             // Fetching an old answer adds no work to speak of, and refusing it would put answers out of order.
             Standing::Finished => self.lacks_room(context),
-            Standing::Next => {
-                self.lacks_room(context).or_else(|| self.must_wait(now.time, is_stalled, context))
-            }
+            Standing::Next => self
+                .lacks_room(context)
+                .or_else(|| self.must_wait(now.time, is_stalled, context))
+                .or_else(|| self.is_too_fast(now.time, &context.config)),
         };
         match refusal {
             Some(reason) => context.busy(id, seq, reason),
@@ -83,6 +86,11 @@ impl Session {
         }
         // As with the limit on tasks, a connection may hold no more than is left free.
         (context.load.bytes + self.line.bytes() >= config.total_bytes).then_some(Event::BusyOverloaded)
+    }
+
+    fn is_too_fast(&mut self, now: Time, config: &Config) -> Option<Event> {
+        let rate = config.task_rate?;
+        (!self.pace.as_mut()?.admit(now, rate)).then_some(Event::BusyTooFast)
     }
 
     fn must_wait(&mut self, now: Time, is_stalled: bool, context: &mut Context) -> Option<Event> {

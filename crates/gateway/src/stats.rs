@@ -10,6 +10,7 @@ pub enum Event {
     Connections,
     SessionsOpened,
     SessionsResumed,
+    TokensRefused,
     TasksAdmitted,
     /// A final answer went to a client.
     TasksAnswered,
@@ -19,6 +20,8 @@ pub enum Event {
     BusyOverloaded,
     /// `busy`, because the connection was at its own limit.
     BusyConnectionFull,
+    /// `busy`, because the player was over its rate of tasks.
+    BusyTooFast,
     /// `busy`, because an earlier task was missing or had been refused.
     BusyOutOfTurn,
     /// `busy`, because the task had waited too long to be read.

@@ -8,14 +8,20 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Args, Command, FromArgMatches, value_parser};
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use unzoned_control::Policy;
+use unzoned_gateway::Rate;
 use unzoned_store::Identity;
 
 use crate::memory::{Budget, LogShare};
 
 const WORLD: &str = "A new world (read only when it is made)";
+const LOGIN: &str = "Logging in";
 const TUNING: &str = "Tuning";
+/// Proxies and one's own tools come from these, with many players behind one address.
+const PRIVATE: [&str; 6] =
+    ["127.0.0.0/8", "10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "::1/128", "fc00::/7"];
 
 /// Everything that a node can be told. In TOML, each setting has its field's name.
 #[derive(Clone, Debug, PartialEq, Args, Serialize, Deserialize)]
@@ -68,6 +74,43 @@ pub struct NodeConfig {
     /// What to log, such as `debug` or `info,unzoned_cell=debug`
     #[arg(long, env = "UNZONED_LOG", default_value = "info", value_name = "FILTER")]
     pub log: String,
+
+    /// Accept tokens that are signed with a shared secret: one on each line of this file
+    #[arg(long, env = "UNZONED_TOKEN_SECRET_FILE", value_name = "FILE", help_heading = LOGIN)]
+    pub token_secret_file: Option<PathBuf>,
+    /// Accept tokens that these public keys verify, as PEM or JWKS
+    #[arg(long, env = "UNZONED_TOKEN_KEYS_FILE", value_name = "FILE", help_heading = LOGIN)]
+    pub token_keys_file: Option<PathBuf>,
+    /// What a token's `iss` must be
+    #[arg(long, env = "UNZONED_TOKEN_ISSUER", value_name = "NAME", help_heading = LOGIN)]
+    pub token_issuer: Option<String>,
+    /// What a token's `aud` must be. Without this, a token may have no `aud`
+    #[arg(long, env = "UNZONED_TOKEN_AUDIENCE", value_name = "NAME", help_heading = LOGIN)]
+    pub token_audience: Option<String>,
+    /// A token in which this claim is `true` is an operator's
+    #[arg(long, env = "UNZONED_TOKEN_OPERATOR_CLAIM", default_value = "unzoned_operator", value_name = "NAME", help_heading = LOGIN)]
+    pub token_operator_claim: String,
+    /// Serve players over TLS only, with this chain of certificates in PEM
+    #[arg(long, env = "UNZONED_TLS_CERT_FILE", value_name = "FILE", help_heading = LOGIN)]
+    pub tls_cert_file: Option<PathBuf>,
+    /// The certificate's private key, in PEM
+    #[arg(long, env = "UNZONED_TLS_KEY_FILE", value_name = "FILE", help_heading = LOGIN)]
+    pub tls_key_file: Option<PathBuf>,
+    /// A player's tasks beyond this many a second get `busy` [default: 500, or no limit with --insecure]
+    #[arg(long, env = "UNZONED_SESSION_TASKS_PER_S", value_name = "N", help_heading = LOGIN)]
+    pub session_tasks_per_s: Option<u32>,
+    /// The most connections to this node with one player's signed tokens
+    #[arg(long, env = "UNZONED_ACCOUNT_CONNECTIONS", default_value_t = 16, value_name = "N", help_heading = LOGIN)]
+    pub account_connections: u32,
+    /// The most connections to this node from one address
+    #[arg(long, env = "UNZONED_ADDRESS_CONNECTIONS", default_value_t = 512, value_name = "N", help_heading = LOGIN)]
+    pub address_connections: u32,
+    /// The most new connections a second from one address, after a first --address-connections
+    #[arg(long, env = "UNZONED_ADDRESS_LOGINS_PER_S", default_value_t = 20, value_name = "N", help_heading = LOGIN)]
+    pub address_logins_per_s: u32,
+    /// The networks whose addresses have no limits
+    #[arg(long, env = "UNZONED_UNLIMITED_FROM", default_values = PRIVATE, value_delimiter = ',', num_args = 0.., value_name = "CIDR", help_heading = LOGIN)]
+    pub unlimited_from: Vec<IpNet>,
 
     /// The world is made once this many nodes have joined [default: 3, or 1 without etcd]
     #[arg(long, env = "UNZONED_INITIAL_NODES", value_name = "N", help_heading = WORLD)]
@@ -160,6 +203,10 @@ impl NodeConfig {
             let valid = !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok();
             ensure!(valid, "--{flag} {address:?} is not an address: write it as HOST:PORT");
         }
+        ensure!(
+            self.tls_cert_file.is_some() == self.tls_key_file.is_some(),
+            "TLS needs a certificate and its key: pass both --tls-cert-file and --tls-key-file"
+        );
         ensure!(self.gather_us <= 50_000, "--gather-us is too large: make it at most 50000");
         let bytes = |size: Option<ByteSize>| size.map(|size| size.0);
         for (flag, value, least) in [
@@ -168,6 +215,10 @@ impl NodeConfig {
             ("replicas", Some(self.replicas as u64), 1),
             ("gateways", self.gateways.map(u64::from), 1),
             ("max-connections", Some(self.max_connections as u64), 1),
+            ("session-tasks-per-s", self.session_tasks_per_s.map(u64::from), 1),
+            ("account-connections", Some(self.account_connections.into()), 1),
+            ("address-connections", Some(self.address_connections.into()), 1),
+            ("address-logins-per-s", Some(self.address_logins_per_s.into()), 1),
             ("max-waiting", self.max_waiting.map(|n| n as u64), 1),
             ("handler-cpu-ms", Some(self.handler_cpu_ms), 10),
             ("handler-blocked-ms", Some(self.handler_blocked_ms), 10),
@@ -186,6 +237,17 @@ impl NodeConfig {
             );
         }
         Ok(())
+    }
+
+    /// The URL for players, of a node that they reach at `address`.
+    pub fn play_url(&self, address: impl std::fmt::Display) -> String {
+        format!("{}://{address}/play", if self.tls_cert_file.is_some() { "wss" } else { "ws" })
+    }
+
+    /// How fast one player may send tasks. A second's worth may come at once.
+    pub(crate) fn task_rate(&self) -> Option<Rate> {
+        let per_s = self.session_tasks_per_s.or((!self.insecure).then_some(500))?;
+        Some(Rate { per_s, burst: per_s })
     }
 
     pub(crate) fn budget(&self) -> Budget {

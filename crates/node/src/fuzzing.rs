@@ -7,6 +7,7 @@ use unzoned_cell::NodeId;
 use unzoned_cell::packet::Packet;
 use unzoned_control::ClusterId;
 
+use crate::login::{Rules, Tokens};
 use crate::peers::frame::{self, Kind, MAX_BODY_BYTES, Reader};
 use crate::peers::hello::{self, Call};
 use crate::players;
@@ -53,4 +54,18 @@ pub async fn player_stream(stream: &[u8]) -> bool {
 /// Reads, and then replaces, the note of which handler was running.
 pub fn breadcrumb(path: &Path) -> bool {
     Breadcrumb::open(path).is_ok_and(|(_, offence)| offence.is_some())
+}
+
+/// Reads `keys` as a file of public keys, and `token` as a player's. True if it logs in, with `secret` or those.
+pub fn token(secret: &str, keys: Option<&str>, token: &str) -> bool {
+    let tokens = Tokens::new(Some(secret), keys, Rules::default());
+    tokens.is_ok_and(|tokens| tokens.check(token).is_ok())
+}
+
+/// A token with a good signature, which a fuzzer could never guess.
+pub fn sign(secret: &str, header_and_claims: &str) -> String {
+    let key = jsonwebtoken::EncodingKey::from_secret(secret.as_bytes()).expect("the secret is not empty");
+    let signature =
+        jsonwebtoken::crypto::sign(header_and_claims.as_bytes(), &key, jsonwebtoken::Algorithm::HS256);
+    format!("{header_and_claims}.{}", signature.expect("any bytes can be signed"))
 }

@@ -18,6 +18,7 @@ mod config;
 mod folder;
 #[doc(hidden)]
 pub mod fuzzing;
+mod login;
 mod memory;
 mod node;
 mod peers;
@@ -29,6 +30,7 @@ mod runaway;
 
 pub use admin::NodeStatus;
 pub use config::{NodeArgs, NodeConfig};
+pub use login::Signer;
 pub use node::run;
 /// The allocator that a game's binary should install with `#[global_allocator]`.
 pub use tikv_jemallocator::Jemalloc as Allocator;

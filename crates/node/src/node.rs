@@ -14,13 +14,14 @@ use tracing::{error, info, warn};
 use unzoned_api::host::Logic;
 use unzoned_cell::GatewayId;
 use unzoned_control::{Backend, Control, Owner, Policy, Profile, Settings};
-use unzoned_gateway::{Authenticator, DevTokens, Gateway, NoTokens};
+use unzoned_gateway::Gateway;
 use unzoned_store::{Identity, Store};
 
 use crate::admin::{self, Admin};
 use crate::folder::Contents;
+use crate::login::{Checker, Login};
 use crate::peers::{self, Links};
-use crate::players::{self, Mailbox, Shard};
+use crate::players::{self, Door, Mailbox, Shard};
 use crate::process::{self, Fatal};
 use crate::router::Router;
 use crate::runaway::{self, Bans};
@@ -58,6 +59,7 @@ pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
 
 async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyhow::Result<()> {
     let max_files = process::raise_open_file_limit();
+    let login = Arc::new(Login::new(&config)?);
     let play_port = process::listen(config.listen, "--listen")?;
     let admin_port = process::listen(config.admin_listen, "--admin-listen")?;
     let peer_port = process::listen(config.peer_listen, "--peer-listen")?;
@@ -72,6 +74,13 @@ async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyho
     if config.insecure && !config.listen.ip().is_loopback() {
         warn!("with --insecure, whoever can reach {} can log in as anybody", config.listen);
     }
+    let takes_tokens = config.token_secret_file.is_some() || config.token_keys_file.is_some();
+    if !config.insecure && !takes_tokens {
+        warn!("nobody can log in: pass --token-secret-file or --token-keys-file");
+    } else if takes_tokens && config.tls_cert_file.is_none() && !config.listen.ip().is_loopback() {
+        warn!("tokens reach {} in the clear: pass --tls-cert-file, unless a proxy ends TLS", config.listen);
+    }
+    let url = config.play_url(&profile.play);
     let admin = Arc::new(Admin {
         name: config.name.clone(),
         board: Arc::default(),
@@ -98,19 +107,29 @@ async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyho
     admin.router.get_or_init(|| router.clone());
     let bans = Arc::new(Bans::new(cluster));
 
+    let greeters = (0..shards).map(|number| process::reactor(&format!("greeter-{number}")));
+    let greeters = greeters.collect::<Result<Vec<_>, _>>()?;
     let round = Duration::from_micros(config.gather_us);
     for (number, poll) in (0..).zip(polls) {
-        let shard =
-            Shard::new(number, gateway(&config, &control, number, shards), router.clone(), poll, round);
+        let at = usize::from(number);
+        let tokens = Checker::new(login.clone(), greeters[at].clone(), router.gateways[at].clone());
+        let shard = Shard::new(
+            number,
+            gateway(&config, &control, tokens, number, shards),
+            router.clone(),
+            poll,
+            round,
+        );
         spawn(format!("gateway-{number}"), &fatal, move || shard.run())?;
     }
     let election_timeout = config.cell(1).election_timeout;
     hand_over(peer_port, "peers-in", |port| {
         peers::serve(port, cluster, router.clone(), bans.clone(), election_timeout)
     })?;
-    let greeters = (0..shards).map(|number| process::reactor(&format!("greeter-{number}")));
-    let greeters = greeters.collect::<Result<Vec<_>, _>>()?;
-    hand_over(play_port, "door", |port| players::serve(port, router.gateways.clone(), greeters, max_files))?;
+    let (gateways, board) = (router.gateways.clone(), router.board.clone());
+    let drop_after = logic.patience().map(|patience| patience.drop_after);
+    let door = Door { gateways, greeters, login, board, max_files, drop_after };
+    hand_over(play_port, "door", |port| players::serve(port, door))?;
     let shared = replicas::Shared { config, logic, store, router, bans, fatal: fatal.clone() };
     let supervised = control.clone();
     spawn("supervisor".into(), &fatal, move || replicas::supervise(shared, &supervised))?;
@@ -119,7 +138,7 @@ async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyho
         while admin.waiting_for().is_some() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
-        info!("node {} is ready: players connect to ws://{}/play", profile.name, profile.play);
+        info!("node {} is ready: players connect to {url}", profile.name);
     });
     Err(anyhow!(control.expelled().await))
 }
@@ -155,18 +174,17 @@ async fn open_store(config: &NodeConfig, control: &Control, fatal: Fatal) -> any
     Ok(tokio::task::spawn_blocking(|| Store::open(options, move |fault| fatal.raise(fault))).await??)
 }
 
-fn gateway(config: &NodeConfig, control: &Control, shard: u16, shards: usize) -> Gateway {
+fn gateway(config: &NodeConfig, control: &Control, tokens: Checker, shard: u16, shards: usize) -> Gateway {
     let (cell, default) = (config.cell(1), unzoned_gateway::Config::default());
     let limits = unzoned_gateway::Config {
         max_connections: config.max_connections.div_ceil(shards),
+        task_rate: config.task_rate(),
         keep_alive: default.keep_alive.min(cell.session_ttl / 4),
         answer_deadline: default.answer_deadline.max(cell.task_deadline + Duration::from_secs(3)),
         ..default
     };
-    let tokens: Box<dyn Authenticator> =
-        if config.insecure { Box::new(DevTokens) } else { Box::new(NoTokens) };
     let id = GatewayId { node: control.id(), shard };
-    Gateway::new(id, limits, Arc::new(control.map().layout()), tokens, rand::random())
+    Gateway::new(id, limits, Arc::new(control.map().layout()), Box::new(tokens), rand::random())
 }
 
 /// Starts a thread whose failure stops the node.

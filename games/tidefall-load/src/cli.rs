@@ -6,6 +6,7 @@ use clap::{Args, Parser, Subcommand, value_parser};
 use unzoned_control::local::Addresses;
 
 use crate::check::Depth;
+use crate::credentials::Credentials;
 use crate::play::Share;
 use crate::traffic::Scenario;
 
@@ -15,6 +16,8 @@ use crate::traffic::Scenario;
 pub struct Cli {
     #[command(subcommand)]
     pub command: Command,
+    #[command(flatten)]
+    pub credentials: Credentials,
 }
 
 #[derive(Debug, Subcommand)]

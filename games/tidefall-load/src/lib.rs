@@ -14,6 +14,7 @@ pub mod audit;
 pub mod check;
 pub mod cli;
 pub mod commands;
+pub mod credentials;
 pub mod history;
 mod judge;
 pub mod model;

@@ -6,7 +6,8 @@ use clap::Parser;
 use tidefall_load::cli::Cli;
 
 fn main() -> ExitCode {
-    match tidefall_load::commands::execute(Cli::parse().command) {
+    let Cli { command, credentials } = Cli::parse();
+    match credentials.adopt().and_then(|()| tidefall_load::commands::execute(command)) {
         Ok(true) => ExitCode::SUCCESS,
         Ok(false) => ExitCode::FAILURE,
         Err(error) => {

@@ -6,7 +6,7 @@ use std::fs;
 use std::time::Duration;
 
 use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
+use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD};
 use protobuf::Message;
 use serde_json::{Value, json};
 use tidefall::Size;
@@ -43,6 +43,7 @@ fn main() {
     rig.disks.values().take(2).for_each(log);
     packets(rig.wiretap.take().unwrap());
     players();
+    tokens();
     answers(said);
     map();
     files();
@@ -148,6 +149,28 @@ fn players() {
         Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\
         Sec-WebSocket-Protocol: chat, unzoned.json\r\n\r\n";
     save("websocket", &[upgrade]);
+}
+
+fn tokens() {
+    let (header, claims) =
+        (json!({"alg": "HS256", "kid": "a"}), json!({"sub": "7", "exp": 4e9, "nbf": 1, "iss": "us"}));
+    let (x, y) = ("A".repeat(43), "Q".repeat(43));
+    let keys = json!({"keys": [
+        {"kty": "EC", "crv": "P-256", "x": x, "y": y, "kid": "a", "use": "sig", "alg": "ES256"},
+        {"kty": "OKP", "crv": "Ed25519", "x": x},
+        {"kty": "RSA", "n": "w".repeat(342), "e": "AQAB"},
+    ]});
+    let pem = format!("-----BEGIN PUBLIC KEY-----\nMCowBQYDK2VwAyEA{x}=\n-----END PUBLIC KEY-----\n");
+    for (algorithm, bytes, keys) in [
+        ("HS256", 32, &pem),
+        ("EdDSA", 64, &pem),
+        ("ES256", 64, &keys.to_string()),
+        ("RS256", 256, &keys.to_string()),
+    ] {
+        let forged = [json!({"alg": algorithm}).to_string(), claims.to_string(), "!".repeat(bytes)];
+        let forged = forged.map(|part| BASE64_URL_SAFE_NO_PAD.encode(part)).join(".");
+        save("token", &[forged, header.to_string(), claims.to_string(), keys.clone()]);
+    }
 }
 
 fn answers(said: Vec<ServerMessage>) {

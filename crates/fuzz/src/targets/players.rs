@@ -4,6 +4,8 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use futures_util::FutureExt;
 use serde_json::json;
 use tidefall_load::reply::Reply;
@@ -19,6 +21,20 @@ use crate::{game, parts};
 /// The HTTP upgrade, and the WebSocket's own framing.
 pub fn websocket(input: &[u8]) -> bool {
     unzoned_node::fuzzing::player_stream(input).now_or_never().expect("a slice never waits")
+}
+
+/// A token as it is, which must never log in. Then a header, claims and perhaps a file of public keys, with
+/// the token rightly signed, so that all behind the signature is reached.
+pub fn token(input: &[u8]) -> bool {
+    use unzoned_node::fuzzing::{sign, token};
+    const SECRET: &str = "a secret that no fuzzer is ever told";
+    let text = String::from_utf8_lossy;
+    let mut parts = parts(input);
+    let [forged, header, claims] = [(); 3].map(|()| parts.next().unwrap_or_default());
+    let keys = parts.next().map(text);
+    assert!(!token(SECRET, None, &text(forged)), "a forgery has logged in");
+    let signed = sign(SECRET, &[header, claims].map(|part| BASE64_URL_SAFE_NO_PAD.encode(part)).join("."));
+    token(SECRET, keys.as_deref(), &text(forged)) | token(SECRET, keys.as_deref(), &signed)
 }
 
 /// One frame, in each encoding and each direction. What decodes must survive a round trip.

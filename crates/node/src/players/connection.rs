@@ -7,16 +7,18 @@
 //! A closing connection still reads, and discards. To close a socket with unread input is to reset it,
 //! and then the client may never see the error that says why.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use mio::event::Event;
-use mio::net::TcpStream;
+use smol_str::SmolStr;
 use unzoned_cell::Time;
 use unzoned_protocol::{Encoding, MAX_FRAME_BYTES, Malformed, ServerMessage, code};
 
 use super::conduct::Conduct;
 use super::frames::{self, End, Kind, Reader};
 use super::socket::{Gone, Socket};
+use crate::login::Seat;
 
 /// A client with this much waiting for it is disconnected.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
@@ -46,15 +48,18 @@ pub struct Connection {
     stalled: Option<(Time, u64)>,
     closing_since: Option<Time>,
     pub conduct: Conduct,
+    /// What it takes of the quotas of its address and its account.
+    pub seats: (Option<Seat<IpAddr>>, Option<Seat<SmolStr>>),
     /// Whether it is in one of its shard's lists of connections to read, and in that of those to flush.
     pub to_read: bool,
     pub to_flush: bool,
 }
 
 impl Connection {
-    pub fn new(stream: TcpStream, encoding: Encoding) -> Connection {
+    pub fn new(socket: Socket, encoding: Encoding, seat: Option<Seat<IpAddr>>) -> Connection {
         Connection {
-            socket: Socket::new(stream),
+            socket,
+            seats: (seat, None),
             reader: Reader::default(),
             encoding,
             unsent: Vec::new(),
@@ -67,14 +72,14 @@ impl Connection {
     }
 
     pub fn handle_event(&mut self, now: Time, event: &Event) {
-        if !self.socket.readable {
+        if !self.socket.is_readable() {
             self.conduct.unread_since = now;
         }
         self.socket.handle_event(event);
     }
 
     pub fn is_readable(&self) -> bool {
-        self.socket.readable
+        self.socket.is_readable()
     }
 
     /// Reads at most one `buffer` full.
@@ -139,8 +144,8 @@ impl Connection {
 
     pub fn flush(&mut self, now: Time) -> Result<(), Gone> {
         self.socket.write(&mut self.unsent)?;
-        if !self.unsent.is_empty() {
-            let written = self.socket.written_bytes;
+        if !self.unsent.is_empty() || !self.socket.is_flushed() {
+            let written = self.socket.written_bytes();
             self.stalled = self.stalled.filter(|&(_, then)| then == written).or(Some((now, written)));
             return Ok(());
         }

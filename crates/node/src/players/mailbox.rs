@@ -1,14 +1,17 @@
 //! What other threads have for one gateway. They wake it only if it sleeps.
 
-use std::net::TcpStream;
 use std::sync::Arc;
 
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
+use smol_str::SmolStr;
 use unzoned_cell::Layout;
 use unzoned_cell::packet::LeaderNews;
 use unzoned_cell::request::Response;
-use unzoned_protocol::Encoding;
+use unzoned_gateway::{ConnectionId, Verdict};
+
+use super::Arrival;
+use crate::login::Seat;
 
 /// With this much waiting, responses are dropped. The gateway asks again.
 const MAX_BYTES: usize = 128 << 20;
@@ -16,7 +19,8 @@ const MAX_BYTES: usize = 128 << 20;
 const WAKER: Token = Token(0);
 
 pub enum Mail {
-    Connection(TcpStream, Encoding),
+    Connection(Arrival),
+    Verdict(ConnectionId, Verdict, Option<Seat<SmolStr>>),
     Responses(Vec<Response>),
     News(LeaderNews),
     Layout(Arc<Layout>),
@@ -43,8 +47,12 @@ impl Mailbox {
         Ok((Arc::new(Mailbox { state: Mutex::default(), waker }), poll))
     }
 
-    pub fn push_connection(&self, stream: TcpStream, encoding: Encoding) {
-        self.push(Mail::Connection(stream, encoding), None);
+    pub fn push_connection(&self, arrival: Arrival) {
+        self.push(Mail::Connection(arrival), None);
+    }
+
+    pub fn push_verdict(&self, id: ConnectionId, verdict: Verdict, seat: Option<Seat<SmolStr>>) {
+        self.push(Mail::Verdict(id, verdict, seat), None);
     }
 
     /// False if they were dropped.

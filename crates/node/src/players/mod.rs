@@ -8,6 +8,7 @@ mod shard;
 mod socket;
 
 use std::io::Write;
+use std::net::IpAddr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +19,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConnection;
 use tokio_tungstenite::accept_hdr_async_with_config;
 use tokio_tungstenite::tungstenite::Error;
 use tokio_tungstenite::tungstenite::handshake::server::{Callback, ErrorResponse, Request, Response};
@@ -29,7 +32,9 @@ use unzoned_protocol::Encoding;
 
 pub use self::mailbox::Mailbox;
 pub use self::shard::Shard;
+use crate::board::Board;
 use crate::clock::Throttle;
+use crate::login::{Excess, Login, Seat};
 use crate::process;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -43,35 +48,68 @@ const NOT_A_WEBSOCKET: &[u8] =
     This port is for players: open a WebSocket to /play.\n";
 const FULL: &[u8] =
     b"HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\n\r\nThis node is full: try another.\n";
+const NOT_TLS: &[u8] =
+    b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\r\nThis port speaks TLS: connect with wss://.\n";
+/// The first byte that a client of TLS sends.
+const TLS_HANDSHAKE: u8 = 22;
+
+pub struct Door {
+    pub gateways: Vec<Arc<Mailbox>>,
+    /// One for each gateway.
+    pub greeters: Vec<Handle>,
+    pub login: Arc<Login>,
+    pub board: Arc<Board>,
+    pub max_files: u64,
+    /// If the game has hooks: how soon it wants to know that a player's machine has vanished.
+    pub drop_after: Option<Duration>,
+}
+
+/// A connection whose handshakes are done.
+pub struct Arrival {
+    stream: std::net::TcpStream,
+    tls: Option<Box<ServerConnection>>,
+    encoding: Encoding,
+    seat: Option<Seat<IpAddr>>,
+}
 
 /// Deals new connections to the gateways in turn, for ever.
 ///
 /// This thread only accepts, and each gateway has a greeter's thread for its handshakes. When a node dies
 /// its players all come at once, and one who finds the kernel's backlog full is not heard for a second.
-pub async fn serve(
-    listener: TcpListener,
-    gateways: Vec<Arc<Mailbox>>,
-    greeters: Vec<Handle>,
-    max_files: u64,
-) {
+pub async fn serve(listener: TcpListener, door: Door) {
+    let Door { gateways, greeters, login, board, max_files, drop_after } = door;
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
     for (gateway, greeter) in gateways.into_iter().zip(greeters).cycle() {
         let permit = handshakes.clone().acquire_owned().await.expect("the semaphore is never closed");
-        let Ok(stream) = process::accept(&listener).await.0.into_std() else { continue };
+        let (stream, from) = process::accept(&listener).await;
+        let Ok(stream) = stream.into_std() else { continue };
         // A new file gets the lowest free number, so all below this one are taken.
         if stream.as_raw_fd() as u64 >= max_files {
             turn_away(&stream, max_files);
             continue;
         }
+        let Ok(seat) = login.admit(from.ip()).map_err(|excess| limit(&stream, from.ip(), excess)) else {
+            board.count("connections_limited");
+            continue;
+        };
+        let tls = login.tls();
         greeter.spawn(async move {
-            if let Ok(mut stream) = TcpStream::from_std(stream)
-                && let Ok(Some(encoding)) = timeout(HANDSHAKE_TIMEOUT, upgrade(&mut stream)).await
-                && let Ok(stream) = stream.into_std()
-            {
-                gateway.push_connection(stream, encoding);
+            if let Ok(Some(arrival)) = timeout(HANDSHAKE_TIMEOUT, greet(stream, tls, drop_after)).await {
+                gateway.push_connection(Arrival { seat, ..arrival });
             }
             drop(permit);
         });
+    }
+}
+
+/// The answer is in the clear even on a port with TLS, since the handshake is the cost to be spared.
+fn limit(mut stream: &std::net::TcpStream, address: IpAddr, excess: Excess) {
+    static COMPLAINTS: Throttle = Throttle::new();
+    let advice = excess.advice("address");
+    let answer = format!("HTTP/1.1 429 Too Many Requests\r\nconnection: close\r\n\r\n{advice}\n");
+    drop(stream.write(answer.as_bytes()));
+    if COMPLAINTS.allows() {
+        warn!(?excess, "turning away {address}: if it is a proxy of yours, add it to --unlimited-from");
     }
 }
 
@@ -87,10 +125,44 @@ fn turn_away(mut stream: &std::net::TcpStream, max_files: u64) {
 }
 
 /// A client may send no frame before it has the answer, so the bare stream can be handed on afterwards.
-async fn upgrade(stream: &mut TcpStream) -> Option<Encoding> {
+async fn greet(
+    stream: std::net::TcpStream,
+    tls: Option<TlsAcceptor>,
+    drop_after: Option<Duration>,
+) -> Option<Arrival> {
+    let mut stream = TcpStream::from_std(stream).ok()?;
     stream.set_nodelay(true).ok()?;
-    SockRef::from(&*stream).set_tcp_keepalive(&KEEPALIVE).ok()?;
-    shake_hands(stream).await
+    watch_over(&SockRef::from(&stream), drop_after).ok()?;
+    let Some(acceptor) = tls else {
+        let encoding = shake_hands(&mut stream).await?;
+        return Some(Arrival { stream: stream.into_std().ok()?, tls: None, encoding, seat: None });
+    };
+    let mut first = [0];
+    if stream.peek(&mut first).await.is_err() || first != [TLS_HANDSHAKE] {
+        // To close with the request unread would reset the connection, and lose the advice.
+        drop(stream.try_read(&mut vec![0; 4096]));
+        drop(stream.write_all(NOT_TLS).await);
+        return None;
+    }
+    // Boxed, so that a node without TLS does not make room for it in every greeting.
+    Box::pin(async {
+        let mut sealed = acceptor.accept(stream).await.ok()?;
+        let encoding = shake_hands(&mut sealed).await?;
+        let (stream, tls) = sealed.into_inner();
+        Some(Arrival { stream: stream.into_std().ok()?, tls: Some(Box::new(tls)), encoding, seat: None })
+    })
+    .await
+}
+
+/// Has the kernel end the connection once the player's machine has stopped answering.
+fn watch_over(socket: &SockRef<'_>, drop_after: Option<Duration>) -> std::io::Result<()> {
+    let Some(limit) = drop_after else { return socket.set_tcp_keepalive(&KEEPALIVE) };
+    let limit = limit.clamp(Duration::from_secs(3), Duration::from_secs(300));
+    let interval = Duration::from_secs(1).max(limit / 6);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(limit))?;
+    socket
+        .set_tcp_keepalive(&TcpKeepalive::new().with_time(limit / 3).with_interval(interval).with_retries(4))
 }
 
 pub(crate) async fn shake_hands(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Option<Encoding> {

@@ -14,10 +14,11 @@ use unzoned_cell::{Now, Time};
 use unzoned_gateway::{ConnectionId, Gateway, Output, ToClient};
 use unzoned_protocol::ServerMessage;
 
+use super::Arrival;
 use super::conduct::Lane;
 use super::connection::{Connection, Received};
 use super::mailbox::{Mail, Mailbox};
-use super::socket::Gone;
+use super::socket::{Gone, Socket};
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
 use crate::router::Router;
@@ -133,13 +134,19 @@ impl Shard {
 
     fn handle_mail(&mut self, now: Now, mail: Mail) {
         match mail {
-            Mail::Connection(stream, encoding) => {
+            Mail::Connection(Arrival { stream, tls, encoding, seat }) => {
                 self.last_id += 1;
                 let (mut stream, id) = (TcpStream::from_std(stream), ConnectionId(self.last_id));
                 let interest = Interest::READABLE | Interest::WRITABLE;
                 if self.poll.registry().register(&mut stream, Token(id.0 as usize), interest).is_ok() {
-                    self.connections.insert(id, Connection::new(stream, encoding));
+                    self.connections.insert(id, Connection::new(Socket::new(stream, tls), encoding, seat));
                     self.gateway.handle_connected(now, id);
+                }
+            }
+            Mail::Verdict(id, verdict, seat) => {
+                if let Some(connection) = self.connections.get_mut(&id) {
+                    connection.seats.1 = seat;
+                    self.gateway.handle_verdict(now, id, verdict);
                 }
             }
             Mail::Responses(responses) => self.gateway.handle_responses(now, responses),

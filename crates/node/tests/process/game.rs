@@ -3,6 +3,7 @@
 use std::hint::black_box;
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::Handlers;
@@ -10,6 +11,8 @@ use unzoned_api::prelude::*;
 
 /// Holds the settings, as JSON, when the test binary is started as a node.
 pub const SETTINGS: &str = "UNZONED_TEST_NODE";
+/// A cluster of this name has hooks.
+pub const WITH_HOOKS: &str = "hooks";
 pub const OPEN_FILES: u64 = 512;
 
 #[global_allocator]
@@ -58,6 +61,54 @@ fn recurse(depth: u64) -> u64 {
     if black_box(depth) == u64::MAX { 0 } else { black_box([recurse(depth + 1); 100])[0] }
 }
 
+#[task]
+fn echo(_tx: &mut Tx, text: String) -> Result<String> {
+    Ok(text)
+}
+
+#[task]
+fn reset(tx: &mut Tx) -> Result<()> {
+    tx.write(counter()).map(|mut counter| counter.0 = 0)
+}
+
+#[task]
+fn tick(tx: &mut Tx) -> Result<()> {
+    count().run(tx).map(drop)
+}
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Diary(Vec<String>);
+
+#[task]
+fn note(tx: &mut Tx, text: String) -> Result<()> {
+    let diary = Ref::<Diary>::named(tx.caller());
+    if !tx.exists(&diary)? {
+        tx.create(&diary, Diary(Vec::new()))?;
+    }
+    tx.write(diary).map(|mut diary| diary.0.push(text))
+}
+
+#[task]
+fn diary(tx: &mut Tx, of: Ref<Diary>) -> Result<Vec<String>> {
+    Ok(tx.try_read(of)?.map_or(Vec::new(), |diary| diary.0.clone()))
+}
+
+fn with_hooks(game: Handlers) -> Handlers {
+    let game = game.task(note).task(diary).drop_after(Duration::from_secs(6));
+    game.grace_period(Duration::from_secs(3))
+        .on_login(|tx, _| {
+            note("login".into()).run(tx)?;
+            if tx.caller() == "outlaw" { Err(reject!("you are banned")) } else { Ok(()) }
+        })
+        .on_drop(|tx, _| {
+            note("drop".into()).run(tx)?;
+            assert!(tx.caller() != "jinx");
+            Ok(())
+        })
+        .on_resume(|tx, _| note("resume".into()).run(tx))
+        .on_leave(|tx, _, why| note(format!("{why:?}")).run(tx))
+}
+
 /// Does nothing unless [`SETTINGS`] is set.
 #[test]
 #[ignore = "not a test: it is how the tests start a node"]
@@ -67,7 +118,10 @@ fn node() {
     rlimit::Resource::NOFILE.set(OPEN_FILES, OPEN_FILES).unwrap();
     let game = Handlers::default().task(count).task(shout).task(misbehave);
     let game = game.on_new_world(|tx| tx.create(counter(), Counter(0)).map(drop));
-    if let Err(error) = unzoned_node::run(serde_json::from_str(&settings).unwrap(), Arc::new(game)) {
+    let config: unzoned_node::NodeConfig = serde_json::from_str(&settings).unwrap();
+    let game = game.task(echo).operator(reset).scheduled(tick);
+    let game = if config.cluster_name == WITH_HOOKS { with_hooks(game) } else { game };
+    if let Err(error) = unzoned_node::run(config, Arc::new(game)) {
         eprintln!("{error:#}");
         std::process::exit(1);
     }

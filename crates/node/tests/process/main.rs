@@ -2,5 +2,7 @@
 
 mod bad_input;
 mod game;
+mod hooks;
+mod login;
 mod runaways;
 mod world;

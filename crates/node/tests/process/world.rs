@@ -80,6 +80,10 @@ pub struct World {
 impl World {
     /// Returns when every node is ready.
     pub async fn start(nodes: u16) -> World {
+        World::start_with(nodes, |_| {}).await
+    }
+
+    pub async fn start_with(nodes: u16, change: impl Fn(&mut NodeConfig)) -> World {
         let dir = tempfile::tempdir().unwrap();
         let ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random());
         let (client, peer) = (format!("http://{ip}:22379"), format!("http://{ip}:22380"));
@@ -103,6 +107,7 @@ impl World {
         };
         let mut world =
             World { nodes: Vec::new(), configs: (1..=nodes).map(config).collect(), _etcd: etcd, dir };
+        world.configs.iter_mut().for_each(change);
         world.nodes = world.configs.iter().map(|config| world.spawn(config)).collect();
         world.ready().await;
         world
@@ -133,7 +138,7 @@ impl World {
     }
 
     pub fn url(&self, node: usize) -> String {
-        format!("ws://{}/play", self.configs[node].listen)
+        self.configs[node].play_url(self.configs[node].listen)
     }
 
     pub async fn player(&self) -> Client {

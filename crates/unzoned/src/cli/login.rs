@@ -1,9 +1,10 @@
 //! The flags with which a command logs in as a player.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::ensure;
-use unzoned_client::{Client, Options};
+use anyhow::{Context, ensure};
+use unzoned_client::{Client, Options, Trust};
 use unzoned_control::local::Addresses;
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(15);
@@ -23,6 +24,9 @@ pub(super) struct Login {
     /// Log in with this token, unless --as is given
     #[arg(long, env = "UNZONED_TOKEN", hide_env_values = true)]
     token: Option<String>,
+    /// The authorities to believe at wss:// addresses, as PEM [default: the system's]
+    #[arg(long, env = "UNZONED_CA_FILE", value_name = "FILE")]
+    ca_file: Option<PathBuf>,
 }
 
 impl Login {
@@ -43,6 +47,9 @@ impl Login {
         ensure!(!urls.is_empty(), "give the addresses that players use, like ws://host:7001/play");
         let scheme = if self.operator { "dev-operator" } else { "dev" };
         let token = self.account.as_ref().map(|account| format!("{scheme}:{account}")).or(self.token.clone());
-        Ok(Options { open_timeout: OPEN_TIMEOUT, ..Options::new(urls, token.unwrap_or_default()) })
+        let trust = |file: &PathBuf| anyhow::Ok(Trust::from_pem(&std::fs::read(file)?)?);
+        let trust =
+            self.ca_file.as_ref().map(trust).transpose().context("cannot use --ca-file")?.unwrap_or_default();
+        Ok(Options { trust, open_timeout: OPEN_TIMEOUT, ..Options::new(urls, token.unwrap_or_default()) })
     }
 }

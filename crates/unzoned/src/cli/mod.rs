@@ -8,6 +8,7 @@ mod folder;
 mod login;
 mod ports;
 mod status;
+mod token;
 mod types;
 mod watch;
 
@@ -42,6 +43,8 @@ enum Command {
     Call(call::Call),
     /// Watch an object as a player, and print it whenever it changes
     Watch(watch::Watch),
+    /// Sign a token with the nodes' shared secret
+    Token(token::Token),
     /// Write the game's types for the TypeScript client
     Types(types::Types),
 }
@@ -54,6 +57,7 @@ pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
         Command::Status(status) => status.run(),
         Command::Call(call) => call.run(),
         Command::Watch(watch) => watch.run(),
+        Command::Token(token) => token.run(),
         Command::Types(types) => types.run(&logic),
     };
     match outcome {

@@ -166,7 +166,7 @@ async fn log_in(job: &Job, raiders: Option<&[u32]>, ledger: &SharedLedger) -> Re
             lookout: lookout.clone(),
             bind: source(job, player),
             listen: raiders.map(|_| Since::Now),
-            ..Options::new(urls, format!("dev:{player}"))
+            ..crate::credentials::options(urls, &player.to_string(), false)
         };
         async move {
             let (books, order) = (ledger.clone(), nodes.clone());
@@ -193,7 +193,7 @@ async fn log_in(job: &Job, raiders: Option<&[u32]>, ledger: &SharedLedger) -> Re
 /// On Linux, `connect` takes a long time to find a port once one address has 14,000 connections to a node. If
 /// the nodes are on this machine, the players can come from many addresses instead.
 fn source(job: &Job, player: u32) -> Option<IpAddr> {
-    let is_local = cfg!(target_os = "linux") && job.urls.iter().all(|url| url.starts_with("ws://127."));
+    let is_local = cfg!(target_os = "linux") && job.urls.iter().all(|url| url.contains("://127."));
     is_local.then(|| IpAddr::from([127, 0, 1, (player % 251) as u8]))
 }
 

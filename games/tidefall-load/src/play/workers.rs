@@ -105,7 +105,12 @@ impl Workers {
         for share in job.share.split(processes) {
             let file = files.path().join(share.index.to_string());
             let mut command = Command::new(std::env::current_exe()?);
-            command.arg("worker").arg(&file).stdin(Stdio::piped()).stdout(Stdio::piped());
+            command
+                .arg("worker")
+                .arg(&file)
+                .args(crate::credentials::flags())
+                .stdin(Stdio::piped())
+                .stdout(Stdio::piped());
             let mut process = command.spawn().context("cannot start a worker process")?;
             let pulses = BufReader::new(process.stdout.take().expect("its output is a pipe")).lines();
             let mut worker = Worker { process, pulses, pulse: Pulse::default(), file };

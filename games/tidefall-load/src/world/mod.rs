@@ -15,7 +15,7 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use unzoned::Task;
-use unzoned_client::{Client, Error, Options};
+use unzoned_client::{Client, Error};
 
 pub use digest::Found;
 
@@ -191,8 +191,8 @@ fn count(size: Size, kinds: &[Kind]) -> u64 {
 async fn open(mut urls: Vec<String>, lane: usize) -> Result<Client> {
     let first = lane % urls.len();
     urls.rotate_left(first);
-    Client::open(Options::new(urls, "dev-operator:tidefall-load")).await.context(
-        "cannot log in as an operator; is the cluster up, and were its nodes started with --insecure?",
+    Client::open(crate::credentials::options(urls, "tidefall-load", true)).await.context(
+        "cannot log in as an operator; is the cluster up? Without --insecure on its nodes, pass --token-secret-file",
     )
 }
 

@@ -101,7 +101,8 @@ pub(super) fn assign_ports(file: &mut ClusterFile, ports: &mut Ports) -> anyhow:
             set_flag(&mut node.command, name, address);
         }
         set_flag(&mut node.command, "--etcd", &etcd.url);
-        (node.url, node.admin) = (format!("ws://{play}/play"), format!("http://{admin}"));
+        let scheme = if node.url.starts_with("wss:") { "wss" } else { "ws" };
+        (node.url, node.admin) = (format!("{scheme}://{play}/play"), format!("http://{admin}"));
     }
     Ok(())
 }
@@ -118,7 +119,8 @@ pub(super) fn set_programs(file: &mut ClusterFile, node_flags: &[String]) -> any
             let ours = node.command.iter().position(|word| word == LAST_FLAG).map(|at| at + 1);
             node.command.splice(ours.unwrap_or(node.command.len()).., node_flags.iter().cloned());
         }
-        crate::cli::node_config(&node.command)?;
+        let config = crate::cli::node_config(&node.command)?;
+        node.url = config.play_url(config.listen);
     }
     Ok(())
 }

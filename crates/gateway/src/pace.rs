@@ -1,0 +1,44 @@
+//! A limit on how often something may happen, which allows for bursts. It is one number, and needs no timer.
+
+use unzoned_cell::Time;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rate {
+    pub per_s: u32,
+    /// How many may come at once, after a lull.
+    pub burst: u32,
+}
+
+/// When all that has been admitted will have been paid for.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pace(Time);
+
+impl Pace {
+    /// What is refused does not count.
+    pub fn admit(&mut self, now: Time, rate: Rate) -> bool {
+        let cost_us = 1_000_000u64.div_ceil(rate.per_s.max(1).into());
+        let debt_us = self.0.0.saturating_sub(now.0) + cost_us;
+        let is_admitted = debt_us <= cost_us * u64::from(rate.burst);
+        if is_admitted {
+            self.0 = Time(now.0 + debt_us);
+        }
+        is_admitted
+    }
+
+    /// Whether it is as good as new.
+    pub fn is_rested(&self, now: Time) -> bool {
+        self.0 <= now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_is_let_through_and_then_only_the_rate() {
+        let (mut pace, rate) = (Pace::default(), Rate { per_s: 10, burst: 5 });
+        let mut admitted = |at_ms: u64| (0..100).filter(|_| pace.admit(Time(at_ms * 1000), rate)).count();
+        assert_eq!([0, 99, 100, 350, 60_000].map(&mut admitted), [5, 0, 1, 2, 5]);
+    }
+}

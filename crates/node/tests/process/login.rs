@@ -1,0 +1,183 @@
+//! A node as it is run in earnest: signed tokens, TLS and limits, and no `--insecure`.
+
+use std::fs;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use futures_util::{SinkExt, StreamExt};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio_tungstenite::connect_async;
+use unzoned_client::{Client, Error, Event, Options, Trust};
+use unzoned_node::{NodeConfig, Signer};
+
+use crate::world::{World, count, until, within};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+struct Secured {
+    world: World,
+    dir: TempDir,
+}
+
+fn write_secret(dir: &TempDir, name: &str) {
+    fs::write(dir.path().join(name), format!("{:032x}\n", rand::random::<u128>())).unwrap();
+}
+
+fn write_certificate(dir: &TempDir, config: &NodeConfig) {
+    let made = rcgen::generate_simple_self_signed([config.listen.ip().to_string()]).unwrap();
+    fs::write(dir.path().join("cert"), made.cert.pem()).unwrap();
+    fs::write(dir.path().join("key"), made.signing_key.serialize_pem()).unwrap();
+}
+
+impl Secured {
+    async fn start(tls: bool, change: impl Fn(&mut NodeConfig)) -> Secured {
+        let dir = tempfile::tempdir().unwrap();
+        ["secret", "forger"].iter().for_each(|name| write_secret(&dir, name));
+        let world = World::start_with(1, |config| {
+            write_certificate(&dir, config);
+            (config.insecure, config.token_secret_file) = (false, Some(dir.path().join("secret")));
+            [config.tls_cert_file, config.tls_key_file] =
+                ["cert", "key"].map(|it| tls.then(|| dir.path().join(it)));
+            change(config);
+        });
+        Secured { world: world.await, dir }
+    }
+
+    fn sign(&self, secret: &str, account: &str, operator: bool) -> String {
+        Signer::new(&self.dir.path().join(secret), None, None).unwrap().sign(account, operator, HOUR).unwrap()
+    }
+
+    fn options(&self, token: String) -> Options {
+        let trust = Trust::from_pem(&fs::read(self.dir.path().join("cert")).unwrap()).unwrap();
+        Options { trust, ..Options::new([self.world.url(0)], token) }
+    }
+
+    async fn open(&self, token: String) -> Result<Client, Error> {
+        within(Client::open(self.options(token))).await
+    }
+
+    /// The first answer on a new connection, without TLS.
+    async fn ask(&self, message: Value) -> Value {
+        let (mut socket, _) = connect_async(self.world.url(0)).await.unwrap();
+        socket.send(message.to_string().into()).await.unwrap();
+        serde_json::from_str(within(socket.next()).await.unwrap().unwrap().to_text().unwrap()).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_player_with_a_signed_token_plays_over_tls_in_both_directions_at_any_size() {
+    let node = Secured::start(true, |_| {}).await;
+    let player = node.open(node.sign("secret", "ann", false)).await.unwrap();
+    let long = "é".repeat(100_000);
+    let echoes = (0..40).map(|_| player.call::<String, _>("echo", &json!({"text": long})));
+    assert!(within(try_join_all(echoes)).await.unwrap().iter().all(|echo| *echo == long));
+    assert_eq!(count(&player).await, 1);
+    within(player.log_out()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_client_without_tls_or_without_trust_in_the_certificate_is_told_why() {
+    let node = Secured::start(true, |_| {}).await;
+    let plain = connect_async(node.world.url(0).replace("wss:", "ws:")).await.unwrap_err();
+    assert!(plain.to_string().contains("400"), "{plain}");
+
+    let options = node.options(node.sign("secret", "ann", false));
+    let doubting = Options { trust: Trust::default(), open_timeout: Duration::from_secs(2), ..options };
+    let refusal = Client::open(doubting).await.unwrap_err().to_string();
+    assert!(refusal.contains("certificate"), "{refusal}");
+}
+
+#[tokio::test]
+async fn forged_expired_and_development_tokens_are_refused_while_others_play() {
+    let node = Secured::start(true, |_| {}).await;
+    let player = node.open(node.sign("secret", "ann", false)).await.unwrap();
+    let secret = fs::read_to_string(node.dir.path().join("secret")).unwrap();
+    let key = jsonwebtoken::EncodingKey::from_secret(secret.trim().as_bytes()).unwrap();
+    let expired = jsonwebtoken::encode(&Default::default(), &json!({"sub": "ann", "exp": 1}), &key).unwrap();
+    let tokens = [
+        (node.sign("forger", "ann", true), "signature"),
+        (expired, "expired"),
+        ("dev-operator:ann".into(), "only signed tokens"),
+        ("a.b.c".into(), "not a signed JWT"),
+    ];
+    for (played, (token, reason)) in (1..).zip(tokens) {
+        let refusal = node.open(token).await.unwrap_err().to_string();
+        assert!(refusal.contains(reason) && refusal.contains("bad_token"), "{refusal}");
+        assert_eq!(count(&player).await, played);
+    }
+}
+
+#[tokio::test]
+async fn only_the_operator_claim_opens_operators_tasks_and_nothing_opens_scheduled_ones() {
+    let node = Secured::start(false, |_| {}).await;
+    for (operator, task, is_allowed) in [
+        (false, "reset", false),
+        (false, "tick", false),
+        (true, "reset", true),
+        (true, "tick", false),
+        (true, "$on_login", false),
+    ] {
+        let client = node.open(node.sign("secret", "ann", operator)).await.unwrap();
+        match within(client.call::<(), _>(task, &json!({}))).await {
+            Err(Error::Rejected(why)) => {
+                assert!(!is_allowed && ["forbidden", "unknown_task"].contains(&&*why.code))
+            }
+            other => assert!(is_allowed && other.is_ok()),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_session_is_resumed_only_by_its_own_account() {
+    let node = Secured::start(false, |_| {}).await;
+    let ann = node.open(node.sign("secret", "ann", false)).await.unwrap();
+    let resume = |token| node.ask(json!({"type": "resume", "token": token, "session": ann.session()}));
+    assert_eq!(resume(node.sign("secret", "bob", false)).await["code"], "unknown_session");
+    assert_eq!(resume(node.sign("secret", "ann", true)).await["code"], "unknown_session");
+    assert_eq!(resume(node.sign("forger", "ann", false)).await["code"], "bad_token");
+    assert_eq!(count(&ann).await, 1);
+    assert_eq!(resume(node.sign("secret", "ann", false)).await["next"], 2);
+}
+
+#[tokio::test]
+async fn a_new_secret_and_a_new_certificate_are_taken_up_without_a_restart() {
+    let node = Secured::start(true, |_| {}).await;
+    let old = node.sign("secret", "ann", false);
+    let player = node.open(old.clone()).await.unwrap();
+    write_secret(&node.dir, "secret");
+    write_certificate(&node.dir, &node.world.configs[0]);
+    until(async || node.open(node.sign("secret", "bob", false)).await.is_ok()).await;
+    assert!(node.open(old).await.is_err());
+    assert_eq!(count(&player).await, 1);
+}
+
+#[tokio::test]
+async fn an_account_and_an_address_have_only_so_many_connections() {
+    let node = Secured::start(false, |config| {
+        (config.account_connections, config.address_connections, config.unlimited_from) = (1, 3, vec![]);
+        config.address_logins_per_s = 1000;
+    });
+    let node = node.await;
+    let open = |account| node.open(node.sign("secret", account, false));
+    let ann = open("ann").await.unwrap();
+    let again = node.ask(json!({"type": "open", "token": node.sign("secret", "ann", false)})).await;
+    assert!(again["code"] == "unavailable" && again["message"].to_string().contains("account"), "{again}");
+
+    let _others = [open("bob").await.unwrap(), open("cat").await.unwrap()];
+    assert!(connect_async(node.world.url(0)).await.is_err());
+    within(ann.log_out()).await.unwrap();
+    assert_eq!(count(&open("ann").await.unwrap()).await, 1);
+}
+
+#[tokio::test]
+async fn a_player_who_sends_too_fast_is_slowed_and_loses_nothing() {
+    let node = Secured::start(false, |config| config.session_tasks_per_s = Some(20)).await;
+    let (slowed, mut was_slowed) = tokio::sync::mpsc::unbounded_channel();
+    let options = node.options(node.sign("secret", "ann", false));
+    let listener = move |event| _ = matches!(event, Event::Busy { .. }).then(|| slowed.send(()));
+    let player = within(Client::open_with(options, listener)).await.unwrap();
+    let counts = try_join_all((0..50).map(|_| player.call::<u64, _>("count", &json!({}))));
+    assert_eq!(within(counts).await.unwrap(), Vec::from_iter(1..=50));
+    assert!(was_slowed.try_recv().is_ok());
+}
