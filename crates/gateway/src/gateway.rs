@@ -144,8 +144,7 @@ impl Gateway {
                 self.watches.watch(now.time, id, key.as_str().into(), &mut self.feeds, &mut self.context);
             }
             ClientMessage::Listen { cursors } if has_logged_in() => {
-                let account = self.connections[&id].connection.account.clone();
-                self.listeners.listen(id, account, cursors, &mut self.context);
+                self.listeners.listen(id, cursors, &mut self.context);
                 self.start_listener(id);
             }
             ClientMessage::Unwatch { key } if has_logged_in() => {
@@ -157,8 +156,8 @@ impl Gateway {
 
     /// Messages wait for the session, which the game may yet refuse.
     fn start_listener(&mut self, id: ConnectionId) {
-        if self.connections.get(&id).is_some_and(|it| it.connection.asker().is_some()) {
-            self.listeners.handle_open(id, &mut self.feeds, &self.context);
+        if let Some(open) = self.connections.get(&id).filter(|it| it.connection.asker().is_some()) {
+            self.listeners.handle_open(id, &open.connection.account, &mut self.feeds, &self.context);
         }
     }
 

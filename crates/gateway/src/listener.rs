@@ -22,7 +22,7 @@ const FRAME_BYTES: usize = 48;
 /// One account's place in its messages.
 #[derive(Debug)]
 pub struct Listener {
-    account: SmolStr,
+    pub(crate) account: SmolStr,
     /// `None` until a client that gave none has been told where it starts.
     cursors: Option<Cursors>,
     /// The memberships at the inbox's cursor. `None` until the channels' cursors are known to match them.

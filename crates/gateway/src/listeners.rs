@@ -29,7 +29,6 @@ pub(crate) struct Listeners {
 }
 
 struct Seat {
-    account: SmolStr,
     listener: Listener,
     /// Once its session is open: the inbox, and the first round that is no older than the `listen`.
     inbox: Option<(SubscriptionId, Round)>,
@@ -46,26 +45,27 @@ impl Listeners {
     }
 
     /// Nothing is delivered before [`Listeners::handle_open`].
-    pub fn listen(
-        &mut self,
-        who: ConnectionId,
-        account: SmolStr,
-        cursors: Option<Cursors>,
-        context: &mut Context,
-    ) {
+    pub fn listen(&mut self, who: ConnectionId, cursors: Option<Cursors>, context: &mut Context) {
         if self.all.contains_key(&who) {
             let message = "this connection listens already; use a new one to start from other cursors";
             return context.error(who, code::ALREADY_LISTENING, message);
         }
-        let listener = Listener::new(account.clone(), cursors);
+        let listener = Listener::new(SmolStr::default(), cursors);
         let (inbox, channels, rests_until, is_due, is_stalled) = Default::default();
-        self.all.insert(who, Seat { account, listener, inbox, channels, rests_until, is_due, is_stalled });
+        self.all.insert(who, Seat { listener, inbox, channels, rests_until, is_due, is_stalled });
     }
 
-    /// The connection has its session.
-    pub fn handle_open(&mut self, who: ConnectionId, feeds: &mut Feeds, context: &Context) {
+    /// The connection has its session. Its account is known only now: a `listen` may come while the token is checked.
+    pub fn handle_open(
+        &mut self,
+        who: ConnectionId,
+        account: &SmolStr,
+        feeds: &mut Feeds,
+        context: &Context,
+    ) {
         if let Some(seat) = self.all.get_mut(&who).filter(|seat| seat.inbox.is_none()) {
-            let id = self.sources.join(who, Key::new(Inbox::KIND, &seat.account), feeds, context);
+            seat.listener.account = account.clone();
+            let id = self.sources.join(who, Key::new(Inbox::KIND, account), feeds, context);
             seat.inbox = Some((id, feeds.refresh(id)));
         }
     }

@@ -67,6 +67,11 @@ fn echo(_tx: &mut Tx, text: String) -> Result<String> {
 }
 
 #[task]
+fn greet(tx: &mut Tx) -> Result<()> {
+    tx.send_to(tx.caller(), "hello")
+}
+
+#[task]
 fn reset(tx: &mut Tx) -> Result<()> {
     tx.write(counter()).map(|mut counter| counter.0 = 0)
 }
@@ -119,7 +124,7 @@ fn node() {
     let game = Handlers::default().task(count).task(shout).task(misbehave);
     let game = game.on_new_world(|tx| tx.create(counter(), Counter(0)).map(drop));
     let config: unzoned_node::NodeConfig = serde_json::from_str(&settings).unwrap();
-    let game = game.task(echo).operator(reset).scheduled(tick);
+    let game = game.task(echo).task(greet).operator(reset).scheduled(tick);
     let game = if config.cluster_name == WITH_HOOKS { with_hooks(game) } else { game };
     if let Err(error) = unzoned_node::run(config, Arc::new(game)) {
         eprintln!("{error:#}");

@@ -141,6 +141,21 @@ async fn a_session_is_resumed_only_by_its_own_account() {
 }
 
 #[tokio::test]
+async fn what_is_sent_while_the_token_is_checked_counts_for_its_account() {
+    let node = Secured::start(false, |_| {}).await;
+    let (mut socket, _) = connect_async(node.world.url(0)).await.unwrap();
+    for message in [
+        json!({"type": "open", "token": node.sign("secret", "ann", false)}),
+        json!({"type": "listen", "cursors": {"inbox": 0, "channels": {}}}),
+        json!({"type": "task", "seq": 1, "name": "greet"}),
+    ] {
+        socket.feed(message.to_string().into()).await.unwrap();
+    }
+    socket.flush().await.unwrap();
+    until(async || socket.next().await.unwrap().unwrap().to_text().unwrap().contains("hello")).await;
+}
+
+#[tokio::test]
 async fn a_new_secret_and_a_new_certificate_are_taken_up_without_a_restart() {
     let node = Secured::start(true, |_| {}).await;
     let old = node.sign("secret", "ann", false);
