@@ -224,27 +224,28 @@ impl List {
             watches.get(key).is_some_and(|watch| watch.leave == Leave::Asked { ticket })
         };
         asks.retain(|ask| now.time < ask.send_at || is_wanted(ask));
-        let mut next_at = None;
-        for (key, watch) in watches {
-            match watch.leave {
-                Leave::ToAsk { at } if now.time < at => {
-                    next_at = Some(next_at.map_or(at, |other| at.min(other)))
-                }
-                Leave::ToAsk { .. } if asks.len() < MAX_ASKS => {
-                    *last_ticket = last_ticket.wrapping_add(1);
-                    let (key, ticket) = (key.clone(), *last_ticket);
-                    watch.leave = Leave::Asked { ticket };
-                    asks.push(Ask {
-                        key,
-                        ticket,
-                        born_us: now.wall_us,
-                        send_at: now.time,
-                        copies: 0,
-                        last_copy: None,
-                    });
-                }
-                _ => {}
-            }
+        // The longest due go first, or those that are asked again and again could shut out the rest.
+        let to_ask = watches.iter_mut().filter_map(|(key, watch)| match watch.leave {
+            Leave::ToAsk { at } => Some((at, key, watch)),
+            _ => None,
+        });
+        let mut to_ask = Vec::from_iter(to_ask);
+        to_ask.sort_by_key(|&(at, ..)| at);
+        let next_at = to_ask.iter().map(|&(at, ..)| at).find(|&at| now.time < at);
+        for (_, key, watch) in
+            to_ask.into_iter().filter(|&(at, ..)| at <= now.time).take(MAX_ASKS - asks.len())
+        {
+            *last_ticket = last_ticket.wrapping_add(1);
+            let (key, ticket) = (key.clone(), *last_ticket);
+            watch.leave = Leave::Asked { ticket };
+            asks.push(Ask {
+                key,
+                ticket,
+                born_us: now.wall_us,
+                send_at: now.time,
+                copies: 0,
+                last_copy: None,
+            });
         }
         for ask in asks.iter_mut().filter(|ask| ask.send_at <= now.time) {
             // An idle session's last known cell may have died since it left. Its home knows where it went.

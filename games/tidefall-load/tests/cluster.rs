@@ -54,6 +54,14 @@ async fn kill_a_node_and_run_again() {
         .succeeds()
         .await;
     on_cluster("run --warm-up 0").args(&["--trace", &trace]).succeeds().await;
+
+    let crowd = on_cluster("run --scenario crowd --seed 3 --warm-up 0 --seconds 3 --processes 2");
+    crowd.args(&["--report", &path("crowd.json")]).succeeds().await;
+    let report: Value = serde_json::from_slice(&std::fs::read(path("crowd.json")).unwrap()).unwrap();
+    assert_eq!(report["to_watchers"]["watches"], 61);
+    for watched in ["ships", "boss"].map(|name| &report["to_watchers"][name]) {
+        assert!(watched["pairs"].as_u64() > watched["unseen"].as_u64(), "{watched}");
+    }
     on_cluster("audit").succeeds().await;
     on_cluster("seed --players 61").fails_saying(&["60 players", "61 players"]).await;
 }

@@ -107,7 +107,8 @@ impl Publisher {
     /// A leader that cannot commit piles up no pushes: its subjects merely stay due.
     pub fn wake_at(&self, desk: &Desk) -> Option<Time> {
         let has_work = self.has_orders || !desk.holdings.subjects.due.is_empty();
-        (has_work && desk.holdings.draft.has_room()).then_some(self.next_pass)
+        let has_room = desk.holdings.draft.has_room() || planted::is(Bug::PushBeforeCommit);
+        (has_work && has_room).then_some(self.next_pass)
     }
 
     /// Makes a pass, if one is due. Call it only between tasks.
