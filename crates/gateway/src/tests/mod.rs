@@ -1,5 +1,6 @@
 //! The gateway alone, with the tests in the place of its clients and cells.
 
+mod listening;
 mod overload;
 mod transcripts;
 mod watching;

@@ -1,0 +1,214 @@
+//! A listener at a gateway, with the test in the place of the cells, choosing which objects it hears of.
+
+use std::collections::BTreeMap;
+
+use unzoned_api::host::{Access, Call, Host, Missing, Origin, Value};
+use unzoned_api::{Handlers, Key, Result, Tx};
+use unzoned_cell::CellId;
+use unzoned_cell::feed::{Content, Order, Push, Round, SubscriptionId, Update};
+use unzoned_cell::request::{Outcome, Request, Response, SESSION_KIND, Work};
+use unzoned_protocol::{ClientMessage, Cursors, Delivery, ServerMessage};
+
+use super::{at_ms, gateway};
+use crate::{Config, ConnectionId, Gateway, Output, ToClient};
+
+const ANN: ConnectionId = ConnectionId(1);
+
+struct Scene {
+    gateway: Gateway,
+    now_ms: u64,
+    objects: Objects,
+    /// For each cell: the feed's name, its pushes so far, and the last round.
+    feeds: BTreeMap<CellId, (u64, u64, Round)>,
+    subscriptions: BTreeMap<SubscriptionId, (CellId, Key, Round)>,
+}
+
+#[derive(Default)]
+struct Objects(BTreeMap<Key, Value>);
+
+impl Host for Objects {
+    fn get(&mut self, key: &Key, _: Access) -> Result<Option<Value>, Missing> {
+        Ok(self.0.get(key).cloned())
+    }
+
+    fn mint(&mut self, _: &str) -> Key {
+        unreachable!("messages need no new names")
+    }
+}
+
+impl Scene {
+    /// Bob is in the channel `a`, and has had one message there.
+    fn new() -> Scene {
+        let (objects, feeds, subscriptions) = Default::default();
+        let mut scene =
+            Scene { gateway: gateway(Config::default()), now_ms: 1000, objects, feeds, subscriptions };
+        scene.commit(|tx| tx.join("a", "bob").and(tx.send("a", "secret")));
+        scene
+    }
+
+    fn commit(&mut self, task: impl FnOnce(&mut Tx) -> Result<()>) {
+        let call = Call { name: "", args: &[], caller: "", origin: Origin::Operator, now_ms: 0, seed: 0 };
+        let ((), effects) = Handlers::new().run_closure(&call, &mut self.objects, task).unwrap();
+        self.objects.0.extend(effects.writes.into_iter().map(|(key, value)| (key, value.unwrap())));
+    }
+
+    /// Ann logs in, and listens without waiting.
+    fn listen(&mut self, inbox: u64, channels: &[(&str, u64)]) -> String {
+        let channels = channels.iter().map(|&(name, number)| (name.into(), number)).collect();
+        let (now, cursors) = (at_ms(self.now_ms), Some(Cursors { inbox, channels }));
+        self.gateway.handle_connected(now, ANN);
+        self.gateway.handle_message(now, ANN, ClientMessage::Open { token: "dev:ann".into() });
+        self.gateway.handle_message(now, ANN, ClientMessage::Listen { cursors });
+        self.settle()
+    }
+
+    /// Tells the gateway of the objects of one kind, as they are now.
+    fn publish(&mut self, kind: &str) -> String {
+        for (id, (cell, key, _)) in self.subscriptions.clone() {
+            self.push(cell, Vec::from_iter((key.kind() == kind).then_some(id)));
+        }
+        self.settle()
+    }
+
+    fn settle(&mut self) -> String {
+        while let requests @ [_, ..] = &self.gateway.take_requests(at_ms(self.now_ms))[..] {
+            requests.iter().cloned().for_each(|(cell, request)| self.serve(cell, request));
+        }
+        let mut output = Output::default();
+        self.gateway.poll(at_ms(self.now_ms), &mut output);
+        let said = output.clients.into_iter().filter_map(|(_, said)| match said {
+            ToClient::Message(ServerMessage::Error { code, .. }) => Some(code.into()),
+            ToClient::Message(ServerMessage::Delivery(delivery)) => Some(match delivery {
+                Delivery::Listening { cursors } => format!("listening {}", cursors.inbox),
+                Delivery::Message { channel, number, .. } => {
+                    format!("{}{number}", channel.unwrap_or_default())
+                }
+                Delivery::Gap { number, .. } => format!("gap to {number}"),
+                Delivery::Joined { channel, .. } => format!("joined {channel}"),
+                Delivery::Left { channel, .. } => format!("left {channel}"),
+            }),
+            _ => None,
+        });
+        Vec::<String>::from_iter(said).join(", ")
+    }
+
+    fn serve(&mut self, cell: CellId, Request { connection, ticket, work, .. }: Request) {
+        let Work::Orders(orders) = work else {
+            let session = Key::new(SESSION_KIND, "~0.1");
+            return self.respond(
+                cell,
+                connection.number,
+                ticket,
+                Outcome::Opened { session, epoch: 1, next: 1, heartbeat: None },
+            );
+        };
+        let pushes =
+            self.feeds.get(&cell).filter(|feed| feed.0 == connection.number).map_or(0, |feed| feed.1);
+        self.feeds.insert(cell, (connection.number, pushes, orders.round));
+        let mut owed = Vec::new();
+        for order in orders.orders {
+            match order {
+                Order::Subscribe { id, key, .. } => {
+                    self.subscriptions.insert(id, (cell, key, orders.round));
+                    owed.push(id);
+                }
+                Order::Cancel(id) => _ = self.subscriptions.remove(&id),
+            }
+        }
+        self.push(cell, owed);
+    }
+
+    fn push(&mut self, cell: CellId, ids: Vec<SubscriptionId>) {
+        let update = |id| {
+            let (_, key, round) = &self.subscriptions[&id];
+            let content = Content::Shown(self.objects.0.get(key).map(|value| value.bytes().clone()));
+            Update { id, round: *round, content }
+        };
+        let updates = ids.into_iter().map(update).collect();
+        let feed = self.feeds.get_mut(&cell).unwrap();
+        feed.1 += 1;
+        let (name, number, taken) = *feed;
+        self.respond(cell, name, 0, Outcome::Push(Box::new(Push { incarnation: 1, number, taken, updates })));
+    }
+
+    fn respond(&mut self, cell: CellId, connection: u64, ticket: u32, outcome: Outcome) {
+        let response = Response { connection, ticket, session_at: cell, outcome };
+        self.gateway.handle_responses(at_ms(self.now_ms), vec![response]);
+    }
+}
+
+#[test]
+fn forged_cursors_open_no_channel_and_no_past() {
+    let mut scene = Scene::new();
+    assert_eq!(scene.listen(0, &[("a", 0)]), "left a");
+
+    let mut scene = Scene::new();
+    scene.commit(|tx| tx.join("a", "ann").and(tx.send("a", "hello")));
+    assert_eq!(scene.listen(1, &[("a", 0)]), "left a, joined a, a2");
+}
+
+#[test]
+fn cursors_of_another_world_count_as_absent() {
+    assert_eq!(Scene::new().listen(7, &[("a", 9)]), "listening 0");
+}
+
+#[test]
+fn a_channel_that_is_heard_of_before_the_leave_gives_nothing_away() {
+    let mut scene = Scene::new();
+    scene.commit(|tx| tx.join("a", "ann").map(drop));
+    assert_eq!(scene.listen(0, &[]), "joined a");
+    scene.commit(|tx| tx.send("a", "bye").and(tx.leave("a", "ann")).and(tx.send("a", "secret")));
+    assert_eq!(scene.publish("@channel"), "");
+    assert_eq!(scene.publish("@inbox"), "a2, left a");
+    assert_eq!(scene.subscriptions.len(), 1, "only the inbox is still needed");
+}
+
+#[test]
+fn a_leave_that_is_heard_of_first_waits_for_the_last_messages() {
+    let mut scene = Scene::new();
+    scene.commit(|tx| tx.join("a", "ann").map(drop));
+    assert_eq!(scene.listen(0, &[]), "joined a");
+    scene.commit(|tx| tx.send("a", "bye").and(tx.leave("a", "ann")).and(tx.send_to("ann", "gone")));
+    assert_eq!(scene.publish("@inbox"), "");
+    assert_eq!(scene.publish("@channel"), "a2, left a, 3");
+}
+
+#[test]
+fn nothing_piles_up_for_a_client_that_does_not_read() {
+    let mut scene = Scene::new();
+    assert_eq!(scene.listen(0, &[]), "");
+    scene.gateway.set_stalled(at_ms(scene.now_ms), ANN, true);
+    for _ in 0..100 {
+        scene.commit(|tx| tx.send_to("ann", &"x".repeat(16_000)));
+        assert_eq!(scene.publish("@inbox"), "");
+    }
+    scene.gateway.set_stalled(at_ms(scene.now_ms), ANN, false);
+    assert_eq!(scene.settle(), "gap to 96, 97, 98, 99, 100");
+}
+
+#[test]
+fn a_long_backlog_comes_a_tick_at_a_time() {
+    let mut scene = Scene::new();
+    for channel in ["b", "c"] {
+        scene.commit(|tx| {
+            tx.join(channel, "ann").and((0..4).try_for_each(|_| tx.send(channel, &"x".repeat(16_000))))
+        });
+    }
+    scene.commit(|tx| tx.join("d", "ann").and(tx.send("d", "last")));
+    let first = scene.listen(3, &[("b", 0), ("c", 0), ("d", 0)]);
+    assert_eq!(first, "b1, b2, b3, b4, c1");
+    scene.now_ms += 50;
+    assert_eq!(scene.settle(), "c2, c3, c4, d1");
+}
+
+#[test]
+fn a_second_listen_is_an_error_and_a_close_ends_every_subscription() {
+    let mut scene = Scene::new();
+    scene.commit(|tx| tx.join("a", "ann").map(drop));
+    scene.listen(0, &[]);
+    scene.gateway.handle_message(at_ms(scene.now_ms), ANN, ClientMessage::Listen { cursors: None });
+    assert_eq!(scene.settle(), "already_listening");
+    scene.gateway.handle_disconnected(at_ms(scene.now_ms), ANN);
+    scene.settle();
+    assert_eq!((scene.subscriptions.len(), scene.gateway.status().listeners), (0, 0));
+}
