@@ -36,6 +36,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [33](33-checkpoints-write-what-changed.md) Checkpoints write what has changed
 - [34](34-fjall-against-rocksdb.md) fjall against RocksDB
 - [35](35-encodings-and-deltas.md) The encoding of values, and the format of deltas
+- [52](52-messages-are-objects.md) Messages are objects, and the client holds the cursors
 
 ## Nodes and the control plane
 
@@ -51,6 +52,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [23](23-models.md) Small models, with one switch for each rule
 - [24](24-fault-tests.md) Fault tests on real processes
 - [25](25-fuzzing-and-overload.md) Fuzzing, and overload on real processes
+- [53](53-checking-messages.md) Checking messages without trusting their numbers
 - [26](26-covering-the-fast-paths.md) Covering the paths that were added for speed
 
 ## Speed

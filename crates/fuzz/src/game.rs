@@ -30,6 +30,8 @@ pub fn seeding() -> Vec<(&'static str, Value)> {
 pub fn playing() -> Vec<(&'static str, Value)> {
     vec![
         ("sail", json!({"sector": 1, "x": 3, "y": -4})),
+        ("sail", json!({"sector": 0, "x": 0, "y": 0, "chat": true})),
+        ("say", json!({"text": "ahoy"})),
         ("gather", json!({})),
         ("strike", json!({"target": 1})),
         ("broadside", json!({"targets": [1]})),

@@ -18,7 +18,7 @@ use unzoned_control::{ClusterId, ClusterMap, Health, LedCell, Planner, Policy, P
 use unzoned_fuzz::rig::{Disk, Disks, Rig};
 use unzoned_fuzz::{SEPARATOR, TARGETS, Target, game};
 use unzoned_gateway::ConnectionId;
-use unzoned_protocol::{ClientMessage, Encoding, ServerMessage, Task};
+use unzoned_protocol::{ClientMessage, Cursors, Delivery, Encoding, ServerMessage, Task};
 
 const MAX_SEED_BYTES: usize = 6 << 10;
 
@@ -109,6 +109,10 @@ fn task(seq: u64, (name, args): &(&str, Value)) -> ClientMessage {
     ClientMessage::Task(Task { seq, name: (*name).into(), args: game::pack(args).into(), ack: seq - 1, id })
 }
 
+fn cursors() -> Cursors {
+    Cursors { inbox: 0, channels: [("sector/1".into(), 0)].into() }
+}
+
 fn players() {
     let newcomers = json!({"size": {"players": 2, "accounts": 8}, "batch": {"lots": [5]}});
     let operating =
@@ -126,12 +130,13 @@ fn players() {
     for encoding in Encoding::ALL {
         let frame = |message: &ClientMessage| encoding.encode_client(message).unwrap();
         let watch = ClientMessage::Watch { key: "ship/1".into() };
-        [open(), resume.clone(), watch, task(3, &tasks[0])]
+        let listen = ClientMessage::Listen { cursors: Some(cursors()) };
+        [open(), resume.clone(), watch, listen.clone(), task(3, &tasks[0])]
             .iter()
             .for_each(|it| save("frames", &[frame(it)]));
         for tasks in tasks.chunks(6) {
             let step = |how: u8, message| [vec![how], frame(&message)].concat();
-            let mut script = vec![step(b'H', open())];
+            let mut script = vec![step(b'H', open()), step(b'D', listen.clone())];
             script.extend(
                 ["ship/0", "vault/0"].map(|key| step(b'H', ClientMessage::Watch { key: key.into() })),
             );
@@ -177,6 +182,9 @@ fn answers(said: Vec<ServerMessage>) {
     let mut said = said[..3].to_vec();
     said.push(ServerMessage::Busy { seq: 3, retry_after_ms: 50 });
     said.push(ServerMessage::Rejected { seq: 3, code: "rejected".into(), message: "no gold".into() });
+    let (channel, body) = (Some("sector/1".into()), game::pack(&json!("ahoy")).into());
+    said.push(ServerMessage::Delivery(Delivery::Listening { cursors: cursors() }));
+    said.push(ServerMessage::Delivery(Delivery::Message { channel, number: 1, body }));
     said.push(ServerMessage::error("unavailable", "try again"));
     for encoding in Encoding::ALL {
         let frames: Vec<_> = said.iter().map(|message| encoding.encode_server(message)).collect();

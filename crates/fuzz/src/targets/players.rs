@@ -11,7 +11,7 @@ use serde_json::json;
 use tidefall_load::reply::Reply;
 use unzoned_cell::Config;
 use unzoned_client::session::{Action, Session};
-use unzoned_client::{Call, Timeouts};
+use unzoned_client::{Call, Since, Timeouts};
 use unzoned_gateway::{ConnectionId, ToClient};
 use unzoned_protocol::{ClientMessage, Encoding, NO_ARGS, Numbers, ServerMessage};
 
@@ -111,6 +111,7 @@ pub fn gateway(input: &[u8]) -> bool {
     connections.into_iter().flatten().for_each(|id| rig.gateway.handle_disconnected(rig.now, id));
     let left = rig.gateway.status();
     assert_eq!((left.connections, left.sessions, left.tasks, left.task_bytes), (0, 0, 0, 0));
+    assert_eq!(left.listeners, 0);
     assert_eq!(left.watches, 0);
 
     let mut committed = false;
@@ -129,6 +130,7 @@ pub fn gateway(input: &[u8]) -> bool {
 /// A node's frames, through a client's session. Whatever a node says, tasks are answered once, in order.
 pub fn client(input: &[u8]) -> bool {
     let mut session = Session::new("dev:1".into(), Timeouts::default(), 1);
+    session.listen(Since::Now);
     let (mut now, mut answered) = (Duration::ZERO, 0);
     for frame in parts(input) {
         session.submit(Call::raw("gather", NO_ARGS));
