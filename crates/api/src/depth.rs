@@ -68,12 +68,23 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Shallow<D> {
 
 /// Visits to values with nothing inside.
 macro_rules! pass_on {
-    ($($method:ident($($name:ident: $type:ty)?))*) => {$(
+    () => {
+        pass_on! {
+            visit_none() visit_unit() visit_bool(v: bool) visit_f32(v: f32) visit_f64(v: f64) visit_char(v: char)
+            visit_i8(v: i8) visit_i16(v: i16) visit_i32(v: i32) visit_i64(v: i64) visit_i128(v: i128)
+            visit_u8(v: u8) visit_u16(v: u16) visit_u32(v: u32) visit_u64(v: u64) visit_u128(v: u128)
+            visit_str(v: &str) visit_borrowed_str(v: &'de str) visit_string(v: String)
+            visit_bytes(v: &[u8]) visit_borrowed_bytes(v: &'de [u8]) visit_byte_buf(v: Vec<u8>)
+        }
+    };
+    ($($method:ident($($name:ident: $type:ty)?))+) => {$(
         fn $method<E: Error>(self, $($name: $type)?) -> Result<Self::Value, E> {
             self.inner.$method($($name)?)
         }
     )*};
 }
+
+pub(crate) use {pass_on, wrap_visitor};
 
 /// Visits that go one level down.
 macro_rules! descend {
@@ -92,13 +103,7 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Shallow<V> {
         self.inner.expecting(f)
     }
 
-    pass_on! {
-        visit_none() visit_unit() visit_bool(v: bool) visit_f32(v: f32) visit_f64(v: f64) visit_char(v: char)
-        visit_i8(v: i8) visit_i16(v: i16) visit_i32(v: i32) visit_i64(v: i64) visit_i128(v: i128)
-        visit_u8(v: u8) visit_u16(v: u16) visit_u32(v: u32) visit_u64(v: u64) visit_u128(v: u128)
-        visit_str(v: &str) visit_borrowed_str(v: &'de str) visit_string(v: String)
-        visit_bytes(v: &[u8]) visit_borrowed_bytes(v: &'de [u8]) visit_byte_buf(v: Vec<u8>)
-    }
+    pass_on!();
 
     descend! {
         visit_some(Deserializer) visit_newtype_struct(Deserializer)

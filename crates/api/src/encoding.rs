@@ -1,6 +1,7 @@
 //! Objects, arguments and replies to and from MessagePack, within their limits.
 
-use std::any::{Any, type_name};
+use std::any::Any;
+use std::cell::OnceCell;
 use std::fmt::Display;
 use std::sync::Arc;
 
@@ -8,7 +9,8 @@ use bytes::Bytes;
 use serde::Serialize;
 
 use crate::depth::Shallow;
-use crate::host::{MAX_OBJECT_BYTES, Value};
+use crate::host::{Decoded, MAX_OBJECT_BYTES, Value};
+use crate::schema::{self, Unknown};
 use crate::{Key, Object, Result, Task, code, reference, reject};
 
 /// Room for a few numbers to grow, so that a rewritten object seldom outgrows its buffer.
@@ -23,9 +25,24 @@ pub(crate) fn encode(
     expected_bytes: usize,
     max_bytes: usize,
 ) -> Result<Bytes> {
-    let mut buffer = Vec::with_capacity(expected_bytes + SPARE_BYTES);
-    rmp_serde::encode::write_named(&mut buffer, value)
-        .map_err(|error| reject!(code = code::BAD_VALUE, "{what} cannot be encoded: {error}"))?;
+    let mut buffer = buffer(expected_bytes);
+    append(&mut buffer, value, &what)?;
+    finish(buffer, &what, max_bytes)
+}
+
+#[inline]
+pub(crate) fn buffer(expected_bytes: usize) -> Vec<u8> {
+    Vec::with_capacity(expected_bytes + SPARE_BYTES)
+}
+
+#[inline]
+pub(crate) fn append(buffer: &mut Vec<u8>, value: &impl Serialize, what: &dyn Display) -> Result<()> {
+    rmp_serde::encode::write_named(buffer, value)
+        .map_err(|error| reject!(code = code::BAD_VALUE, "{what} cannot be encoded: {error}"))
+}
+
+#[inline]
+pub(crate) fn finish(mut buffer: Vec<u8>, what: &dyn Display, max_bytes: usize) -> Result<Bytes> {
     let length = buffer.len();
     if length > max_bytes {
         return Err(reject!(
@@ -42,42 +59,71 @@ pub(crate) fn encode(
 
 /// An [`Object`] of any type.
 pub(crate) trait AnyObject: Any + Send + Sync {
-    fn into_value(self: Arc<Self>, key: &Key, expected_bytes: usize) -> Result<Value>;
+    fn into_value(
+        self: Arc<Self>,
+        key: &Key,
+        unknown: Option<Arc<Unknown>>,
+        expected_bytes: usize,
+    ) -> Result<Value>;
+}
+
+/// How an object is cached if more is stored than its type knows. Others are cached as themselves.
+struct Partial<T>(Arc<T>, Arc<Unknown>);
+
+fn to_cache<T: Object>(object: Arc<T>, unknown: Option<Arc<Unknown>>) -> Decoded {
+    match unknown {
+        None => object,
+        Some(unknown) => Arc::new(Partial(object, unknown)),
+    }
 }
 
 impl<T: Object> AnyObject for T {
-    fn into_value(self: Arc<Self>, key: &Key, expected_bytes: usize) -> Result<Value> {
-        let bytes = encode(&*self, key, expected_bytes, MAX_OBJECT_BYTES)?;
+    fn into_value(
+        self: Arc<Self>,
+        key: &Key,
+        unknown: Option<Arc<Unknown>>,
+        expected_bytes: usize,
+    ) -> Result<Value> {
+        let bytes = schema::write(&*self, unknown.as_deref(), key, expected_bytes, MAX_OBJECT_BYTES)?;
         if !cfg!(debug_assertions) {
-            return Ok(Value::with_decoded(bytes, self));
+            return Ok(Value::with_decoded(bytes, to_cache(self, unknown)));
         }
         // Cache what another replica would see, so that a lossy `Serialize` shows before a failover does.
-        let decoded: T = rmp_serde::from_slice(&bytes).map_err(|error| {
+        let (decoded, still_unknown) = schema::read_own::<T>(&bytes, key).map_err(|error| {
             reject!(
                 code = code::BAD_VALUE,
                 "{key} could not be read back: {error}; check its serde attributes"
             )
         })?;
-        Ok(Value::with_decoded(
-            bytes,
-            if crate::host::CACHING_AS_WRITTEN.get() { self } else { Arc::new(decoded) },
-        ))
+        if crate::host::CACHING_AS_WRITTEN.get() {
+            return Ok(Value::with_decoded(bytes, to_cache(self, unknown)));
+        }
+        Ok(Value::with_decoded(bytes, to_cache(Arc::new(decoded), still_unknown.map(Arc::from))))
     }
 }
 
-/// The object in `value`, which is decoded only if nobody has done so before.
-pub(crate) fn decode_object<T: Object>(key: &Key, value: &Value) -> Result<Arc<T>> {
-    if let Some(cached) = value.decoded().get().and_then(|cached| cached.clone().downcast().ok()) {
-        return Ok(cached);
+/// The object in `value`, which is decoded only if nobody has done so before. Stored fields that `T` does
+/// not have are reported in `unknown`.
+pub(crate) fn decode_object<T: Object>(
+    key: &Key,
+    value: &Value,
+    unknown: &OnceCell<Arc<Unknown>>,
+) -> Result<Arc<T>> {
+    if let Some(cached) = value.decoded().get() {
+        if let Ok(object) = cached.clone().downcast() {
+            return Ok(object);
+        }
+        if let Some(Partial(object, more)) = cached.downcast_ref::<Partial<T>>() {
+            unknown.get_or_init(|| more.clone());
+            return Ok(object.clone());
+        }
     }
-    let object: Arc<T> = rmp_serde::from_slice(value.bytes()).map(Arc::new).map_err(|error| {
-        reject!(
-            code = code::WRONG_TYPE,
-            "{key} is not stored as a `{}`: {error}; if the type has a new field, mark it #[serde(default)]",
-            type_name::<T>()
-        )
-    })?;
-    value.decoded().get_or_init(|| object.clone());
+    let (object, more) = schema::read::<T>(value.bytes(), key)?;
+    let (object, more) = (Arc::new(object), more.map(Arc::<Unknown>::from));
+    if let Some(more) = &more {
+        unknown.get_or_init(|| more.clone());
+    }
+    value.decoded().get_or_init(|| to_cache(object.clone(), more));
     Ok(object)
 }
 

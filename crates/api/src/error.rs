@@ -21,6 +21,8 @@ pub mod code {
     pub const ALREADY_EXISTS: &str = "already_exists";
     /// A reference is to another kind of object, or a stored object does not fit its Rust type.
     pub const WRONG_TYPE: &str = "wrong_type";
+    /// A newer build of the game has stored something that this one cannot read, or would lose.
+    pub const OUTDATED: &str = "outdated";
     /// A name is too long, or is one that only the runtime may give.
     pub const BAD_NAME: &str = "bad_name";
     /// The handler asked for an object while it held that object's write guard.

@@ -24,6 +24,7 @@
 //! `docs/handlers.md` specifies every case.
 
 pub mod channels;
+pub mod collections;
 mod depth;
 mod encoding;
 mod error;
@@ -36,6 +37,7 @@ mod panics;
 mod random;
 mod reference;
 pub mod shape;
+mod schema;
 mod task;
 mod timers;
 mod touched;
@@ -53,6 +55,7 @@ pub use rand;
 pub use random::Random;
 pub use reference::{Name, Need, Ref};
 pub use schemars;
+pub use schema::Storable;
 pub use task::{Handler, Task};
 pub use timers::TimerHandle;
 pub use tx::Tx;
@@ -66,6 +69,7 @@ pub mod prelude {
     pub use serde::{Deserialize, Serialize};
     pub use unzoned_macros::task;
 
+    pub use crate::collections::{Map, Page, Queue, SortedMap};
     pub use crate::{Bytes, Leaving, Object, Ref, Result, Task as _, TimerHandle, Tx, reject, watch};
 }
 
@@ -74,5 +78,6 @@ pub mod prelude {
 pub mod __private {
     pub use serde;
 
+    pub use crate::schema::{Older, version_before};
     pub use crate::task::Outcome;
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::schema::Older;
 use crate::shape::Shape;
 use crate::touched::{Place, Touched};
 
@@ -28,9 +29,41 @@ use crate::touched::{Place, Touched};
 /// A cell caches the value beside its bytes, and only the bytes are replicated. So a value must survive a
 /// trip through serde unchanged, and hold nothing that changes behind `&`, such as a `Mutex`. Debug builds
 /// make that trip on every write, so that whatever it loses is lost at once, on your own machine.
+///
+/// # Changing a type
+///
+/// Add a field, and older objects have it as zero, `false`, `None` or empty. For any other change, keep the
+/// old type under another name, and give the new one a version and a function that is applied on read.
+/// `docs/changing-types.md` specifies every case.
+///
+/// ```
+/// # use unzoned_api::prelude::*;
+/// #[derive(Object, Serialize, Deserialize, Clone)]
+/// struct PlayerV1 { gold: u32 }
+///
+/// #[derive(Object, Serialize, Deserialize, Clone)]
+/// #[object(version = 2, upgrade = count_in_pennies)]
+/// struct Player { pennies: u64 }
+///
+/// fn count_in_pennies(old: PlayerV1) -> Player {
+///     Player { pennies: u64::from(old.gold) * 100 }
+/// }
+/// ```
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` is not an object",
+    label = "add `#[derive(Object, Serialize, Deserialize, Clone)]` to this type"
+)]
 pub trait Object: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     /// The first part of these objects' keys. It is stored, so keep it when you rename the type.
     const KIND: &'static str;
+
+    /// Stored with each value, so that it is never taken for another version. See [above](Object#changing-a-type).
+    const VERSION: u16 = 1;
+
+    #[doc(hidden)]
+    fn upgrade_stored(older: Older<'_>) -> crate::Result<Self> {
+        older.refuse()
+    }
 
     /// What these objects look like, for generating clients' types.
     #[doc(hidden)]

@@ -53,8 +53,8 @@ handlers_of_up_to!(A B C D E F G H I J K L);
 
 /// Finds the reply's type in a handler's return type, whatever alias spells it.
 #[diagnostic::on_unimplemented(
-    message = "a task returns a `Result`, not `{Self}`",
-    label = "write `Result<{Self}>`, and wrap the reply in `Ok(...)`"
+    message = "a task returns the prelude's `Result`, not `{Self}`",
+    label = "write `Result<Reply>`, wrap the reply in `Ok(...)`, and fail with `reject!(\"...\")` or `?`"
 )]
 pub trait Outcome {
     type Reply;
@@ -62,6 +62,7 @@ pub trait Outcome {
     fn into_result(self) -> Result<Self::Reply>;
 }
 
+#[diagnostic::do_not_recommend]
 impl<Reply> Outcome for Result<Reply> {
     type Reply = Reply;
 

@@ -11,6 +11,7 @@
 //! An absent object starts as `Unchanged` too, and `create` takes it straight to `Written`.
 
 use std::any::{Any, type_name};
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use smallvec::SmallVec;
 
 use crate::encoding::{self, AnyObject};
 use crate::host::{Access, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, Value};
+use crate::schema::Unknown;
 use crate::{Error, Key, Object, Result, code, reject};
 
 /// Up to this many entries need no allocation, and are found by a scan.
@@ -40,6 +42,8 @@ pub(crate) struct Entry {
     /// The most that the host has been asked for.
     pub access: Access,
     before: Option<Value>,
+    /// Set if the attempt has decoded `before`, and its type does not know all of it.
+    unknown: OnceCell<Arc<Unknown>>,
     state: State,
 }
 
@@ -62,9 +66,9 @@ impl Touched {
         near.map(Place).or_else(|| self.overflow.get(key).copied())
     }
 
-    /// Called before the host is asked for one more object.
-    pub fn check_room(&self) -> Result<()> {
-        if self.entries.len() < MAX_OBJECTS {
+    /// Called before the host is asked for `more` objects.
+    pub fn check_room(&self, more: usize) -> Result<()> {
+        if self.entries.len() + more <= MAX_OBJECTS {
             return Ok(());
         }
         Err(reject!(
@@ -78,7 +82,7 @@ impl Touched {
         if place.0 >= FEW {
             self.overflow.insert(key.clone(), place);
         }
-        self.entries.push(Entry { key, access, before, state: State::Unchanged });
+        self.entries.push(Entry { key, access, before, unknown: OnceCell::new(), state: State::Unchanged });
         place
     }
 
@@ -86,14 +90,15 @@ impl Touched {
     pub fn take_effects(&mut self) -> Result<Effects> {
         let mut effects = Effects::default();
         let mut written_bytes = 0;
-        for Entry { key, before, state, .. } in self.entries.drain(..) {
+        for Entry { key, before, unknown, state, .. } in self.entries.drain(..) {
             let after = match state {
                 State::Unchanged => continue,
                 State::Deleted if before.is_none() => continue,
                 State::Deleted => None,
                 State::Held => return Err(in_use(&key)),
                 State::Written(object) => {
-                    Some(object.into_value(&key, before.map_or(0, |value| value.bytes().len()))?)
+                    let expected_bytes = before.map_or(0, |value| value.bytes().len());
+                    Some(object.into_value(&key, unknown.into_inner(), expected_bytes)?)
                 }
                 State::Scheduled { timer, due_ms } => {
                     effects.alarms.push((key.clone(), due_ms));
@@ -147,9 +152,11 @@ impl Entry {
             )
         };
         match &self.state {
-            State::Unchanged => {
-                self.before.as_ref().map(|value| encoding::decode_object(key, value)).transpose()
-            }
+            State::Unchanged => self
+                .before
+                .as_ref()
+                .map(|value| encoding::decode_object(key, value, &self.unknown))
+                .transpose(),
             State::Held => Err(in_use(key)),
             State::Written(object) => {
                 let object: Arc<dyn Any + Send + Sync> = object.clone();
@@ -186,6 +193,9 @@ impl Entry {
     pub fn delete(&mut self) -> Result<bool> {
         if matches!(self.state, State::Held) {
             return Err(in_use(&self.key));
+        }
+        if let Some(unknown) = self.unknown.get() {
+            return Err(unknown.refuse_removal(&self.key));
         }
         let existed = self.exists();
         self.state = State::Deleted;

@@ -82,7 +82,7 @@ impl Tx<'_> {
     /// with `bad_name` if it starts with `~`.
     pub fn create<T: Object>(&self, name: impl AsRef<Ref<T>>, object: T) -> Result<()> {
         let name = name.as_ref();
-        if name.name().starts_with('~') {
+        if name.key().name().starts_with('~') {
             return Err(reject!(
                 code = code::BAD_NAME,
                 "{name} cannot be created, because names that start with `~` are the runtime's: choose another"
@@ -94,9 +94,7 @@ impl Tx<'_> {
     /// Makes an object with a name that has never been used. It never has to wait for another cell.
     /// Store the reference or reply with it: there is no other way to find the object again.
     pub fn insert<T: Object>(&self, object: T) -> Result<Ref<T>> {
-        let (key, place) = self.mint(T::KIND)?;
-        self.touched.borrow_mut()[place].create(object)?;
-        Ok(Ref::from_key(key))
+        self.insert_as(T::KIND, object).map(Ref::from_key)
     }
 
     /// Removes the object, but not references to it. Fails with `not_found` if there is none, and with
@@ -252,6 +250,17 @@ impl<'a> Tx<'a> {
         outcome
     }
 
+    pub(crate) fn insert_as<T: Object>(&self, kind: &str, object: T) -> Result<Key> {
+        let (key, place) = self.mint(kind)?;
+        self.touched.borrow_mut()[place].create(object)?;
+        Ok(key)
+    }
+
+    /// Fails unless the task may touch `more` objects.
+    pub(crate) fn check_room(&self, more: usize) -> Result<()> {
+        self.touched.borrow().check_room(more)
+    }
+
     fn check_alive(&self) -> Result<()> {
         if self.abandoned.get() { Err(Error::MISSING) } else { Ok(()) }
     }
@@ -275,7 +284,7 @@ impl<'a> Tx<'a> {
         };
         let Some(place) = touched.find(key) else {
             check_name(key)?;
-            touched.check_room()?;
+            touched.check_room(1)?;
             return Ok(touched.add(key.clone(), access, get()));
         };
         if touched[place].access < access {
@@ -288,7 +297,7 @@ impl<'a> Tx<'a> {
     fn mint(&self, kind: &str) -> Result<(Key, Place)> {
         self.check_alive()?;
         let mut touched = self.touched.borrow_mut();
-        touched.check_room()?;
+        touched.check_room(1)?;
         let key = panics::in_runtime(|| self.host.borrow_mut().mint(kind));
         // A client may have guessed the name, and had this very task look for it.
         let place = touched.find(&key).unwrap_or_else(|| touched.add(key.clone(), Access::Write, None));

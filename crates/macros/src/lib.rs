@@ -19,12 +19,16 @@ use syn::{Error, Path, parse_macro_input, parse_quote};
 /// `#[task(name = "...")]` sets the name that clients use. `#[serde(...)]` on an argument works as on a field.
 #[proc_macro_attribute]
 pub fn task(options: TokenStream, function: TokenStream) -> TokenStream {
-    task::expand(options.into(), parse_macro_input!(function))
+    syn::parse(function)
+        .map_err(|error| Error::new(error.span(), format!("{error}: `#[task]` goes on a function")))
+        .and_then(|function| task::expand(options.into(), function))
         .unwrap_or_else(Error::into_compile_error)
         .into()
 }
 
 /// Lets a type be stored in the world. Its kind is its name in snake case, or `#[object(kind = "...")]`.
+///
+/// `#[object(version = 2, upgrade = function)]` has `function` convert objects that were stored as version 1.
 #[proc_macro_derive(Object, attributes(object))]
 pub fn object(item: TokenStream) -> TokenStream {
     object::expand(parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()

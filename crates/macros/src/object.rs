@@ -1,11 +1,12 @@
-//! `#[derive(Object)]`: gives a type its kind, and refuses fields that would not be stored.
+//! `#[derive(Object)]`: gives a type its kind and version, and refuses fields that would not be stored.
 
 use heck::ToSnakeCase;
 use proc_macro2::TokenStream;
-use quote::quote;
+use quote::{quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::punctuated::Punctuated;
-use syn::{Data, DeriveInput, Error, Field, LitStr, Meta, Result, Token};
+use syn::spanned::Spanned;
+use syn::{Data, DeriveInput, Error, Field, Ident, LitInt, LitStr, Meta, Path, Result, Token};
 
 const MAX_KIND_BYTES: usize = 64;
 
@@ -23,41 +24,101 @@ pub fn expand(item: DeriveInput) -> Result<TokenStream> {
             return Err(Error::new_spanned(data.union_token, "an object cannot be a union: use an enum"));
         }
     }
-    let (api, name, kind) = (crate::api_path(), &item.ident, kind(&item)?);
+    let (api, name, options) = (crate::api_path(), &item.ident, Options::parse(&item)?);
+    let (kind, (versioning, check)) = (options.kind()?, options.versioning(name)?.unzip());
     let shape = crate::shape::of(&api, name);
     Ok(quote! {
         #[automatically_derived]
         impl #api::Object for #name {
             const KIND: &'static str = #kind;
+            #versioning
 
             fn shape() -> #api::shape::Shape {
                 #shape
             }
         }
+        #check
     })
 }
 
-fn kind(item: &DeriveInput) -> Result<LitStr> {
-    let mut kind = LitStr::new(&item.ident.unraw().to_string().to_snake_case(), item.ident.span());
-    for attribute in item.attrs.iter().filter(|attribute| attribute.path().is_ident("object")) {
-        attribute.parse_nested_meta(|option| {
-            if !option.path.is_ident("kind") {
-                return Err(option.error("the only option is `#[object(kind = \"...\")]`"));
-            }
-            kind = option.value()?.parse()?;
-            Ok(())
-        })?;
+struct Options {
+    kind: LitStr,
+    version: Option<LitInt>,
+    upgrade: Option<Path>,
+}
+
+impl Options {
+    fn parse(item: &DeriveInput) -> Result<Options> {
+        let kind = LitStr::new(&item.ident.unraw().to_string().to_snake_case(), item.ident.span());
+        let mut options = Options { kind, version: None, upgrade: None };
+        for attribute in item.attrs.iter().filter(|attribute| attribute.path().is_ident("object")) {
+            attribute.parse_nested_meta(|option| {
+                match option.path.get_ident().map(Ident::to_string).as_deref() {
+                    Some("kind") => options.kind = option.value()?.parse()?,
+                    Some("version") => options.version = Some(option.value()?.parse()?),
+                    Some("upgrade") => options.upgrade = Some(option.value()?.parse()?),
+                    _ => {
+                        return Err(option.error(
+                            "the options are `kind = \"...\"`, and `version = 2, upgrade = function`",
+                        ));
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        Ok(options)
     }
-    let text = kind.value();
-    let plain = text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte));
-    if !plain || !(1..=MAX_KIND_BYTES).contains(&text.len()) {
-        let fix = format!(
-            "a kind is 1 to {MAX_KIND_BYTES} ASCII letters, digits, `_`, `-` or `.`, \
+
+    fn kind(&self) -> Result<&LitStr> {
+        let kind = &self.kind;
+        let text = kind.value();
+        let plain = text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte));
+        if !plain || !(1..=MAX_KIND_BYTES).contains(&text.len()) {
+            let fix = format!(
+                "a kind is 1 to {MAX_KIND_BYTES} ASCII letters, digits, `_`, `-` or `.`, \
              as in `#[object(kind = \"guild_vault\")]`"
-        );
-        return Err(Error::new(kind.span(), fix));
+            );
+            return Err(Error::new(kind.span(), fix));
+        }
+        Ok(kind)
     }
-    Ok(kind)
+
+    /// What a version after the first adds to the `impl`, and a check that its upgrade skips none.
+    fn versioning(&self, name: &Ident) -> Result<Option<(TokenStream, TokenStream)>> {
+        let version: u16 = self.version.as_ref().map_or(Ok(1), LitInt::base10_parse)?;
+        let upgrade = match (version, &self.upgrade) {
+            (1, None) => return Ok(None),
+            (2.., Some(upgrade)) => upgrade,
+            (0, _) => return Err(Error::new_spanned(&self.version, "versions count from 1")),
+            (1, Some(upgrade)) => {
+                return Err(Error::new_spanned(
+                    upgrade,
+                    "an upgrade leads to a new version: add `version = 2`",
+                ));
+            }
+            (2.., None) => {
+                let old = version - 1;
+                let fix = format!(
+                    "stored objects may be older: add `upgrade = from_v{old}`, keep the old type as `{name}V{old}`, \
+                 and write `fn from_v{old}(old: {name}V{old}) -> {name}`"
+                );
+                return Err(Error::new_spanned(&self.version, fix));
+            }
+        };
+        let (api, old) = (crate::api_path(), version - 1);
+        let fix = format!("the upgrade to version {version} must take the type that has version {old}");
+        let items = quote! {
+            const VERSION: u16 = #version;
+
+            fn upgrade_stored(older: #api::__private::Older<'_>) -> #api::Result<Self> {
+                older.upgrade::<_, Self>(#upgrade)
+            }
+        };
+        let check = quote_spanned! {upgrade.span()=>
+            const _: () = ::core::assert!(#api::__private::version_before(#upgrade) == #old, #fix);
+        };
+        Ok(Some((items, check)))
+    }
 }
 
 /// A skipped field would last while its object is cached, and vanish when it moves or a leader changes.

@@ -3,7 +3,10 @@
 mod arguments;
 mod attempts;
 mod channels;
+mod changing_types;
+mod collections;
 mod limits;
+mod models;
 mod objects;
 mod references;
 mod registry;

@@ -73,6 +73,18 @@ impl World {
         self.run_in(Handlers::new(), handler)
     }
 
+    /// Runs a closure as a handler, and returns what it does.
+    pub fn eval<R: Send + 'static>(
+        &mut self,
+        handler: impl Fn(&Tx) -> Result<R> + Send + Sync + 'static,
+    ) -> Result<R, Rejection> {
+        let (sender, outcome) = std::sync::mpsc::channel();
+        let game =
+            Handlers::new().on_new_world(move |tx| handler(tx).map(|value| sender.send(value).unwrap()));
+        self.attempt(&game, Call { origin: Origin::NewWorld, ..call("", &[]) })?;
+        Ok(outcome.recv().unwrap())
+    }
+
     /// Runs a closure as a handler that can schedule the tasks of `game`.
     pub fn run_in(
         &mut self,

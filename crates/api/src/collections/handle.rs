@@ -1,0 +1,169 @@
+//! What all collections share: how they are named, how large their objects get, and how values are kept.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, de};
+
+use super::MAX_VALUE_BYTES;
+use crate::schema::{self, Unknown};
+use crate::{Key, Object, ReadGuard, Ref, Result, Storable, Tx, code, encoding, reject};
+
+/// A value weighs one for each this many bytes, so that an object is full by count or by size.
+const BYTES_PER_WEIGHT: usize = 256;
+
+pub(super) fn weight(value: &Bytes) -> usize {
+    value.len().div_ceil(BYTES_PER_WEIGHT).max(1)
+}
+
+/// How much one object holds before it is split.
+#[derive(Clone, Copy)]
+pub(super) struct Capacity {
+    pub weight: usize,
+    pub children: usize,
+}
+
+impl Capacity {
+    /// Three levels hold a million small entries.
+    pub const USUAL: Capacity = Capacity { weight: 64, children: 256 };
+    pub const TINY: Capacity = Capacity { weight: 4, children: 4 };
+}
+
+/// Its kind starts with `#`, which no game's can.
+#[derive(Clone)]
+pub(super) struct Handle {
+    pub key: Key,
+    pub capacity: Capacity,
+}
+
+impl Handle {
+    pub fn new(key: Key) -> Handle {
+        Handle { key, capacity: Capacity::USUAL }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D, kind: &str) -> Result<Handle, D::Error> {
+        let key = Key::deserialize(deserializer)?;
+        if key.kind() != kind {
+            return Err(de::Error::custom(format_args!("expected a collection such as `{kind}/name`")));
+        }
+        Ok(Handle::new(key))
+    }
+
+    pub fn encode_key(&self, key: &impl Serialize, max_bytes: usize) -> Result<Bytes> {
+        encoding::encode(key, format_args!("a key of {}", self.key), 0, max_bytes)
+    }
+
+    /// Values are encoded one by one. So a task pays only for those that it uses, and never rewrites others.
+    pub fn encode<V: Storable>(&self, value: &V, unknown: Option<&Unknown>) -> Result<Bytes> {
+        schema::write(value, unknown, self, 0, MAX_VALUE_BYTES)
+    }
+
+    pub fn decode<V: Storable>(&self, bytes: &[u8]) -> Result<V> {
+        Ok(schema::read(bytes, self)?.0)
+    }
+
+    /// Decodes a value that is about to be removed.
+    pub fn decode_all_of<V: Storable>(&self, bytes: &[u8]) -> Result<V> {
+        match schema::read(bytes, self)? {
+            (value, None) => Ok(value),
+            (_, Some(unknown)) => Err(unknown.refuse_removal(self)),
+        }
+    }
+
+    /// Has `change` work on a stored value. Returns its outcome, and what to store.
+    pub fn change<V: Storable, R>(
+        &self,
+        stored: Option<&Bytes>,
+        change: impl FnOnce(&mut Option<V>) -> R,
+    ) -> Result<(R, Option<Bytes>)> {
+        let (mut slot, unknown) = stored.map(|bytes| schema::read(bytes, self)).transpose()?.unzip();
+        let outcome = change(&mut slot);
+        match (slot, unknown.flatten()) {
+            (Some(value), unknown) => Ok((outcome, Some(self.encode(&value, unknown.as_deref())?))),
+            (None, Some(unknown)) => Err(unknown.refuse_removal(self)),
+            (None, None) => Ok((outcome, None)),
+        }
+    }
+}
+
+/// How errors speak of a value.
+impl fmt::Display for Handle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "a value of {}", self.key)
+    }
+}
+
+/// A collection with a chosen name has objects only while it has entries. A minted name cannot be created
+/// a second time, so such a collection keeps its first objects until it is deleted.
+pub(super) fn is_minted(key: &Key) -> bool {
+    key.name().starts_with('~')
+}
+
+/// One of the objects that a handle leads to. `None` if the collection has a chosen name and is empty.
+pub(super) fn open<T: Object>(tx: &Tx, first: &Ref<T>) -> Result<Option<ReadGuard<T>>> {
+    match tx.try_read(first)? {
+        None if is_minted(first.key()) => {
+            Err(reject!(code = code::NOT_FOUND, "the collection {first} has been deleted, or never existed"))
+        }
+        found => Ok(found),
+    }
+}
+
+/// Everything that a collection has by being a handle. Derives would ask the same of its keys and values.
+macro_rules! impl_handle {
+    ($collection:ident<$($parameter:ident),+>, $kind:expr) => {
+        impl<$($parameter),+> $collection<$($parameter),+> {
+            /// The one with this name: a string or an integer. It needs no creating, and starts empty.
+            pub fn named(name: impl $crate::Name) -> Self {
+                Self::at(Handle::new(name.key($kind)))
+            }
+
+            /// Splits its objects at four entries, so that a small test reaches every path.
+            #[doc(hidden)]
+            pub fn with_tiny_objects(self) -> Self {
+                Self::at(Handle { capacity: super::handle::Capacity::TINY, ..self.handle })
+            }
+
+            fn at(handle: Handle) -> Self {
+                $collection { handle, contents: PhantomData }
+            }
+        }
+
+        impl<$($parameter),+> Clone for $collection<$($parameter),+> {
+            fn clone(&self) -> Self {
+                Self::at(self.handle.clone())
+            }
+        }
+
+        impl<$($parameter),+> PartialEq for $collection<$($parameter),+> {
+            fn eq(&self, other: &Self) -> bool {
+                self.handle.key == other.handle.key
+            }
+        }
+
+        impl<$($parameter),+> Eq for $collection<$($parameter),+> {}
+
+        impl<$($parameter),+> std::fmt::Debug for $collection<$($parameter),+> {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                std::fmt::Debug::fmt(&self.handle.key, f)
+            }
+        }
+
+        impl<$($parameter),+> serde::Serialize for $collection<$($parameter),+> {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serde::Serialize::serialize(&self.handle.key, serializer)
+            }
+        }
+
+        impl<'de, $($parameter),+> serde::Deserialize<'de> for $collection<$($parameter),+> {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                Handle::deserialize(deserializer, $kind).map(Self::at)
+            }
+        }
+
+        #[diagnostic::do_not_recommend]
+        impl<$($parameter),+> Storable for $collection<$($parameter),+> {}
+    };
+}
+
+pub(super) use impl_handle;

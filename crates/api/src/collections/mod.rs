@@ -1,0 +1,40 @@
+//! A map, a sorted map and a queue that span many objects.
+//!
+//! A `BTreeMap` in an object is cloned and encoded whole by every change, and every task that changes it
+//! needs that one object. These spread their entries over small objects, so they can hold millions, and tasks
+//! that use different entries seldom meet. They are made of ordinary objects, and keep the same promises.
+//!
+//! Each type is only a handle, like a [`Ref`](crate::Ref). Get one by name, or make one and store it in an
+//! object. `docs/collections.md` specifies every case.
+
+mod handle;
+mod map;
+mod node;
+mod queue;
+mod scan;
+mod sorted_map;
+mod tree;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+pub use self::map::Map;
+pub use self::queue::Queue;
+pub use self::sorted_map::{Range, SortedMap};
+
+/// The largest key, encoded.
+pub const MAX_KEY_BYTES: usize = 512;
+/// The largest value, encoded.
+pub const MAX_VALUE_BYTES: usize = 64 << 10;
+/// The most entries on one [`Page`].
+pub const MAX_PAGE_ENTRIES: usize = 1000;
+
+/// Some entries of a map, in order. It is fit to be a reply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[schemars(rename = "Page_of_{K}_and_{V}")]
+pub struct Page<K, V> {
+    /// As many as were asked for, unless there are no more or the values are large.
+    pub entries: Vec<(K, V)>,
+    /// What to pass as `after` for the next page, which may turn out to be empty. `None` on the last page.
+    pub next: Option<K>,
+}

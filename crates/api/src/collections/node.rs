@@ -1,0 +1,124 @@
+//! One object of a map's B+ tree, and what can be done to it without looking at any other.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::handle::{Capacity, weight};
+use crate::{Object, Ref};
+
+/// What a tree can be sorted by.
+pub(super) trait Sortable: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
+
+impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Sortable for K {}
+
+/// A leaf has a value for each key. A branch has one more child than keys, and each key is the least that
+/// the child after it may hold. There are no counts and no links between leaves: either would have to be
+/// written by tasks that otherwise have nothing in common.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(bound = "K: Sortable")]
+pub(super) struct Node<K> {
+    /// Zero in a leaf.
+    pub height: u8,
+    pub keys: Vec<K>,
+    pub values: Vec<Bytes>,
+    pub children: Vec<Ref<Node<K>>>,
+}
+
+/// A root has its collection's kind instead, so no handle can lead into the middle of a tree.
+impl<K: Sortable> Object for Node<K> {
+    const KIND: &'static str = "#node";
+}
+
+impl<K: Sortable> Node<K> {
+    pub fn empty() -> Node<K> {
+        Node { height: 0, keys: Vec::new(), values: Vec::new(), children: Vec::new() }
+    }
+
+    pub fn is_leaf(&self) -> bool {
+        self.height == 0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.values.is_empty() && self.children.is_empty()
+    }
+
+    pub fn is_overfull(&self, capacity: Capacity) -> bool {
+        self.children.len() > capacity.children || self.values.len() > 1 && self.weight() > capacity.weight
+    }
+
+    /// Far enough below half that one entry, coming and going, does not split and merge it in turn.
+    pub fn is_sparse(&self, capacity: Capacity) -> bool {
+        self.children.len() <= capacity.children / 4 && self.weight() <= capacity.weight / 4
+    }
+
+    /// The place of the child that would hold `key`.
+    pub fn child_for(&self, key: &K) -> usize {
+        self.keys.partition_point(|bound| bound <= key)
+    }
+
+    pub fn value(&self, key: &K) -> Option<&Bytes> {
+        self.keys.binary_search(key).ok().map(|place| &self.values[place])
+    }
+
+    /// Sets or removes an entry of a leaf, and says whether that made it lighter.
+    pub fn put(&mut self, key: &K, value: Option<Bytes>) -> bool {
+        match (self.keys.binary_search(key), value) {
+            (Ok(place), Some(value)) => {
+                weight(&value) < weight(&std::mem::replace(&mut self.values[place], value))
+            }
+            (Ok(place), None) => {
+                self.keys.remove(place);
+                self.values.remove(place);
+                true
+            }
+            (Err(place), Some(value)) => {
+                self.keys.insert(place, key.clone());
+                self.values.insert(place, value);
+                false
+            }
+            (Err(_), None) => false,
+        }
+    }
+
+    /// Gives up the upper half, and returns it with the least key that it may hold.
+    pub fn split(&mut self) -> (K, Node<K>) {
+        let mut upper = Node { height: self.height, ..Node::empty() };
+        if self.is_leaf() {
+            let mut left = self.weight() / 2;
+            let fits = |value: &&Bytes| left.checked_sub(weight(value)).map(|rest| left = rest).is_some();
+            let middle = self.values.iter().take_while(fits).count().max(1);
+            (upper.keys, upper.values) = (self.keys.split_off(middle), self.values.split_off(middle));
+            return (upper.keys[0].clone(), upper);
+        }
+        let middle = self.children.len() / 2;
+        (upper.keys, upper.children) = (self.keys.split_off(middle), self.children.split_off(middle));
+        (self.keys.pop().expect("a key lies between the halves"), upper)
+    }
+
+    /// The opposite of [`split`](Node::split).
+    pub fn join(&mut self, bound: K, upper: &Node<K>) {
+        self.keys.extend((!self.is_leaf()).then_some(bound));
+        self.keys.extend_from_slice(&upper.keys);
+        self.values.extend_from_slice(&upper.values);
+        self.children.extend_from_slice(&upper.children);
+    }
+
+    /// Adds a child after the one at `place`.
+    pub fn link_after(&mut self, place: usize, bound: K, child: Ref<Node<K>>) {
+        self.keys.insert(place, bound);
+        self.children.insert(place + 1, child);
+    }
+
+    /// Removes a child, and leaves its share of the keys to a neighbour.
+    pub fn unlink(&mut self, place: usize) {
+        self.children.remove(place);
+        if !self.keys.is_empty() {
+            self.keys.remove(place.saturating_sub(1));
+        }
+    }
+
+    fn weight(&self) -> usize {
+        self.values.iter().map(weight).sum()
+    }
+}

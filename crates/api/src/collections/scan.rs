@@ -1,0 +1,89 @@
+//! Reads one page of a tree, forwards or backwards, fetching together the leaves that it expects to need.
+
+use std::ops::{Bound, Range};
+
+use bytes::Bytes;
+
+use super::node::{Node, Sortable};
+use super::tree::Tree;
+use super::{MAX_PAGE_ENTRIES, Page, handle};
+use crate::{Result, code, reject};
+
+/// A page ends once its values come to this, so that it leaves room for its keys in a reply.
+const PAGE_BYTES: usize = 128 << 10;
+const PAGE_LEAVES: usize = 128;
+const LEAVES_AHEAD: usize = 32;
+
+pub(super) struct Span<'k, K> {
+    pub from: Bound<&'k K>,
+    pub to: Bound<&'k K>,
+    pub is_reversed: bool,
+}
+
+struct Scan<'s, K> {
+    span: Span<'s, K>,
+    limit: usize,
+    entries: Vec<(K, Bytes)>,
+    bytes: usize,
+    leaves: usize,
+    /// The page was full before the span had ended.
+    is_cut_short: bool,
+}
+
+pub(super) fn page<K: Sortable>(tree: &Tree<K>, span: Span<K>, limit: usize) -> Result<Page<K, Bytes>> {
+    if limit == 0 {
+        return Err(reject!(code = code::BAD_ARGUMENTS, "a page cannot have 0 entries: ask for 1 or more"));
+    }
+    let limit = limit.min(MAX_PAGE_ENTRIES);
+    let mut scan = Scan { span, limit, entries: Vec::new(), bytes: 0, leaves: 0, is_cut_short: false };
+    if let Some(root) = handle::open(tree.tx, &tree.root)? {
+        scan.visit(tree, &root)?;
+    }
+    let next = scan.entries.last().filter(|_| scan.is_cut_short).map(|(key, _)| key.clone());
+    Ok(Page { entries: scan.entries, next })
+}
+
+impl<K: Sortable> Scan<'_, K> {
+    fn visit(&mut self, tree: &Tree<K>, node: &Node<K>) -> Result<()> {
+        let mut places: Vec<usize> = self.span.places_in(node).collect();
+        if self.span.is_reversed {
+            places.reverse();
+        }
+        for (done, &place) in places.iter().enumerate() {
+            if self.entries.len() == self.limit || self.bytes >= PAGE_BYTES || self.leaves >= PAGE_LEAVES {
+                self.is_cut_short = true;
+                break;
+            }
+            if node.is_leaf() {
+                self.bytes += node.values[place].len();
+                self.entries.push((node.keys[place].clone(), node.values[place].clone()));
+                continue;
+            }
+            if node.height == 1 {
+                let expected = (self.limit - self.entries.len()).div_ceil(tree.capacity.weight / 2);
+                let ahead = places[done..].iter().take(expected.min(LEAVES_AHEAD));
+                tree.tx.prefetch(ahead.map(|&place| node.children[place].for_read()))?;
+            }
+            self.visit(tree, &*tree.tx.read(&node.children[place])?)?;
+        }
+        self.leaves += usize::from(node.is_leaf());
+        Ok(())
+    }
+}
+
+impl<K: Sortable> Span<'_, K> {
+    /// A leaf's entries that lie in the span, or a branch's children that overlap it.
+    fn places_in(&self, node: &Node<K>) -> Range<usize> {
+        let start = match self.from {
+            Bound::Unbounded => 0,
+            Bound::Included(from) if node.is_leaf() => node.keys.partition_point(|key| key < from),
+            Bound::Included(from) | Bound::Excluded(from) => node.keys.partition_point(|key| key <= from),
+        };
+        let end = match self.to {
+            Bound::Unbounded => node.keys.len(),
+            Bound::Included(to) => node.keys.partition_point(|key| key <= to),
+            Bound::Excluded(to) => node.keys.partition_point(|key| key < to),
+        };
+        start..end + usize::from(!node.is_leaf())
+    }
+}

@@ -1,0 +1,181 @@
+//! A map in the order of its keys, with ranges.
+
+use std::marker::PhantomData;
+use std::ops::{Bound, RangeBounds};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::handle::{Handle, impl_handle};
+use super::scan::{self, Span};
+use super::tree::Tree;
+use super::{MAX_KEY_BYTES, Page};
+use crate::{Result, Storable, Tx};
+
+const KIND: &str = "#sorted";
+
+/// A map of any size, in the order of its keys. Tasks conflict only if their keys are close together.
+///
+/// ```
+/// # use unzoned_api::prelude::*;
+/// /// Players by score. The account is part of the key, so that two can have the same score.
+/// fn ranking() -> SortedMap<(u64, String), ()> {
+///     SortedMap::named("ranking")
+/// }
+///
+/// #[task]
+/// fn score(tx: &mut Tx, points: u64) -> Result<()> {
+///     let me = tx.caller().to_owned();
+///     if let Some(old) = Map::<String, u64>::named("scores").insert(tx, &me, points)? {
+///         ranking().remove(tx, &(old, me.clone()))?;
+///     }
+///     ranking().insert(tx, &(points, me), ()).map(drop)
+/// }
+///
+/// #[task]
+/// fn best(tx: &mut Tx, after: Option<(u64, String)>) -> Result<Page<(u64, String), ()>> {
+///     ranking().range(..).rev().after(after).page(tx, 10)
+/// }
+/// ```
+pub struct SortedMap<K, V> {
+    handle: Handle,
+    contents: PhantomData<fn() -> (K, V)>,
+}
+
+impl_handle!(SortedMap<K, V>, KIND);
+
+impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: Storable> SortedMap<K, V> {
+    /// Makes an empty one, with a name that has never been used. Store it, or it cannot be found again.
+    pub fn new(tx: &Tx) -> Result<Self> {
+        Tree::<K>::mint(tx, KIND).map(|key| Self::at(Handle::new(key)))
+    }
+
+    /// The key's value, if it has one.
+    pub fn get(&self, tx: &Tx, key: &K) -> Result<Option<V>> {
+        self.tree(tx).get(key)?.map(|bytes| self.handle.decode(&bytes)).transpose()
+    }
+
+    /// Whether the key has a value.
+    pub fn contains_key(&self, tx: &Tx, key: &K) -> Result<bool> {
+        Ok(self.tree(tx).get(key)?.is_some())
+    }
+
+    /// Whether it has no entries. Nothing counts them, since every change would have to write the count.
+    pub fn is_empty(&self, tx: &Tx) -> Result<bool> {
+        self.tree(tx).is_empty()
+    }
+
+    /// Sets the key's value, and returns the one that it had.
+    pub fn insert(&self, tx: &Tx, key: &K, value: V) -> Result<Option<V>> {
+        self.update(tx, key, |slot| slot.replace(value))
+    }
+
+    /// Removes the key, and returns its value.
+    pub fn remove(&self, tx: &Tx, key: &K) -> Result<Option<V>> {
+        self.update(tx, key, Option::take)
+    }
+
+    /// Has `change` set, alter or remove the key's value, and returns what it returns. This waits less
+    /// than a `get` followed by an `insert`.
+    pub fn update<R>(&self, tx: &Tx, key: &K, change: impl FnOnce(&mut Option<V>) -> R) -> Result<R> {
+        self.update_as(tx, key, key, change)
+    }
+
+    /// Removes the key without reading its value, which need not fit `V`. Says whether it was there.
+    pub fn discard(&self, tx: &Tx, key: &K) -> Result<bool> {
+        let tree = self.tree(tx);
+        tree.get_to_change(key)?.map_or(Ok(false), |_| tree.put(key, None).map(|()| true))
+    }
+
+    /// Fetches all that a change to these keys needs, so that the task does not wait for each in turn.
+    pub fn prefetch<'k>(&self, tx: &Tx, keys: impl IntoIterator<Item = &'k K>) -> Result<()> {
+        self.tree(tx).prefetch(&Vec::from_iter(keys))
+    }
+
+    /// Describes the entries whose keys are in `keys`, least first. Read them with [`Range::page`].
+    pub fn range(&self, keys: impl RangeBounds<K>) -> Range<K, V> {
+        let (from, to) = (keys.start_bound().cloned(), keys.end_bound().cloned());
+        Range { map: self.clone(), from, to, is_reversed: false, after: None }
+    }
+
+    /// Removes a few thousand entries at most, the greatest first, and says whether it is now empty. If
+    /// not, schedule a task that calls this again. It can be used as usual in between.
+    #[must_use = "one call may not be enough: until it returns `true`, schedule another"]
+    pub fn clear(&self, tx: &Tx) -> Result<bool> {
+        self.tree(tx).clear()
+    }
+
+    /// As [`clear`](Self::clear), and one that was made by [`new`](Self::new) then ceases to exist.
+    #[must_use = "one call may not be enough: until it returns `true`, schedule another"]
+    pub fn delete(&self, tx: &Tx) -> Result<bool> {
+        self.tree(tx).delete()
+    }
+
+    /// As `update`, for a key that the game knows as `given`.
+    pub(super) fn update_as<R>(
+        &self,
+        tx: &Tx,
+        key: &K,
+        given: &impl Serialize,
+        change: impl FnOnce(&mut Option<V>) -> R,
+    ) -> Result<R> {
+        let tree = self.tree(tx);
+        let before = tree.get_to_change(key)?;
+        let (outcome, after) = self.handle.change(before.as_ref(), change)?;
+        if before.is_none() && after.is_some() {
+            self.handle.encode_key(given, MAX_KEY_BYTES)?;
+        }
+        if after != before {
+            tree.put(key, after)?;
+        }
+        Ok(outcome)
+    }
+
+    pub(super) fn with_handle(handle: Handle) -> Self {
+        Self::at(handle)
+    }
+
+    fn tree<'t, 'a>(&self, tx: &'t Tx<'a>) -> Tree<'t, 'a, K> {
+        Tree::new(tx, &self.handle)
+    }
+}
+
+/// Some of a [`SortedMap`]'s entries, not yet read. Made by [`SortedMap::range`].
+#[must_use = "a range reads nothing until `.page(tx, limit)` is called"]
+pub struct Range<K, V> {
+    map: SortedMap<K, V>,
+    from: Bound<K>,
+    to: Bound<K>,
+    is_reversed: bool,
+    after: Option<K>,
+}
+
+impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: Storable> Range<K, V> {
+    /// The same entries, the other way round.
+    pub fn rev(self) -> Self {
+        Range { is_reversed: !self.is_reversed, ..self }
+    }
+
+    /// Only those that come after `key`, which is usually the last page's [`next`](Page::next). It need
+    /// not exist any more, and cannot widen the range, so it is safe to take from a client.
+    pub fn after(self, key: Option<K>) -> Self {
+        Range { after: key, ..self }
+    }
+
+    /// The first `limit` of them, or [`MAX_PAGE_ENTRIES`](super::MAX_PAGE_ENTRIES) if that is less.
+    pub fn page(&self, tx: &Tx, limit: usize) -> Result<Page<K, V>> {
+        let mut span = Span { from: self.from.as_ref(), to: self.to.as_ref(), is_reversed: self.is_reversed };
+        match &self.after {
+            Some(key) if self.is_reversed && (Bound::Unbounded, span.to).contains(key) => {
+                span.to = Bound::Excluded(key)
+            }
+            Some(key) if !self.is_reversed && (span.from, Bound::Unbounded).contains(key) => {
+                span.from = Bound::Excluded(key)
+            }
+            _ => {}
+        }
+        let Page { entries, next } = scan::page(&self.map.tree(tx), span, limit)?;
+        let entries = entries.into_iter().map(|(key, bytes)| Ok((key, self.map.handle.decode(&bytes)?)));
+        Ok(Page { entries: entries.collect::<Result<_>>()?, next })
+    }
+}

@@ -1,0 +1,194 @@
+//! The B+ tree behind both maps. It is wide, since each level that is elsewhere costs a task a round trip.
+//!
+//! A change reads the branches and writes one leaf. A branch is written only when a child splits or merges,
+//! so cells keep copies of the branches, and the leaf is all that a task has to fetch.
+
+use bytes::Bytes;
+
+use super::handle::{self, Capacity, Handle};
+use super::node::{Node, Sortable};
+use crate::{Key, Ref, Result, Tx};
+
+/// How many leaves one step of clearing deletes. Each has to be fetched first.
+const LEAVES_PER_STEP: usize = 64;
+
+pub(super) struct Tree<'t, 'a, K> {
+    pub tx: &'t Tx<'a>,
+    pub root: Ref<Node<K>>,
+    pub capacity: Capacity,
+}
+
+/// The way down to a node.
+struct Path<K> {
+    /// From the root: each branch, and the place of the child that was taken.
+    above: Vec<(Ref<Node<K>>, usize)>,
+    node: Ref<Node<K>>,
+}
+
+impl<'t, 'a, K: Sortable> Tree<'t, 'a, K> {
+    pub fn new(tx: &'t Tx<'a>, handle: &Handle) -> Self {
+        Tree { tx, root: Ref::from_key(handle.key.clone()), capacity: handle.capacity }
+    }
+
+    /// Makes a tree with a name that has never been used.
+    pub fn mint(tx: &Tx, kind: &str) -> Result<Key> {
+        tx.insert_as(kind, Node::<K>::empty())
+    }
+
+    pub fn is_empty(&self) -> Result<bool> {
+        Ok(handle::open(self.tx, &self.root)?.is_none_or(|root| root.is_empty()))
+    }
+
+    pub fn get(&self, key: &K) -> Result<Option<Bytes>> {
+        let Some(path) = self.descend(|branch| branch.child_for(key))? else { return Ok(None) };
+        Ok(self.tx.read(path.node)?.value(key).cloned())
+    }
+
+    /// As `get`, but fetches the leaf for writing. To ask for one and then the other could take two trips.
+    pub fn get_to_change(&self, key: &K) -> Result<Option<Bytes>> {
+        let Some(path) = self.descend(|branch| branch.child_for(key))? else { return Ok(None) };
+        Ok(self.tx.write(path.node)?.value(key).cloned())
+    }
+
+    /// Sets or removes an entry.
+    pub fn put(&self, key: &K, value: Option<Bytes>) -> Result<()> {
+        let path = self.descend(|branch| branch.child_for(key))?;
+        self.check_room(path.as_ref().map_or(0, |path| path.above.len()))?;
+        let Some(path) = path else {
+            let mut root = Node::empty();
+            root.put(key, value);
+            return if root.is_empty() { Ok(()) } else { self.tx.create(&self.root, root) };
+        };
+        let has_shrunk = self.tx.write(&path.node)?.put(key, value);
+        self.mend(path, has_shrunk)
+    }
+
+    /// Fetches the leaves of all these keys for writing, with one wait for each level.
+    pub fn prefetch(&self, keys: &[&K]) -> Result<()> {
+        let Some(root) = handle::open(self.tx, &self.root)? else { return Ok(()) };
+        let mut nodes = vec![self.root.clone(); keys.len()];
+        for height in (0..root.height).rev() {
+            for (node, key) in nodes.iter_mut().zip(keys) {
+                let branch = self.tx.read(&*node)?;
+                *node = branch.children[branch.child_for(key)].clone();
+            }
+            self.tx.prefetch(nodes.iter().map(if height == 0 { Ref::for_write } else { Ref::for_read }))?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the last few leaves, and says whether the tree is now empty.
+    pub fn clear(&self) -> Result<bool> {
+        let Some(mut path) = self.descend(|branch| branch.children.len() - 1)? else { return Ok(true) };
+        self.check_room(path.above.len() + LEAVES_PER_STEP)?;
+        let Some((branch, last)) = path.above.pop() else {
+            *self.tx.write(&self.root)? = Node::<K>::empty();
+            return self.mend_root().map(|()| true);
+        };
+        let first = (last + 1).saturating_sub(LEAVES_PER_STEP);
+        let leaves = self.tx.read(&branch)?.children[first..].to_vec();
+        self.tx.prefetch(leaves.iter().chain([&branch]).map(Ref::for_write))?;
+        for (place, leaf) in leaves.iter().enumerate().rev() {
+            self.tx.delete(leaf)?;
+            self.tx.write(&branch)?.unlink(first + place);
+        }
+        // Merging would be wasted on a branch that goes in the next step.
+        self.mend(Path { node: branch, ..path }, false)?;
+        self.is_empty()
+    }
+
+    /// As `clear`, and the last step leaves no object behind.
+    pub fn delete(&self) -> Result<bool> {
+        let is_done = !self.tx.exists(&self.root)? || self.clear()?;
+        if is_done && self.tx.exists(&self.root)? {
+            self.tx.delete(&self.root)?;
+        }
+        Ok(is_done)
+    }
+
+    /// The way to a leaf, which is not touched unless it is the root. `None` if there is no root.
+    fn descend(&self, choose: impl Fn(&Node<K>) -> usize) -> Result<Option<Path<K>>> {
+        let Some(root) = handle::open(self.tx, &self.root)? else { return Ok(None) };
+        let mut path = Path { above: Vec::new(), node: self.root.clone() };
+        for _ in 0..root.height {
+            let branch = self.tx.read(&path.node)?;
+            let place = choose(&branch);
+            path.above.push((std::mem::replace(&mut path.node, branch.children[place].clone()), place));
+        }
+        Ok(Some(path))
+    }
+
+    /// A handler may catch `too_large` and commit, so that error must come before anything has changed.
+    fn check_room(&self, levels: usize) -> Result<()> {
+        self.tx.check_room(2 * levels + 3)
+    }
+
+    /// Splits or merges a node that has been changed, and then each parent that this changes in turn.
+    fn mend(&self, Path { mut above, mut node }: Path<K>, mut has_shrunk: bool) -> Result<()> {
+        while let Some((parent, place)) = above.pop() {
+            let changed = self.tx.read(&node)?;
+            has_shrunk = if changed.is_overfull(self.capacity) {
+                self.split(&parent, place)?;
+                false
+            } else if changed.is_empty() {
+                self.tx.delete(&node)?;
+                self.tx.write(&parent)?.unlink(place);
+                true
+            } else if has_shrunk
+                && changed.is_sparse(self.capacity)
+                && self.tx.read(&parent)?.children.len() > 1
+            {
+                self.merge(&parent, place.saturating_sub(1))?;
+                true
+            } else {
+                return Ok(());
+            };
+            node = parent;
+        }
+        self.mend_root()
+    }
+
+    fn split(&self, parent: &Ref<Node<K>>, place: usize) -> Result<()> {
+        let mut parent = self.tx.write(parent)?;
+        let (bound, upper) = self.tx.write(&parent.children[place])?.split();
+        parent.link_after(place, bound, self.tx.insert(upper)?);
+        Ok(())
+    }
+
+    /// Joins the child at `place` and the next. If that is too much for one, they share it evenly.
+    fn merge(&self, parent: &Ref<Node<K>>, place: usize) -> Result<()> {
+        let before = self.tx.read(parent)?;
+        let (lower, upper) = (&before.children[place], &before.children[place + 1]);
+        self.tx.prefetch([parent, lower, upper].map(Ref::for_write))?;
+        let (mut joined, emptied) = (self.tx.write(lower)?, self.tx.read(upper)?);
+        self.tx.delete(upper)?;
+        joined.join(before.keys[place].clone(), &emptied);
+        self.tx.write(parent)?.unlink(place + 1);
+        let is_overfull = joined.is_overfull(self.capacity);
+        drop(joined);
+        if is_overfull { self.split(parent, place) } else { Ok(()) }
+    }
+
+    /// The root keeps its name, so the tree grows by pushing its contents down, and shrinks by pulling them up.
+    fn mend_root(&self) -> Result<()> {
+        let mut root = self.tx.write(&self.root)?;
+        if root.is_overfull(self.capacity) {
+            let mut lower = std::mem::replace(&mut *root, Node::empty());
+            let (bound, upper) = lower.split();
+            (root.height, root.keys) = (lower.height + 1, vec![bound]);
+            root.children = vec![self.tx.insert(lower)?, self.tx.insert(upper)?];
+        }
+        while let [only] = &root.children[..] {
+            self.tx.prefetch([only.for_write()])?;
+            let child = self.tx.read(only)?;
+            self.tx.delete(only)?;
+            *root = Node::clone(&child);
+        }
+        if !root.is_empty() {
+            return Ok(());
+        }
+        root.height = 0;
+        drop(root);
+        if handle::is_minted(self.root.key()) { Ok(()) } else { self.tx.delete(&self.root) }
+    }
+}

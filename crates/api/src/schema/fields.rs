@@ -1,0 +1,127 @@
+//! One struct's fields in a careful pass: those that are stored, and then zeros for those that are missing.
+//!
+//! Only a field that serde has complained of is filled in, so `#[serde(default = "...")]` keeps its say.
+
+use std::fmt;
+
+use serde::de::value::BorrowedStrDeserializer;
+use serde::de::{DeserializeSeed, Error, Expected, MapAccess, Visitor};
+
+use super::reader::{Notes, Part, Reader};
+use super::zero::Zero;
+
+/// A field that some struct needs, and that is not stored.
+#[derive(PartialEq)]
+pub(super) struct Gap {
+    /// As serde describes the struct, such as `struct variant Order::Buy`.
+    owner: String,
+    names: &'static [&'static str],
+    field: &'static str,
+}
+
+pub(super) fn visit<'de, V: Visitor<'de>, A: MapAccess<'de>>(
+    visitor: V,
+    names: &'static [&'static str],
+    stored: A,
+    notes: &Notes,
+) -> Result<V::Value, A::Error> {
+    let owner = (&visitor as &dyn Expected).to_string();
+    let is_ours = |gap: &&Gap| gap.owner == owner && gap.names == names;
+    let owed = notes.gaps.borrow().iter().filter(is_ours).map(|gap| gap.field).collect();
+    let is_outermost = notes.at.get().is_none();
+    let fields = Fields { stored, names, notes, owed, is_outermost, count: 0, stranger: None, filling: None };
+    visitor.visit_map(fields).map_err(|failure| match failure {
+        Failure::Other(error) => error,
+        Failure::Missing(field) => {
+            let (gap, mut gaps) = (Gap { owner, names, field }, notes.gaps.borrow_mut());
+            if !gaps.contains(&gap) {
+                gaps.push(gap);
+            }
+            A::Error::missing_field(field)
+        }
+    })
+}
+
+struct Fields<'de, 'n, A> {
+    stored: A,
+    names: &'static [&'static str],
+    notes: &'n Notes,
+    /// The struct's gaps that have not turned up among the stored fields.
+    owed: Vec<&'static str>,
+    is_outermost: bool,
+    count: usize,
+    /// A stored field that the struct does not have.
+    stranger: Option<&'de str>,
+    /// Set once the stored fields have run out.
+    filling: Option<&'static str>,
+}
+
+impl<'de, A: MapAccess<'de>> Fields<'de, '_, A> {
+    fn next_name(&mut self) -> Result<Option<&'de str>, A::Error> {
+        if self.is_outermost {
+            self.notes.at.set(Some(Part::Field(self.count)));
+        }
+        if self.filling.is_none()
+            && let Some(name) = self.stored.next_key::<&str>()?
+        {
+            self.owed.retain(|owed| *owed != name);
+            if !self.names.contains(&name) {
+                self.stranger = Some(name);
+                self.notes.strangers.borrow_mut().extend(self.is_outermost.then_some(self.count));
+            }
+            self.count += 1;
+            return Ok(Some(name));
+        }
+        let Some(field) = self.owed.pop() else { return Ok(None) };
+        // This is what a renamed field looks like, and a zero in its place would be a wrong answer.
+        if let Some(stranger) = self.stranger {
+            return Err(A::Error::custom(format_args!(
+                "missing field `{field}`, and `{stranger}` is stored but unknown (for a rename, \
+                 #[serde(alias = \"{stranger}\")] is enough)"
+            )));
+        }
+        self.filling = Some(field);
+        Ok(Some(field))
+    }
+}
+
+impl<'de, A: MapAccess<'de>> MapAccess<'de> for Fields<'de, '_, A> {
+    type Error = Failure<A::Error>;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, Self::Error> {
+        let name = self.next_name().map_err(Failure::Other)?;
+        name.map(|name| seed.deserialize(BorrowedStrDeserializer::new(name))).transpose()
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Self::Error> {
+        let seed = Reader::<_, true>::new(seed, self.notes);
+        let Some(field) = self.filling else {
+            return self.stored.next_value_seed(seed).map_err(Failure::Other);
+        };
+        seed.deserialize(Zero).map_err(|_| {
+            Failure::custom(format_args!(
+                "missing field `{field}`, whose type has no zero (make it an `Option`, or mark it \
+                 #[serde(default = \"...\")])"
+            ))
+        })
+    }
+}
+
+/// The format's error, except that a missing field can be told from the rest.
+#[derive(Debug, thiserror::Error)]
+enum Failure<E> {
+    #[error("missing field `{0}`")]
+    Missing(&'static str),
+    #[error("{0}")]
+    Other(E),
+}
+
+impl<E: Error> Error for Failure<E> {
+    fn custom<T: fmt::Display>(message: T) -> Self {
+        Failure::Other(E::custom(message))
+    }
+
+    fn missing_field(field: &'static str) -> Self {
+        Failure::Missing(field)
+    }
+}

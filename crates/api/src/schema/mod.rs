@@ -1,0 +1,154 @@
+//! Stored values outlive the types that wrote them. This reads what an older or a newer game has stored.
+//!
+//! | what is stored | what happens | where |
+//! |---|---|---|
+//! | just what the type has | one pass, as fast as plain serde | `reader` |
+//! | fewer fields | they are filled in | `fields`, `zero` |
+//! | more fields | they are kept, or the write is refused | `unknown` |
+//! | an older version | the game's upgrade function runs | here |
+//! | a newer version | `outdated` | here |
+
+mod fields;
+mod reader;
+mod storable;
+mod unknown;
+mod zero;
+
+use std::any::type_name;
+use std::cmp::Ordering;
+use std::fmt::Display;
+
+use bytes::Bytes;
+use rmp_serde::decode::Error as Misfit;
+
+use self::reader::{Notes, Reader};
+pub use self::storable::Storable;
+pub(crate) use self::unknown::Unknown;
+use crate::{Result, code, encoding, reject};
+
+/// Version 1 is stored bare. A later one is an array of two: the version, as the MessagePack extension `v`,
+/// and the value. Serde writes no extensions, so nothing that a player can put in an object looks like this.
+const STAMP: [u8; 3] = [0x92, 0xd5, b'v'];
+
+/// A value, and whatever was stored with it that its type does not know.
+pub(crate) type Read<T> = (T, Option<Box<Unknown>>);
+
+/// Decodes a stored value of any version. Errors call it `what`.
+#[inline]
+pub(crate) fn read<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result<Read<T>> {
+    let (version, body) = unstamp(bytes);
+    match version.cmp(&T::STORED_VERSION) {
+        Ordering::Equal => {
+            let notes = Notes::default();
+            match decode::<T, false>(body, &notes) {
+                Ok(value) if !notes.has_doubts() => Ok((value, None)),
+                first_try => read_carefully(body, first_try.ok(), what),
+            }
+        }
+        Ordering::Less => Ok((T::from_older(Older { bytes, what })?, None)),
+        Ordering::Greater => Err(reject!(
+            code = code::OUTDATED,
+            "{what} is stored as version {version}, and this build knows `{}` only up to version {}: \
+             try again when every node runs the newer build",
+            type_name::<T>(),
+            T::STORED_VERSION
+        )),
+    }
+}
+
+/// Decodes what this build has just written. A field that is missing from that is lost, and not new.
+pub(crate) fn read_own<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result<Read<T>> {
+    let notes = Notes::default();
+    let value = decode::<T, false>(unstamp(bytes).1, &notes)?;
+    if notes.has_doubts() { read(bytes, what) } else { Ok((value, None)) }
+}
+
+#[inline]
+fn unstamp(bytes: &[u8]) -> (u16, &[u8]) {
+    match bytes.strip_prefix(&STAMP) {
+        Some([high, low, body @ ..]) => (u16::from_be_bytes([*high, *low]), body),
+        _ => (1, bytes),
+    }
+}
+
+fn decode<T: Storable, const CAREFUL: bool>(body: &[u8], notes: &Notes) -> Result<T, Misfit> {
+    T::deserialize(Reader::<_, CAREFUL>::new(&mut rmp_serde::Deserializer::from_read_ref(body), notes))
+}
+
+#[cold]
+fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Display) -> Result<Read<T>> {
+    let rewrite = |value: &T| encoding::encode(value, what, body.len(), usize::MAX);
+    if let Some(value) = first_try
+        && rewrite(&value)? == body
+    {
+        return Ok((value, None));
+    }
+    let misfit = |error: &dyn Display| {
+        reject!(
+            code = code::WRONG_TYPE,
+            "{what} is not stored as a `{}`: {error}; if the type has changed, give it a new version and an \
+             upgrade function",
+            type_name::<T>()
+        )
+    };
+    // Serde names only the first field that is missing, so each pass learns of one more.
+    let mut notes = Notes::default();
+    let value = loop {
+        let gaps = notes.gaps.borrow().len();
+        match decode::<T, true>(body, &notes) {
+            Ok(value) => break value,
+            Err(_) if notes.gaps.borrow().len() > gaps => notes = notes.for_next_pass(),
+            Err(error) => return Err(misfit(&error)),
+        }
+    };
+    if !notes.has_doubts() {
+        return Ok((value, None));
+    }
+    let unknown = Unknown::find(body, &rewrite(&value)?, notes).map_err(|error| misfit(&error))?;
+    Ok((value, unknown.map(Box::new)))
+}
+
+/// Encodes a value for storing, with what was `unknown` in the one that it replaces.
+#[inline]
+pub(crate) fn write<T: Storable>(
+    value: &T,
+    unknown: Option<&Unknown>,
+    what: &dyn Display,
+    expected_bytes: usize,
+    max_bytes: usize,
+) -> Result<Bytes> {
+    let mut buffer = encoding::buffer(expected_bytes);
+    if T::STORED_VERSION > 1 {
+        buffer.extend(STAMP.into_iter().chain(T::STORED_VERSION.to_be_bytes()));
+    }
+    let body_at = buffer.len();
+    encoding::append(&mut buffer, value, what)?;
+    if let Some(unknown) = unknown {
+        let body = buffer.split_off(body_at);
+        unknown.restore(&body, &mut buffer, what)?;
+    }
+    encoding::finish(buffer, what, max_bytes)
+}
+
+/// A stored value of an earlier version than its type's. For the derive's output only.
+pub struct Older<'a> {
+    bytes: &'a [u8],
+    what: &'a dyn Display,
+}
+
+impl Older<'_> {
+    /// Reads the value as the version before, which may take upgrades of its own, and converts it.
+    pub fn upgrade<Old: Storable, New>(self, upgrade: fn(Old) -> New) -> Result<New> {
+        Ok(upgrade(read(self.bytes, self.what)?.0))
+    }
+
+    /// For a type that has no earlier version.
+    pub(crate) fn refuse<T>(self) -> Result<T> {
+        Err(reject!(code = code::WRONG_TYPE, "{} is of a version that has no upgrade function", self.what))
+    }
+}
+
+/// The version that an upgrade function starts from. For the derive's output only.
+pub const fn version_before<Old: Storable, New>(_upgrade: fn(Old) -> New) -> u16 {
+    Old::STORED_VERSION
+}

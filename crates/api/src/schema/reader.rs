@@ -1,0 +1,281 @@
+//! Stands between MessagePack and a type, and notices wherever stored data might get lost on the way.
+//!
+//! The first pass only raises a flag. If that is raised, or the pass fails, `CAREFUL` passes follow, which
+//! fill in missing fields and note where the doubts are. None of their code is in the first.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::de::value::MapDeserializer;
+use serde::de::{
+    DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
+};
+
+use super::fields::{self, Gap};
+use crate::depth::{pass_on, wrap_visitor};
+
+/// What a pass has found.
+#[derive(Default)]
+pub(super) struct Notes {
+    has_doubts: Cell<bool>,
+    /// Where the pass is. `None` until it has entered anything.
+    pub at: Cell<Option<Part>>,
+    /// The parts that may hold something which the type has dropped.
+    pub suspects: RefCell<BTreeSet<Part>>,
+    /// The places of the outermost struct's stored fields that the type does not have.
+    pub strangers: RefCell<Vec<usize>>,
+    /// The fields that earlier passes found to be missing.
+    pub gaps: RefCell<Vec<Gap>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Part {
+    /// All of a value that is not a struct.
+    Whole,
+    /// The outermost struct's stored field in this place.
+    Field(usize),
+}
+
+impl Notes {
+    pub fn has_doubts(&self) -> bool {
+        self.has_doubts.get()
+    }
+
+    pub fn for_next_pass(self) -> Notes {
+        Notes { gaps: self.gaps, ..Notes::default() }
+    }
+
+    fn doubt<const CAREFUL: bool>(&self) {
+        self.has_doubts.set(true);
+        if CAREFUL {
+            self.suspects.borrow_mut().insert(self.at.get().unwrap_or(Part::Whole));
+        }
+    }
+
+    fn enter<const CAREFUL: bool>(&self) {
+        if CAREFUL && self.at.get().is_none() {
+            self.at.set(Some(Part::Whole));
+        }
+    }
+}
+
+/// Acts as `inner`, which is any of the pieces that serde passes between a format and a type.
+pub(super) struct Reader<'n, T, const CAREFUL: bool, S = Plain> {
+    inner: T,
+    notes: &'n Notes,
+    shape: S,
+}
+
+impl<'n, T, const CAREFUL: bool> Reader<'n, T, CAREFUL> {
+    pub fn new(inner: T, notes: &'n Notes) -> Self {
+        Reader { inner, notes, shape: Plain }
+    }
+}
+
+impl<'n, T, const CAREFUL: bool, S> Reader<'n, T, CAREFUL, S> {
+    fn wrap<U>(&self, inner: U) -> Reader<'n, U, CAREFUL> {
+        Reader::new(inner, self.notes)
+    }
+
+    fn wrap_as<U, R>(&self, shape: R, inner: U) -> Reader<'n, U, CAREFUL, R> {
+        Reader { inner, notes: self.notes, shape }
+    }
+
+    fn enter<U>(&self, inner: U) -> Reader<'n, U, CAREFUL> {
+        self.notes.enter::<CAREFUL>();
+        self.wrap(inner)
+    }
+}
+
+/// What the type has asked for.
+pub(super) trait Shape {
+    /// Tagged and untagged enums take in whatever is there, and then drop fields out of our sight.
+    const IS_ANYTHING: bool = false;
+    const IS_STRUCT: bool = false;
+
+    fn fields(&self) -> &'static [&'static str] {
+        &[]
+    }
+}
+
+pub(super) struct Plain;
+struct Anything;
+struct Struct(&'static [&'static str]);
+
+impl Shape for Plain {}
+
+impl Shape for Anything {
+    const IS_ANYTHING: bool = true;
+}
+
+impl Shape for Struct {
+    const IS_STRUCT: bool = true;
+
+    fn fields(&self) -> &'static [&'static str] {
+        self.0
+    }
+}
+
+impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reader<'_, D, CAREFUL> {
+    type Error = D::Error;
+
+    wrap_visitor! {
+        deserialize_bool() deserialize_f32() deserialize_f64() deserialize_char()
+        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
+        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
+        deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
+        deserialize_option() deserialize_unit() deserialize_seq() deserialize_map()
+        deserialize_tuple(length: usize)
+        deserialize_unit_struct(name: &'static str)
+        deserialize_newtype_struct(name: &'static str)
+        deserialize_tuple_struct(name: &'static str, length: usize)
+        deserialize_enum(name: &'static str, variants: &'static [&'static str])
+    }
+
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+        let visitor = self.wrap_as(Anything, visitor);
+        self.inner.deserialize_any(visitor)
+    }
+
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        name: &'static str,
+        fields: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, D::Error> {
+        let visitor = self.wrap_as(Struct(fields), visitor);
+        self.inner.deserialize_struct(name, fields, visitor)
+    }
+
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+        self.notes.doubt::<CAREFUL>();
+        self.inner.deserialize_ignored_any(visitor)
+    }
+
+    /// The names of fields and variants do not come this way, except in a struct that flattens another.
+    fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+        self.notes.doubt::<CAREFUL>();
+        self.inner.deserialize_identifier(visitor)
+    }
+
+    fn is_human_readable(&self) -> bool {
+        false
+    }
+}
+
+impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reader<'_, V, CAREFUL, S> {
+    type Value = V::Value;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.inner.expecting(f)
+    }
+
+    pass_on!();
+
+    fn visit_some<D: Deserializer<'de>>(self, inside: D) -> Result<V::Value, D::Error> {
+        let inside = self.wrap(inside);
+        self.inner.visit_some(inside)
+    }
+
+    fn visit_newtype_struct<D: Deserializer<'de>>(self, inside: D) -> Result<V::Value, D::Error> {
+        let inside = self.wrap(inside);
+        self.inner.visit_newtype_struct(inside)
+    }
+
+    fn visit_enum<A: EnumAccess<'de>>(self, inside: A) -> Result<V::Value, A::Error> {
+        let inside = self.enter(inside);
+        self.inner.visit_enum(inside)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, inside: A) -> Result<V::Value, A::Error> {
+        // A unit struct is stored as an empty array, and may have been given fields since.
+        if CAREFUL && S::IS_STRUCT && inside.size_hint() == Some(0) {
+            return self.visit_map(MapDeserializer::new(std::iter::empty::<((), ())>()));
+        }
+        let inside = self.enter(inside);
+        self.inner.visit_seq(inside)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, inside: A) -> Result<V::Value, A::Error> {
+        if CAREFUL && S::IS_STRUCT {
+            return fields::visit(self.inner, self.shape.fields(), inside, self.notes);
+        }
+        if S::IS_ANYTHING {
+            self.notes.doubt::<CAREFUL>();
+        }
+        self.notes.enter::<CAREFUL>();
+        self.inner.visit_map(Reader::<_, CAREFUL, S> { inner: inside, notes: self.notes, shape: self.shape })
+    }
+}
+
+impl<'de, S: DeserializeSeed<'de>, const CAREFUL: bool> DeserializeSeed<'de> for Reader<'_, S, CAREFUL> {
+    type Value = S::Value;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<S::Value, D::Error> {
+        let deserializer = self.wrap(deserializer);
+        self.inner.deserialize(deserializer)
+    }
+}
+
+impl<'de, A: SeqAccess<'de>, const CAREFUL: bool> SeqAccess<'de> for Reader<'_, A, CAREFUL> {
+    type Error = A::Error;
+
+    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
+        self.inner.next_element_seed(self.wrap(seed))
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.inner.size_hint()
+    }
+}
+
+impl<'de, A: MapAccess<'de>, const CAREFUL: bool, R: Shape> MapAccess<'de> for Reader<'_, A, CAREFUL, R> {
+    type Error = A::Error;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
+        if R::IS_STRUCT { self.inner.next_key_seed(seed) } else { self.inner.next_key_seed(self.wrap(seed)) }
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
+        self.inner.next_value_seed(self.wrap(seed))
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.inner.size_hint()
+    }
+}
+
+impl<'de, 'n, A: EnumAccess<'de>, const CAREFUL: bool> EnumAccess<'de> for Reader<'n, A, CAREFUL> {
+    type Error = A::Error;
+    type Variant = Reader<'n, A::Variant, CAREFUL>;
+
+    fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self::Variant), A::Error> {
+        let (name, inner) = self.inner.variant_seed(seed)?;
+        Ok((name, Reader::new(inner, self.notes)))
+    }
+}
+
+impl<'de, A: VariantAccess<'de>, const CAREFUL: bool> VariantAccess<'de> for Reader<'_, A, CAREFUL> {
+    type Error = A::Error;
+
+    fn unit_variant(self) -> Result<(), A::Error> {
+        self.inner.unit_variant()
+    }
+
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, A::Error> {
+        let seed = self.wrap(seed);
+        self.inner.newtype_variant_seed(seed)
+    }
+
+    wrap_visitor! { tuple_variant(length: usize) }
+
+    fn struct_variant<V: Visitor<'de>>(
+        self,
+        fields: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, A::Error> {
+        let visitor = self.wrap_as(Struct(fields), visitor);
+        self.inner.struct_variant(fields, visitor)
+    }
+}

@@ -1,0 +1,51 @@
+//! The types that can be stored by themselves: as objects, or as the values in a collection.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, SystemTime};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::Older;
+use crate::{Bytes, Object, Ref, Result, TimerHandle};
+
+/// What a collection can hold: any [`Object`], and the usual numbers, strings, tuples and containers.
+///
+/// An object in a collection is only a value, with no name of its own. It has its type's version, and is
+/// upgraded when it is read.
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` cannot be kept in a collection",
+    label = "add `#[derive(Object, Serialize, Deserialize, Clone)]` to this type, or wrap it in a struct that has them"
+)]
+pub trait Storable: Serialize + DeserializeOwned {
+    #[doc(hidden)]
+    const STORED_VERSION: u16 = 1;
+
+    #[doc(hidden)]
+    fn from_older(older: Older<'_>) -> Result<Self> {
+        older.refuse()
+    }
+}
+
+#[diagnostic::do_not_recommend]
+impl<T: Object> Storable for T {
+    const STORED_VERSION: u16 = T::VERSION;
+
+    fn from_older(older: Older<'_>) -> Result<T> {
+        T::upgrade_stored(older)
+    }
+}
+
+macro_rules! without_versions {
+    ($($([$($parameter:ident),*])? : $type:ty),*) => {$(
+        #[diagnostic::do_not_recommend]
+        impl<$($($parameter),*)?> Storable for $type where Self: Serialize + DeserializeOwned {}
+    )*};
+}
+
+without_versions! {
+    :(), :bool, :char, :f32, :f64, :String, :Bytes, :Duration, :SystemTime, :TimerHandle,
+    :u8, :u16, :u32, :u64, :u128, :usize, :i8, :i16, :i32, :i64, :i128, :isize,
+    [T]: Ref<T>, [T]: Option<T>, [T]: Vec<T>, [T]: VecDeque<T>, [T]: BTreeSet<T>, [K, V]: BTreeMap<K, V>,
+    [A]: (A,), [A, B]: (A, B), [A, B, C]: (A, B, C), [A, B, C, D]: (A, B, C, D)
+}

@@ -1,0 +1,136 @@
+//! Stored fields that this build's types do not have, and how they are put back when the value is written.
+//!
+//! A field of the outermost struct belongs to the object, so it is simply kept. A field further in belongs
+//! to some part that a handler may move, swap or replace, and nothing could follow it there. So the outer
+//! field around it is *frozen*: kept as stored if the task leaves it alone, and otherwise the task is refused.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use rmpv::Value;
+use rmpv::decode::{Error as Unreadable, read_value};
+
+use super::reader::{Notes, Part};
+use crate::{Error, Result, code, reject};
+
+pub(crate) struct Unknown {
+    /// The outermost struct's own.
+    fields: Vec<(Value, Value)>,
+    frozen: Vec<Frozen>,
+}
+
+struct Frozen {
+    /// `None` for the whole value.
+    field: Option<Value>,
+    stored: Value,
+    /// What this build makes of `stored`.
+    understood: Value,
+    /// The name of one of the fields that would be lost.
+    loss: String,
+}
+
+impl Unknown {
+    /// Compares what is `stored` with what the type `understood` of it, wherever the notes have doubts.
+    pub(super) fn find(
+        mut stored: &[u8],
+        mut understood: &[u8],
+        notes: Notes,
+    ) -> Result<Option<Unknown>, Unreadable> {
+        let (stored, understood) = (read_value(&mut stored)?, read_value(&mut understood)?);
+        let unknown = Unknown::by_field(&stored, &understood, notes).unwrap_or_else(|| Unknown {
+            fields: Vec::new(),
+            frozen: Frozen::if_lossy(None, &stored, &understood).into_iter().collect(),
+        });
+        Ok((!unknown.fields.is_empty() || !unknown.frozen.is_empty()).then_some(unknown))
+    }
+
+    /// `None` unless both are structs whose fields can be matched up.
+    fn by_field(stored: &Value, understood: &Value, notes: Notes) -> Option<Unknown> {
+        let (stored, understood) = (stored.as_map()?, understood.as_map()?);
+        let mut unknown = Unknown { fields: Vec::new(), frozen: Vec::new() };
+        for part in notes.suspects.into_inner() {
+            let Part::Field(place) = part else { return None };
+            let (name, value) = stored.get(place)?;
+            if notes.strangers.borrow().contains(&place) {
+                unknown.fields.push((name.clone(), value.clone()));
+            } else {
+                let (_, known) = understood.iter().find(|(known, _)| known == name)?;
+                unknown.frozen.extend(Frozen::if_lossy(Some(name), value, known));
+            }
+        }
+        Some(unknown)
+    }
+
+    /// Appends `written` to `buffer`, with all that is unknown back in its place.
+    #[cold]
+    pub(super) fn restore(&self, mut written: &[u8], buffer: &mut Vec<u8>, what: &dyn Display) -> Result<()> {
+        let mut value = read_value(&mut written)?;
+        for Frozen { field, stored, understood, loss } in &self.frozen {
+            let part = match (field, &mut value) {
+                (None, whole) => Some(whole),
+                (Some(field), Value::Map(fields)) => {
+                    fields.iter_mut().find(|(name, _)| name == field).map(|(_, part)| part)
+                }
+                (Some(_), _) => None,
+            };
+            match (part.filter(|part| *part == understood), field.as_ref().and_then(Value::as_str)) {
+                (Some(part), _) => *part = stored.clone(),
+                (None, Some(field)) => {
+                    return Err(would_lose(&format_args!("changing `{field}` of {what}"), loss));
+                }
+                (None, None) => return Err(would_lose(&format_args!("changing {what}"), loss)),
+            }
+        }
+        for field in &self.fields {
+            let Value::Map(fields) = &mut value else { return Err(self.refuse_removal(what)) };
+            if fields.iter().all(|(name, _)| *name != field.0) {
+                fields.push(field.clone());
+            }
+        }
+        Ok(rmpv::encode::write_value(buffer, &value)?)
+    }
+
+    /// A task that has read a value and removes it is likely to be moving it, and cannot move all of it.
+    #[cold]
+    pub fn refuse_removal(&self, what: &dyn Display) -> Error {
+        let own = self.fields.iter().filter_map(|(name, _)| name.as_str());
+        let loss = own.chain(self.frozen.iter().map(|frozen| &*frozen.loss)).next();
+        would_lose(&format_args!("removing {what}"), loss.unwrap_or_default())
+    }
+}
+
+impl Frozen {
+    /// Names are counted, and not matched by place, because a set may come back in another order.
+    fn if_lossy(field: Option<&Value>, stored: &Value, understood: &Value) -> Option<Frozen> {
+        let mut balance = BTreeMap::new();
+        count_names(stored, 1, &mut balance);
+        count_names(understood, -1, &mut balance);
+        let (loss, _) = balance.into_iter().find(|&(_, count)| count > 0)?;
+        let (field, loss) = (field.cloned(), loss.to_owned());
+        Some(Frozen { field, stored: stored.clone(), understood: understood.clone(), loss })
+    }
+}
+
+fn count_names<'a>(value: &'a Value, step: i64, balance: &mut BTreeMap<&'a str, i64>) {
+    match value {
+        Value::Array(items) => items.iter().for_each(|item| count_names(item, step, balance)),
+        Value::Map(entries) => {
+            for (key, value) in entries {
+                match key.as_str() {
+                    Some(name) => *balance.entry(name).or_default() += step,
+                    None => count_names(key, step, balance),
+                }
+                count_names(value, step, balance);
+            }
+        }
+        _ => {}
+    }
+}
+
+fn would_lose(deed: &dyn Display, field: &str) -> Error {
+    reject!(
+        code = code::OUTDATED,
+        "{deed} would lose the stored field `{field}`, which this build does not know: try again when every \
+         node runs the newer build, or if the field was removed on purpose, give the type a new version"
+    )
+}

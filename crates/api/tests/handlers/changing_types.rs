@@ -1,0 +1,249 @@
+//! Objects that one build of a game has stored, in the hands of another: `docs/changing-types.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde_json::{Value as Json, json};
+use unzoned_api::host::{Rejection, Value};
+use unzoned_api::prelude::*;
+
+use crate::world::{World, assert_rejected};
+
+/// Types that take turns at being the game's `hero`.
+macro_rules! heroes {
+    ($($item:item)*) => {$(
+        #[derive(Object, Serialize, Deserialize, Clone, Debug, PartialEq)]
+        #[object(kind = "hero")]
+        $item
+    )*};
+}
+
+macro_rules! parts {
+    ($($item:item)*) => {$(
+        #[derive(Serialize, Deserialize, Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        $item
+    )*};
+}
+
+parts! {
+    struct Sword { edge: u8 }
+    enum Order { Rest, Sail { knots: u8 } }
+}
+
+heroes! {
+    struct Hero { gold: u32, swords: Vec<Sword> }
+
+    #[object(version = 2, upgrade = to_pennies)]
+    struct Second { pennies: u64 }
+
+    #[object(version = 3, upgrade = to_purse)]
+    struct Third(String);
+}
+
+fn to_pennies(old: Hero) -> Second {
+    Second { pennies: u64::from(old.gold) * 100 }
+}
+
+fn to_purse(old: Second) -> Third {
+    Third(format!("{} pennies", old.pennies))
+}
+
+fn world_with(hero: Json) -> World {
+    let mut world = World::default();
+    world.put("hero", hero);
+    world
+}
+
+fn bytes(world: &World) -> Bytes {
+    world.objects[&"hero".into()].bytes().clone()
+}
+
+fn stored(world: &World) -> Json {
+    rmp_serde::from_slice(&bytes(world)).unwrap()
+}
+
+fn read<T: Object>(world: &mut World) -> Result<T, Rejection> {
+    world.eval(|tx| Ok(T::clone(&*tx.read(Ref::<T>::singleton())?)))
+}
+
+fn change<T: Object>(world: &mut World, how: fn(&mut T)) -> Result<(), Rejection> {
+    world.eval(move |tx| tx.write(Ref::<T>::singleton()).map(|mut hero| how(&mut hero)))
+}
+
+#[test]
+fn an_added_field_is_zero_or_empty() {
+    parts! {
+        struct Id(u128);
+        struct Inner { id: Id, pair: (i8, bool) }
+    }
+    heroes! {
+        struct Wider {
+            gold: u32, speed: f64, name: String, lore: Bytes, mate: Option<Ref<Hero>>, swords: Vec<Sword>,
+            debts: BTreeMap<String, u8>, grid: [u8; 2], rest: Duration, inner: Inner,
+        }
+    }
+    let mut world = world_with(json!({"gold": 5}));
+    change::<Wider>(&mut world, |hero| hero.gold += 1).unwrap();
+    let Wider { gold, speed, name, lore, mate, swords, debts, grid, rest, inner } = read(&mut world).unwrap();
+    assert_eq!((gold, speed, mate, grid, rest), (6, 0.0, None, [0, 0], Duration::ZERO));
+    assert!(name.is_empty() && lore.is_empty() && swords.is_empty() && debts.is_empty());
+    assert_eq!(inner, Inner { id: Id(0), pair: (0, false) });
+}
+
+#[test]
+fn a_field_can_be_added_at_any_depth_and_keeps_a_default_of_its_own() {
+    fn seven() -> u8 {
+        7
+    }
+    parts! {
+        struct Gem { #[serde(default = "seven")] carats: u8, cuts: u8 }
+        struct Flag { colour: u8 }
+    }
+    heroes! {
+        struct Wider { gems: Vec<Gem>, orders: BTreeMap<String, Order>, flag: Flag, spare: Gem }
+    }
+    let hero = json!({"gems": [{}, {"cuts": 2}], "orders": {"a": {"Sail": {}}}, "flag": []});
+    let Wider { gems, orders, flag, spare } = read(&mut world_with(hero)).unwrap();
+    assert_eq!(gems, [Gem { carats: 7, cuts: 0 }, Gem { carats: 7, cuts: 2 }]);
+    assert_eq!((&orders["a"], flag.colour, spare.carats), (&Order::Sail { knots: 0 }, 0, 7));
+}
+
+#[test]
+fn nothing_is_made_up_for_an_added_enum_reference_or_collection() {
+    heroes! {
+        struct WithEnum { order: Order }
+        struct WithRef { mate: Ref<Hero> }
+        struct WithMap { debts: Map<u8, u8> }
+    }
+    assert_rejected(
+        read::<WithEnum>(&mut world_with(json!({}))),
+        "wrong_type",
+        "`order`, whose type has no zero",
+    );
+    assert_rejected(read::<WithRef>(&mut world_with(json!({}))), "wrong_type", "make it an `Option`");
+    assert_rejected(read::<WithMap>(&mut world_with(json!({}))), "wrong_type", "make it an `Option`");
+}
+
+#[test]
+fn a_renamed_field_is_not_taken_for_a_new_one() {
+    heroes! {
+        struct Renamed { coins: u32 }
+        struct Aliased { #[serde(alias = "gold")] coins: u32, added: u8 }
+    }
+    let mut world = world_with(json!({"gold": 5}));
+    assert_rejected(read::<Renamed>(&mut world), "wrong_type", "#[serde(alias = \"gold\")]");
+    change::<Aliased>(&mut world, |hero| hero.coins += 1).unwrap();
+    assert_eq!(stored(&world), json!({"coins": 6, "added": 0}));
+}
+
+#[test]
+fn an_older_build_keeps_a_newer_field_through_any_number_of_writes() {
+    let mut world = world_with(json!({"title": {"of": ["Sir"]}, "gold": 5, "swords": []}));
+    for _ in 0..3 {
+        change::<Hero>(&mut world, |hero| *hero = Hero { gold: hero.gold + 1, swords: vec![] }).unwrap();
+    }
+    assert_eq!(stored(&world), json!({"title": {"of": ["Sir"]}, "gold": 8, "swords": []}));
+}
+
+#[test]
+fn a_field_with_a_newer_one_inside_is_kept_but_cannot_be_changed() {
+    let mut world = world_with(json!({"gold": 5, "swords": [{"edge": 1}, {"edge": 2, "rune": 9}]}));
+    for _ in 0..2 {
+        change::<Hero>(&mut world, |hero| hero.gold += 1).unwrap();
+        let reordered = change::<Hero>(&mut world, |hero| hero.swords.reverse());
+        assert_rejected(
+            reordered,
+            "outdated",
+            "changing `swords` of hero would lose the stored field `rune`",
+        );
+    }
+    assert_eq!(stored(&world), json!({"gold": 7, "swords": [{"edge": 1}, {"edge": 2, "rune": 9}]}));
+}
+
+#[test]
+fn a_newer_field_is_noticed_however_serde_hides_it() {
+    parts! {
+        #[serde(tag = "is")] enum Tagged { Sail { knots: u8 } }
+        #[serde(untagged)] enum Untagged { Sail { knots: u8 } }
+        struct Flat { #[serde(flatten)] sword: Sword }
+    }
+    #[track_caller]
+    fn check<T: Object + PartialEq>(known: Json, newer: Json, how: fn(&mut T)) {
+        change(&mut world_with(known), how).unwrap();
+        let mut world = world_with(newer.clone());
+        change::<T>(&mut world, |_| ()).unwrap();
+        assert_eq!(stored(&world), newer);
+        assert_rejected(change(&mut world, how), "outdated", "`new`");
+    }
+    heroes! {
+        struct A { it: Option<Tagged> }
+        struct B { it: Option<Untagged> }
+        struct C { #[serde(flatten)] it: Flat }
+        struct D(Order);
+        struct E(BTreeSet<Sword>);
+    }
+    let sail = json!({"it": {"is": "Sail", "knots": 1}});
+    check::<A>(sail, json!({"it": {"is": "Sail", "knots": 1, "new": 1}}), |a| a.it = None);
+    check::<B>(json!({"it": {"knots": 1}}), json!({"it": {"knots": 1, "new": 1}}), |b| b.it = None);
+    check::<C>(json!({"edge": 1}), json!({"edge": 1, "new": 1}), |c| c.it.sword.edge = 2);
+    check::<D>(json!({"Sail": {"knots": 1}}), json!({"Sail": {"knots": 1, "new": 1}}), |d| d.0 = Order::Rest);
+    check::<E>(json!([{"edge": 2}, {"edge": 1}]), json!([{"edge": 2}, {"edge": 1, "new": 1}]), |e| {
+        e.0.clear()
+    });
+}
+
+#[test]
+fn an_older_build_cannot_move_an_object_that_it_only_partly_knows() {
+    let mut world = world_with(json!({"gold": 5, "swords": [], "title": "Sir"}));
+    let moved = world.run(|tx| {
+        tx.create(Ref::named(1), Hero::clone(&*tx.read(Ref::<Hero>::singleton())?))?;
+        tx.delete(Ref::<Hero>::singleton())
+    });
+    assert_rejected(moved, "outdated", "removing hero would lose the stored field `title`");
+    world.run(|tx| tx.delete(Ref::<Hero>::singleton())).expect("it was not read, so it is not being moved");
+}
+
+#[test]
+fn upgrades_run_in_a_chain_on_read_and_are_stored_by_the_next_write() {
+    let mut world = world_with(json!({"gold": 5}));
+    assert_eq!(read(&mut world), Ok(Third("500 pennies".into())));
+    assert_eq!(stored(&world), json!({"gold": 5}));
+    change::<Second>(&mut world, |hero| hero.pennies += 1).unwrap();
+    assert_eq!(bytes(&world).as_ref(), b"\x92\xd5v\x00\x02\x81\xa7pennies\xcd\x01\xf5");
+    assert_eq!(read(&mut world), Ok(Third("501 pennies".into())));
+}
+
+#[test]
+fn a_newer_version_is_never_misread_even_if_it_would_fit() {
+    heroes! {
+        struct First { pennies: u64 }
+    }
+    let mut world = World::default();
+    world.run(|tx| tx.create(Ref::singleton(), Second { pennies: 1 })).unwrap();
+    assert_rejected(read::<First>(&mut world), "outdated", "hero is stored as version 2");
+    world.objects.insert("hero".into(), Value::new(b"\x92\xd5v\x00\x00\x80"[..].into()));
+    assert_rejected(read::<Second>(&mut world), "wrong_type", "no upgrade function");
+}
+
+#[test]
+fn values_in_collections_change_by_the_same_rules() {
+    heroes! {
+        struct Narrow { gold: u32 }
+    }
+    fn map<V>() -> Map<u8, V> {
+        Map::named("heroes")
+    }
+    let (mut world, hero) = (World::default(), || Hero { gold: 5, swords: vec![Sword { edge: 1 }] });
+    world.eval(move |tx| map().insert(tx, &1, hero()).and(Queue::named("line").push(tx, hero()))).unwrap();
+
+    world.eval(|tx| map().insert(tx, &1, Narrow { gold: 6 })).unwrap();
+    assert_eq!(world.eval(|tx| map().get(tx, &1)), Ok(Some(Hero { gold: 6, ..hero() })));
+    assert_rejected(world.eval(|tx| map::<Narrow>().remove(tx, &1)), "outdated", "`swords`");
+    assert_rejected(world.eval(|tx| Queue::<Narrow>::named("line").pop(tx)), "outdated", "`swords`");
+
+    assert_eq!(world.eval(|tx| Queue::named("line").pop(tx)), Ok(Some(Second { pennies: 500 })));
+    let older = world.eval(|tx| map().insert(tx, &1, Second { pennies: 1 }));
+    assert_eq!(older, Ok(Some(Second { pennies: 600 })));
+    assert_rejected(world.eval(|tx| map::<Hero>().get(tx, &1)), "outdated", "version 2");
+    assert_eq!(world.eval(|tx| map::<Hero>().discard(tx, &1)), Ok(true));
+}

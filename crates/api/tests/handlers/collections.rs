@@ -1,0 +1,165 @@
+//! What collections touch, how they grow and shrink, and their limits: `docs/collections.md`.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use unzoned_api::Key;
+use unzoned_api::host::Access;
+use unzoned_api::prelude::*;
+
+use crate::world::{World, assert_rejected, player};
+
+fn sorted() -> SortedMap<u32, u32> {
+    SortedMap::named("it")
+}
+
+fn in_batches(world: &mut World, keys: Range<u32>, each: fn(&Tx, u32) -> Result<()>) {
+    for first in keys.clone().step_by(500) {
+        world.eval(move |tx| (first..keys.end.min(first + 500)).try_for_each(|key| each(tx, key))).unwrap();
+    }
+}
+
+fn filled(entries: u32) -> World {
+    let mut world = World::default();
+    in_batches(&mut world, 0..entries, |tx, key| sorted().insert(tx, &(2 * key), key).map(drop));
+    world
+}
+
+fn accesses(world: &World) -> Vec<Access> {
+    world.asked.iter().map(|(_, access)| *access).collect()
+}
+
+/// How many times a task is abandoned if nothing is in its cell.
+fn waits(world: &mut World, task: fn(&Tx) -> Result<()>) -> usize {
+    world.elsewhere = world.objects.keys().cloned().collect();
+    let mut waits = 0;
+    while world.eval(task).is_err() {
+        world.asked.iter().for_each(|(key, _)| _ = world.elsewhere.remove(key));
+        waits += 1;
+    }
+    world.elsewhere.clear();
+    waits
+}
+
+#[test]
+fn a_change_reads_the_branches_and_writes_one_leaf() {
+    let mut world = filled(20_000);
+    world.eval(|tx| sorted().insert(tx, &777, 0)).unwrap();
+    assert_eq!(accesses(&world), [Access::Read, Access::Read, Access::Write]);
+    world.eval(|tx| sorted().remove(tx, &778)).unwrap();
+    assert_eq!(accesses(&world), [Access::Read, Access::Read, Access::Write]);
+    assert!(world.objects.values().all(|value| value.bytes().len() < 8 << 10));
+}
+
+#[test]
+fn a_page_or_a_batch_waits_once_for_each_level() {
+    let mut world = filled(20_000);
+    assert_eq!(waits(&mut world, |tx| sorted().range(..).page(tx, 500).map(drop)), 3);
+    let batch = |tx: &Tx| {
+        let keys = Vec::from_iter((1..40_000).step_by(1000));
+        sorted().prefetch(tx, &keys)?;
+        keys.iter().try_for_each(|key| sorted().insert(tx, key, 0).map(drop))
+    };
+    assert_eq!(waits(&mut world, batch), 3);
+}
+
+#[test]
+fn keys_in_a_row_land_in_different_objects_of_a_map() {
+    let mut world = World::default();
+    in_batches(&mut world, 0..10_000, |tx, key| Map::named("it").insert(tx, &key, ()).map(drop));
+    in_batches(&mut world, 10_000..10_020, |tx, key| Map::named("it").insert(tx, &key, ()).map(drop));
+    assert!(accesses(&world).iter().filter(|access| **access == Access::Write).count() >= 15);
+}
+
+#[test]
+fn a_map_that_is_thinned_out_shrinks() {
+    let mut world = filled(20_000);
+    in_batches(&mut world, 0..20_000, |tx, key| {
+        if key % 100 == 0 { Ok(()) } else { sorted().remove(tx, &(2 * key)).map(drop) }
+    });
+    assert!(world.objects.len() <= 1 + 200 / 16, "200 entries are in {} objects", world.objects.len());
+}
+
+#[test]
+fn a_large_map_is_cleared_in_steps_and_leaves_nothing() {
+    let mut world = filled(20_000);
+    let steps = (1..).find(|_| world.eval(|tx| sorted().clear(tx)).unwrap()).unwrap();
+    assert!((2..20).contains(&steps) && world.objects.is_empty(), "{steps} steps");
+}
+
+#[test]
+fn producers_and_consumers_share_no_object_while_there_is_a_backlog() {
+    let (mut world, queue) = (World::default(), || Queue::<u32>::named("it"));
+    in_batches(&mut world, 0..1000, |tx, value| Queue::named("it").push(tx, value));
+    assert_eq!(world.eval(move |tx| queue().pop(tx)), Ok(Some(0)));
+    let (mut producers, mut consumers) = (BTreeSet::<Key>::new(), BTreeSet::new());
+    for value in 1..900 {
+        world.eval(move |tx| queue().push(tx, value)).unwrap();
+        producers.extend(world.asked.drain(..).map(|(key, _)| key));
+        assert_eq!(world.eval(move |tx| queue().pop(tx)), Ok(Some(value)));
+        consumers.extend(world.asked.drain(..).map(|(key, _)| key));
+    }
+    assert!(producers.is_disjoint(&consumers));
+}
+
+#[test]
+fn a_collection_lives_in_an_object_until_it_is_deleted() {
+    #[derive(Object, Serialize, Deserialize, Clone)]
+    struct Guild {
+        dues: Map<String, u8>,
+        mail: Queue<String>,
+    }
+    let (mut world, guild) = (World::default(), Ref::<Guild>::singleton);
+    let found = move |tx: &Tx| {
+        let (dues, mail) = (Map::new(tx)?, Queue::new(tx)?);
+        dues.insert(tx, &"ann".into(), 3)?;
+        tx.create(guild(), Guild { dues, mail })
+    };
+    world.eval(found).unwrap();
+    assert_eq!(world.asked.len(), 1, "making a collection needs nothing fetched");
+    assert_eq!(world.eval(move |tx| tx.read(guild())?.dues.get(tx, &"ann".into())), Ok(Some(3)));
+    for _ in 0..2 {
+        let delete =
+            move |tx: &Tx| Ok(tx.read(guild())?.dues.delete(tx)? && tx.read(guild())?.mail.delete(tx)?);
+        assert_eq!((world.eval(delete), world.objects.len()), (Ok(true), 1));
+    }
+    assert_rejected(world.eval(move |tx| tx.read(guild())?.dues.is_empty(tx)), "not_found", "deleted");
+    assert_rejected(world.eval(move |tx| tx.read(guild())?.mail.push(tx, "".into())), "not_found", "deleted");
+}
+
+#[test]
+fn collections_of_different_sorts_may_share_a_name_but_not_a_handle() {
+    let mut world = filled(1);
+    assert_eq!(world.eval(|tx| Map::<u32, u32>::named("it").is_empty(tx)), Ok(true));
+    assert!(serde_json::from_str::<Map<u8, u8>>("\"#node/~5.0\"").is_err());
+    let mistaken = world.eval(|tx| SortedMap::<u32, String>::named("it").get(tx, &0));
+    assert_rejected(mistaken, "wrong_type", "a value of #sorted/it");
+}
+
+#[test]
+fn keys_values_and_pages_have_limits() {
+    let (mut world, map) = (World::default(), || SortedMap::<String, String>::named("it"));
+    let insert = move |key: String, bytes| move |tx: &Tx| map().insert(tx, &key, "v".repeat(bytes));
+    assert_rejected(world.eval(insert("k".repeat(510), 0)), "too_large", "a key of #sorted/it");
+    assert_rejected(world.eval(insert("k".into(), 65_534)), "too_large", "a value of #sorted/it");
+    for key in 0..40 {
+        world.eval(insert(format!("{key:0509}"), 65_533)).unwrap();
+    }
+    let page = world.eval(move |tx| map().range(..).page(tx, 40)).unwrap();
+    assert!(page.entries.len() == 2 && page.next.is_some());
+    assert_rejected(world.eval(move |tx| map().range(..).page(tx, 0)), "bad_arguments", "1 or more");
+    assert_eq!(filled(2000).eval(|tx| Ok(sorted().range(..).page(tx, usize::MAX)?.entries.len())), Ok(1000));
+}
+
+#[test]
+fn a_change_that_meets_the_limit_on_objects_has_changed_nothing() {
+    for others in 1000..1024 {
+        let (mut world, map) = (World::default(), || sorted().with_tiny_objects());
+        let fill = move |tx: &Tx| {
+            (0..others).try_for_each(|name| tx.exists(player(name)).map(drop))?;
+            Ok((0..).take_while(|key| map().insert(tx, key, 0).is_ok()).count())
+        };
+        let inserted = world.eval(fill).unwrap();
+        assert_eq!(world.eval(move |tx| Ok(map().range(..).page(tx, 999)?.entries.len())), Ok(inserted));
+    }
+}
