@@ -114,6 +114,15 @@ fn main() {
     attempt("the same, cached, with Vec<u8> for Bytes", "ram", cached(&barge));
     attempt("write an object that holds 256 structs", "quest", cached(&journal));
     attempt("the same, not yet decoded", "quest", Always::Undecoded(journal));
+    let quests = |quest| encode(serde_json::json!({"quests": vec![quest; 256]}));
+    attempt(
+        "the same, stored without a field",
+        "quest",
+        Always::Undecoded(quests(serde_json::json!({"id": 1}))),
+    );
+    let newer =
+        encode(serde_json::json!({"quests": vec![Quest { id: 1, progress: 0 }; 256], "title": "Sir"}));
+    attempt("the same, cached, stored with an unknown field", "quest", cached(&newer));
     attempt("read 1,024 objects", "survey", cached(&ship));
     attempt("give up at a missing object", "strike", Always::Elsewhere);
     time("find the references in the arguments", || game.references("strike", &args));

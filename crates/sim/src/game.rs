@@ -24,12 +24,12 @@ pub const GENESIS: Mark = 1;
 /// The marks after a task's own are for the runs of its timer. The last of them must never be seen.
 pub const MARK_STEP: Mark = 10;
 /// How much of a list an ordinary read reports.
-const TAIL: usize = 2;
+pub const TAIL: usize = 2;
 
 #[derive(Object, Serialize, Deserialize, Clone, Default)]
 pub struct List {
     marks: Vec<Mark>,
-    gold: u64,
+    pub gold: u64,
     /// Lists with minted names, which exist for as long as they are named here.
     children: Vec<Ref<List>>,
     /// The pending timer that appends to this list, and when it is next due.
@@ -59,7 +59,12 @@ pub struct Schedule {
 }
 
 pub fn handlers() -> Handlers {
-    let lists = Handlers::new().on_new_world(genesis).task(update).task(chase).task(bid).task(audit);
+    let lists = crate::collections::add_to(Handlers::new())
+        .on_new_world(genesis)
+        .task(update)
+        .task(chase)
+        .task(bid)
+        .task(audit);
     let objects = lists.task(transfer).task(count_gold).task(toggle).task(peek).task(shelve).task(visit);
     let objects = objects.task(talk::speak).task(talk::read_whole);
     let watched = objects.watch(is_usher, |list| tail(list, 1)).watch(is_public, |list| tail(list, TAIL));
@@ -99,7 +104,7 @@ pub fn has_flag(list: &str) -> bool {
 /// A transaction that keeps notes.
 pub(crate) struct Witness<'a, 'b> {
     tx: &'a Tx<'b>,
-    notes: Reply,
+    pub notes: Reply,
 }
 
 impl<'a, 'b> Witness<'a, 'b> {
@@ -150,7 +155,7 @@ impl<'a, 'b> Witness<'a, 'b> {
     }
 }
 
-fn require(holds: bool, what: impl FnOnce() -> String) -> Result<()> {
+pub fn require(holds: bool, what: impl FnOnce() -> String) -> Result<()> {
     if holds { Ok(()) } else { Err(reject!(code = IMPOSSIBLE, "{}", what())) }
 }
 

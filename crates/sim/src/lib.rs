@@ -7,6 +7,7 @@
 
 mod clock;
 mod cluster;
+mod collections;
 mod coverage;
 mod dice;
 mod disk;

@@ -37,6 +37,8 @@ pub enum Kind {
     Market,
     /// One hot list, each of whose tasks needs what the last one brought: trails.
     Auction,
+    /// Maps and a queue that grow and shrink.
+    Collections,
 }
 
 #[derive(Clone, Debug)]
@@ -89,8 +91,9 @@ impl Order {
 impl Workload {
     pub(crate) fn draw(dice: &mut Dice, skew_ms: Option<u64>) -> Workload {
         let share = dice.pick(&[0.15, 0.5, 1.0]);
-        let kinds: Vec<_> =
-            Kind::iter().filter(|kind| !matches!(kind, Kind::Roam | Kind::Market | Kind::Auction)).collect();
+        let kinds: Vec<_> = Kind::iter()
+            .filter(|kind| !matches!(kind, Kind::Roam | Kind::Market | Kind::Auction | Kind::Collections))
+            .collect();
         let mut mix: Vec<_> = kinds.iter().copied().filter(|_| dice.chance(share)).collect();
         mix.push(dice.pick(&kinds));
         Workload {
@@ -132,6 +135,7 @@ impl Workload {
                 return Order::new(mark, task, &[]);
             }
             Kind::Auction => return Order::new(mark, game::bid(mark, self.many as u64), &[]),
+            Kind::Collections => return crate::collections::order(dice, mark, self.many),
             Kind::Flag => return flag(dice, mark, self.few),
             Kind::Shelf => return shelf(dice, mark, self.few),
             Kind::Timer => return self.timer(dice, mark, armed),

@@ -29,7 +29,7 @@ impl Capacity {
     pub const TINY: Capacity = Capacity { weight: 4, children: 4 };
 }
 
-/// Its kind starts with `#`, which no game's can.
+/// Its kind starts with `@`, which no game's can.
 #[derive(Clone)]
 pub(super) struct Handle {
     pub key: Key,

@@ -11,7 +11,7 @@ use super::tree::Tree;
 use super::{Page, SortedMap};
 use crate::{Result, Storable, Tx, code, reject};
 
-const KIND: &str = "#map";
+const KIND: &str = "@map";
 /// The hash only spreads keys out. Equal hashes do no harm, since the key itself follows.
 const HASH_BYTES: usize = 4;
 

@@ -27,7 +27,7 @@ pub(super) struct Node<K> {
 
 /// A root has its collection's kind instead, so no handle can lead into the middle of a tree.
 impl<K: Sortable> Object for Node<K> {
-    const KIND: &'static str = "#node";
+    const KIND: &'static str = "@node";
 }
 
 impl<K: Sortable> Node<K> {

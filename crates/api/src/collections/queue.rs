@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use super::handle::{self, Handle, impl_handle, weight};
 use crate::{Key, Object, Ref, Result, Storable, Tx, WriteGuard};
 
-const KIND: &str = "#queue";
-const FRONT_KIND: &str = "#front";
+const KIND: &str = "@queue";
+const FRONT_KIND: &str = "@front";
 /// How many segments one step of clearing deletes. Each is found only by reading the one before.
 const SEGMENTS_PER_STEP: usize = 32;
 /// The most objects that a push or a pop touches: both ends, and two segments.
@@ -67,7 +67,7 @@ struct Segment {
 }
 
 impl Object for Segment {
-    const KIND: &'static str = "#segment";
+    const KIND: &'static str = "@segment";
 }
 
 impl<V: Storable> Queue<V> {

@@ -12,7 +12,7 @@ use super::tree::Tree;
 use super::{MAX_KEY_BYTES, Page};
 use crate::{Result, Storable, Tx};
 
-const KIND: &str = "#sorted";
+const KIND: &str = "@sorted";
 
 /// A map of any size, in the order of its keys. Tasks conflict only if their keys are close together.
 ///

@@ -131,17 +131,17 @@ fn a_collection_lives_in_an_object_until_it_is_deleted() {
 fn collections_of_different_sorts_may_share_a_name_but_not_a_handle() {
     let mut world = filled(1);
     assert_eq!(world.eval(|tx| Map::<u32, u32>::named("it").is_empty(tx)), Ok(true));
-    assert!(serde_json::from_str::<Map<u8, u8>>("\"#node/~5.0\"").is_err());
+    assert!(serde_json::from_str::<Map<u8, u8>>("\"@node/~5.0\"").is_err());
     let mistaken = world.eval(|tx| SortedMap::<u32, String>::named("it").get(tx, &0));
-    assert_rejected(mistaken, "wrong_type", "a value of #sorted/it");
+    assert_rejected(mistaken, "wrong_type", "a value of @sorted/it");
 }
 
 #[test]
 fn keys_values_and_pages_have_limits() {
     let (mut world, map) = (World::default(), || SortedMap::<String, String>::named("it"));
     let insert = move |key: String, bytes| move |tx: &Tx| map().insert(tx, &key, "v".repeat(bytes));
-    assert_rejected(world.eval(insert("k".repeat(510), 0)), "too_large", "a key of #sorted/it");
-    assert_rejected(world.eval(insert("k".into(), 65_534)), "too_large", "a value of #sorted/it");
+    assert_rejected(world.eval(insert("k".repeat(510), 0)), "too_large", "a key of @sorted/it");
+    assert_rejected(world.eval(insert("k".into(), 65_534)), "too_large", "a value of @sorted/it");
     for key in 0..40 {
         world.eval(insert(format!("{key:0509}"), 65_533)).unwrap();
     }

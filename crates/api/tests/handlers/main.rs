@@ -2,8 +2,8 @@
 
 mod arguments;
 mod attempts;
-mod channels;
 mod changing_types;
+mod channels;
 mod collections;
 mod limits;
 mod models;

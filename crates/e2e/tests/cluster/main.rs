@@ -1,6 +1,8 @@
-//! Real clusters, playing the `testbed` game. Each test has a cluster of its own.
+//! Real clusters, playing the `testbed` and `archive` games. Each test has a cluster of its own.
 
 mod bad_input;
+mod changing_types;
+mod collections;
 mod commands;
 mod control_plane;
 mod cut_links;
@@ -17,6 +19,7 @@ use serde_json::{Value, json};
 use unzoned_client::{Client, Error};
 use unzoned_e2e::{Cluster, within};
 
+const ARCHIVE: &str = env!("CARGO_BIN_EXE_archive");
 const TESTBED: &str = env!("CARGO_BIN_EXE_testbed");
 
 /// Three nodes, unless `flags` say otherwise.

@@ -2,6 +2,7 @@
 //! a random seed.
 
 mod broken_drafts;
+mod collections;
 mod hooks;
 mod moves;
 mod outages;

@@ -1,0 +1,16 @@
+//! The game that the tests of stored data play. `ARCHIVE_BUILD` says which of three builds it is.
+
+mod builds;
+mod collections;
+
+use std::process::ExitCode;
+
+fn main() -> ExitCode {
+    let game = collections::add_to(unzoned::Game::new());
+    match std::env::var("ARCHIVE_BUILD").as_deref() {
+        Ok("wider") => builds::wider::add_to(game),
+        Ok("reworked") => builds::reworked::add_to(game),
+        _ => builds::first::add_to(game),
+    }
+    .main()
+}

@@ -1,0 +1,62 @@
+//! One world, started again and again by older and newer builds of its game.
+
+use serde_json::{Value, json};
+use unzoned_client::{Client, Error};
+use unzoned_e2e::{Cluster, within};
+
+use crate::{ARCHIVE, call, is_unavailable};
+
+async fn start_as(cluster: &Cluster, build: &str) -> Client {
+    cluster.up_command(&["--cells-per-node", "2"]).env("ARCHIVE_BUILD", Some(build)).succeeds().await;
+    // It finds all running, and claims their ports.
+    cluster.up(&[]).await;
+    cluster.client(0, 1).await
+}
+
+async fn restart_as(cluster: &Cluster, build: &str) -> Client {
+    cluster.down().await;
+    start_as(cluster, build).await
+}
+
+async fn act(client: &Client, task: &str, hero: &str) -> Value {
+    call(client, task, json!({"hero": hero})).await
+}
+
+async fn assert_outdated(client: &Client, task: &str, hero: &str, mention: &str) {
+    loop {
+        match within(task, client.call::<Value, _>(task, &json!({"hero": hero}))).await {
+            Err(error) if is_unavailable(&error) => {}
+            Err(Error::Rejected(it)) if it.code == "outdated" && it.message.contains(mention) => return,
+            other => panic!("{task} of {hero} ended with {other:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_world_goes_back_and_forth_between_builds_and_loses_no_field() {
+    let cluster = Cluster::new(ARCHIVE);
+    let client = start_as(&cluster, "first").await;
+    call::<()>(&client, "enlist", json!({"hero": "ann", "value": {"gold": 1, "sword": {"edge": 1}}})).await;
+
+    let client = restart_as(&cluster, "wider").await;
+    let ann = json!({"gold": 1, "sword": {"edge": 1, "rune": 0}, "title": ""});
+    assert_eq!(act(&client, "show", "ann").await, ann);
+    let bob = json!({"gold": 2, "sword": {"edge": 2, "rune": 7}, "title": "Sir"});
+    call::<()>(&client, "enlist", json!({"hero": "bob", "value": bob})).await;
+
+    let client = restart_as(&cluster, "first").await;
+    act(&client, "earn", "bob").await;
+    assert_eq!(act(&client, "show", "bob").await, json!({"gold": 3, "sword": {"edge": 2}}));
+    assert_outdated(&client, "sharpen", "bob", "`rune`").await;
+
+    let client = restart_as(&cluster, "reworked").await;
+    act(&client, "earn", "bob").await;
+    let bob = json!({"pennies": 301, "sword": {"edge": 2, "rune": 7}, "title": "Sir"});
+    assert_eq!(act(&client, "show", "bob").await, bob);
+    assert_eq!(act(&client, "show", "ann").await["pennies"], 100);
+
+    let client = restart_as(&cluster, "wider").await;
+    assert_outdated(&client, "show", "bob", "version 2").await;
+    assert_outdated(&client, "earn", "bob", "version 2").await;
+    assert_eq!(act(&client, "show", "ann").await, ann);
+}
