@@ -56,10 +56,12 @@ pub enum Notice {
 #[derive(Debug)]
 pub struct Roster<S>(Vec<(S, u64)>);
 
+#[diagnostic::do_not_recommend]
 impl Object for Channel {
     const KIND: &'static str = "@channel";
 }
 
+#[diagnostic::do_not_recommend]
 impl Object for Inbox {
     const KIND: &'static str = "@inbox";
 }

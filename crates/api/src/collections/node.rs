@@ -26,6 +26,7 @@ pub(super) struct Node<K> {
 }
 
 /// A root has its collection's kind instead, so no handle can lead into the middle of a tree.
+#[diagnostic::do_not_recommend]
 impl<K: Sortable> Object for Node<K> {
     const KIND: &'static str = "@node";
 }

@@ -56,6 +56,7 @@ struct End {
     last: Option<Ref<Segment>>,
 }
 
+#[diagnostic::do_not_recommend]
 impl Object for End {
     const KIND: &'static str = KIND;
 }
@@ -66,6 +67,7 @@ struct Segment {
     next: Option<Ref<Segment>>,
 }
 
+#[diagnostic::do_not_recommend]
 impl Object for Segment {
     const KIND: &'static str = "@segment";
 }
