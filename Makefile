@@ -1,10 +1,18 @@
 # Each target first installs what it needs. See scripts/.
 
-.PHONY: chaos demo test fuzz
+.PHONY: chaos demo demo-check play test test-web fuzz
+
+# The next two, one after the other.
+demo: demo-check
+	@$(MAKE) --no-print-directory play
 
 # Plays Tidefall on three nodes, and prints the checked result. Try `make demo PLAYERS=2000 SECONDS=60`.
-demo:
-	@scripts/tools.sh scripts/demo.sh "$(PLAYERS)" "$(SECONDS)"
+demo-check:
+	@scripts/tools.sh scripts/demo.sh check "$(PLAYERS)" "$(SECONDS)"
+
+# Prints an address at which to play Tidefall in a browser. Try `make play PORT=8080`.
+play:
+	@scripts/tools.sh --node scripts/demo.sh play "$(PORT)"
 
 # Formatting, lints and every test, including those with real clusters.
 test:
@@ -12,6 +20,11 @@ test:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	scripts/tools.sh cargo test --workspace --locked --no-fail-fast
+	@$(MAKE) --no-print-directory test-web
+
+# The TypeScript client on a real cluster, and Tidefall in a real browser.
+test-web:
+	scripts/tools.sh --node scripts/web.sh test
 
 # Coverage-guided fuzzing of every decoder. Try `make fuzz SECONDS=600 JOBS=8 TARGETS="frames gateway"`.
 fuzz:

@@ -1,0 +1,156 @@
+// What a game calls: tasks, watches and messages, all typed by the game's generated `Game`.
+
+import { type Rejection, SessionError } from "./errors.js";
+import type { AnyGame, CallRest } from "./game.js";
+import { type Cursors, type Delivery, Listener } from "./listener.js";
+import type { Options, Status } from "./options.js";
+import type { ServerMessage } from "./protocol.js";
+import { Session } from "./session.js";
+import { Watches } from "./watches.js";
+
+/** Opens a session. Fails with a {@link SessionError} if the login is refused, or no node answers in time. */
+export async function connect<Game extends AnyGame = AnyGame>(options: Options): Promise<Client<Game>> {
+  if (options.urls.length === 0 || !options.urls.every((url) => /^wss?:\/\//.test(url))) {
+    throw new TypeError("`urls` lists one node or more, such as ws://localhost:7001/play");
+  }
+  return new Promise((resolve, reject) => {
+    const client: Client<Game> = new Client(options, (error) => (error ? reject(error) : resolve(client)));
+  });
+}
+
+/** One session. It outlives its connections, and ends only by `close`, `logout` or a {@link SessionError}. */
+export class Client<Game extends AnyGame = AnyGame> {
+  /** Resolves with the reason when the session is over. */
+  readonly ended: Promise<SessionError>;
+  readonly #session: Session;
+  readonly #watches = new Watches((frame) => this.#session.send(frame));
+  #listener: Listener | undefined;
+  #onListening: (() => void) | undefined;
+  #isLeaving = false;
+
+  /** @internal Use {@link connect}. */
+  constructor(options: Options, done: (error?: SessionError) => void) {
+    const deadline = setTimeout(() => {
+      const { status } = this.#session;
+      const why = status.state === "reconnecting" ? `${status.url}: ${status.reason}` : "";
+      this.#session.end("unreachable", `cannot open a session. The last try was ${why}`);
+    }, options.openTimeoutMs ?? 30_000);
+    let end: (error: SessionError) => void;
+    this.ended = new Promise((resolve) => (end = resolve));
+    this.#session = new Session(options, {
+      opened: () => {
+        clearTimeout(deadline);
+        this.#watches.opened();
+        if (this.#listener) this.#session.send(this.#listener.request());
+        done();
+      },
+      pushed: (message) => this.#pushed(message),
+      ended: (error) => {
+        clearTimeout(deadline);
+        done(error);
+        end(error);
+      },
+    });
+  }
+
+  /** Whether it is connected, and to which node. */
+  get status(): Status {
+    return this.#session.status;
+  }
+
+  /** The cluster's name for the session. */
+  get session(): string {
+    return this.#session.name!;
+  }
+
+  /** How many tasks are waiting for their answers. */
+  get unanswered(): number {
+    return this.#session.outbox.unanswered;
+  }
+
+  /** How far `listen` has got. Give these to a later session to get exactly what follows. */
+  get cursors(): Cursors | undefined {
+    return this.#listener?.cursors;
+  }
+
+  /**
+   * Sends a task, and resolves with its reply once it is durable. Tasks run in the order of these calls,
+   * once each, so there is no need to wait for one before the next.
+   *
+   * Fails with a {@link Rejection} if the task changed nothing, and with a {@link SessionError} if the
+   * session ended before its fate was known.
+   */
+  call<Name extends keyof Game["tasks"] & string>(
+    name: Name,
+    ...[args, options]: CallRest<Game["tasks"][Name]["args"]>
+  ): Promise<Game["tasks"][Name]["reply"]> {
+    const { status } = this;
+    if (status.state === "ended") return Promise.reject(status.error);
+    if (this.#isLeaving) return Promise.reject(new SessionError("logged_out", "the session is logging out"));
+    return this.#session.outbox.submit(name, args ?? {}, options?.id?.toString());
+  }
+
+  /**
+   * Calls `onValue` with the object now, and after it changes, until the returned function is called. The
+   * value is `null` while the object does not exist. The name of the only object of its kind is `""`.
+   *
+   * If the game forbids the watch, now or later, it ends with `onRefused`, which by default logs an error.
+   */
+  watch<Kind extends keyof Game["objects"] & string>(
+    kind: Kind,
+    name: string | number | bigint,
+    onValue: (value: Game["objects"][Kind] | null) => void,
+    onRefused: (rejection: Rejection) => void = (rejection) => console.error(rejection),
+  ): () => void {
+    // A reference is written as its whole key if its name has a slash.
+    const key = name === "" ? kind : `${name}`.startsWith(`${kind}/`) ? `${name}` : `${kind}/${name}`;
+    return this.#watches.add(key, { onValue, onRefused });
+  }
+
+  /**
+   * Starts the delivery of the account's direct messages and channels, each in order and once. It starts
+   * from `cursors`, or else from now: nothing is missed that is sent after the promise resolves.
+   */
+  async listen(onDelivery: (delivery: Delivery<Game["message"]>) => void, cursors?: Cursors): Promise<void> {
+    if (this.#listener) throw new TypeError("a client listens once: share the one callback");
+    this.#listener = new Listener(onDelivery);
+    if (cursors) this.#listener.start(cursors);
+    this.#session.send(this.#listener.request());
+    if (cursors) return;
+    const error = await Promise.race([
+      new Promise<void>((resolve) => (this.#onListening = resolve)),
+      this.ended,
+    ]);
+    if (error) throw error;
+  }
+
+  /** Waits for every answer, and then ends the session for good. The game sees the player leave. */
+  async logout(): Promise<void> {
+    this.#isLeaving = true;
+    this.#session.logOut();
+    const error = await this.ended;
+    if (error.code !== "logged_out") throw error;
+  }
+
+  /** Hangs up at once. The game sees the player drop, and unanswered tasks may or may not run. */
+  close(): void {
+    this.#session.end("closed", "the client was closed");
+  }
+
+  #pushed(message: ServerMessage): void {
+    switch (message.type) {
+      case "changed":
+        return this.#watches.changed(message.key, message.value);
+      case "error":
+        return this.#watches.refused(message.key!, message.code, message.message);
+      case "listening":
+        this.#listener?.start(message.cursors);
+        return this.#onListening?.();
+      case "message":
+      case "gap":
+      case "joined":
+      case "left":
+        return this.#listener?.deliver(message);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+// How the client reads the `Game` type that a server's `types` command writes.
+
+/** A game without generated types: any task, and replies that are `unknown`. */
+export type AnyGame = {
+  tasks: { [name: string]: { args: object; reply: unknown } };
+  objects: { [kind: string]: unknown };
+  message: unknown;
+};
+
+export interface CallOptions {
+  /** Your own name for the task. For one account it commits at most once, whatever the session. */
+  id?: string | number | bigint;
+}
+
+/** What follows a task's name. Its arguments may be left out if none is required. */
+export type CallRest<Args> = {} extends Args
+  ? [args?: Args, options?: CallOptions]
+  : [args: Args, options?: CallOptions];

@@ -1,0 +1,43 @@
+// JSON without rounding. The built-in parser does the work, and integers beyond 2^53 pass through it
+// disguised as strings.
+
+/** No player can forge a disguise, since this never leaves the process. */
+const MARK = `#${Math.random().toString(36).slice(2)}${Math.random().toString(36).slice(2)}#`;
+const DISGUISED = new RegExp(`"${MARK}([-+.e\\d]+)"`, "g");
+const HALF_A_CHARACTER = /\p{Surrogate}/u;
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|[-+.\deE]+/g;
+
+/** An integer that no `number` holds exactly becomes a `bigint`. */
+export function parse(text: string): unknown {
+  if (!/\d{16}/.test(text)) return JSON.parse(text);
+  const isUnsafe = (token: string) => /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token));
+  return JSON.parse(
+    text.replace(STRING_OR_NUMBER, (token) => (isUnsafe(token) ? `"${MARK}${token}"` : token)),
+    (_, value) =>
+      typeof value === "string" && value.startsWith(MARK) ? BigInt(value.slice(MARK.length)) : value,
+  );
+}
+
+/** Throws a `TypeError` for what JSON would change without a word, or a node could not read. */
+export function stringify(value: unknown): string {
+  return JSON.stringify(value, disguise).replace(DISGUISED, "$1");
+}
+
+function disguise(key: string, value: unknown): unknown {
+  if (typeof value === "bigint") return `${MARK}${value}`;
+  if (typeof value === "number") {
+    if (!Number.isFinite(value)) throw new TypeError(`\`${key}\` is ${value}, which JSON cannot carry`);
+    // It may have been rounded already. As a float, it is refused by a parameter that wants an integer.
+    if (Math.abs(value) > Number.MAX_SAFE_INTEGER) return `${MARK}${value.toExponential()}`;
+  }
+  if (HALF_A_CHARACTER.test(key) || (typeof value === "string" && HALF_A_CHARACTER.test(value))) {
+    throw new TypeError(
+      `\`${key}\` has half of a character: cut text with \`Array.from\`, and not \`slice\``,
+    );
+  }
+  if (value instanceof Uint8Array) return Array.from(value);
+  if (value instanceof Map || value instanceof Set) {
+    throw new TypeError(`\`${key}\` is a ${value.constructor.name}: send a plain object or an array`);
+  }
+  return value;
+}

@@ -1,0 +1,111 @@
+// One connection to one node, and the judgement of whether that node is still there.
+
+import { parse } from "./json.js";
+import type { Options } from "./options.js";
+import { SUBPROTOCOL, type ServerMessage } from "./protocol.js";
+
+/** Time is counted in these, so a tab that was frozen does not wake to blame its node. */
+const TICK_MS = 250;
+/** How long a node may be quiet before it is pinged, if it owes an answer and if it does not. */
+const PING_WHEN_WAITING_MS = 2 * TICK_MS;
+const PING_WHEN_IDLE_MS = 3_000;
+/** A node that is alive and answers no task is probably no slower than the next would be. */
+const PATIENCE_MS = 10_000;
+
+export interface LinkOwner {
+  /** Whether the node owes a final answer. `busy` is none. */
+  isWaiting(): boolean;
+  connected(): void;
+  received(message: ServerMessage): void;
+  /** The last call. */
+  lost(reason: string, wasSilent: boolean): void;
+}
+
+export class Link {
+  readonly #socket: WebSocket;
+  readonly #ticker = setInterval(() => this.#tick(), TICK_MS);
+  /** Up to twice as long, so that a crowd does not leave at once. */
+  readonly #patienceMs = PATIENCE_MS * (1 + Math.random());
+  #quietMs = 0;
+  #stalledMs = 0;
+  /** Since the connection was asked for or a ping was sent, unless the node has been heard since. */
+  #unheardMs: number | undefined = 0;
+
+  constructor(
+    url: string,
+    Socket: NonNullable<Options["WebSocket"]>,
+    private readonly silenceMs: number,
+    private readonly owner: LinkOwner,
+  ) {
+    try {
+      this.#socket = new Socket(url, SUBPROTOCOL) as WebSocket;
+    } catch (error) {
+      clearInterval(this.#ticker);
+      throw error;
+    }
+    this.#socket.onopen = () => {
+      this.#heard();
+      owner.connected();
+    };
+    this.#socket.onmessage = ({ data }) => this.#receive(data);
+    this.#socket.onclose = () => this.#lose("the connection was closed", false);
+    // A browser keeps the reason to itself.
+    this.#socket.onerror = (event) => this.#lose((event as ErrorEvent).message ?? "no connection", false);
+  }
+
+  send(frame: string): void {
+    this.#socket.send(frame);
+  }
+
+  /** The node has paid something that it owed. */
+  progressed(): void {
+    this.#stalledMs = 0;
+  }
+
+  /** The owner hears nothing more. */
+  close(): void {
+    clearInterval(this.#ticker);
+    const socket: WebSocket & { terminate?(): void } = this.#socket;
+    socket.onopen = socket.onmessage = socket.onclose = null;
+    socket.onerror = () => {};
+    // `ws` would wait half a minute for a dead node to say goodbye, and keep its process alive.
+    if (socket.terminate) socket.terminate();
+    else socket.close();
+  }
+
+  #heard(): void {
+    this.#quietMs = 0;
+    this.#unheardMs = undefined;
+  }
+
+  #receive(data: unknown): void {
+    let message;
+    try {
+      message = parse(data as string) as ServerMessage | null;
+    } catch {}
+    if (!message?.type) return this.#lose("it does not speak the protocol", false);
+    this.#heard();
+    this.owner.received(message);
+  }
+
+  #tick(): void {
+    const isWaiting = this.owner.isWaiting();
+    this.#quietMs += TICK_MS;
+    this.#stalledMs = isWaiting ? this.#stalledMs + TICK_MS : 0;
+    if (this.#stalledMs >= this.#patienceMs) return this.#lose("it answers no task", false);
+    if (this.#unheardMs !== undefined) {
+      this.#unheardMs += TICK_MS;
+      if (this.#unheardMs >= this.silenceMs) this.#lose("it is silent", true);
+    } else if (
+      this.#quietMs >= (this.#stalledMs >= PING_WHEN_WAITING_MS ? PING_WHEN_WAITING_MS : PING_WHEN_IDLE_MS)
+    ) {
+      this.#unheardMs = 0;
+      this.send('{"type":"ping"}');
+    }
+  }
+
+  #lose(reason: string, wasSilent: boolean): void {
+    this.close();
+    this.owner.lost(reason, wasSilent);
+  }
+}

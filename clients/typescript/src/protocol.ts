@@ -1,0 +1,26 @@
+// The messages of docs/protocol.md, and its limits.
+
+import type { Cursors, Delivery } from "./listener.js";
+
+export const SUBPROTOCOL = "unzoned.json";
+export const MAX_UNACKNOWLEDGED = 1024;
+export const MAX_FRAME_BYTES = 256 * 1024;
+export const MAX_NAME_BYTES = 128;
+export const MAX_KEY_BYTES = 512;
+export const MAX_DEPTH = 32;
+
+export type ServerMessage =
+  | { type: "opened"; session: string; next: number }
+  | { type: "committed"; seq: number; reply: unknown }
+  | { type: "rejected"; seq: number; code: string; message: string }
+  | { type: "busy"; seq: number; retry_after_ms: number }
+  | { type: "changed"; key: string; value: unknown }
+  | { type: "listening"; cursors: Cursors }
+  | Delivery<unknown>
+  | { type: "pong" }
+  | { type: "logged_out" }
+  | { type: "error"; code: string; message: string; key?: string };
+
+export function byteLength(text: string): number {
+  return new TextEncoder().encode(text).length;
+}

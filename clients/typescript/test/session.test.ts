@@ -1,0 +1,189 @@
+// The client's decisions, with the test playing the nodes and moving the clock.
+
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+
+import { type Options, connect } from "@unzoned/client";
+
+class Socket {
+  onopen?: (() => void) | null;
+  onclose?: (() => void) | null;
+  onmessage?: ((event: { data: string }) => void) | null;
+  sent: any[] = [];
+  isClosed = false;
+
+  constructor(readonly url: string) {}
+
+  send(frame: string) {
+    this.sent.push(JSON.parse(frame));
+  }
+
+  close() {
+    this.isClosed = true;
+  }
+
+  say(type: string, fields = {}) {
+    this.onmessage?.({ data: JSON.stringify({ type, ...fields }) });
+  }
+
+  /** What has been sent since the last look, with each task as its number. */
+  take() {
+    return this.sent.splice(0).map((message) => message.seq ?? message.type);
+  }
+}
+
+/** A client whose session is open at the first of two nodes. */
+async function scene(t: TestContext, options: Partial<Options> = {}) {
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  const sockets: Socket[] = [];
+  const wait = async (ms: number) => {
+    for (let passed = 0; passed < ms; passed += 10) {
+      t.mock.timers.tick(10);
+      await Promise.resolve();
+    }
+  };
+  /** Accepts the next connection, and answers its login. */
+  const accept = async (type: string, fields: object) => {
+    for (let before = sockets.length, waitedMs = 0; sockets.length === before; waitedMs += 10) {
+      assert(waitedMs < 2_000, "the client never connected");
+      await wait(10);
+    }
+    const socket = sockets.at(-1)!;
+    socket.onopen!();
+    const [login] = socket.sent.splice(0);
+    socket.say(type, fields);
+    return Object.assign(socket, { login });
+  };
+  const open = (next: number) => accept("opened", { session: "s", next });
+  const WebSocket = class extends Socket {
+    constructor(url: string) {
+      sockets.push(super(url) as unknown as Socket);
+    }
+  };
+  const connecting = connect({ urls: ["ws://a", "ws://b"], token: "t", WebSocket, ...options });
+  const first = await open(1);
+  const client = await connecting;
+  const fates: unknown[] = [];
+  const call = (count: number) => {
+    while (count--)
+      client.call("go").then(
+        (reply) => fates.push(reply),
+        (error) => fates.push(error.code),
+      );
+  };
+  return { client, first, call, fates, wait, accept, open };
+}
+
+test("after a lost connection it resumes at the next node, and sends again all that is unanswered", async (t) => {
+  const { first, call, open } = await scene(t);
+  call(3);
+  first.say("committed", { seq: 1 });
+  first.onclose!();
+  const second = await open(3);
+  assert.deepEqual([second.url, second.login], ["ws://b", { type: "resume", token: "t", session: "s" }]);
+  assert.deepEqual(second.sent[0], { type: "task", seq: 2, ack: 1, name: "go", args: {} });
+  assert.deepEqual(second.take(), [2, 3]);
+});
+
+test("answers are handed out once and in order", async (t) => {
+  const { first, call, fates, wait } = await scene(t);
+  call(2);
+  first.say("rejected", { seq: 2, code: "no" });
+  first.say("committed", { seq: 1, reply: "yes" });
+  first.say("committed", { seq: 1, reply: "again" });
+  await wait(10);
+  assert.deepEqual(fates, ["yes", "no"]);
+});
+
+test("after busy it pauses, and goes on with one task and one more for each answer", async (t) => {
+  const { first, call, wait } = await scene(t);
+  call(5);
+  first.take();
+  for (const seq of [1, 2, 3, 4, 5]) first.say("busy", { seq, retry_after_ms: 200 });
+  await wait(190);
+  assert.deepEqual(first.take(), []);
+  await wait(120);
+  assert.deepEqual(first.take(), [1]);
+  first.say("committed", { seq: 1 });
+  assert.deepEqual(first.take(), [2, 3]);
+});
+
+test("it keeps within the window, and refuses tasks beyond its backlog", async (t) => {
+  const { first, call, fates, wait } = await scene(t, { maxBacklog: 1_500 });
+  call(1_501);
+  await wait(10);
+  assert.deepEqual([first.take().length, fates], [1_024, ["backlog"]]);
+});
+
+test("a node that answers no ping is left, even when idle", async (t) => {
+  const { first, wait } = await scene(t);
+  await wait(5_000);
+  assert.deepEqual([first.take(), first.isClosed], [["ping"], true]);
+});
+
+test("a node that is slow but alive is left only after ten to twenty seconds", async (t) => {
+  const { first, call, wait } = await scene(t);
+  call(1);
+  let waitedMs = 0;
+  for (; !first.isClosed && waitedMs < 60_000; waitedMs += 250) {
+    if (first.take().includes("ping")) first.say("pong");
+    await wait(250);
+  }
+  assert(waitedMs >= 10_000 && waitedMs <= 20_000, `${waitedMs}`);
+});
+
+test("superseded ends the session, unless a resume of its own may be the cause", async (t) => {
+  const { client, first, open } = await scene(t);
+  first.onclose!();
+  (await open(1)).onclose!();
+  for (let copy = 0; copy < 5; copy++) {
+    assert.notEqual(client.status.state, "ended");
+    (await open(1)).say("error", { code: "superseded" });
+  }
+  assert.equal((await client.ended).code, "superseded");
+});
+
+test("a cluster that has forgotten an answered task is not played on", async (t) => {
+  const { first, call, fates, open } = await scene(t);
+  call(2);
+  first.say("committed", { seq: 1, reply: "yes" });
+  first.onclose!();
+  await open(1);
+  assert.deepEqual(fates, ["yes", "rolled_back"]);
+});
+
+test("each connection gets a fresh token", async (t) => {
+  let tokens = 0;
+  const { first, open } = await scene(t, { token: async () => `t${++tokens}` });
+  first.say("error", { code: "unavailable" });
+  assert.equal((await open(1)).login.token, "t2");
+});
+
+test("watches and cursors follow the session to its next node", async (t) => {
+  const { client, first, open } = await scene(t);
+  client.watch("ship", 1, () => {})();
+  client.watch("house", "", () => {});
+  void client.listen(() => {});
+  first.say("listening", { cursors: { inbox: 4, channels: { guild: 90, old: 1 } } });
+  first.say("joined", { channel: "new", number: 5, after: 17 });
+  first.say("left", { channel: "old", number: 6 });
+  first.say("gap", { channel: "guild", number: 99, missed: 9 });
+  first.say("message", { number: 7 });
+  first.onclose!();
+  assert.deepEqual((await open(1)).sent, [
+    { type: "watch", key: "house" },
+    { type: "listen", cursors: { inbox: 7, channels: { guild: 99, new: 17 } } },
+  ]);
+});
+
+test("logout waits for answers, and survives the loss of its own", async (t) => {
+  const { client, first, call, accept } = await scene(t);
+  call(1);
+  const loggedOut = client.logout();
+  assert.deepEqual(first.take(), [1]);
+  first.say("committed", { seq: 1 });
+  assert.deepEqual(first.take(), ["logout"]);
+  first.onclose!();
+  await accept("error", { code: "unknown_session" });
+  await loggedOut;
+});
