@@ -37,6 +37,8 @@ pub struct NodeStatus {
     pub rss_bytes: u64,
     pub connections: usize,
     pub sessions: usize,
+    #[serde(default)]
+    pub watches: usize,
     /// Summed over all replicas and gateways, since the process started.
     pub counters: BTreeMap<String, u64>,
     /// Really written to the log's files.
@@ -99,6 +101,7 @@ impl Admin {
             rss_bytes: memory_stats::memory_stats().map_or(0, |memory| memory.physical_mem as u64),
             connections: gateways.values().map(|gateway| gateway.connections).sum(),
             sessions: gateways.values().map(|gateway| gateway.sessions).sum(),
+            watches: gateways.values().map(|gateway| gateway.watches).sum(),
             counters: counters.into_iter().map(|(name, count)| (name.into(), count)).collect(),
             wal_bytes: disk.wal_bytes,
             wal_syncs: disk.wal_syncs,
@@ -134,6 +137,7 @@ fn registry(status: &NodeStatus) -> Registry {
         ("rss_bytes", "Resident memory", status.rss_bytes as i64),
         ("connections", "Players' connections", status.connections as i64),
         ("sessions", "Connections that have a session", status.sessions as i64),
+        ("watches", "Objects watched, counted once for each connection", status.watches as i64),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
