@@ -19,6 +19,7 @@ test:
 	@scripts/tools.sh --lints true
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	RUSTDOCFLAGS="-D warnings" cargo doc --no-deps --locked -p unzoned -p unzoned-api -p unzoned-client
 	scripts/tools.sh cargo test --workspace --locked --no-fail-fast
 	@$(MAKE) --no-print-directory test-web
 

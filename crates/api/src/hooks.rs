@@ -29,9 +29,13 @@ pub enum Leaving {
 /// Something that happens to a player's session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Hook {
+    /// It has been opened.
     Login,
+    /// It has lost its connection.
     Drop,
+    /// It has a connection again.
     Resume,
+    /// It has ended.
     Leave(Leaving),
 }
 

@@ -58,7 +58,9 @@ pub struct Missing;
 /// What a task needs an object for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Access {
+    /// Only to look at it, which a copy can serve.
     Read,
+    /// To change, create or delete it.
     Write,
 }
 
@@ -71,6 +73,7 @@ pub struct Call<'a> {
     pub args: &'a [u8],
     /// The account that sent or scheduled the task. Empty if there is none.
     pub caller: &'a str,
+    /// Who asks for it.
     pub origin: Origin,
     /// Milliseconds since the Unix epoch.
     pub now_ms: u64,
@@ -81,8 +84,11 @@ pub struct Call<'a> {
 /// Who asks for a task, which decides the handlers that it may name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
+    /// A player's session.
     Player,
+    /// An operator's session.
     Operator,
+    /// A [`Timer`] that is due.
     Timer,
     /// The handler that runs once. A game without one succeeds with no effects.
     NewWorld,
@@ -90,6 +96,7 @@ pub enum Origin {
     Hook(Hook),
     /// The rules for watching an object, whose key is `args`, as text. The reply is a [`ViewId`].
     Watcher {
+        /// Whether the watcher is an operator.
         operator: bool,
     },
     /// One view of an object that exists, whose key is `args`, as text. It reads nothing else.
@@ -101,6 +108,7 @@ pub enum Origin {
 pub struct ViewId(pub u32);
 
 impl ViewId {
+    /// Reads the reply of an attempt for [`Origin::Watcher`].
     pub fn from_reply(reply: &[u8]) -> Option<ViewId> {
         rmp_serde::from_slice(reply).ok()
     }
@@ -127,6 +135,7 @@ pub struct Rejection {
 }
 
 impl Rejection {
+    /// The `code` is one of [`code`](crate::code), or of the runtime or the game.
     pub fn new(code: &str, message: impl Into<String>) -> Rejection {
         Rejection { code: code.into(), message: message.into() }
     }
@@ -161,6 +170,7 @@ pub struct Value(Arc<(Bytes, OnceLock<Decoded>)>);
 pub type Decoded = Arc<dyn Any + Send + Sync>;
 
 impl Value {
+    /// An object that nobody has decoded yet.
     pub fn new(bytes: Bytes) -> Value {
         Value(Arc::new((bytes, OnceLock::new())))
     }
@@ -170,10 +180,12 @@ impl Value {
         Value(Arc::new((bytes, OnceLock::from(decoded))))
     }
 
+    /// What is stored and replicated.
     pub fn bytes(&self) -> &Bytes {
         &self.0.0
     }
 
+    /// The Rust value, once an attempt has made or read it.
     pub fn decoded(&self) -> &OnceLock<Decoded> {
         &self.0.1
     }
@@ -183,19 +195,25 @@ impl Value {
 /// Deleting it cancels it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timer {
+    /// The task's name.
     pub name: SmolStr,
+    /// Its arguments, as in [`Call::args`].
     pub args: Bytes,
+    /// The caller of the task that scheduled it.
     pub caller: SmolStr,
+    /// When it is next due, in milliseconds since the Unix epoch.
     pub due_ms: u64,
     /// Each run is due this long after the last one was due, however late that one ran. Never zero.
     pub period_ms: Option<u64>,
 }
 
 impl Timer {
+    /// The object that holds this timer.
     pub fn to_value(&self) -> Value {
         Value::new(rmp_serde::to_vec_named(self).expect("a timer is plain data").into())
     }
 
+    /// `None` if the object is no timer.
     pub fn from_value(value: &Value) -> Option<Timer> {
         rmp_serde::from_slice(value.bytes()).ok()
     }

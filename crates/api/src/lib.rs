@@ -23,6 +23,8 @@
 //! A handler may be started several times before one attempt counts, so it must act only through `tx`.
 //! `docs/handlers.md` specifies every case.
 
+#![warn(missing_docs)]
+
 pub mod channels;
 pub mod collections;
 mod depth;

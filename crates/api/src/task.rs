@@ -57,8 +57,10 @@ handlers_of_up_to!(A B C D E F G H I J K L);
     label = "write `Result<Reply>`, wrap the reply in `Ok(...)`, and fail with `reject!(\"...\")` or `?`"
 )]
 pub trait Outcome {
+    /// What is inside `Ok`.
     type Reply;
 
+    /// The same value, with its type spelled out.
     fn into_result(self) -> Result<Self::Reply>;
 }
 

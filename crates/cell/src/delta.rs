@@ -20,7 +20,7 @@ const REACH: usize = 128;
 /// More than any object or session, so that a damaged delta cannot exhaust memory.
 const MAX_RESULT: usize = 64 << 20;
 
-/// A run of [`Piece`]s that builds the new version.
+/// A run of `Piece`s that builds the new version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delta(Bytes);
 

@@ -26,7 +26,7 @@ pub struct Order {
     pub refuse: bool,
 }
 
-/// The arguments of [`transact`].
+/// The arguments of `transact`.
 #[derive(Serialize)]
 pub struct Arguments<'a> {
     pub mark: Mark,

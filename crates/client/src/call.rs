@@ -11,9 +11,11 @@ use crate::Error;
 /// A task that has not been given its place in a session yet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Call {
+    /// The name by which the game knows the task.
     pub name: SmolStr,
     /// A MessagePack map from parameter names to values.
     pub args: Bytes,
+    /// See [`Call::with_id`].
     pub id: Option<SmolStr>,
 }
 
@@ -44,6 +46,7 @@ pub type Answer = Result<Reply, Rejection>;
 pub struct Reply(pub Bytes);
 
 impl Reply {
+    /// Reads the reply as an `R`, or fails with [`Error::BadReply`].
     pub fn decode<R: DeserializeOwned>(&self) -> Result<R, Error> {
         rmp_serde::from_slice(&self.0).map_err(|error| Error::BadReply(error.to_string()))
     }
@@ -53,6 +56,8 @@ impl Reply {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message} ({code})")]
 pub struct Rejection {
+    /// For programs: `rejected`, `not_found`, `unavailable` and so on.
     pub code: SmolStr,
+    /// For people.
     pub message: String,
 }

@@ -64,6 +64,7 @@ impl Client {
         Ok(Client { session, opened_at, calls, wishes, shared })
     }
 
+    /// The session's name, which the game's hooks are given too.
     pub fn session(&self) -> &str {
         &self.session
     }

@@ -4,6 +4,7 @@ use smol_str::SmolStr;
 
 use crate::Rejection;
 
+/// Why a call, a watch or a session failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// Final: the task changed nothing.
@@ -21,6 +22,7 @@ pub enum Error {
     /// The game refused the watch, or no longer allows it.
     #[error("the watch is over: {0}")]
     WatchEnded(Rejection),
+    /// No node let the client in, for the reason given.
     #[error("no session could be opened: {0}")]
     CannotOpen(String),
     /// The game's login hook said no, with this message.

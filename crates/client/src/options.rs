@@ -7,13 +7,17 @@ use unzoned_protocol::Encoding;
 
 use crate::{Lookout, Since, Trust};
 
+/// How to reach a cluster. Start from [`Options::new`].
 #[derive(Clone, Debug)]
 pub struct Options {
     /// Nodes, as `ws://host:port/play` or `wss://`. They are tried in turn from the first, so rotate or
     /// shuffle the list to spread many clients.
     pub urls: Vec<String>,
+    /// What logs the player in: a signed token, or `dev:17` at an insecure node.
     pub token: String,
+    /// Whose certificates to believe, for `wss://`.
     pub trust: Trust,
+    /// JSON or MessagePack.
     pub encoding: Encoding,
     /// Asks for the account's messages, which come as [`Event::Delivered`](crate::Event::Delivered).
     pub listen: Option<Since>,
@@ -23,12 +27,14 @@ pub struct Options {
     pub max_backlog: usize,
     /// How long [`Client::open`](crate::Client::open) tries. Once a session is open, it never gives up.
     pub open_timeout: Duration,
+    /// When to give up on a node.
     pub timeouts: Timeouts,
     /// A program with many sessions should give them clones of one, so that they watch each node only once.
     pub lookout: Lookout,
 }
 
 impl Options {
+    /// These nodes and this token, and defaults for the rest.
     pub fn new(urls: impl IntoIterator<Item = impl Into<String>>, token: impl Into<String>) -> Options {
         Options {
             urls: urls.into_iter().map(Into::into).collect(),
@@ -45,6 +51,7 @@ impl Options {
     }
 }
 
+/// When a session leaves one node for the next.
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
     /// A node that owes an answer and gives none for this long is left for the next. The wait doubles,
@@ -55,6 +62,7 @@ pub struct Timeouts {
     pub patience: Duration,
     /// The pause after a failed connection. It doubles with each further failure.
     pub min_backoff: Duration,
+    /// The longest that the pause grows to.
     pub max_backoff: Duration,
 }
 

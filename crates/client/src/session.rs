@@ -28,25 +28,18 @@ pub enum Action {
     Connect,
     /// Drop the connection, or the attempt at one, and pass on nothing more from it.
     Disconnect,
+    /// Send this on the present connection.
     Send(ClientMessage),
     /// The session has been opened or resumed.
     Opened,
     /// Each task is answered once, in order.
-    Answer {
-        seq: Seq,
-        answer: Answer,
-    },
+    Answer { seq: Seq, answer: Answer },
     /// Each comes once, in order, across all connections.
     Deliver(Delivery),
     /// Of a watched object. It never goes backwards, across all connections.
-    Changed {
-        key: SmolStr,
-        sight: Sight,
-    },
+    Changed { key: SmolStr, sight: Sight },
     /// For counting only: the task will be sent again.
-    Busy {
-        seq: Seq,
-    },
+    Busy { seq: Seq },
     /// The last action. Drop the connection.
     End(Error),
 }
@@ -113,6 +106,7 @@ struct Sending {
 }
 
 impl Session {
+    /// A session that has yet to connect. The seed spreads its pauses.
     pub fn new(token: String, timeouts: Timeouts, seed: u64) -> Session {
         let patience = timeouts.patience + timeouts.patience / 256 * u32::from(seed as u8);
         Session {
@@ -166,6 +160,7 @@ impl Session {
         }
     }
 
+    /// Whether it has been asked to log out.
     pub fn is_logging_out(&self) -> bool {
         self.logout != Logout::Unwanted
     }
@@ -183,12 +178,14 @@ impl Session {
         }
     }
 
+    /// Stops watching the object.
     pub fn unwatch(&mut self, key: &str) {
         if self.watches.remove(key) && matches!(self.state, State::Open { .. }) {
             self.actions.push_back(Action::Send(ClientMessage::Unwatch { key: key.into() }));
         }
     }
 
+    /// How many tasks are waiting for their answers.
     pub fn unanswered(&self) -> usize {
         self.tasks.len()
     }
@@ -208,6 +205,7 @@ impl Session {
         self.alive_at = now;
     }
 
+    /// The connection that it asked for has been made.
     pub fn handle_connected(&mut self, now: Duration) {
         if let State::Connecting { .. } = self.state {
             let token = self.token.clone();
@@ -219,6 +217,7 @@ impl Session {
         }
     }
 
+    /// The connection has failed, or could not be made.
     pub fn handle_disconnected(&mut self, now: Duration) {
         match self.state {
             State::Down { .. } | State::Ended => return,
@@ -230,6 +229,7 @@ impl Session {
         self.go_down(now);
     }
 
+    /// The node has said something.
     pub fn handle_message(&mut self, now: Duration, message: ServerMessage) {
         if !matches!(self.state, State::LoggingIn { .. } | State::Open { .. }) {
             return;
@@ -301,6 +301,7 @@ impl Session {
         }
     }
 
+    /// When it must be polled, if nothing happens before.
     pub fn wake_at(&self) -> Option<Duration> {
         let own = match &self.state {
             State::Down { until } => Some(*until),

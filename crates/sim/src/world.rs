@@ -55,7 +55,7 @@ impl World {
     }
 
     /// Runs until `obstacle` finds none, asking it every `interval`. Panics with the obstacle if that takes
-    /// longer than [`PATIENCE`].
+    /// longer than `PATIENCE`.
     pub fn run_while(&mut self, interval: Micros, mut obstacle: impl FnMut(&World) -> Option<String>) {
         let end = self.now() + PATIENCE;
         while let Some(obstacle) = obstacle(self) {

@@ -43,7 +43,7 @@ enum Command {
     Judge {
         #[arg(required = true)]
         histories: Vec<PathBuf>,
-        /// Partitions made from outside, as JSON: [{"from": µs since 1970, "until": µs, "minority": [0]}]
+        /// Partitions made from outside, as JSON: `[{"from": µs since 1970, "until": µs, "minority": [0]}]`
         #[arg(long, value_name = "FILE")]
         splits: Option<PathBuf>,
     },

@@ -8,9 +8,9 @@ use serde::de::DeserializeOwned;
 use unzoned_api::host::{Origin, Rejection, ViewId};
 use unzoned_api::{Leaving, Object, Ref, Task};
 
-use super::World;
 use super::sessions::Session;
 use super::stage::{Order, Stage};
+use super::{Ear, World};
 
 /// One session of a player or an operator. [`World::player`] and [`World::operator`] make them.
 ///
@@ -82,6 +82,11 @@ impl Player {
         }
         let shown = stage.look(Order { origin: Origin::View(view), caller: "", ..rules })?;
         Ok(Some(decode(&name, &shown)))
+    }
+
+    /// Listens to all that is sent to this player's account from now on. See [`World::listen`].
+    pub fn listen(&self) -> Ear {
+        self.world.listen(self.account())
     }
 
     #[track_caller]

@@ -103,6 +103,43 @@ fn a_new_version_of_the_game_finds_the_old_ones_objects() {
 }
 
 #[test]
+fn an_upgrade_can_be_tried_and_so_can_going_back() {
+    #[derive(Object, Serialize, Deserialize, Clone)]
+    #[object(kind = "ship", version = 2, upgrade = plate)]
+    struct Ironclad {
+        armour: u32,
+    }
+    fn plate(old: Ship) -> Ironclad {
+        Ironclad { armour: old.hull * 2 }
+    }
+    let (world, ironclad) = (world(), Ref::<Ironclad>::named(1));
+    assert_eq!(world.read(&ironclad).armour, 20);
+    assert_eq!(world.player("ann").call(hit(ship(), 1)), Ok(9));
+    world.plant(&ironclad, Ironclad { armour: 5 });
+    assert_eq!(world.player("ann").call(hit(ship(), 1)).unwrap_err().code, "outdated");
+}
+
+#[test]
+fn collections_split_and_merge_alike_in_every_attempt() {
+    #[task]
+    fn score(tx: &mut Tx, name: u32, points: Option<u32>) -> Result<()> {
+        let (scores, ranking) = (Map::<u32, u32>::named("scores"), SortedMap::named("ranking"));
+        if let Some(old) = scores.update(tx, &name, |slot| std::mem::replace(slot, points))? {
+            ranking.remove(tx, &(old, name))?;
+        }
+        points.map(|points| ranking.insert(tx, &(points, name), ())).transpose()?;
+        Queue::named("log").push(tx, name)
+    }
+    let world = World::new(Game::new().task(score));
+    let ann = world.player("ann");
+    (0..300).for_each(|name| ann.call(score(name, Some(name * 7 % 300))).unwrap());
+    (2..300).for_each(|name| ann.call(score(name, None)).unwrap());
+    let ranking = world.run(|tx| SortedMap::<(u32, u32), ()>::named("ranking").range(..).rev().page(tx, 9));
+    assert_eq!(ranking.unwrap().entries, [((7, 1), ()), ((0, 0), ())]);
+    assert_eq!(world.run(|tx| Queue::<u32>::named("log").len(tx)), Ok(598));
+}
+
+#[test]
 #[should_panic(expected = "nobody could ever log in: no sea")]
 fn a_world_whose_first_handler_fails_cannot_be_made() {
     World::new(Game::new().on_new_world(|_| Err(reject!("no sea"))));

@@ -3,10 +3,10 @@
 //! In general that takes a search. Here it does not, because each reply says which `rev` of each object
 //! the task saw, and that fixes the order of any two tasks that could affect each other.
 //!
-//! 1. [`revs`] lines up the readers and writers of each object.
-//! 2. [`order`] merges those lines and the sessions' into one, and holds it against real time.
-//! 3. [`replay`] runs the tasks in that order on the model, and compares every reply.
-//! 4. [`rejections`] looks for a moment at which each rejected task deserved it.
+//! 1. `revs` lines up the readers and writers of each object.
+//! 2. `order` merges those lines and the sessions' into one, and holds it against real time.
+//! 3. `replay` runs the tasks in that order on the model, and compares every reply.
+//! 4. `rejections` looks for a moment at which each rejected task deserved it.
 
 mod doubts;
 mod order;
