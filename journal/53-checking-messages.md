@@ -20,7 +20,8 @@ window for tests would have been a second configuration, and not the one that sh
 
 ## What it found
 
-Nothing in the runtime so far, in 3,000 seeds. Its first failures were in the simulator itself, where talk met hooks: it replaced a task that the
+Nothing in the runtime so far, in 6,000 seeds, half of them with watchers and hooks too, and in two minutes on real processes with 41 faults,
+where 323,049 messages and 1,365 gaps were delivered. Its first failures were in the simulator itself, where talk met hooks: it replaced a task that the
 checker of hooks was already counting on, and gave tasks to players who had sent `logout`.
 
 That it can fail is shown three ways: transcripts written by hand, anomalies planted in a real cluster's, and the bug `trust-inbox` in the gateway.
