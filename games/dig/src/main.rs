@@ -3,13 +3,13 @@ use std::time::Duration;
 use unzoned::prelude::*;
 
 /// Named after a player's account: `digger/ann`.
-#[derive(Object, Serialize, Deserialize, Clone)]
+#[derive(Object, Serialize, Deserialize, Clone, JsonSchema)]
 struct Digger {
     gold: u64,
 }
 
 /// Named after its spot: `hole/3,4`.
-#[derive(Object, Serialize, Deserialize, Clone)]
+#[derive(Object, Serialize, Deserialize, Clone, JsonSchema)]
 struct Hole {
     dug_by: Ref<Digger>,
 }

@@ -6,8 +6,6 @@ use unzoned_e2e::{Cluster, Program};
 
 const TUTORIAL: &str = include_str!("../../../docs/tutorial.md");
 const PROGRAM: &str = env!("CARGO_BIN_EXE_dig");
-/// The process id of `n1`, in the text.
-const PRINTED_PID: &str = "26657";
 
 fn blocks(language: &str) -> Vec<&'static str> {
     let fenced = TUTORIAL.split("```").skip(1).step_by(2);
@@ -48,8 +46,8 @@ async fn the_tutorials_commands_print_what_it_says() {
     for step in steps {
         let (command, expected) = step.split_once('\n').unwrap_or((step, ""));
         let mut command = command.to_owned();
-        if command.contains(PRINTED_PID) {
-            command = command.replace(PRINTED_PID, &cluster.node(0).pid.to_string());
+        if command.contains("PID") {
+            command = command.replace("PID", &cluster.node(0).pid.to_string());
         }
         let ending = if expected.starts_with("error:") { "test $? = 1" } else { "exit $?" };
         let script = format!("cd {:?} && {command} 2>&1; {ending}", project.path());
