@@ -20,6 +20,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [10](10-tasks-stay-functions.md) A task stays a function, and calling it describes a call
 - [11](11-what-an-attempt-costs.md) What an attempt costs
 - [17](17-runaway-handlers.md) Surviving a handler that loops, overflows its stack or aborts
+- [59](59-the-test-kit-and-the-tutorial.md) A test kit that distrusts handlers, and a tutorial that cannot drift
 
 ## Players and gateways
 
