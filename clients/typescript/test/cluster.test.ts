@@ -9,6 +9,7 @@ import { type TestContext, after, before, test } from "node:test";
 import { promisify } from "node:util";
 
 import { type Client, connect } from "@unzoned/client";
+import { WebSocket } from "ws";
 
 import type { Game } from "./tidefall.js";
 
@@ -153,3 +154,31 @@ for (const [fault, signal, speaker] of [
     },
   );
 }
+
+test(
+  "a player who is over its rate hears busy, and still has every task run once and in order",
+  limit,
+  async (t) => {
+    await run("tidefall", "cluster", "down", "--dir", folder);
+    await run("tidefall", "cluster", "up", "--dir", folder, "--", "--session-tasks-per-s", "100");
+    let busy = 0;
+    class Counting extends WebSocket {
+      constructor(url: string, protocol: string) {
+        super(url, protocol);
+        this.on("message", (frame) => (busy += Number(`${frame}`.includes('"busy"'))));
+      }
+    }
+    const client = await connect<Game>({
+      urls: [(await nodes())[0]!.url],
+      token: "dev:10",
+      WebSocket: Counting,
+    });
+    t.after(() => client.close());
+    const replies = await Promise.all(upTo(300).map(() => client.call("quest", { quest: 0 })));
+    assert.deepEqual(
+      replies.map((reply) => reply.progress),
+      upTo(300),
+    );
+    assert(busy > 0);
+  },
+);

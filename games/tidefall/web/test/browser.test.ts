@@ -46,6 +46,7 @@ async function visit(): Promise<Page> {
   await page.goto(site.address);
   await page.getByText("enters Amber Shoals").waitFor();
   await page.locator("nav [aria-current=true]").waitFor();
+  await shows("#ships", /\d\d/, page);
   return page;
 }
 
@@ -121,10 +122,12 @@ test("the page has thrown nothing, and no gold or item was made or lost", async 
 
 /** Waits for some chat to gather, and catches a broadside in the air. */
 async function photograph(path: string): Promise<void> {
-  await page.locator("#chat li").nth(11).waitFor();
+  await page.locator("#chat li").nth(17).waitFor();
+  await say("There goes n1. Sail on!");
+  await page.getByLabel("Chat").blur();
   await page.locator("#lots button").first().click();
-  await page.mouse.click(380, 470);
-  await page.waitForTimeout(700);
+  await page.mouse.click(330, 400);
+  await page.waitForTimeout(900);
   await page.keyboard.press("b");
   await page.waitForTimeout(120);
   await page.screenshot({ path, quality: 90 });

@@ -72,20 +72,23 @@ class Bot {
   act(): Promise<unknown> {
     const { client } = this;
     const [roll, near] = [Math.random() * 100, pick(this.#neighbours())];
-    if (roll < 9) return this.sail();
-    if (roll < 9.9) return client.call("say", { text: pick(CHATTER)!.replace("@", shipName(near ?? 0)) });
-    if (roll < 11)
-      return client.call("bid", { lot: pick([...this.openLots].slice(0, 6)) ?? 0, raise: between(1, 10) });
+    if (roll < 5) return this.sail();
+    if (roll < 6) return client.call("say", { text: pick(CHATTER)!.replace("@", shipName(near ?? 0)) });
+    if (roll < 7)
+      return client.call("bid", {
+        lot: pick(LOTS.filter((n) => this.openLots.has(n)).slice(0, 6)) ?? 0,
+        raise: between(1, 10),
+      });
     if (this.#isRaider) return client.call("hit_boss", { boss: this.#sector });
-    if (roll < 24 && near !== undefined) return client.call("strike", { target: near });
-    if (roll < 28 && near !== undefined) return client.call("buy", { seller: near, price: between(1, 100) });
+    if (roll < 18 && near !== undefined) return client.call("strike", { target: near });
+    if (roll < 22 && near !== undefined) return client.call("buy", { seller: near, price: between(1, 100) });
     if (roll < 40) return client.call("craft", { recipe: between(0, 511) });
     return client.call("gather");
   }
 
   sail(): Promise<unknown> {
     if (Math.random() < 0.04) this.#sector = between(0, SECTORS.length - 1);
-    const isGood = (to: Point) => distance(to, LAIR) > 150 && (!this.#isRaider || distance(to, LAIR) < 240);
+    const isGood = (to: Point) => distance(to, LAIR) > 230 && (!this.#isRaider || distance(to, LAIR) < 320);
     let to;
     do to = { x: between(0, SPAN - 1), y: between(0, SPAN - 1) };
     while (!isGood(to));

@@ -4,9 +4,16 @@ import type { Point } from "../chart.js";
 
 export type Pen = CanvasRenderingContext2D;
 
-const HULL = new Path2D("M25 0Q13-10-4-9L-18-7Q-21 0-18 7L-4 9Q13 10 25 0Z");
-const SAIL = new Path2D("M0-14Q15 0 0 14Q4 0 0-14Z");
-const PENNANT = new Path2D("M-17-3.5L-30 0L-17 3.5Z");
+const HULL = new Path2D("M29 0Q16-10-4-9L-22-6.5Q-24 0-22 6.5L-4 9Q16 10 29 0Z");
+const SAIL = new Path2D("M-3-17L2-16Q14 0 2 16L-3 17Q1 0-3-17Z");
+const YARD = new Path2D("M-4.5-18.5h1.6v37h-1.6Z");
+const BOWSPRIT = new Path2D("M20-1.2L38 0L20 1.2Z");
+const CABIN = new Path2D("M-20.5-5L-13-6V6L-20.5 5Z");
+/** How far forward each stands, and its size. */
+const MASTS = [
+  [-6, 1.1],
+  [11, 0.8],
+];
 const FLAGS = ["#ff7d70", "#86cfe6", "#b8e986", "#d9a6ff", "#ff9f5a"];
 const GOLD = "#ffcf66";
 
@@ -39,14 +46,12 @@ export function ship(
   part(HULL, "#02121f55", 0, 1.05, 3);
   part(HULL, "#4a2c1a");
   part(HULL, "#b07d4b", -0.5, 0.78);
-  part(PENNANT, isMine ? GOLD : FLAGS[account % FLAGS.length]!);
-  for (const [forward, scale] of [
-    [-10, 0.9],
-    [0, 1.1],
-    [10, 0.75],
-  ]) {
+  part(BOWSPRIT, "#4a2c1a");
+  part(CABIN, isMine ? GOLD : FLAGS[account % FLAGS.length]!);
+  for (const [forward, scale] of MASTS) {
     part(SAIL, "#02121f44", forward, scale, 2);
     part(SAIL, isMine ? GOLD : "#f8f3e6", forward, scale);
+    part(YARD, "#4a2c1a", forward, scale);
   }
 }
 
@@ -63,7 +68,7 @@ export function ring(pen: Pen, { x, y }: Point, isMine: boolean, now: number): v
   pen.lineWidth = 2;
   pen.setLineDash(isMine ? [] : [12, 9.4]);
   pen.beginPath();
-  pen.arc(x, y, isMine ? 37 : 34, now, now + 2 * Math.PI);
+  pen.arc(x, y, isMine ? 42 : 34, now, now + 2 * Math.PI);
   pen.stroke();
   pen.restore();
 }
@@ -73,7 +78,7 @@ export function ripple(pen: Pen, { x, y }: Point, progress: number): void {
 }
 
 export function shot(pen: Pen, from: Point, to: Point, progress: number): void {
-  disc(pen, from.x, from.y, 10 + 22 * progress, `rgb(255 244 220 / ${0.5 * (1 - progress)})`);
+  disc(pen, from.x, from.y, 10 + 22 * progress, `rgb(255 244 220 / ${0.1 * (1 - progress)})`);
   for (let trail = 12; trail >= 0; trail--) {
     const along = Math.max(0, progress - trail * 0.018);
     const x = from.x + (to.x - from.x) * along;

@@ -81,6 +81,7 @@ for (const account of [...BOTS, ...BERTHS]) {
     // One that has never been written is still in port.
     if (!ship?.rev) return;
     sea.showShip(account, ship);
+    byId("ships").textContent = figure(sea.ships);
     if (account !== me) return;
     byId("hull").textContent = figure(ship.hull);
     tabs.forEach((tab, sector) => (tab.ariaCurrent = `${sector === ship.sector}`));

@@ -41,6 +41,10 @@ export class Sea {
     requestAnimationFrame((ms) => this.#frame(ms / 1000));
   }
 
+  get ships(): number {
+    return this.#vessels.size;
+  }
+
   showShip(account: number, view: ShipView): void {
     this.#views.set(account, view);
     if (account === this.me && view.sector !== this.sector) {
@@ -131,7 +135,14 @@ export class Sea {
     requestAnimationFrame((ms) => this.#frame(ms / 1000));
     const seconds = Math.min(0.1, now - this.#now);
     this.#now = now;
-    for (const vessel of this.#vessels.values()) vessel.steer(this.#onScreen(vessel.view), seconds);
+    const mine = this.#vessels.get(this.me);
+    for (const vessel of this.#vessels.values()) {
+      vessel.steer(this.#onScreen(vessel.view), seconds);
+      vessel.keepClearOf(this.#onScreen(LAIR), 2.1 * BOSS_RADIUS, seconds);
+      if (vessel === mine) continue;
+      for (const other of this.#vessels.values())
+        vessel.keepClearOf(other, (other === mine ? 3.4 : 2) * SHIP_RADIUS, seconds);
+    }
     this.#effects = this.#effects.filter((effect) => now < effect.start + effect.seconds);
     this.#draw();
   }
@@ -149,8 +160,8 @@ export class Sea {
     for (const effect of this.#effects) effect.draw((now - effect.start) / effect.seconds);
     for (const [account, { x, y, view, speech }] of this.#vessels) {
       const isMarked = account === this.me || account === this.#target;
-      if (isMarked) art.gauge(pen, { x, y: y + 42 }, 44, Number(view.hull) / FULL_HULL, "#63dfa4");
-      if (isMarked) art.label(pen, { x, y: y + 58 }, account === this.me ? "You" : shipName(account), 12);
+      if (isMarked) art.gauge(pen, { x, y: y + 48 }, 44, Number(view.hull) / FULL_HULL, "#63dfa4");
+      if (isMarked) art.label(pen, { x, y: y + 66 }, account === this.me ? "You" : shipName(account), 12);
       if (speech && now < speech.until) art.bubble(pen, { x, y: y - 30 }, speech.text);
     }
     if (boss) {

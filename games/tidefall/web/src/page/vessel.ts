@@ -25,6 +25,15 @@ export class Vessel implements Point {
     [this.x, this.y] = [x, y];
   }
 
+  /** Only for looks: the game lets ships lie anywhere. */
+  keepClearOf(obstacle: Point, berth: number, seconds: number): void {
+    const away = distance(this, obstacle);
+    if (away >= berth || away === 0) return;
+    const push = ((berth - away) / away) * Math.min(1, 6 * seconds);
+    this.x += (this.x - obstacle.x) * push;
+    this.y += (this.y - obstacle.y) * push;
+  }
+
   steer(to: Point, seconds: number): void {
     const away = distance(this, to);
     const bearing = Math.atan2(to.y - this.y, to.x - this.x) - this.heading;
