@@ -29,6 +29,8 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [13](13-overload-at-the-door.md) Overload at the door
 - [40](40-cheap-refusals.md) Cheap refusals, and a door that keeps up
 - [32](32-leaving-a-node.md) When a client should leave a node
+- [60](60-types-and-numbers-for-typescript.md) Types and numbers for TypeScript
+- [61](61-a-person-in-the-demo.md) A person in the demo
 
 ## Storage
 
