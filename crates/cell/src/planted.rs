@@ -27,6 +27,8 @@ pub enum Bug {
     ShowWhileLent,
     /// A gateway delivers a channel's messages to whoever its copy of the inbox still calls a member.
     TrustInbox,
+    /// A drop does not shut out the tasks that its connection still has under way.
+    TaskAfterDrop,
 }
 
 #[cfg(debug_assertions)]

@@ -105,7 +105,11 @@ impl Setup {
             setup.cell.gathering = dice.scale(1..=4) as usize;
         }
         if seed >= FIRST_SEED_WITH_HOOKS {
-            setup.hooks = Some(hooks::draw(&mut Dice::new(seed.rotate_left(16))));
+            let dice = &mut Dice::new(seed.rotate_left(16));
+            setup.hooks = Some(hooks::draw(dice));
+            let per_s = dice.scale(20..=500) as u32;
+            setup.gateway.task_rate =
+                dice.chance(0.2).then_some(unzoned_gateway::Rate { per_s, burst: per_s / 10 });
         }
         if seed / FIRST_SEED_WITH_TALK % 2 == 1 {
             setup.chatter = Some(Chatter::draw(&mut Dice::new(seed.rotate_left(8)), setup.players.len()));

@@ -64,6 +64,7 @@ fn every_planted_bug_is_caught() {
         let first = match bug {
             Bug::PushBeforeCommit | Bug::ShowWhileLent => FIRST_SEED_WITH_WATCHERS,
             Bug::TrustInbox => FIRST_SEED_WITH_TALK,
+            Bug::TaskAfterDrop => unzoned_sim::FIRST_SEED_WITH_HOOKS,
             _ => 0,
         };
         let mut caught = None;

@@ -23,6 +23,7 @@ use super::runner::Order;
 use super::session::Session;
 use crate::Event;
 use crate::books::Alarm;
+use crate::planted::{self, Bug};
 use crate::request::{Answer, Connection, Outcome};
 
 /// A gateway touches an idle session this often within `drop_after`, so that a few touches may be lost.
@@ -79,7 +80,7 @@ pub(super) fn drop_out(
     if session.presence == Presence::Present {
         _ = run(serving, key, session, Hook::Drop)?;
         serving.cx.counters.count(Event::SessionsDropped);
-        session.epoch += 1;
+        session.epoch += u64::from(!planted::is(Bug::TaskAfterDrop));
         enter(serving, key, session, Presence::Dropped);
         notice.into_iter().for_each(|notice| serving.notify(session.connection, notice));
     }
