@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
@@ -38,7 +38,12 @@ impl Trust {
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with a C compiler alone")]
 fn config(roots: RootCertStore) -> Arc<ClientConfig> {
-    let builder = ClientConfig::builder_with_provider(Arc::new(ring::default_provider()));
+    // The cheapest first, since a key of that kind is made for every connection.
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1, ring::kx_group::SECP384R1];
+    let builder = ClientConfig::builder_with_provider(Arc::new(CryptoProvider {
+        kx_groups,
+        ..ring::default_provider()
+    }));
     let builder = builder.with_safe_default_protocol_versions().expect("ring has suites for each version");
     Arc::new(builder.with_root_certificates(roots).with_no_client_auth())
 }
