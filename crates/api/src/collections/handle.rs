@@ -161,6 +161,20 @@ macro_rules! impl_handle {
             }
         }
 
+        impl<$($parameter),+> schemars::JsonSchema for $collection<$($parameter),+> {
+            fn inline_schema() -> bool {
+                true
+            }
+
+            fn schema_name() -> std::borrow::Cow<'static, str> {
+                stringify!($collection).into()
+            }
+
+            fn json_schema(generator: &mut schemars::SchemaGenerator) -> schemars::Schema {
+                generator.subschema_for::<$crate::Key>()
+            }
+        }
+
         #[diagnostic::do_not_recommend]
         impl<$($parameter),+> Storable for $collection<$($parameter),+> {}
     };

@@ -117,6 +117,11 @@ fn a_watched_kind_has_the_types_of_its_views() {
 }
 
 #[test]
+fn a_collection_is_only_its_name() {
+    check(Handlers::new().message::<crate::collections::Queue<Secret>>(), &["message: string;"]);
+}
+
+#[test]
 fn a_message_is_any_of_the_types_that_the_game_names() {
     check(Handlers::new(), &["message: unknown;"]);
     check(Handlers::new().message::<Order>().message::<String>(), &["message: Order | string;"]);
