@@ -37,6 +37,7 @@ impl<T> Shallow<T> {
 /// Methods that end in a visitor, which they wrap.
 macro_rules! wrap_visitor {
     ($($method:ident($($name:ident: $type:ty),*))*) => {$(
+        #[inline]
         fn $method<V: Visitor<'de>>(self, $($name: $type,)* visitor: V) -> Result<V::Value, Self::Error> {
             let visitor = self.wrap(visitor);
             self.inner.$method($($name,)* visitor)
@@ -78,6 +79,7 @@ macro_rules! pass_on {
         }
     };
     ($($method:ident($($name:ident: $type:ty)?))+) => {$(
+        #[inline]
         fn $method<E: Error>(self, $($name: $type)?) -> Result<Self::Value, E> {
             self.inner.$method($($name)?)
         }
@@ -89,6 +91,7 @@ pub(crate) use {pass_on, wrap_visitor};
 /// Visits that go one level down.
 macro_rules! descend {
     ($($method:ident($access:ident))*) => {$(
+        #[inline]
         fn $method<A: $access<'de>>(self, inside: A) -> Result<Self::Value, A::Error> {
             let inside = self.descend(inside)?;
             self.inner.$method(inside)

@@ -4,7 +4,6 @@
 //! fill in missing fields and note where the doubts are. None of their code is in the first.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::de::value::MapDeserializer;
@@ -22,14 +21,14 @@ pub(super) struct Notes {
     /// Where the pass is. `None` until it has entered anything.
     pub at: Cell<Option<Part>>,
     /// The parts that may hold something which the type has dropped.
-    pub suspects: RefCell<BTreeSet<Part>>,
+    pub suspects: RefCell<Vec<Part>>,
     /// The places of the outermost struct's stored fields that the type does not have.
     pub strangers: RefCell<Vec<usize>>,
     /// The fields that earlier passes found to be missing.
     pub gaps: RefCell<Vec<Gap>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Part {
     /// All of a value that is not a struct.
     Whole,
@@ -49,7 +48,10 @@ impl Notes {
     fn doubt<const CAREFUL: bool>(&self) {
         self.has_doubts.set(true);
         if CAREFUL {
-            self.suspects.borrow_mut().insert(self.at.get().unwrap_or(Part::Whole));
+            let (part, mut suspects) = (self.at.get().unwrap_or(Part::Whole), self.suspects.borrow_mut());
+            if suspects.last() != Some(&part) {
+                suspects.push(part);
+            }
         }
     }
 
@@ -133,11 +135,13 @@ impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reade
         deserialize_enum(name: &'static str, variants: &'static [&'static str])
     }
 
+    #[inline]
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
         let visitor = self.wrap_as(Anything, visitor);
         self.inner.deserialize_any(visitor)
     }
 
+    #[inline]
     fn deserialize_struct<V: Visitor<'de>>(
         self,
         name: &'static str,
@@ -188,6 +192,7 @@ impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reade
         self.inner.visit_enum(inside)
     }
 
+    #[inline]
     fn visit_seq<A: SeqAccess<'de>>(self, inside: A) -> Result<V::Value, A::Error> {
         // A unit struct is stored as an empty array, and may have been given fields since.
         if CAREFUL && S::IS_STRUCT && inside.size_hint() == Some(0) {
@@ -197,6 +202,7 @@ impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reade
         self.inner.visit_seq(inside)
     }
 
+    #[inline]
     fn visit_map<A: MapAccess<'de>>(self, inside: A) -> Result<V::Value, A::Error> {
         if CAREFUL && S::IS_STRUCT {
             return fields::visit(self.inner, self.shape.fields(), inside, self.notes);
@@ -212,6 +218,7 @@ impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reade
 impl<'de, S: DeserializeSeed<'de>, const CAREFUL: bool> DeserializeSeed<'de> for Reader<'_, S, CAREFUL> {
     type Value = S::Value;
 
+    #[inline]
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<S::Value, D::Error> {
         let deserializer = self.wrap(deserializer);
         self.inner.deserialize(deserializer)
@@ -221,6 +228,7 @@ impl<'de, S: DeserializeSeed<'de>, const CAREFUL: bool> DeserializeSeed<'de> for
 impl<'de, A: SeqAccess<'de>, const CAREFUL: bool> SeqAccess<'de> for Reader<'_, A, CAREFUL> {
     type Error = A::Error;
 
+    #[inline]
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
         self.inner.next_element_seed(self.wrap(seed))
     }
@@ -233,10 +241,12 @@ impl<'de, A: SeqAccess<'de>, const CAREFUL: bool> SeqAccess<'de> for Reader<'_, 
 impl<'de, A: MapAccess<'de>, const CAREFUL: bool, R: Shape> MapAccess<'de> for Reader<'_, A, CAREFUL, R> {
     type Error = A::Error;
 
+    #[inline]
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
         if R::IS_STRUCT { self.inner.next_key_seed(seed) } else { self.inner.next_key_seed(self.wrap(seed)) }
     }
 
+    #[inline]
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
         self.inner.next_value_seed(self.wrap(seed))
     }
