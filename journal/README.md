@@ -19,6 +19,8 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 
 - [10](10-tasks-stay-functions.md) A task stays a function, and calling it describes a call
 - [11](11-what-an-attempt-costs.md) What an attempt costs
+- [56](56-collections.md) Collections: one wide tree, and a queue with two ends
+- [57](57-changing-a-type.md) Changing a type, and what an older build may do
 - [17](17-runaway-handlers.md) Surviving a handler that loops, overflows its stack or aborts
 - [59](59-the-test-kit-and-the-tutorial.md) A test kit that distrusts handlers, and a tutorial that cannot drift
 

@@ -47,7 +47,11 @@ impl Habits {
         let regulars = self.regulars.entry(call.name.into()).or_default();
         for (step, Need { key, access, .. }) in touched.clone().take(MAX_HABITS).enumerate() {
             match regulars.get_mut(step) {
-                Some((last, _, times)) if last == key => *times = times.saturating_add(1),
+                Some((last, usual, times)) if last == key => {
+                    *times = times.saturating_add(1);
+                    // To ask for writing what is now only read would revoke its copies at every guess.
+                    *usual = if finished { *access } else { *usual };
+                }
                 Some(other) => *other = (key.clone(), *access, 0),
                 None => regulars.push((key.clone(), *access, 0)),
             }
@@ -98,5 +102,22 @@ impl Habits {
                 needs.push(Need { own: is_own(call, &key), key, access, sure: false });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use unzoned_api::host::Origin;
+
+    use super::*;
+
+    #[test]
+    fn a_regular_that_was_once_written_is_expected_for_reading_when_that_is_all_that_tasks_do() {
+        let call = Call { name: "rank", args: &[], caller: "1", origin: Origin::Player, now_ms: 0, seed: 0 };
+        let (mut habits, root, mut needs) = (Habits::default(), Key::from("root"), Needs::new());
+        habits.learn(&call, &[Need::sure(&root, Access::Write)], true);
+        (0..REGULAR).for_each(|_| habits.learn(&call, &[Need::sure(&root, Access::Read)], true));
+        habits.guess(&call, Vec::new(), &mut needs);
+        assert_eq!(needs, [Need { sure: false, ..Need::sure(&root, Access::Read) }]);
     }
 }
