@@ -118,7 +118,10 @@ impl Waiting {
             if pins.queue.is_empty() {
                 self.pins.remove(&need.key);
             } else if reserving {
-                self.wake_all(now, &need.key);
+                // Only those, or two jobs that both reserve would wake each other for as long as they wait.
+                for pin in pins.queue.iter().filter(|pin| pin.age > job.age && pin.access == Access::Write) {
+                    wake(&mut self.jobs, &mut self.woken, now, pin.job);
+                }
             }
         }
         self.stalled -= usize::from(job.turn.stage == Stage::Stalled);
@@ -203,5 +206,44 @@ impl Waiting {
 fn wake(jobs: &mut FxHashMap<JobId, Parked>, woken: &mut VecDeque<(Time, JobId)>, now: Time, id: JobId) {
     if !std::mem::replace(&mut jobs.get_mut(&id).expect("only a waiting job is woken").woken, true) {
         woken.push_back((now, id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::job::Need;
+    use super::*;
+    use crate::CellId;
+    use crate::books::Alarm;
+
+    /// A job whose needs have changed often enough that it reserves `root`.
+    fn reserving(born_us: u64) -> Box<Job> {
+        let alarm = Alarm { due_ms: born_us, key: "timer".into() };
+        let (errand, age) = (Errand::Alarm { alarm, set_by: CellId(0) }, Age { born_us, cell: CellId(0) });
+        let mut job = Job::new(Time(0), errand, age);
+        for leaf in ["a", "b", "c"] {
+            job.revise_needs(
+                Time(0),
+                ["root", leaf].map(|key| Need::sure(&key.into(), Access::Write)).into(),
+            );
+        }
+        assert!(job.turn.is_reserving());
+        Box::new(job)
+    }
+
+    #[test]
+    fn two_jobs_that_reserve_one_object_do_not_keep_waking_each_other() {
+        let mut waiting = Waiting::default();
+        let older = waiting.park(reserving(1));
+        waiting.park(reserving(2));
+        waiting.wake(Time(0), older);
+        let looks = std::iter::from_fn(|| {
+            let (_, id) = waiting.poll_woken()?;
+            let job = waiting.take(Time(0), id);
+            let born_us = job.age.born_us;
+            waiting.park(job);
+            Some(born_us)
+        });
+        assert_eq!(Vec::from_iter(looks.take(5)), [1, 2]);
     }
 }

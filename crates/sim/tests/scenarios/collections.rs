@@ -10,10 +10,6 @@ fn collections_agree_with_the_history_through_every_fault() {
     let play = |seed| {
         let mut setup = Setup::draw(seed);
         setup.workload.mix = vec![(Kind::Collections, 1)];
-        // The rare crowd is there to move heavy objects, and would take longer than all other seeds together.
-        if setup.players.iter().any(|habits| habits.burst >= 16) {
-            return None;
-        }
         run(setup).failure.map(|failure| format!("seed {seed}: {failure}"))
     };
     let failures: Vec<String> = std::thread::scope(|scope| {
