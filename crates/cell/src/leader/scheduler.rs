@@ -35,7 +35,7 @@ use crate::{CellId, Event, Time};
 /// How many jobs are looked at before the replica attends to its other duties.
 const JOBS_AT_A_TIME: usize = 256;
 /// A cell whose next job has been ready for this long admits no more.
-const MAX_DELAY: Duration = Duration::from_millis(30);
+const MAX_DELAY: Duration = Duration::from_millis(50);
 /// A request that has been ready for this long is refused after all. It came in a burst, before the queue
 /// showed. To run it would keep everybody waiting, until their gateways sent everything twice.
 const STALE_AFTER: Duration = Duration::from_millis(100);

@@ -5,9 +5,9 @@ use std::time::Duration;
 use unzoned_cell::Time;
 
 /// The wait that is too long.
-const TARGET: Duration = Duration::from_millis(15);
+const TARGET: Duration = Duration::from_millis(30);
 /// How long waits must stay above the target before the first `busy`.
-const PATIENCE: Duration = Duration::from_millis(50);
+const PATIENCE: Duration = Duration::from_millis(100);
 /// Saying `busy` empties the queue at once, though the overload goes on. So for this long afterwards
 /// there is no patience, or the queue would build up again each time.
 const MEMORY: Duration = Duration::from_millis(500);
