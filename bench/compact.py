@@ -61,10 +61,16 @@ def compact_recovery(recovery):
 
 
 def compact(report):
+    tasks = [(node["counters"] or {}).get("tasks_committed", 0) for node in report["nodes"]]
     run = {
         "tidefall": 1,
         **pick(report, "scenario seed players storm_per_s seconds offered_per_s committed_per_s within_tick"),
         **pick(report, "p50_ms p99_ms p999_ms server_cpu_us_per_task log_bytes_per_task waited_share"),
+        **pick(report, "warm_up_s most_moved_per_s refused"),
+        "busiest": rounded(max(tasks) * len(tasks) / sum(tasks)) if sum(tasks) else None,
+        "max_rss_mib": max(node["max_rss_bytes"] for node in report["nodes"]) >> 20,
+        "worst_kind_p99_ms": rounded(max(kind["p99_ms"] for kind in report["kinds"].values() if kind["offered"] >= 1000)),
+        "settled_within_ms": rounded(report.get("settled_within_ms")),
         "nodes": len(report["nodes"]),
         "worst_p99_ms": rounded(max(window["p99_ms"] for window in report["windows"])),
         "passed": report["check"] == report["audit"] == "passed",

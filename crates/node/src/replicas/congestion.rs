@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use unzoned_cell::Time;
 
-/// The wait that is too long.
+/// The wait that is too long. A task that waits less can still be answered within a tick.
 const TARGET: Duration = Duration::from_millis(30);
 /// How long waits must stay above the target before the first `busy`.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -48,18 +48,18 @@ mod tests {
 
     #[test]
     fn a_backlog_that_drains_quickly_is_not_congestion() {
-        check(&[(0, 200, false), (20, 100, false), (40, 1, false), (60, 30, false)]);
+        check(&[(0, 200, false), (40, 100, false), (80, 1, false), (120, 60, false)]);
     }
 
     #[test]
     fn a_standing_queue_is_congestion_until_the_overload_has_passed() {
         check(&[
-            (0, 20, false),
-            (50, 60, true),
-            (55, 1, false),
-            (80, 16, true),
-            (90, 0, false),
-            (900, 20, false),
+            (0, 40, false),
+            (100, 120, true),
+            (110, 1, false),
+            (160, 31, true),
+            (180, 0, false),
+            (900, 40, false),
         ]);
     }
 }
