@@ -12,6 +12,11 @@ catching up, however large the snapshot. The test's cramped settings make that 1
 when it arrives. The defaults allow far more, but a large, busy cell could meet the same. The bound should probably grow with the snapshot, or the leader should slow its intake.
 Stage it in the simulator first, then fix it and run seed 7 again, unchanged.
 
+**A slow snapshot starts over for as long as the load lasts.** Found by the independent check on 8e81991, which has 470f9e8, in four runs of four:
+`run.py --seed 119 --seconds 5 --faults catch_up --snapshot-rate 768KiB`, and likewise at 640 and 512 KiB. At 1 MiB it catches up in 3 to 4 s.
+These snapshots do not finish. At 512 KiB each cell began one every 1.5 s, and installed none in 40 s. The cause is not known.
+See [finding 4](../docs/independent-check.md#what-was-found).
+
 ## Tests that were replaced
 
 When a fault test fails, we fix the system. A test that is itself wrong is replaced by one as strict, and somebody who did not
@@ -43,6 +48,11 @@ write the change checks it. These verdicts come from reading the changes to test
 | `acafb2f` | The calm sets the clocks to the latest time that one really showed, not to an estimate. | **The simulator was wrong, and is as strict now.** It demanded a timer that was not due, and firing it would have broken promise 3. The new time is exact, since only `set_wall` turns a clock back. The estimate's margin, which hurried timers along, is gone. Seed 29902 is kept. |
 | `6bbde53` | The independent check excuses an exit only on a disk that is being filled, never empties a folder, waits 5 s after `long_partial`, and uses other addresses. | **Stricter** in the first three, and the same in the last. The judge, the workload, the deadlines and the seeds' draws are unchanged. |
 | after `af9c35b` | The independent check takes a node's last words from its last line that is not `INFO` or `WARN`, since it was started. An exit on a full disk must also have status 1. | **The old check was wrong, and the new one is stricter,** since it also demands the status. In seed 7 a node stopped on a full disk and said so, and another thread logged a line after that. A panic after those words, or words from an earlier start, still fail the run. |
+| `a079a63` | The simulator draws an auction for a tenth of its seeds, and a narrow turnstile for a fifth. | **Stricter for new seeds, but it changes 10 of the seeds that once failed.** The draws come last, so clusters and kinds of fault stay. But auctions take 44 to 95% of the tasks of 1120, 9750 and 36661, and the turnstile changes in 954, 1019, 1289, 3147, 9636, 11860 and 22019. No check is lost for them: all ten are older than `Setup::draw`'s additions, and the test still runs each through the unchanged `draw_plain`. 98019 and 29902 draw as before. The ten also pass with only the new draws taken out. Nothing would protect a newer seed from the next draw. |
+| `470f9e8` | A scenario of a snapshot during which the log turns over; `play` calls `play_with`. | **Stricter.** The other scenarios keep their settings and seeds. Its chunks take 0.25 s each, and it does not meet the stall that the independent check found. |
+| `47d19b8` | Every node of the process tests may have 512 files, and a new test connects until it is refused. | **Stricter.** No assertion changed. But the new test takes any error for a refusal, even of the first connection, and does not look for the 503. |
+| `0aa6087` | The overload benchmark pins its nodes to the last core that it may use. | **As strict.** It is still one core for all three, with the same load and limits. |
+| `1687eef` | The gateway's transcripts set `min_in_flight` to 2, and two are new. The fuzzer and the test of mangled frames compare skimming with decoding. | **Stricter.** No old transcript changed a line. The simulator never calls `refuse_unread`, so no seed reaches those refusals. |
 
 ## Faults of the simulator itself
 

@@ -11,6 +11,7 @@ HANDSHAKE = (
     b"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n"
     b"Sec-WebSocket-Protocol: unzoned.json\r\n\r\n"
 )
+PING = b"anybody there?"
 BROKEN = (OSError, EOFError, asyncio.TimeoutError)
 
 
@@ -20,12 +21,34 @@ async def within(job, seconds):
         return await job
 
 
+def frame(data, head, mask=bytes(4)):
+    """`head` is the first byte: the final bit and the opcode."""
+    n = len(data)
+    size = bytes([128 | n]) if n < 126 else struct.pack(*(">BH", 254) if n < 65536 else (">BQ", 255), n)
+    if any(mask):
+        data = (int.from_bytes(data, "big") ^ int.from_bytes((mask * n)[:n], "big")).to_bytes(n, "big")
+    return bytes([head]) + size + mask + data
+
+
+def fragments(message, rng):
+    """The message in pieces, with pings between them, its fields in any order, and decoys for its numbers."""
+    decoys = {"x": {"seq": 1, "ack": 10**6}, "y": '","seq":1,"ack":1000000,"'}
+    fields = list({**message, **decoys}.items())
+    data = json.dumps(dict(rng.sample(fields, len(fields)))).encode()
+    cuts = [0, *sorted(rng.choices(range(len(data) + 1), k=rng.randrange(4))), len(data)]
+    for i in range(1, len(cuts)):
+        yield frame(data[cuts[i - 1] : cuts[i]], (i == 1) | (i == len(cuts) - 1) << 7, rng.randbytes(4))
+        if rng.random() < 0.2:
+            yield frame(PING, 0x89, rng.randbytes(4))
+
+
 class Record:
     """Lines of [seconds, kind, subject, detail]. A send is stamped before it leaves, an answer after it came."""
 
     def __init__(self, path):
         self.file, self.start, self.commits = open(path, "w"), time.monotonic(), 0
         self.connections = itertools.count(1)
+        self.ragged = None  # While this is a random generator, all connections send fragments.
 
     def add(self, kind, subject, detail):
         self.file.write(json.dumps([time.monotonic() - self.start, kind, subject, detail]) + "\n")
@@ -37,11 +60,13 @@ class Connection:
     def __init__(self, record, inbox):
         self.record, self.inbox, self.id = record, inbox, next(record.connections)
         self.writer = self.pump = None
+        self.padding = self.pongs = 0
 
     async def dial(self, node, account, session, read=True):
         self.reader, self.writer = await within(asyncio.open_connection(node.ip, 7001), 2)
         self.writer.write(HANDSHAKE)
-        await within(self.reader.readuntil(b"\r\n\r\n"), 2)
+        if (await within(self.reader.readuntil(b"\r\n\r\n"), 2)).startswith(b"HTTP/1.1 503"):
+            raise ConnectionRefusedError
         self.record.add("connect", self.id, {"node": node.name, "account": account})
         login = {"type": "resume", "session": session} if session else {"type": "open"}
         self.send({**login, "token": "dev:" + account})
@@ -51,11 +76,16 @@ class Connection:
     def send(self, message):
         if not self.writer.is_closing():
             self.record.add("send", self.id, message)
-            self.frame(json.dumps(message).encode())
+            if rng := self.record.ragged:
+                data = b"".join(fragments(message, rng))
+                cut = rng.randrange(len(data))
+                self.writer.write(data[:cut])
+                self.writer.write(data[cut:])
+            else:
+                self.frame(json.dumps(message).encode() + b" " * self.padding)
 
-    def frame(self, data, opcode=1):
-        size = bytes([128 | len(data)]) if len(data) < 126 else struct.pack(">BH", 254, len(data))
-        self.writer.write(bytes([128 | opcode]) + size + bytes(4) + data)
+    def frame(self, data):
+        self.writer.write(frame(data, 0x81))
 
     async def read_all(self):
         try:
@@ -66,6 +96,7 @@ class Connection:
                 data = await self.reader.readexactly(size)
                 if head & 15 == 8:
                     break
+                self.pongs += head == 0x8A and data == PING
                 if head & 15 == 1:
                     message = json.loads(data)
                     self.record.add("get", self.id, message)

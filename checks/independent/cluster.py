@@ -64,7 +64,9 @@ class Node(Process):
             "--checkpoint-after 256KiB --retained-log 512KiB --drift-after-ms 4000 "
             f"--replace-after-ms {4000 if options.lose_node else 60000}"
         )
-        super().__init__(name, [*self.enter.split(), options.binary, *flags.split()], options.out)
+        flags += f" --snapshot-rate {options.snapshot_rate}" if options.snapshot_rate else ""
+        limit = ["prlimit", f"--nofile={options.open_files}"] if "throng" in (options.faults or []) else []
+        super().__init__(name, [*self.enter.split(), *limit, options.binary, *flags.split()], options.out)
 
     async def page(self, path):
         """The status and body of an admin page, or status 0."""

@@ -74,6 +74,10 @@ class History:
         for name, tags in self.lists.items():
             for tag in tags:
                 self.places[tag].append(name)
+        # A bid also writes the list of whoever came before it in the lot.
+        bids = [self.by_tag[tag] for tag in self.lists.get("lot", []) if tag in self.by_tag]
+        for last, bid in zip(bids, bids[1:]):
+            bid.writes = sorted({*bid.writes, last.account})
 
     def take(self, link):
         for time, message in link.messages:

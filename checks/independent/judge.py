@@ -237,8 +237,16 @@ def innocent(h):
             yield f"{task} got {task.answer}"
 
 
+def understood(h):
+    """Every recorded message is well formed, however it is framed."""
+    for link in h.links.values():
+        for time, message in link.messages:
+            if message["type"] == "error" and message["code"] in ("malformed", "too_large", "already_open"):
+                yield f"{link.session} got {message} at {time:.3f} s"
+
+
 CHECKS = [durable, one_past, atomic, serializable, no_trace, once, one_answer, ids, timers]
-CHECKS += [resumes, in_order, shut_out, one_side, innocent]
+CHECKS += [resumes, in_order, shut_out, one_side, innocent, understood]
 
 
 def worst_rates(h):
@@ -261,6 +269,8 @@ def describe(h):
     print("commits in splits (small, large):", [(len(s[True]), len(s[False])) for *_, s in within_splits(h)])
     print("commits a second in each kind of fault, at worst:", worst_rates(h))
     print("most:", {key: max((g[key] for *_, g in h.events["gauge"]), default=0) for key in ("MiB", "load")})
+    if peaks := sorted((name, n) for *_, counters in h.events["counters"] for name, n in counters.items()):
+        print("the highest that a node counted:", dict(peaks))
     for kind in ("note", "exit", "stall"):
         for time, subject, detail in h.events[kind][:4]:
             print(f"{kind} (of {len(h.events[kind])}) at {time:.1f} s: {subject}: {str(detail)[:600]}")

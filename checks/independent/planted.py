@@ -101,10 +101,18 @@ def false_runaway(h):
     writer(h).answer = {"type": "rejected", "code": "runaway"}
 
 
+def smuggled_task(h):
+    h.places[10**12].append("smuggler")
+
+
+def misread_frame(h):
+    writer(h).copies[0][1].messages.append((0, {"type": "error", "code": "malformed"}))
+
+
 PLANTS = {
     judge.durable: [lost_write],
     judge.one_past: [dirty_read],
-    judge.atomic: [half_a_task],
+    judge.atomic: [half_a_task, smuggled_task],
     judge.serializable: [stale_read, swapped_in_session],
     judge.no_trace: [rejected_but_done],
     judge.once: [done_twice],
@@ -116,6 +124,7 @@ PLANTS = {
     judge.shut_out: [busy_but_done, superseded_but_done],
     judge.one_side: [minority_commits, both_sides_commit],
     judge.innocent: [false_runaway],
+    judge.understood: [misread_frame],
 }
 
 if __name__ == "__main__":

@@ -17,7 +17,8 @@ import time
 import judge
 from client import Record
 from cluster import Cluster
-from faults import EXTRAS, NAMES, Faults
+from faults import EXTRAS, NAMES
+from strains import STRAINS, Strains
 from workload import ACCOUNTS, Workload
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
@@ -29,8 +30,10 @@ def parse():
     parser.add_argument("--seconds", type=float, default=120)
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--replicas", type=int, default=3)
-    parser.add_argument("--faults", nargs="+", choices=sorted(set(NAMES + EXTRAS)), help="only these")
+    parser.add_argument("--faults", nargs="+", choices=sorted(set(NAMES + EXTRAS + STRAINS)), help="only these")
     parser.add_argument("--lose-node", action="store_true", help="half way, a node goes and others crash")
+    parser.add_argument("--snapshot-rate", help="for the nodes, such as 512KiB, to make catching up take long")
+    parser.add_argument("--open-files", type=int, default=512, help="each node's limit, in a run with `throng`")
     parser.add_argument("--binary", default=str(ROOT / "target/release/independent"))
     parser.add_argument("--out", help="a new folder for the record and the nodes' logs")
     options = parser.parse_args()
@@ -67,7 +70,7 @@ async def exercise(cluster, record, options):
     if late := await cluster.ready(60):
         sys.exit(f"the cluster did not start: {late}")
     workload = Workload(record, cluster.nodes, options.seed)
-    faults = Faults(cluster, workload, record, options)
+    faults = Strains(cluster, workload, record, options)
     supervisor = asyncio.create_task(supervise(cluster, record))
     players = asyncio.gather(*(workload.player(f"p{i % ACCOUNTS}") for i in range(2 * ACCOUNTS)))
     await asyncio.sleep(3)

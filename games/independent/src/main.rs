@@ -32,6 +32,12 @@ struct Armed {
     handle: TimerHandle,
 }
 
+/// Who bid last.
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Bid {
+    by: String,
+}
+
 /// What the one periodic timer has done.
 #[derive(Object, Serialize, Deserialize, Clone)]
 struct Pulse {
@@ -46,6 +52,8 @@ struct Plan {
     writes: Vec<String>,
     /// Also read a list that is chosen by what the others held.
     hop: bool,
+    /// Also append to the list of the last caller who did this.
+    outbid: bool,
     /// Do it all, and then reject.
     refuse: bool,
     timer_ms: Option<u64>,
@@ -127,6 +135,17 @@ fn step(tx: &mut Tx, tag: u64, plan: Plan, hints: Vec<Ref<List>>) -> Result<(u64
     }
     for name in &plan.writes {
         seen.push(append(tx, name, tag)?);
+    }
+    if plan.outbid {
+        let bid = Ref::<Bid>::singleton();
+        if tx.exists(&bid)? {
+            let last = std::mem::replace(&mut tx.write(&bid)?.by, me.clone());
+            if !plan.writes.contains(&last) {
+                seen.push(append(tx, &last, tag)?);
+            }
+        } else {
+            tx.create(&bid, Bid { by: me.clone() })?;
+        }
     }
     if plan.hop {
         let name = format!("room{}", seen.iter().map(|seen| seen.2).sum::<u64>() % 6);
