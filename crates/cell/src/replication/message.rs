@@ -48,7 +48,7 @@ pub(crate) enum Message {
         ticket: u64,
         objects: Vec<(Key, Stored)>,
     },
-    /// The last chunk is still on its way to the disk.
+    /// The last chunk is still on its way to the disk, or the rate limit holds the next one back.
     Staging,
 }
 

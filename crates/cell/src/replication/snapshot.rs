@@ -64,15 +64,16 @@ impl Download {
         self.pull = None;
     }
 
-    /// The request for the next chunk, if one is due. While our own disk is the slow part, the sender is told so,
-    /// or it would offer a newer snapshot, and a slow disk would start over for ever.
+    /// The request for the next chunk, if one is due. While our own disk or rate limit is the slow part, the sender
+    /// is told so, or it would offer a newer snapshot, and a slow receiver would start over for ever.
     pub fn poll_pull(&mut self, now: Time, retry: Duration) -> Option<(NodeId, Message)> {
         self.pull.take_if(|pull| !self.staging && now - pull.progress_at > GIVE_UP_AFTER_RETRIES * retry);
         let pull = self.pull.as_mut().filter(|pull| now >= pull.ask_at)?;
-        pull.ask_at = now + retry;
+        let is_resting = now < pull.progress_at;
+        pull.ask_at = if is_resting { pull.progress_at.min(now + retry) } else { now + retry };
         let of = ReplicaId(pull.offer.from);
         let request = || Message::Pull { of, ticket: pull.ticket, after: pull.after.clone() };
-        Some((of.node(), if self.staging { Message::Staging } else { request() }))
+        Some((of.node(), if self.staging || is_resting { Message::Staging } else { request() }))
     }
 
     pub fn handle_chunk(
@@ -98,7 +99,7 @@ impl Download {
         self.staging = false;
         if let Some(pull) = &mut self.pull {
             pull.progress_at = pull.progress_at.max(now);
-            pull.ask_at = pull.progress_at;
+            pull.ask_at = pull.ask_at.min(pull.progress_at);
         }
         self.pull.take_if(|pull| pull.complete).map(|pull| pull.offer)
     }

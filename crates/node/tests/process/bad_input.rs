@@ -167,6 +167,7 @@ async fn more_players_than_the_node_has_files_for_are_turned_away_and_leave_it_s
     while let Ok((socket, _)) = within(connect_async(world.url(0))).await {
         crowd.push(socket);
     }
+    assert!(exchange(world.configs[0].listen, b"").await.contains("503"));
     assert!(crowd.len() < OPEN_FILES as usize * 3 / 4);
     assert_eq!(count(&player).await, 1);
     assert!(world.status(0).await.ready);

@@ -173,11 +173,20 @@ fn a_muster_does_not_wait_for_a_replaced_node_though_only_the_leader_knew_of_tha
 
 #[test]
 fn a_replica_catches_up_though_the_log_turns_over_many_times_during_its_snapshot() {
+    catch_up_under_load(500, 2000);
+}
+
+#[test]
+fn a_snapshot_goes_on_though_its_rate_limit_leaves_seconds_between_chunks() {
+    catch_up_under_load(4000, 2000);
+}
+
+fn catch_up_under_load(snapshot_chunk_bytes: usize, snapshot_bytes_per_s: u64) {
     let cramped = Config {
         checkpoint_bytes: 4000,
         retained_log_bytes: 2000,
-        snapshot_chunk_bytes: 500,
-        snapshot_bytes_per_s: 2000,
+        snapshot_chunk_bytes,
+        snapshot_bytes_per_s,
         ..Config::default()
     };
     play_with(cramped, 3, 3, |stage| {
