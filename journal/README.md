@@ -33,6 +33,8 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [32](32-leaving-a-node.md) When a client should leave a node
 - [60](60-types-and-numbers-for-typescript.md) Types and numbers for TypeScript
 - [61](61-a-person-in-the-demo.md) A person in the demo
+- [50](50-watching.md) Watching: feeds that are never repaired, and objects without versions
+- [51](51-what-watching-costs.md) What watching costs, and what the simulator found in it
 
 ## Storage
 

@@ -100,3 +100,4 @@ write the change checks it. These verdicts come from reading the changes to test
 | Two replicas with slow disks never caught up: a snapshot started over whenever one chunk took more than a few seconds to stage, and each abandoned one made the disk slower | The fault tests, 22 minutes into a run with five replicas (seed 8). Reproduced on its data with the processor throttled: 80 snapshots begun in 42 s, against 10 with the fix | A pull waits for its own disk, and tells the sender so, in `replication/snapshot.rs` |
 | An object that a task always uses was for ever fetched as it had first been used. A map's root is written while it is a leaf and then only read, so each guess would have revoked its copies. It cost time, and no answer. Its effect on a million inserts was within the noise | Reading `leader/habits.rs` while designing the collections, and now a test there | The last task that finished decides |
 | A leader spun for as long as two waiting tasks reserved the same object: each look at one woke the other. Tasks that go down a changing tree meet that often | Three of 40 simulated runs of the collections took 10 to 30 s, and a profile showed the scheduler. A rare crowd was blamed first, wrongly | Wake only the younger writers, in `leader/waiting.rs` |
+| A watch could wait for ever to begin: its asks doubted a route that had answered, or were shut out by those of other watches | The simulator, seeds 500003916, 500004238 and 500004449 | `gateway/src/cells.rs` and `watches.rs`. See [51](51-what-watching-costs.md) |
