@@ -14,7 +14,9 @@ has the figures of record.
 | The boss's thread | It was 98% busy at 26,000 hits a second | Visitors run without pinning; loans do not linger for their own player | about 29,000 |
 | **Everything a little** | Below | Nothing yet | |
 
-## Where it stands
+The trail goes on in entries [41](41-the-world-was-clumping.md), [42](42-trails.md) and [43](43-memory-is-the-cost.md). The last row above was a wrong guess.
+
+## Where it stood
 
 At 100,000 tasks a second a task costs about 140 µs:
 

@@ -49,6 +49,12 @@ With 3,000 players of `peak` on one node, two runs each, the gateway's thread to
 | before | 7.7 and 8.7 µs | 12.4 and 14.8 µs |
 | after | 5.3 and 6.8 µs | 11.2 and 13.3 µs |
 
+## Back to the libraries
+
+That version parsed frames' headers and skipped MessagePack values by hand, and is commit `8e8e107`. Those are the first bytes that a stranger can send us,
+and no place for a parser of our own. `tungstenite` now reads and writes each header, in the same shared buffer, and `rmp_serde` skims. The figures above and below are
+from before that. [The page on overload](../docs/overload.md) has later ones.
+
 ## What is left
 
 A refusal now costs about 0.3 µs, by the profile, nearly half of it in the kernel, which gathers each small packet from wherever it

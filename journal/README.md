@@ -14,6 +14,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [03](03-followers-do-not-apply.md) Followers file deltas, and do not apply them
 - [04](04-restarts-are-new-members.md) A restarted replica is a new member
 - [05](05-letters-and-hints.md) Between cells, only what changes a right is logged
+- [44](44-catching-up.md) A snapshot is worth nothing without the log behind it
 
 ## Handlers
 
@@ -70,6 +71,9 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [36](36-where-tasks-and-objects-go.md) Where tasks run, and where objects live
 - [37](37-beats-and-cells.md) The group commit, and how many cells
 - [38](38-the-turnstile.md) Overload made tasks dearer, so it never ended
+- [41](41-the-world-was-clumping.md) The world was clumping, and the turnstile was too narrow
+- [42](42-trails.md) A hot object's next task needs what the last one brought
+- [43](43-memory-is-the-cost.md) What a task costs is mostly memory
 
 ## Measuring
 

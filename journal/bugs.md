@@ -1,22 +1,5 @@
 # Bugs found in the runtime
 
-## Open
-
-**A replica can finish snapshots for ever, and never reach the log.** Found by the fault tests (seed 7, round 47, on 3b0b592), as a failure of progress.
-The replica logged `caught up from a snapshot` every 2 to 3 s, each about 2,000 entries later than the last, until the test gave up after 120 s. It became a follower only at the very end of its log.
-
-We first took this for the bug in which snapshots start over, fixed in af9c35b. The log refutes that, since these all finished.
-
-The likely cause, from reading and not yet reproduced: `handle_checkpointed` in `replication/mod.rs` keeps at most `4 * (checkpoint_bytes + retained_log_bytes)` for a replica that is
-catching up, however large the snapshot. The test's cramped settings make that 1.5 MiB, and its world had grown for an hour. If more is written while a snapshot travels, the entries after it are gone
-when it arrives. The defaults allow far more, but a large, busy cell could meet the same. The bound should probably grow with the snapshot, or the leader should slow its intake.
-Stage it in the simulator first, then fix it and run seed 7 again, unchanged.
-
-**A slow snapshot starts over for as long as the load lasts.** Found by the independent check on 8e81991, which has 470f9e8, in four runs of four:
-`run.py --seed 119 --seconds 5 --faults catch_up --snapshot-rate 768KiB`, and likewise at 640 and 512 KiB. At 1 MiB it catches up in 3 to 4 s.
-These snapshots do not finish. At 512 KiB each cell began one every 1.5 s, and installed none in 40 s. The cause is not known.
-See [finding 4](../docs/independent-check.md#what-was-found).
-
 ## Tests that were replaced
 
 When a fault test fails, we fix the system. A test that is itself wrong is replaced by one as strict, and somebody who did not
@@ -101,3 +84,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | An object that a task always uses was for ever fetched as it had first been used. A map's root is written while it is a leaf and then only read, so each guess would have revoked its copies. It cost time, and no answer. Its effect on a million inserts was within the noise | Reading `leader/habits.rs` while designing the collections, and now a test there | The last task that finished decides |
 | A leader spun for as long as two waiting tasks reserved the same object: each look at one woke the other. Tasks that go down a changing tree meet that often | Three of 40 simulated runs of the collections took 10 to 30 s, and a profile showed the scheduler. A rare crowd was blamed first, wrongly | Wake only the younger writers, in `leader/waiting.rs` |
 | A watch could wait for ever to begin: its asks doubted a route that had answered, or were shut out by those of other watches | The simulator, seeds 500003916, 500004238 and 500004449 | `gateway/src/cells.rs` and `watches.rs`. See [51](51-what-watching-costs.md) |
+| A replica finished snapshot after snapshot, and never reached the log while the load lasted | The fault tests, seed 7, round 47. Then staged as a scenario | The log that is kept for it grows with the snapshot, and with each one that was in vain: see [44](44-catching-up.md) |
+| Under a rate limit that left over 1.2 s between chunks, a snapshot started over for as long as the load lasted | The independent check, seeds 112, 119 and 120. Then staged as a scenario | A receiver that rests tells the sender so, in `replication/snapshot.rs` |
+| Players could take every file that a node may open, and its store then stopped the node. With enough players, all nodes stopped | A benchmark with 20,000 players on each node | The last files are kept from players, in `node/src/players/mod.rs` |
+| Under a backlog, a storm of bids fell to 7% of capacity and stayed there | The `auction` benchmark, with 20,000 players | [Trails](42-trails.md) |
