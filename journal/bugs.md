@@ -88,3 +88,4 @@ write the change checks it. These verdicts come from reading the changes to test
 | Under a rate limit that left over 1.2 s between chunks, a snapshot started over for as long as the load lasted | The independent check, seeds 112, 119 and 120. Then staged as a scenario | A receiver that rests tells the sender so, in `replication/snapshot.rs` |
 | Players could take every file that a node may open, and its store then stopped the node. With enough players, all nodes stopped | A benchmark with 20,000 players on each node | The last files are kept from players, in `node/src/players/mod.rs` |
 | Under a backlog, a storm of bids fell to 7% of capacity and stayed there | The `auction` benchmark, with 20,000 players | [Trails](42-trails.md) |
+| A world from an earlier build would have been taken for damaged, and set aside, or have lost its sessions: the books and sessions had changed their encoding, but the store's format had not changed its number. Nor had the wire's version, so two builds would have misread each other | Reading the changes | Both are now 3, in `store/src/identity.rs` and `node/src/peers/hello.rs` |

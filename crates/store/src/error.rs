@@ -29,7 +29,7 @@ pub enum OpenError {
     OtherNode { dir: PathBuf, found: String, wanted: String },
     #[error(
         "the data folder {dir} is in format {found}, and this program reads format {supported}: \
-         run the version that wrote it"
+         run the version that wrote it, or choose an empty folder for a new world"
     )]
     OtherFormat { dir: PathBuf, found: u32, supported: u32 },
     #[error(

@@ -12,8 +12,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::OpenError;
 use crate::record::{UNFINISHED, if_present, replace_file};
 
-/// Raised whenever an older program could not read what this one writes.
-const FORMAT: u32 = 2;
+/// Raise it with every change to what is stored: here, or in a cell's ops, books and sessions. Data that does not
+/// decode is taken for damage, and set aside.
+const FORMAT: u32 = 3;
 const FILES: [&str; 2] = ["identity", "identity.copy"];
 
 /// Whose folder this is.
@@ -120,11 +121,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_folder_in_a_later_format_is_refused() {
-        let dir = tempfile::tempdir().unwrap();
-        let identity = Identity { cluster: "c".into(), node: "n".into() };
-        fs::write(dir.path().join(FILES[0]), identity.text(FORMAT + 1)).unwrap();
-        assert!(matches!(identity.claim(dir.path()), Err(OpenError::OtherFormat { .. })));
+    fn a_folder_in_an_earlier_or_a_later_format_is_refused_and_left_alone() {
+        for format in [FORMAT - 1, FORMAT + 1] {
+            let dir = tempfile::tempdir().unwrap();
+            let identity = Identity { cluster: "c".into(), node: "n".into() };
+            fs::write(dir.path().join(FILES[0]), identity.text(format)).unwrap();
+            assert!(matches!(identity.claim(dir.path()), Err(OpenError::OtherFormat { .. })));
+            assert_eq!(fs::read_to_string(dir.path().join(FILES[0])).unwrap(), identity.text(format));
+            assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+        }
     }
 
     proptest! {

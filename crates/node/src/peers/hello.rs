@@ -12,7 +12,7 @@ use unzoned_control::ClusterId;
 use super::frame::{self, Kind, Reader};
 
 /// Raise it with every change to how packets are encoded. [`Hello`] itself must never change.
-const WIRE_VERSION: u32 = 2;
+const WIRE_VERSION: u32 = 3;
 const MAX_BYTES: usize = 1024;
 /// For connecting and the handshake together.
 pub const TIMEOUT: Duration = Duration::from_secs(1);
