@@ -5,20 +5,20 @@
 //!    └──────────────────────────┴─────────────────┴── an error that ends it, or a deadline ──> Closed
 //! ```
 
+mod responses;
+
 use smol_str::SmolStr;
 use unzoned_api::Key;
-use unzoned_cell::request::{self, Identity, Outcome, Request, Response, SESSION_KIND, Seq, Work};
+use unzoned_cell::request::{self, Identity, Request, SESSION_KIND, Work};
 use unzoned_cell::{CellId, Now, Time};
 use unzoned_protocol::{ClientMessage, Malformed, Numbers, ServerMessage, Task, code};
 
 use crate::context::{Context, Load};
 use crate::farewells::Farewell;
 use crate::flight::Flight;
-use crate::line::{Fate, Line};
-use crate::pause::RETRY_AFTER;
 use crate::session::Session;
 use crate::watches::Asker;
-use crate::{Config, ConnectionId, Event, Pace, Refusal, ToClient, Verdict};
+use crate::{Config, ConnectionId, Event, Refusal, ToClient, Verdict};
 
 /// How many small tasks are held for a client that sends them without waiting for `opened`.
 const EARLY_TASKS: usize = 64;
@@ -203,125 +203,6 @@ impl Connection {
     pub fn refuse_unread(&mut self, task: Numbers, is_late: bool, context: &mut Context) -> bool {
         let Phase::Open(session) = &mut self.phase else { return false };
         session.refuse_unread(self.id, task, is_late, context)
-    }
-
-    pub fn handle_response(&mut self, now: Now, response: Response, context: &mut Context) {
-        let Response { ticket, session_at, outcome, .. } = response;
-        // Hints are taken only from the request in flight. An earlier one's may even be of another session.
-        let asked = self.flight.as_ref().and_then(|flight| flight.copy(ticket));
-        if let Some(copy) = asked {
-            context.cells.heard(now.time, copy.cell, copy.at);
-            if let Phase::Open(session) = &mut self.phase {
-                session.at = session_at;
-            }
-        }
-        // A late answer to earlier tasks must not pass for the answer to a keep-alive.
-        let may_land = asked.is_some() || self.has_tasks_out();
-        let is_logging_out = matches!(&self.phase, Phase::Open(session) if session.is_logging_out());
-        match outcome {
-            Outcome::Opened { session: key, epoch, next, heartbeat } => {
-                let (line, keep_alive_at) = (Line::new(next), now.time);
-                let mut session = Session {
-                    key,
-                    epoch,
-                    at: session_at,
-                    line,
-                    keep_alive_at,
-                    heartbeat,
-                    is_leaving: false,
-                    pace: None,
-                };
-                session.touch(now.time, &context.config);
-                self.opened(now, session, next, context);
-            }
-            Outcome::Made { session } => {
-                if let (Phase::Opening { resumes: resumes @ None, .. }, Some(flight)) =
-                    (&mut self.phase, &mut self.flight)
-                {
-                    *resumes = Some(session);
-                    flight.hurry(now.time);
-                }
-            }
-            Outcome::Refused { message } => self.close(code::REFUSED, message, context),
-            Outcome::Dropped => {
-                let message = "the session heard nothing from this connection for too long; resume it";
-                self.close(code::UNAVAILABLE, message, context);
-            }
-            Outcome::LoggedOut => self.logged_out(context),
-            // An earlier copy has ended it.
-            Outcome::UnknownSession if is_logging_out => self.logged_out(context),
-            Outcome::UnknownSession if matches!(self.phase, Phase::Opening { is_new: true, .. }) => {
-                self.close(code::UNAVAILABLE, "the login took too long; try again", context);
-            }
-            Outcome::Busy { .. } if is_logging_out => {
-                return self.flight.iter_mut().for_each(|flight| flight.hurry(now.time + 2 * RETRY_AFTER));
-            }
-            Outcome::Finished { seq, answer } => self.settled(now.time, seq, Fate::Finished(answer), context),
-            Outcome::Forgotten { seq } => self.settled(now.time, seq, Fate::Forgotten, context),
-            Outcome::Busy { seq } if asked.is_some() => self.refused(now.time, ticket, seq, context),
-            Outcome::Busy { .. } | Outcome::Alive | Outcome::Verdict(_) | Outcome::Push(_) => {}
-            Outcome::Superseded => {
-                self.close(code::SUPERSEDED, "the session has been resumed on another connection", context);
-            }
-            Outcome::UnknownSession => {
-                let message =
-                    "the session has expired, never existed, or is another account's; open a new one";
-                self.close(code::UNKNOWN_SESSION, message, context);
-            }
-        }
-        if let Phase::Open(session) = &mut self.phase
-            && may_land
-            && !session.line.is_flying()
-        {
-            self.flight = None;
-            session.line.shrink();
-        }
-    }
-
-    fn logged_out(&mut self, context: &mut Context) {
-        context.say(self.id, ServerMessage::LoggedOut);
-        context.clients.push((self.id, ToClient::Close));
-        (self.phase, self.flight) = (Phase::Closed(None), None);
-    }
-
-    fn opened(&mut self, now: Now, mut session: Session, next: Seq, context: &mut Context) {
-        match &mut self.phase {
-            Phase::Opening { identity: Some(identity), is_new, early, .. } => {
-                session.pace = (!identity.operator).then(Pace::default);
-                context.counters.count(if *is_new { Event::SessionsOpened } else { Event::SessionsResumed });
-                context.say(self.id, ServerMessage::Opened { session: session.key.name().into(), next });
-                let early = std::mem::take(early);
-                (self.phase, self.flight) = (Phase::Open(session), None);
-                early.into_iter().for_each(|task| self.handle_task(now, task, context));
-            }
-            // Another copy of this connection's own resume has run.
-            Phase::Open(open) if open.key == session.key => open.epoch = open.epoch.max(session.epoch),
-            _ => {}
-        }
-    }
-
-    fn settled(&mut self, now: Time, seq: Seq, fate: Fate, context: &mut Context) {
-        let (Phase::Open(session), Some(flight)) = (&mut self.phase, &mut self.flight) else { return };
-        if session.line.settle(seq, fate) {
-            if let Some(latency) = flight.progressed(now, context.resend_after()) {
-                context.limiter.sample(now, latency);
-            }
-            session.answer(self.id, context);
-        }
-    }
-
-    fn refused(&mut self, now: Time, ticket: u32, seq: Seq, context: &mut Context) {
-        let Some(flight) = &mut self.flight else { return };
-        match (&mut self.phase, flight.refused(ticket, seq)) {
-            (Phase::Open(session), Some(from)) => {
-                for seq in session.line.take_back(from) {
-                    context.busy(self.id, seq, Event::BusyFromCell);
-                }
-            }
-            // Another copy may yet run these tasks, so `busy` could be a lie. The resends carry on.
-            (Phase::Open(_), None) => context.counters.count(Event::BusyWithheld),
-            _ => flight.hurry(now + 2 * RETRY_AFTER),
-        }
     }
 
     /// These cells have new leaders.
