@@ -89,3 +89,4 @@ write the change checks it. These verdicts come from reading the changes to test
 | Players could take every file that a node may open, and its store then stopped the node. With enough players, all nodes stopped | A benchmark with 20,000 players on each node | The last files are kept from players, in `node/src/players/mod.rs` |
 | Under a backlog, a storm of bids fell to 7% of capacity and stayed there | The `auction` benchmark, with 20,000 players | [Trails](42-trails.md) |
 | A world from an earlier build would have been taken for damaged, and set aside, or have lost its sessions: the books and sessions had changed their encoding, but the store's format had not changed its number. Nor had the wire's version, so two builds would have misread each other | Reading the changes | Both are now 3, in `store/src/identity.rs` and `node/src/peers/hello.rs` |
+| A player could get round the limit on tasks a second by watching again and again, which runs the game's rules in a cell each time. A flood of `ping` was not slowed either | Reading the changes | New watches are paced, in `gateway/src/watches.rs`, and pings count towards a flood |

@@ -23,6 +23,7 @@ pub struct Config {
     /// How often the session of an idle connection is touched. Keep it well under the cells' `session_ttl`.
     pub keep_alive: Duration,
     /// A player's connection gets `busy` for new tasks beyond this. An operator's does not.
+    /// Any connection's new watches are held to it too, on a count of their own.
     pub task_rate: Option<Rate>,
     /// The most tasks in one request.
     pub request_tasks: usize,

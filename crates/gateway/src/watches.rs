@@ -20,7 +20,7 @@ use unzoned_protocol::{ServerMessage, code};
 use crate::audiences::Audiences;
 use crate::context::Context;
 use crate::feeds::Feeds;
-use crate::{ConnectionId, Event};
+use crate::{Config, ConnectionId, Event, Pace, Rate};
 
 /// How many of one connection's watches are put to the rules at a time.
 const MAX_ASKS: usize = 8;
@@ -42,6 +42,7 @@ struct List {
     asks: Vec<Ask>,
     last_ticket: u32,
     alarm: Option<Time>,
+    pace: Pace,
 }
 
 struct Watch {
@@ -92,6 +93,8 @@ impl Watches {
             format!("a connection may watch {most} objects; unwatch some first")
         } else if self.total >= context.config.total_watches {
             "this node has as many watches as it can; try later, or at another node".into()
+        } else if rate(&context.config).is_some_and(|rate| !list.pace.admit(now, rate)) {
+            "this connection is starting watches too fast; wait a moment".into()
         } else {
             list.watches.insert(key, Watch { view: None, leave: Leave::ToAsk { at: now } });
             self.total += 1;
@@ -263,6 +266,12 @@ impl List {
         }
         asks.iter().map(|ask| ask.send_at).chain(next_at).min()
     }
+}
+
+/// A new watch costs a cell as much as a task. The burst lets a client that resumes start all of its own again.
+fn rate(config: &Config) -> Option<Rate> {
+    let all = u32::try_from(config.connection_watches).unwrap_or(u32::MAX);
+    config.task_rate.map(|rate| Rate { burst: rate.burst.saturating_add(all), ..rate })
 }
 
 fn refuse(who: ConnectionId, key: &Key, why: Rejection, context: &mut Context) {

@@ -10,7 +10,7 @@ use unzoned_cell::request::{Outcome, Request, Response, SESSION_KIND, Work};
 use unzoned_protocol::{ClientMessage, ServerMessage};
 
 use super::{at_ms, gateway};
-use crate::{Config, ConnectionId, Gateway, Output, ToClient};
+use crate::{Config, ConnectionId, Gateway, Output, Rate, ToClient};
 
 /// Its home is cell 0.
 const BOSS: &str = "boss/~0.1";
@@ -208,4 +208,16 @@ fn a_client_that_keeps_changing_its_mind_has_only_a_few_asks_under_way() {
         requests.iter().filter(|(_, request)| matches!(request.work, Work::Watch { .. })).count()
     });
     assert_eq!(asks.sum::<usize>(), 8);
+}
+
+#[test]
+fn a_client_cannot_have_the_rules_run_faster_than_its_tasks_would() {
+    let task_rate = Some(Rate { per_s: 1, burst: 1 });
+    let mut scene = Scene::new(1, Config { task_rate, connection_watches: 2, ..Config::default() });
+    let mut watch_after = |ms| {
+        scene.wait(ms);
+        scene.say(1, ClientMessage::Watch { key: BOSS.into() });
+        scene.settle()
+    };
+    assert_eq!([0, 0, 0, 1000].map(&mut watch_after), ["", "", "1:too_many_watches", ""]);
 }

@@ -242,7 +242,8 @@ impl Shard {
                     ServerMessage::Busy { retry_after_ms, .. } => {
                         connection.conduct.note_refusal(now.time, Duration::from_millis(retry_after_ms))
                     }
-                    ServerMessage::Error { .. } | ServerMessage::WatchEnded { .. } => {
+                    // No limit on tasks holds back a flood of pings.
+                    ServerMessage::Error { .. } | ServerMessage::WatchEnded { .. } | ServerMessage::Pong => {
                         connection.conduct.note_refusal(now.time, Duration::ZERO)
                     }
                     _ => {}
