@@ -20,16 +20,18 @@ impl<'a> Frame<'a> {
     }
 
     /// The first field.
+    #[inline]
     pub fn kind(mut self, kind: &str) -> Self {
         self.bytes.push(match self.encoding {
             Encoding::Json => b'{',
             Encoding::MessagePack => FIXMAP,
         });
         self.key("type");
-        self.value(kind);
+        self.word(kind);
         self
     }
 
+    #[inline]
     pub fn field(mut self, name: &str, value: &(impl Serialize + ?Sized)) -> Self {
         self.key(name);
         self.value(value);
@@ -52,15 +54,26 @@ impl<'a> Frame<'a> {
         }
     }
 
+    #[inline]
     fn key(&mut self, name: &str) {
         match self.encoding {
             Encoding::Json if self.bytes.len() == self.start + 1 => {}
             Encoding::Json => self.bytes.push(b','),
             Encoding::MessagePack => self.bytes[self.start] += 1,
         }
-        self.value(name);
+        self.word(name);
         if self.encoding == Encoding::Json {
             self.bytes.push(b':');
+        }
+    }
+
+    #[inline]
+    fn word(&mut self, word: &str) {
+        match self.encoding {
+            Encoding::Json => self.value(word),
+            Encoding::MessagePack => {
+                rmp::encode::write_str(self.bytes, word).expect("a vector takes anything")
+            }
         }
     }
 
