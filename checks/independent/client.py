@@ -62,14 +62,14 @@ class Connection:
         self.writer = self.pump = None
         self.padding = self.pongs = 0
 
-    async def dial(self, node, account, session, read=True):
+    async def dial(self, node, account, session, read=True, token=None):
         self.reader, self.writer = await within(asyncio.open_connection(node.ip, 7001), 2)
         self.writer.write(HANDSHAKE)
         if (await within(self.reader.readuntil(b"\r\n\r\n"), 2)).startswith(b"HTTP/1.1 503"):
             raise ConnectionRefusedError
         self.record.add("connect", self.id, {"node": node.name, "account": account})
         login = {"type": "resume", "session": session} if session else {"type": "open"}
-        self.send({**login, "token": "dev:" + account})
+        self.send({**login, "token": token or "dev:" + account})
         if read:
             self.pump = asyncio.create_task(self.read_all())
 

@@ -8,6 +8,7 @@ import time
 
 # A range that is reserved for examples. It exists only inside the namespaces of the check.
 HUB = "192.0.2.254"
+SECRET = os.urandom(32).hex()
 
 
 async def shell(command, text=""):
@@ -65,6 +66,7 @@ class Node(Process):
             f"--replace-after-ms {4000 if options.lose_node else 60000}"
         )
         flags += f" --snapshot-rate {options.snapshot_rate}" if options.snapshot_rate else ""
+        flags += f" --token-secret-file {data}/secret" if options.features else ""
         limit = ["prlimit", f"--nofile={options.open_files}"] if "throng" in (options.faults or []) else []
         super().__init__(name, [*self.enter.split(), *limit, options.binary, *flags.split()], options.out)
 
@@ -89,6 +91,10 @@ class Node(Process):
 
 class Cluster:
     def __init__(self, options, data):
+        if options.features:
+            os.environ["INDEPENDENT_GRACE"] = str(options.grace)
+            with open(f"{data}/secret", "w") as file:
+                file.write(SECRET + "\n")
         self.nodes = [Node(i + 1, options, data) for i in range(options.nodes)]
         urls = f"--listen-client-urls http://{HUB}:2379 --advertise-client-urls http://{HUB}:2379"
         self.etcd = Process("etcd", f"etcd --data-dir {data}/etcd {urls}".split(), options.out)

@@ -6,6 +6,10 @@ import json
 import math
 
 
+def mix(digest, tag):
+    return (digest * 1_000_003 + tag) % 2_147_483_647
+
+
 @dataclasses.dataclass(eq=False)
 class Link:
     node: str

@@ -6,11 +6,8 @@ import collections
 import math
 import sys
 
-from history import History, load
-
-
-def mix(digest, tag):
-    return (digest * 1_000_003 + tag) % 2_147_483_647
+import judge_features
+from history import History, load, mix
 
 
 def durable(h):
@@ -247,6 +244,7 @@ def understood(h):
 
 CHECKS = [durable, one_past, atomic, serializable, no_trace, once, one_answer, ids, timers]
 CHECKS += [resumes, in_order, shut_out, one_side, innocent, understood]
+CHECKS += judge_features.CHECKS
 
 
 def worst_rates(h):
@@ -271,6 +269,7 @@ def describe(h):
     print("most:", {key: max((g[key] for *_, g in h.events["gauge"]), default=0) for key in ("MiB", "load")})
     if peaks := sorted((name, n) for *_, counters in h.events["counters"] for name, n in counters.items()):
         print("the highest that a node counted:", dict(peaks))
+    judge_features.describe(h)
     for kind in ("note", "exit", "stall"):
         for time, subject, detail in h.events[kind][:4]:
             print(f"{kind} (of {len(h.events[kind])}) at {time:.1f} s: {subject}: {str(detail)[:600]}")

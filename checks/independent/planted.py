@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Shows that each check can fail: `planted.py RECORD` plants anomalies in a real record that passes."""
+"""Shows that each check can fail: `planted.py RECORD` plants anomalies in a passing record of `--features`."""
 
 import sys
 
 import judge
+import judge_features
 from history import History, Link, load
 
 
@@ -109,6 +110,153 @@ def misread_frame(h):
     writer(h).copies[0][1].messages.append((0, {"type": "error", "code": "malformed"}))
 
 
+def pushes(h, kind, wanted=lambda link, message: True):
+    """A connection, and the places in it of at least three such messages."""
+    for link in h.links.values():
+        places = [i for i, (_, m) in enumerate(link.messages) if m["type"] == kind and wanted(link, m)]
+        if len(places) >= 3:
+            return link, places
+
+
+def values(h):
+    link, places = pushes(h, "changed", lambda _, message: message["key"] == "list/boss" and message["value"])
+    return [link.messages[i][1] for i in places]
+
+
+def talk(h):
+    link, places = pushes(h, "message", lambda _, message: message.get("channel") == "talk0")
+    return link.messages, places
+
+
+def last_link(h):
+    return next(h.links[number] for _, number, _ in h.events["last_link"] if h.links[number].account != "host")
+
+
+def uncommitted_value(h):
+    values(h)[1]["value"][1] += 1
+
+
+def value_goes_back(h):
+    first, _, third, *_ = values(h)
+    third["value"] = first["value"]
+
+
+def stale_first_value(h):
+    links = reversed(h.links.values())
+    next(m for link in links for _, m in link.messages if m.get("key") == "list/boss" and "value" in m).update(
+        value=values(h)[0]["value"]
+    )
+
+
+def owners_view(h):
+    values(h)[0]["value"][2] = True
+
+
+def too_many_values(h):
+    link = last_link(h)
+    link.messages += [item for item in link.messages if item[1]["type"] == "changed"][-1:] * 10_000
+
+
+def last_value_lost(h):
+    link = last_link(h)
+    link.messages.remove([item for item in link.messages if item[1]["type"] == "changed"][-1])
+
+
+def secret_shown(h):
+    values(h)[0]["key"] = "list/rules1"
+
+
+def never_refused(h):
+    link = last_link(h)
+    link.messages = [item for item in link.messages if item[1].get("code") != "forbidden"]
+
+
+def message_lost(h):
+    messages, places = talk(h)
+    del messages[places[1]]
+
+
+def message_twice(h):
+    messages, places = talk(h)
+    messages.insert(places[1], messages[places[1]])
+
+
+def messages_swapped(h):
+    messages, places = talk(h)
+    a, b = messages[places[0]][1], messages[places[1]][1]
+    a["body"], b["body"] = b["body"], a["body"]
+
+
+def uncommitted_message(h):
+    messages, places = talk(h)
+    messages[places[1]][1]["body"] = next(t.tag for t in h.by_tag.values() if t.answer.get("code") == "refused")
+
+
+def needless_gap(h):
+    messages, places = talk(h)
+    messages[places[1]][1].update(type="gap", missed=1)
+
+
+def message_before_join(h):
+    link, places = pushes(h, "joined")
+    link.messages[places[0]][1]["after"] -= 1
+
+
+def left_too_soon(h):
+    for link in h.links.values():
+        for i, ((_, a), (_, b)) in enumerate(zip(link.messages, link.messages[1:])):
+            if (a["type"], b["type"]) == ("message", "left") and a.get("channel") == b["channel"]:
+                return link.messages.pop(i)
+
+
+def last_messages_lost(h):
+    link = next(h.links[number] for _, number, _ in h.events["last_link"] if h.links[number].account == "host")
+    link.messages = [item for item in link.messages if item[1]["type"] not in ("message", "gap")]
+    h.lists["talk0"].append(next(task.tag for task in h.by_tag.values() if "send" in task.plan.get("deed", {})))
+
+
+def diary(h):
+    return next(lines for _, lines in h.events["diaries"][0][2].values() if "1 drop resume" in " ".join(lines))
+
+
+def task_after_drop(h):
+    lines = diary(h)
+    at = next(i for i in range(len(lines)) if lines[i].isdigit() and lines[i + 1] == "drop")
+    lines[at], lines[at + 1] = lines[at + 1], lines[at]
+
+
+def hooks_twice(h):
+    time, door, diaries = h.events["diaries"][0]
+    diary(h)[1:1] = ["drop", "resume"] * 50
+    h.events["diaries"][0] = time, door + 100, diaries
+
+
+def hook_half_done(h):
+    time, door, diaries = h.events["diaries"][0]
+    h.events["diaries"][0] = time, door + 1, diaries
+
+
+def result(h, verb):
+    tasks = (task for task in h.by_tag.values() if task.ran and verb in task.plan.get("deed", {}))
+    return next(task.answer["reply"][2] for task in tasks if any(task.answer["reply"][2]))
+
+
+def entry_lost(h):
+    result(h, "put")[0] = 0
+
+
+def scan_skips(h):
+    del result(h, "range")[:2]
+
+
+def popped_out_of_turn(h):
+    result(h, "pop")[0] += 2
+
+
+def forgery_let_in(h):
+    h.events["token"].append((0, "forged", ["bad_token", "opened"]))
+
+
 PLANTS = {
     judge.durable: [lost_write],
     judge.one_past: [dirty_read],
@@ -125,6 +273,19 @@ PLANTS = {
     judge.one_side: [minority_commits, both_sides_commit],
     judge.innocent: [false_runaway],
     judge.understood: [misread_frame],
+    judge_features.watches: [
+        *(uncommitted_value, value_goes_back, stale_first_value),
+        *(owners_view, too_many_values, last_value_lost),
+    ],
+    judge_features.forbidden_watches: [secret_shown, never_refused],
+    judge_features.messages: [
+        *(message_lost, message_twice, messages_swapped, uncommitted_message),
+        *(needless_gap, message_before_join, left_too_soon, last_messages_lost),
+    ],
+    judge_features.hooks: [task_after_drop, hooks_twice, hook_half_done],
+    judge_features.maps: [entry_lost, scan_skips],
+    judge_features.queue: [popped_out_of_turn],
+    judge_features.tokens: [forgery_let_in],
 }
 
 if __name__ == "__main__":

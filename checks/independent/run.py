@@ -18,6 +18,7 @@ import judge
 from client import Record
 from cluster import Cluster
 from faults import EXTRAS, NAMES
+from features import Features
 from strains import STRAINS, Strains
 from workload import ACCOUNTS, Workload
 
@@ -34,6 +35,8 @@ def parse():
     parser.add_argument("--lose-node", action="store_true", help="half way, a node goes and others crash")
     parser.add_argument("--snapshot-rate", help="for the nodes, such as 512KiB, to make catching up take long")
     parser.add_argument("--open-files", type=int, default=512, help="each node's limit, in a run with `throng`")
+    parser.add_argument("--features", action="store_true", help="add watches, messages, hooks, collections, tokens")
+    parser.add_argument("--grace", type=int, default=3600, help="seconds; up to 60, the audit waits for expiry")
     parser.add_argument("--binary", default=str(ROOT / "target/release/independent"))
     parser.add_argument("--out", help="a new folder for the record and the nodes' logs")
     options = parser.parse_args()
@@ -73,6 +76,9 @@ async def exercise(cluster, record, options):
     faults = Strains(cluster, workload, record, options)
     supervisor = asyncio.create_task(supervise(cluster, record))
     players = asyncio.gather(*(workload.player(f"p{i % ACCOUNTS}") for i in range(2 * ACCOUNTS)))
+    features = Features(workload, options)
+    if options.features:
+        players = asyncio.gather(players, await features.start())
     await asyncio.sleep(3)
     end = time.monotonic() + options.seconds
     await faults.run(lambda: time.monotonic() > end - options.lose_node * options.seconds / 2)
@@ -92,6 +98,8 @@ async def exercise(cluster, record, options):
         record.add("audited", None, None)
     else:
         record.add("stall", "the audit did not finish in 60 s", None)
+    if options.features and not await finishes(features.audit(), 60 + options.grace * (options.grace <= 60)):
+        record.add("stall", "the audit of the features did not finish", None)
     supervisor.cancel()
 
 

@@ -1,6 +1,8 @@
 //! The game that `checks/independent` plays. Its world is append-only lists of tags, and each task says
 //! how long the lists that it used were, so that the order of all tasks can be worked out from outside.
 
+mod features;
+
 use std::hint::black_box;
 use std::time::Duration;
 use unzoned::prelude::*;
@@ -59,6 +61,7 @@ struct Plan {
     timer_ms: Option<u64>,
     cancel: bool,
     sleep_ms: u64,
+    deed: Option<features::Deed>,
 }
 
 /// A list's name, length and hash, before the task changed it.
@@ -125,7 +128,7 @@ fn append(tx: &mut Tx, name: &str, tag: u64) -> Result<Seen> {
 
 /// Carries out a plan. `hints` are only there to be fetched ahead. Tags are even, and a timer's is the next.
 #[task]
-fn step(tx: &mut Tx, tag: u64, plan: Plan, hints: Vec<Ref<List>>) -> Result<(u64, Vec<Seen>)> {
+fn step(tx: &mut Tx, tag: u64, plan: Plan, hints: Vec<Ref<List>>) -> Result<(u64, Vec<Seen>, Vec<u64>)> {
     drop(hints);
     let me = tx.caller().to_string();
     let mut seen = Vec::new();
@@ -169,12 +172,13 @@ fn step(tx: &mut Tx, tag: u64, plan: Plan, hints: Vec<Ref<List>>) -> Result<(u64
         }
         tx.create(&armed, Armed { tag: tag + 1, handle })?;
     }
+    let found = plan.deed.map_or(Ok(Vec::new()), |deed| features::carry_out(tx, &deed, tag))?;
     // An overload that costs the machine nothing.
     std::thread::sleep(Duration::from_millis(plan.sleep_ms));
     if plan.refuse {
         return Err(reject!(code = "refused", "{:?}", seen));
     }
-    Ok((tag, seen))
+    Ok((tag, seen, found))
 }
 
 #[task]
@@ -251,5 +255,5 @@ fn begin(tx: &mut Tx) -> Result<()> {
 
 fn main() -> std::process::ExitCode {
     let game = Game::new().task(step).task(audit).task(pulse).task(run_away);
-    game.scheduled(fire).scheduled(beat).on_new_world(begin).main()
+    features::add_to(game).scheduled(fire).scheduled(beat).on_new_world(begin).main()
 }
