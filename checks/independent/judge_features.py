@@ -130,6 +130,13 @@ class Post:
         mine = [(channel, term) for (who, channel), terms in self.terms.items() if who == account for term in terms]
         return {channel: term for channel, term in mine if term[2] <= number < term[3]}
 
+    def may_start(self, account, channel, number, term, time):
+        """`listening` skips nothing sent after it came, and passes a membership's end only if a leave raced with it."""
+        sent, inbox = self.entries[channel], self.entries[f"in-{account}"]
+        if not term[0] <= number <= len(sent) or any(task.sent > time for task, *_ in sent[term[0] : number]):
+            return False
+        return number <= term[1] or inbox[term[3] - 1][0].sent < time
+
     def follow(self, account, at, time, message):
         """Moves the cursors `at` over one message, and says what is wrong with it, if anything."""
         kind, channel, number = message["type"], message.get("channel"), message["number"]
@@ -140,6 +147,8 @@ class Post:
         at[own] = number
         if own and not any(term[0] <= before and number <= term[1] for term in self.terms[account, own]):
             return "it was no member then"
+        if own and any(t[2] <= at[None] < t[3] and number > t[1] for t in self.terms[account, own]):
+            return "that is beyond the membership which it has been told of"
         if kind == "gap":
             pushers = entries[number + (CHANNEL_WINDOW if own else INBOX_WINDOW) - 1 :]
             if number - message["missed"] != before or number <= before:
@@ -155,7 +164,7 @@ class Post:
                 return f"the membership is {term}, and it had {held}"
         elif kind == "left":
             term, held = self.memberships(account, number - (not repair)).get(channel), at.pop(channel, None)
-            if held is None or (term and held > term[0] if repair else held != term[1]):
+            if held is None or (term and held > term[0] if repair else held < term[1]):
                 return f"the membership is {term}, and it had {held}"
         return None
 
@@ -176,7 +185,7 @@ def messages(h):
                     terms = post.memberships(account, at[None])
                     if had or set(terms) != set(at) - {None} or at[None] > len(post.entries[f"in-{account}"]):
                         wrong = f"it gave {had}, and is in {terms}"
-                    elif any(not term[0] <= at[channel] <= term[1] for channel, term in terms.items()):
+                    elif not all(post.may_start(account, c, at[c], term, time) for c, term in terms.items()):
                         wrong = f"its memberships are {terms}"
             elif kind in ("message", "gap", "joined", "left"):
                 wrong = post.follow(account, at, time, message)

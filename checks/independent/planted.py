@@ -209,6 +209,12 @@ def left_too_soon(h):
                 return link.messages.pop(i)
 
 
+def start_skips_ahead(h):
+    listenings = (m for link in h.links.values() for _, m in link.messages if m["type"] == "listening")
+    channels = next(m["cursors"]["channels"] for m in listenings if "talk0" in m["cursors"].get("channels", {}))
+    channels["talk0"] += 500
+
+
 def last_messages_lost(h):
     link = next(h.links[number] for _, number, _ in h.events["last_link"] if h.links[number].account == "host")
     link.messages = [item for item in link.messages if item[1]["type"] not in ("message", "gap")]
@@ -280,7 +286,7 @@ PLANTS = {
     judge_features.forbidden_watches: [secret_shown, never_refused],
     judge_features.messages: [
         *(message_lost, message_twice, messages_swapped, uncommitted_message),
-        *(needless_gap, message_before_join, left_too_soon, last_messages_lost),
+        *(needless_gap, message_before_join, left_too_soon, start_skips_ahead, last_messages_lost),
     ],
     judge_features.hooks: [task_after_drop, hooks_twice, hook_half_done],
     judge_features.maps: [entry_lost, scan_skips],
