@@ -36,6 +36,12 @@ write the change checks it. These verdicts come from reading the changes to test
 | `47d19b8` | Every node of the process tests may have 512 files, and a new test connects until it is refused. | **Stricter.** No assertion changed. But the new test takes any error for a refusal, even of the first connection, and does not look for the 503. |
 | `0aa6087` | The overload benchmark pins its nodes to the last core that it may use. | **As strict.** It is still one core for all three, with the same load and limits. |
 | `1687eef` | The gateway's transcripts set `min_in_flight` to 2, and two are new. The fuzzer and the test of mangled frames compare skimming with decoding. | **Stricter.** No old transcript changed a line. The simulator never calls `refuse_unread`, so no seed reaches those refusals. |
+| `3c46e78` | The simulator waits for pending logouts before it gives players its last tasks, and draws a player's talk before its signature. | **The simulator was wrong, and is as strict now.** It sent tasks after `logout`, and threw away a task that the checker of hooks had counted. A logout that hangs fails the seed. Seeds without talk draw as before. |
+| `3c46e78` | The fault tests add 12 talkers by default. | **Stricter, but every old seed has more load.** To repeat one unchanged, pass `--talkers 0`. The lists' deadline and judge are the same. A round whose lists stall is not judged for talk. |
+| `d7170a6`, `ee12994`, `daa0e74` | The simulator gets hooks, watchers and paced players, in new stretches of seeds. | **Stricter, with two gaps.** Old seeds keep their draws and checks. But any seed now passes over a `logged_out` that nobody asked for, and every seed with hooks excuses `unknown_session`, so a session that expires early there is not noticed by that check. |
+| `e3aa06a`, `22be76d` | The gateway's thresholds of congestion were doubled, and then the times in their two unit tests. | **As strict about the new thresholds,** with the same verdicts, and one sample still 1 ms above the target. They are not fault tests, and follow a deliberate change: a node now bears twice the queue. |
+| `ada3dcd` | The scenario of a snapshot under load takes its sizes as arguments, and has a slower twin. | **Stricter.** The old one has the same numbers. |
+| from `8e81991` to `f7c4ff6` | The transcript of messages out of place expects `not_open` for an early `watch`, not `unsupported`. The test of too many players looks for the 503. Other tests only gained cases. | **Stricter,** or in step with a new feature. |
 
 ## Faults of the simulator itself
 

@@ -211,8 +211,8 @@ def left_too_soon(h):
 
 def start_skips_ahead(h):
     listenings = (m for link in h.links.values() for _, m in link.messages if m["type"] == "listening")
-    channels = next(m["cursors"]["channels"] for m in listenings if "talk0" in m["cursors"].get("channels", {}))
-    channels["talk0"] += 500
+    channels = next(m["cursors"]["channels"] for m in listenings if m["cursors"].get("channels"))
+    channels[min(channels)] += 500
 
 
 def last_messages_lost(h):
@@ -222,7 +222,7 @@ def last_messages_lost(h):
 
 
 def diary(h):
-    return next(lines for _, lines in h.events["diaries"][0][2].values() if "1 drop resume" in " ".join(lines))
+    return next(lines for _, lines in h.events["diaries"][0][2].values() if "3 drop resume" in " ".join(lines))
 
 
 def task_after_drop(h):
