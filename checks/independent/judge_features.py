@@ -130,12 +130,15 @@ class Post:
         mine = [(channel, term) for (who, channel), terms in self.terms.items() if who == account for term in terms]
         return {channel: term for channel, term in mine if term[2] <= number < term[3]}
 
-    def may_start(self, account, channel, number, term, time):
+    def may_start(self, account, channel, number, term, asked, time):
         """`listening` skips nothing sent after it came, and passes a membership's end only if a leave raced with it."""
         sent, inbox = self.entries[channel], self.entries[f"in-{account}"]
         if not term[0] <= number <= len(sent) or any(task.sent > time for task, *_ in sent[term[0] : number]):
             return False
-        return number <= term[1] or inbox[term[3] - 1][0].sent < time
+        if number <= term[1]:
+            return True
+        leave = inbox[term[3] - 1][0]
+        return leave.sent < time and leave.answered >= asked
 
     def follow(self, account, at, time, message):
         """Moves the cursors `at` over one message, and says what is wrong with it, if anything."""
@@ -176,16 +179,19 @@ def messages(h):
     post, last_links = Post(h), [h.links[number] for _, number, _ in h.events["last_link"]]
     yield from post.wrong
     for link in h.links.values():
-        at, account = {}, link.account
+        at, account, asked = {}, link.account, None
         for time, message in link.messages:
             kind, cursors, wrong = message["type"], message.get("cursors"), None
+            asked = time if kind == "listen" else asked
             if kind in ("listen", "listening") and cursors is not None:
                 had, at = at, {None: cursors.get("inbox", 0), **cursors.get("channels", {})}
                 if kind == "listening":
                     terms = post.memberships(account, at[None])
                     if had or set(terms) != set(at) - {None} or at[None] > len(post.entries[f"in-{account}"]):
                         wrong = f"it gave {had}, and is in {terms}"
-                    elif not all(post.may_start(account, c, at[c], term, time) for c, term in terms.items()):
+                    elif any(task.sent > time for task, *_ in post.entries[f"in-{account}"][: at[None]]):
+                        wrong = "that skips what was sent to its inbox afterwards"
+                    elif not all(post.may_start(account, c, at[c], term, asked, time) for c, term in terms.items()):
                         wrong = f"its memberships are {terms}"
             elif kind in ("message", "gap", "joined", "left"):
                 wrong = post.follow(account, at, time, message)
