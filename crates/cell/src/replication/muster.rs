@@ -80,10 +80,12 @@ fn who_counts(reports: &Reports, wished: &[NodeId]) -> (Vec<NodeId>, BTreeSet<No
     let newest = newest.expect("there is our own report");
     let pending = best.pending.iter().filter(|membership| membership.version > newest.version);
     let possible: Vec<_> = [newest].into_iter().chain(pending).collect();
-    // The best log's holder may not have heard that a change in it committed. If another has applied that
-    // change, the node that it replaced no longer counts, and may never return.
-    let applied = |change: &&Membership| reports.values().any(|report| report.membership == **change);
-    let in_force = best.pending.iter().rfind(applied).unwrap_or(&best.membership);
+    // The best log's holder may not have heard that a change in it committed, or may have lost its note of that.
+    // If another has applied the change, the node that it replaced no longer counts, and may never return.
+    let applied = reports.values().map(|report| &report.membership);
+    let in_best_log = applied.filter(|it| it.version.index > 0 && it.version <= best.last);
+    let in_force =
+        in_best_log.chain([&best.membership]).max_by_key(|it| it.version).expect("there is the best's");
     match &possible[possible.len() - 1].seats {
         seats if seats.is_empty() => (wished.to_vec(), wished.iter().copied().collect()),
         seats => (seats.clone(), possible.iter().copied().chain([in_force]).flat_map(nodes_of).collect()),
@@ -304,7 +306,7 @@ mod tests {
 
     /// Entry 9 gave the seat of node 2, which is gone, to node 3. Only `applied` know that it committed, and
     /// only `best` has entry 10.
-    fn muster_after_a_replacement(applied: &[u16], best: u16) -> Result<Founding, String> {
+    fn reports_after_a_replacement(applied: &[u16], best: u16) -> Reports {
         let (old, new) = (membership(8, [1, 2, 4]), membership(9, [1, 3, 4]));
         let report = |node: NodeId| {
             let knows = applied.contains(&node.0);
@@ -318,7 +320,11 @@ mod tests {
                 wished: new.seats.clone(),
             }
         };
-        found(&new.seats.iter().map(|&node| (node, report(node))).collect(), &new.seats)
+        new.seats.iter().map(|&node| (node, report(node))).collect()
+    }
+
+    fn muster_after_a_replacement(applied: &[u16], best: u16) -> Result<Founding, String> {
+        found(&reports_after_a_replacement(applied, best), &[1, 3, 4].map(NodeId))
     }
 
     #[test]
@@ -328,6 +334,13 @@ mod tests {
             assert_eq!(founding.membership.seats, [1, 3, 4].map(NodeId));
             assert_eq!(founding.floor.index, 10);
         }
+    }
+
+    #[test]
+    fn a_replaced_node_is_not_waited_for_though_the_best_log_has_forgotten_the_change() {
+        let mut reports = reports_after_a_replacement(&[1], 4);
+        reports.get_mut(&NodeId(4)).unwrap().pending.clear();
+        assert_eq!(found(&reports, &[1, 3, 4].map(NodeId)).unwrap().floor.index, 10);
     }
 
     #[test]
