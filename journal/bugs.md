@@ -42,7 +42,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `e3aa06a`, `22be76d` | The gateway's thresholds of congestion were doubled, and then the times in their two unit tests. | **As strict about the new thresholds,** with the same verdicts, and one sample still 1 ms above the target. They are not fault tests, and follow a deliberate change: a node now bears twice the queue. |
 | `ada3dcd` | The scenario of a snapshot under load takes its sizes as arguments, and has a slower twin. | **Stricter.** The old one has the same numbers. |
 | from `8e81991` to `f7c4ff6` | The transcript of messages out of place expects `not_open` for an early `watch`, not `unsupported`. The test of too many players looks for the 503. Other tests only gained cases. | **Stricter,** or in step with a new feature. |
-| `60a0734` | The independent check lets a cursor of `listening` pass the end of its membership, if the leave was sent before `listening` came. | **The old judge was wrong, and no promise was broken.** It demanded one snapshot of the inbox and the channels, which are not in step. In seed 203 a leave was sent 1 ms after `listen`, and the cursor was one past the end. `left` followed, and nothing was lost or wrongly delivered. The same record was judged again, not rerun. **The new judge is stricter in two ways:** a channel's cursor may skip nothing sent after `listening` came, and a message must belong to the membership that the client has been told of. **But it was gentler than it had to be,** in two ways that have since been closed: it also excused a leave that was answered before `listen` was sent, which is no race. And neither judge checks that the inbox's cursor skips nothing sent after `listening` came. All 19 `listening`s of that record meet both demands, which should be added. |
+| `60a0734` | The independent check lets a cursor of `listening` pass the end of its membership, if the leave was sent before `listening` came. | **The old judge was wrong, and no promise was broken.** It demanded one snapshot of the inbox and the channels, which are not in step. In seed 203 a leave was sent 1 ms after `listen`, and the cursor was one past the end. `left` followed, and nothing was lost or wrongly delivered. The same record was judged again, not rerun. **The new judge is stricter in two ways:** a channel's cursor may skip nothing sent after `listening` came, and a message must belong to the membership that the client has been told of. **But it was gentler than it had to be,** in two ways that have since been closed: it also excused a leave that was answered before `listen` was sent, which is no race. And neither judge checks that the inbox's cursor skips nothing sent after `listening` came. All 19 `listening`s of that record meet both demands, which `34da79e` added. |
 
 ## Faults of the simulator itself
 
