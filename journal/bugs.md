@@ -98,3 +98,4 @@ write the change checks it. These verdicts come from reading the changes to test
 | A world from an earlier build would have been taken for damaged, and set aside, or have lost its sessions: the books and sessions had changed their encoding, but the store's format had not changed its number. Nor had the wire's version, so two builds would have misread each other | Reading the changes | Both are now 3, in `store/src/identity.rs` and `node/src/peers/hello.rs` |
 | A player could get round the limit on tasks a second by watching again and again, which runs the game's rules in a cell each time. A flood of `ping` was not slowed either | Reading the changes | New watches are paced, in `gateway/src/watches.rs`, and pings count towards a flood |
 | A cell stopped for good if it needed a muster after replacing a lost node, and the best log's end had been cut off: its checkpoint was new, but its note of the membership was old, and named the lost node | Simulator, seed 8647 | A change that any replica has applied counts as made if the best log reaches that far, in `replication/muster.rs` |
+| A client that started many watches at a nearly full cell waited seconds for them. The asks that got `busy` came back together, ever more slowly, and were refused again, so a short session could end first | The simulator, seed 500011736 | Each answer sends one refused ask again at once, in `gateway/src/watches.rs` |

@@ -63,6 +63,8 @@ struct Ask {
     born_us: u64,
     send_at: Time,
     copies: u32,
+    /// The cell had no room for the last copy.
+    met_busy: bool,
     /// Where and when it was last sent, unless a change of leader explains the silence.
     last_copy: Option<(CellId, Time)>,
 }
@@ -150,11 +152,14 @@ impl Watches {
         feeds: &mut Feeds,
         context: &mut Context,
     ) {
-        // A busy cell is asked again when the ask is overdue.
-        let Some(list) = self.lists.get_mut(&who).filter(|_| verdict != Verdict::Busy) else { return };
-        let Some(Ask { key, .. }) = list.asks.extract_if(.., |ask| ask.ticket == ticket).next() else {
-            return;
-        };
+        let Some(list) = self.lists.get_mut(&who) else { return };
+        let Some(place) = list.asks.iter().position(|ask| ask.ticket == ticket) else { return };
+        if verdict == Verdict::Busy {
+            // It is sent again when another is answered, or else when it is overdue.
+            return list.asks[place].met_busy = true;
+        }
+        let Ask { key, .. } = list.asks.remove(place);
+        list.hurry_one(now);
         match (list.watches.get_mut(&key).filter(|watch| watch.leave == Leave::Asked { ticket }), verdict) {
             (Some(watch), Verdict::Allowed { view, may_lapse }) => {
                 let again = Leave::ToAsk { at: now + context.config.watch_recheck };
@@ -220,6 +225,18 @@ impl Watches {
 }
 
 impl List {
+    /// An answer shows that the cell has room for one more. Asks that were refused together would otherwise come
+    /// back together, and be refused again.
+    fn hurry_one(&mut self, now: Time) {
+        let is_wanted = |ask: &Ask| {
+            self.watches.get(&ask.key).is_some_and(|it| it.leave == Leave::Asked { ticket: ask.ticket })
+        };
+        if let Some(ask) = self.asks.iter_mut().find(|ask| ask.met_busy && is_wanted(ask)) {
+            (ask.send_at, ask.last_copy, ask.met_busy) = (now, None, false);
+            ask.copies = ask.copies.saturating_sub(1);
+        }
+    }
+
     /// Returns when it next has something to send, which is later than now.
     fn ask(&mut self, now: Now, asker: &Asker, context: &mut Context) -> Option<Time> {
         let List { watches, asks, last_ticket, .. } = self;
@@ -247,6 +264,7 @@ impl List {
                 born_us: now.wall_us,
                 send_at: now.time,
                 copies: 0,
+                met_busy: false,
                 last_copy: None,
             });
         }
@@ -262,7 +280,7 @@ impl List {
                 Request { connection: asker.connection, ticket: ask.ticket, born_us: ask.born_us, work };
             context.cells.send(cell, request);
             ask.send_at = now.time + context.resend_after() * (1 << ask.copies.min(2));
-            ask.copies += 1;
+            (ask.copies, ask.met_busy) = (ask.copies + 1, false);
         }
         asks.iter().map(|ask| ask.send_at).chain(next_at).min()
     }

@@ -221,3 +221,19 @@ fn a_client_cannot_have_the_rules_run_faster_than_its_tasks_would() {
     };
     assert_eq!([0, 0, 0, 1000].map(&mut watch_after), ["", "", "1:too_many_watches", ""]);
 }
+
+#[test]
+fn a_cell_with_room_for_one_ask_at_a_time_gets_the_next_as_soon_as_it_answers() {
+    let mut scene = Scene::new(1, Config::default());
+    (0..20).for_each(|number| scene.say(1, ClientMessage::Watch { key: format!("boss/{number}") }));
+    for _ in 0..20 {
+        let requests = scene.gateway.take_requests(at_ms(scene.now_ms)).into_iter();
+        let mut asks = requests.filter(|(_, request)| matches!(request.work, Work::Watch { .. }));
+        let (cell, taken) = asks.next().expect("an ask follows each answer");
+        for (cell, refused) in asks {
+            scene.respond(cell.0, refused.connection.number, refused.ticket, Outcome::Verdict(Verdict::Busy));
+        }
+        assert!(scene.gateway.take_requests(at_ms(scene.now_ms)).is_empty(), "a refusal hurries nothing");
+        scene.serve(cell.0, taken);
+    }
+}
