@@ -99,3 +99,4 @@ write the change checks it. These verdicts come from reading the changes to test
 | A player could get round the limit on tasks a second by watching again and again, which runs the game's rules in a cell each time. A flood of `ping` was not slowed either | Reading the changes | New watches are paced, in `gateway/src/watches.rs`, and pings count towards a flood |
 | A cell stopped for good if it needed a muster after replacing a lost node, and the best log's end had been cut off: its checkpoint was new, but its note of the membership was old, and named the lost node | Simulator, seed 8647 | A change that any replica has applied counts as made if the best log reaches that far, in `replication/muster.rs` |
 | A client that started many watches at a nearly full cell waited seconds for them. The asks that got `busy` came back together, ever more slowly, and were refused again, so a short session could end first | The simulator, seed 500011736 | Each answer sends one refused ask again at once, in `gateway/src/watches.rs` |
+| A node took its sound store for damaged, stopped, and set its data aside. A read had seen half of a batch: when a flush or a compaction ends, the engine publishes a number beyond the batch that it is still inserting | The fault tests, seed 32, round 8. Then a test that reads objects while they are replaced, which failed within a second | A head without its bulk is read again between two batches, in `store/src/objects/mod.rs` |

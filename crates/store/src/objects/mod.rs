@@ -23,7 +23,7 @@ use self::shelf::Shelf;
 use self::tree::{Batch, Tree, View};
 use crate::Options;
 use crate::engines::{Pairing, Start, Synced};
-use crate::error::Result;
+use crate::error::{Result, Trouble};
 use crate::record;
 
 const KEYS_PER_VIEW: usize = 64;
@@ -72,12 +72,10 @@ impl Objects {
     }
 
     pub(crate) fn load(&self, cell: CellId, key: &Key) -> Result<Option<Stored>> {
-        match self.view(cell) {
-            Some((generation, view)) if key.as_str().len() <= MAX_KEY_BYTES => {
-                Shelf(generation).load(&view, key)
-            }
-            _ => Ok(None),
+        if key.as_str().len() > MAX_KEY_BYTES {
+            return Ok(None);
         }
+        self.read(cell, |generation, view| Shelf(generation).load(view, key))
     }
 
     pub(crate) fn scan(
@@ -86,26 +84,36 @@ impl Objects {
         after: Option<&Key>,
         max_bytes: usize,
     ) -> Result<Vec<(Key, Stored)>> {
-        let Some((generation, view)) = self.view(cell) else { return Ok(Vec::new()) };
-        let from =
-            after.map_or(Bound::Included(generation.start()), |key| Bound::Excluded(generation.head(key)));
-        let (mut objects, mut bytes) = (Vec::new(), 0);
-        for pair in view.heads((from, Bound::Excluded(generation.end()))) {
-            let (key, value) = pair?;
-            let (key, head) = (keys::name(&key)?, record::decode(&key, &value)?);
-            let stored = Shelf(generation).assemble(&view, &key, head)?;
-            bytes += key.as_str().len() + stored.bytes.len();
-            objects.push((key, stored));
-            if bytes > max_bytes {
-                break;
+        self.read(cell, |generation, view| {
+            let from = after
+                .map_or(Bound::Included(generation.start()), |key| Bound::Excluded(generation.head(key)));
+            let (mut objects, mut bytes) = (Vec::new(), 0);
+            for pair in view.heads((from, Bound::Excluded(generation.end()))) {
+                let (key, value) = pair?;
+                let (key, head) = (keys::name(&key)?, record::decode(&key, &value)?);
+                let stored = Shelf(generation).assemble(view, &key, head)?;
+                bytes += key.as_str().len() + stored.bytes.len();
+                objects.push((key, stored));
+                if bytes > max_bytes {
+                    break;
+                }
             }
-        }
-        Ok(objects)
+            Ok(objects)
+        })
     }
 
-    /// Both are taken under the lock, so the view is from before any sweep of that generation.
-    fn view(&self, cell: CellId) -> Option<(Generation, View<'_>)> {
-        self.live.read().get(&cell).map(|&generation| (generation, self.tree.view()))
+    /// A view may show half of a batch, such as a new head with its old bulk. That is damage only if a view
+    /// that has waited for the batch shows it too.
+    fn read<T: Default>(&self, cell: CellId, read: impl Fn(Generation, &View<'_>) -> Result<T>) -> Result<T> {
+        let through = |view: fn(&Tree) -> View<'_>| {
+            // Both are taken under the lock, so the view is from before any sweep of that generation.
+            let both = self.live.read().get(&cell).map(|&generation| (generation, view(&self.tree)));
+            both.map_or(Ok(T::default()), |(generation, view)| read(generation, &view))
+        };
+        match through(Tree::view) {
+            Err(Trouble::Damaged(_)) => through(Tree::settled_view),
+            result => result,
+        }
     }
 
     pub(crate) fn checkpoint(&self, cell: CellId, job: &CheckpointJob) -> Result<Checkpoint> {
@@ -241,5 +249,27 @@ mod tests {
         assert_eq!(objects.half_erased().unwrap(), [erased]);
         assert_eq!(objects.tree.view().range(Section::Loose.key(0u64)..).count(), 2);
         assert_eq!(objects.scan(replaced, None, usize::MAX).unwrap(), many[..2]);
+    }
+
+    #[test]
+    fn an_object_that_is_read_while_it_is_replaced_is_never_taken_for_damaged() {
+        let dir = tempfile::tempdir().unwrap();
+        let identity = crate::Identity { cluster: "c".into(), node: "n".into() };
+        let options = Options { memtable_bytes: 64 << 10, ..Options::new(dir.path(), identity) };
+        let objects =
+            Objects::open(dir.path(), &options, Start::New(Pairing::default()), Arc::default()).unwrap();
+        let keys: Vec<_> = (0..50).map(|n| Key::new("ship", &n.to_string())).collect();
+        let write = |index: u64| {
+            let versions = keys.iter().map(|key| (key.clone(), Some(vec![index as u8; 600].into())));
+            objects.checkpoint(CellId(1), &CheckpointJob::for_tests(index, 1, versions.collect())).unwrap();
+        };
+        write(1);
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| (2..600).for_each(write));
+            while !writer.is_finished() {
+                assert!(objects.load(CellId(1), &keys[25]).unwrap().is_some());
+                assert_eq!(objects.scan(CellId(1), None, usize::MAX).unwrap().len(), keys.len());
+            }
+        });
     }
 }

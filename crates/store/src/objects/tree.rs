@@ -81,6 +81,13 @@ impl Tree {
         View { snapshot: self.database.snapshot(), keyspace: &self.keyspace }
     }
 
+    /// A view between two batches. Any other may see into one, since the end of a flush or a compaction makes the
+    /// engine publish a number beyond the batch that it is still inserting.
+    pub(super) fn settled_view(&self) -> View<'_> {
+        let _no_batch = self.pairing.lock();
+        self.view()
+    }
+
     pub(super) fn batch(&self) -> Batch<'_> {
         Batch { tree: self, writes: self.database.batch(), bytes: 0 }
     }
@@ -97,7 +104,7 @@ impl Tree {
     }
 }
 
-/// The tree as of one moment.
+/// The tree as of one moment, but see [`Tree::settled_view`].
 pub(super) struct View<'a> {
     snapshot: Snapshot,
     keyspace: &'a Keyspace,
