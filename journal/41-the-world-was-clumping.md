@@ -49,7 +49,7 @@ that let more in, which made more of them overdue. Now a place is given up only 
 
 The places now grow by an eighth while there is a queue and under 12% of loans are recalled, and shrink above 18%. We chose that over a fixed 128
 because the right number depends on the round trip and on how many objects there are. On the bank's uniform transfers, where conflicts are rare, the changes of these
-three entries together took us from 84,000 a second to 209,000.
+three entries together took us from 84,000 a second to between 156,000 and 209,000.
 
 ## When to refuse
 

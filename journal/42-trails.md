@@ -46,5 +46,5 @@ The hot cell's one thread. A visit to the boss costs it about 27 µs, so 30,000 
 | entering its own committed entries | 2.7 |
 | sending | 2.8 |
 
-So 100,000 a second is out of reach for this handler on these processors, whatever we do around it. The bank's hot account, whose objects are tiny, reaches 130,000.
+So 100,000 a second is out of reach for this handler on these processors, whatever we do around it. The bank's hot account, whose objects are tiny, reached 130,000 in one run, and 37,000 to 60,000 in all the others.
 Two changes would each save about a twelfth, and are not built: entering committed entries on another thread, and logging one delta of a hot object for each entry.

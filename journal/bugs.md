@@ -40,9 +40,9 @@ write the change checks it. These verdicts come from reading the changes to test
 | `3c46e78` | The fault tests add 12 talkers by default. | **Stricter, but every old seed has more load.** To repeat one unchanged, pass `--talkers 0`. The lists' deadline and judge are the same. A round whose lists stall is not judged for talk. |
 | `d7170a6`, `ee12994`, `daa0e74` | The simulator gets hooks, watchers and paced players, in new stretches of seeds. | **Stricter, with two gaps.** Old seeds keep their draws and checks. But any seed now passes over a `logged_out` that nobody asked for, and every seed with hooks excuses `unknown_session`, so a session that expires early there is not noticed by that check. |
 | `e3aa06a`, `22be76d` | The gateway's thresholds of congestion were doubled, and then the times in their two unit tests. | **As strict about the new thresholds,** with the same verdicts, and one sample still 1 ms above the target. They are not fault tests, and follow a deliberate change: a node now bears twice the queue. |
-| `ada3dcd` | The scenario of a snapshot under load takes its sizes as arguments, and has a slower twin. | **Stricter.** The old one has the same numbers. |
-| from `8e81991` to `f7c4ff6` | The transcript of messages out of place expects `not_open` for an early `watch`, not `unsupported`. The test of too many players looks for the 503. Other tests only gained cases. | **Stricter,** or in step with a new feature. |
-| `60a0734` | The independent check lets a cursor of `listening` pass the end of its membership, if the leave was sent before `listening` came. | **The old judge was wrong, and no promise was broken.** It demanded one snapshot of the inbox and the channels, which are not in step. In seed 203 a leave was sent 1 ms after `listen`, and the cursor was one past the end. `left` followed, and nothing was lost or wrongly delivered. The same record was judged again, not rerun. **The new judge is stricter in two ways:** a channel's cursor may skip nothing sent after `listening` came, and a message must belong to the membership that the client has been told of. **But it was gentler than it had to be,** in two ways that have since been closed: it also excused a leave that was answered before `listen` was sent, which is no race. And neither judge checks that the inbox's cursor skips nothing sent after `listening` came. All 19 `listening`s of that record meet both demands, which `34da79e` added. |
+| `f25c6f2` | The scenario of a snapshot under load takes its sizes as arguments, and has a slower twin. | **Stricter.** The old one has the same numbers. |
+| from `8e81991` to `cd455be` | The transcript of messages out of place expects `not_open` for an early `watch`, not `unsupported`. The test of too many players looks for the 503. Other tests only gained cases. | **Stricter,** or in step with a new feature. |
+| `a9110d8` | The independent check lets a cursor of `listening` pass the end of its membership, if the leave was sent before `listening` came. | **The old judge was wrong, and no promise was broken.** It demanded one snapshot of the inbox and the channels, which are not in step. In seed 203 a leave was sent 1 ms after `listen`, and the cursor was one past the end. `left` followed, and nothing was lost or wrongly delivered. The same record was judged again, not rerun. **The new judge is stricter in two ways:** a channel's cursor may skip nothing sent after `listening` came, and a message must belong to the membership that the client has been told of. **But it was gentler than it had to be,** in two ways that have since been closed: it also excused a leave that was answered before `listen` was sent, which is no race. And neither judge checks that the inbox's cursor skips nothing sent after `listening` came. All 19 `listening`s of that record meet both demands, which `a2e25c5` added. |
 
 ## Faults of the simulator itself
 
