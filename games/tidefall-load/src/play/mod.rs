@@ -44,12 +44,14 @@ impl Script {
         timed_us.clone()
     }
 
-    /// About the highest rate of tasks. A trace is taken to be like a burst.
+    /// About the highest rate of tasks, and of pushes. A trace is taken to be like a burst.
     pub fn most_per_s(&self) -> f64 {
         match self {
             Script::Scenario(plan) => {
                 let storm_per_s = if plan.scenario.has_storm() { plan.storm_per_s } else { 0 };
-                play_per_s(plan.size, plan.scenario.has_bursts()) + f64::from(storm_per_s)
+                // A crowd is sent a little more than one push for each task, which costs less than a task.
+                let with_pushes = if plan.scenario == Scenario::Crowd { 1.75 } else { 1.0 };
+                with_pushes * play_per_s(plan.size, plan.scenario.has_bursts()) + f64::from(storm_per_s)
             }
             Script::Trace { size, .. } => play_per_s(*size, true),
         }
