@@ -54,6 +54,30 @@ impl ClusterFile {
     }
 }
 
+/// The certificates and tokens that `certs` makes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SecretsFolder(pub PathBuf);
+
+impl SecretsFolder {
+    /// Where `cluster up --secure` keeps them.
+    pub fn of_cluster(dir: &Path) -> SecretsFolder {
+        SecretsFolder(dir.join("secrets"))
+    }
+
+    /// `None` unless the cluster in `dir` is a secured one.
+    pub fn find(dir: &Path) -> Option<SecretsFolder> {
+        Some(SecretsFolder::of_cluster(dir)).filter(|folder| folder.authorities().exists())
+    }
+
+    pub fn authorities(&self) -> PathBuf {
+        self.0.join("ca.pem")
+    }
+
+    pub fn admin_token(&self) -> PathBuf {
+        self.0.join("admin.token")
+    }
+}
+
 /// Where a cluster's nodes listen: the value of a `--cluster` flag.
 ///
 /// It parses from a cluster's folder, or from addresses with commas between them. `ws://` and `wss://`
@@ -65,12 +89,14 @@ pub struct Addresses {
     pub play: Vec<String>,
     /// Like `http://host:7002`, with no slash at the end.
     pub admin: Vec<String>,
+    /// If a folder was given, and its cluster is a secured one.
+    pub secrets: Option<SecretsFolder>,
 }
 
 impl From<&ClusterFile> for Addresses {
     fn from(file: &ClusterFile) -> Addresses {
         let (play, admin) = file.nodes.iter().map(|node| (node.url.clone(), node.admin.clone())).unzip();
-        Addresses { play, admin }
+        Addresses { play, admin, secrets: None }
     }
 }
 
@@ -80,7 +106,9 @@ impl FromStr for Addresses {
     fn from_str(text: &str) -> Result<Addresses, ControlError> {
         let no_cluster = || ControlError::NoCluster(text.into());
         if Path::new(text).is_dir() {
-            return Ok(Addresses::from(&ClusterFile::load(Path::new(text))?.ok_or_else(no_cluster)?));
+            let file = ClusterFile::load(Path::new(text))?.ok_or_else(no_cluster)?;
+            let secrets = SecretsFolder::find(Path::new(text));
+            return Ok(Addresses { secrets, ..Addresses::from(&file) });
         }
         let mut addresses = Addresses::default();
         for address in text.split(',').map(|address| address.trim().trim_end_matches('/')) {

@@ -15,12 +15,12 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpListener;
 use unzoned_cell::{NodeId, Role, Status};
 use unzoned_control::Control;
 use unzoned_store::Store;
 
 use crate::board::Board;
+use crate::security::AdminClient;
 use crate::{census, router, runaway};
 
 /// What `/status` answers.
@@ -53,17 +53,21 @@ pub struct Admin {
     /// The port answers before there are these: founding a world can take a while.
     pub joined: OnceLock<(Control, Arc<Store>)>,
     pub router: OnceLock<Arc<router::Router>>,
+    /// For asking the other nodes, at the admin addresses of the cluster map.
+    #[allow(dead_code)]
+    pub client: AdminClient,
 }
 
-pub async fn serve(listener: TcpListener, admin: Arc<Admin>) -> std::io::Result<()> {
-    let routes = Router::new()
+/// All but the two probes are behind the guard. One that changes anything must not answer to `GET`.
+pub fn routes(admin: Arc<Admin>) -> Router {
+    Router::new()
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(readyz))
         .route("/status", get(async |State(admin): State<Arc<Admin>>| Json(admin.status())))
         .route("/metrics", get(metrics))
         .route("/census", get(census::serve))
-        .fallback(async || (StatusCode::NOT_FOUND, "Try /healthz, /readyz, /status, /metrics or /census.\n"));
-    axum::serve(listener, routes.with_state(admin)).await
+        .fallback(async || (StatusCode::NOT_FOUND, "Try /healthz, /readyz, /status, /metrics or /census.\n"))
+        .with_state(admin)
 }
 
 impl Admin {

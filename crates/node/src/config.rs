@@ -15,9 +15,11 @@ use unzoned_gateway::Rate;
 use unzoned_store::Identity;
 
 use crate::memory::{Budget, LogShare};
+use crate::security::{self, Port};
 
 const WORLD: &str = "A new world (read only when it is made)";
 const LOGIN: &str = "Logging in";
+const SECURITY: &str = "Certificates and admin tokens (`certs --help` makes them)";
 const TUNING: &str = "Tuning";
 /// Proxies and one's own tools come from these, with many players behind one address.
 const PRIVATE: [&str; 6] =
@@ -40,17 +42,17 @@ pub struct NodeConfig {
     /// etcd's client URLs. With none, this node is a whole cluster by itself
     #[arg(long, env = "UNZONED_ETCD", value_delimiter = ',', value_name = "URL")]
     pub etcd: Vec<String>,
-    /// The cluster's name in etcd, so that several can share one
+    /// The cluster's name in etcd, so that several can share one, and in its certificates
     #[arg(long, env = "UNZONED_CLUSTER_NAME", default_value = "unzoned", value_name = "NAME")]
     pub cluster_name: String,
 
     /// Where to listen for players
     #[arg(long, env = "UNZONED_LISTEN", default_value = "127.0.0.1:7001", value_name = "IP:PORT")]
     pub listen: SocketAddr,
-    /// Where to serve health, status and metrics. Keep it private
+    /// Where to serve health, status and metrics
     #[arg(long, env = "UNZONED_ADMIN_LISTEN", default_value = "127.0.0.1:7002", value_name = "IP:PORT")]
     pub admin_listen: SocketAddr,
-    /// Where to listen for other nodes. Keep it private
+    /// Where to listen for other nodes
     #[arg(long, env = "UNZONED_PEER_LISTEN", default_value = "127.0.0.1:7003", value_name = "IP:PORT")]
     pub peer_listen: SocketAddr,
     /// Where players reach this node, if not at --listen
@@ -62,7 +64,7 @@ pub struct NodeConfig {
     /// Where other nodes reach this node, if not at --peer-listen
     #[arg(long, env = "UNZONED_PEER_ADVERTISE", value_name = "HOST:PORT")]
     pub peer_advertise: Option<String>,
-    /// Accept `dev:` and `dev-operator:` tokens, with which anybody can log in as anybody
+    /// Accept `dev:` and `dev-operator:` tokens, with which anybody can log in as anybody. Implies all --insecure-ports
     #[arg(long, env = "UNZONED_INSECURE")]
     pub insecure: bool,
     /// The memory for this node's caches and logs [default: half of the machine's, shared by its nodes]
@@ -111,6 +113,34 @@ pub struct NodeConfig {
     /// The networks whose addresses have no limits
     #[arg(long, env = "UNZONED_UNLIMITED_FROM", default_values = PRIVATE, value_delimiter = ',', num_args = 0.., value_name = "CIDR", help_heading = LOGIN)]
     pub unlimited_from: Vec<IpNet>,
+
+    /// The authorities that sign the certificates of this cluster's nodes, in PEM
+    #[arg(long, env = "UNZONED_CLUSTER_CA_FILE", value_name = "FILE", help_heading = SECURITY)]
+    pub cluster_ca_file: Option<PathBuf>,
+    /// This node's chain of certificates in PEM, for other nodes and for the admin port
+    #[arg(long, env = "UNZONED_NODE_CERT_FILE", value_name = "FILE", help_heading = SECURITY)]
+    pub node_cert_file: Option<PathBuf>,
+    /// Its private key, in PEM
+    #[arg(long, env = "UNZONED_NODE_KEY_FILE", value_name = "FILE", help_heading = SECURITY)]
+    pub node_key_file: Option<PathBuf>,
+    /// The admin port needs one of the tokens in this file, one on each line. Nodes show each other the first
+    #[arg(long, env = "UNZONED_ADMIN_TOKEN_FILE", value_name = "FILE", help_heading = SECURITY)]
+    pub admin_token_file: Option<PathBuf>,
+    /// Tokens that are good only for /metrics
+    #[arg(long, env = "UNZONED_METRICS_TOKEN_FILE", value_name = "FILE", help_heading = SECURITY)]
+    pub metrics_token_file: Option<PathBuf>,
+    /// The authorities to believe at etcd's https:// addresses [default: --cluster-ca-file]
+    #[arg(long, env = "UNZONED_ETCD_CA_FILE", value_name = "FILE", help_heading = SECURITY)]
+    pub etcd_ca_file: Option<PathBuf>,
+    /// The certificate to show to etcd [default: --node-cert-file]
+    #[arg(long, env = "UNZONED_ETCD_CERT_FILE", value_name = "FILE", help_heading = SECURITY)]
+    pub etcd_cert_file: Option<PathBuf>,
+    /// Its private key [default: --node-key-file]
+    #[arg(long, env = "UNZONED_ETCD_KEY_FILE", value_name = "FILE", help_heading = SECURITY)]
+    pub etcd_key_file: Option<PathBuf>,
+    /// Let these go beyond loopback without TLS or tokens, as behind a proxy that adds them
+    #[arg(long, env = "UNZONED_INSECURE_PORTS", value_delimiter = ',', value_name = "PORTS", help_heading = SECURITY)]
+    pub insecure_ports: Vec<Port>,
 
     /// The world is made once this many nodes have joined [default: 3, or 1 without etcd]
     #[arg(long, env = "UNZONED_INITIAL_NODES", value_name = "N", help_heading = WORLD)]
@@ -207,6 +237,7 @@ impl NodeConfig {
             self.tls_cert_file.is_some() == self.tls_key_file.is_some(),
             "TLS needs a certificate and its key: pass both --tls-cert-file and --tls-key-file"
         );
+        security::check_exposure(self)?;
         ensure!(self.gather_us <= 50_000, "--gather-us is too large: make it at most 50000");
         let bytes = |size: Option<ByteSize>| size.map(|size| size.0);
         for (flag, value, least) in [
@@ -242,6 +273,11 @@ impl NodeConfig {
     /// The URL for players, of a node that they reach at `address`.
     pub fn play_url(&self, address: impl std::fmt::Display) -> String {
         format!("{}://{address}/play", if self.tls_cert_file.is_some() { "wss" } else { "ws" })
+    }
+
+    /// The URL for operators, of a node that they reach at `address`.
+    pub fn admin_url(&self, address: impl std::fmt::Display) -> String {
+        format!("{}://{address}", if self.node_cert_file.is_some() { "https" } else { "http" })
     }
 
     /// How fast one player may send tasks. A second's worth may come at once.

@@ -8,7 +8,7 @@
 //!
 //! Each name is a thread. Any of them sends a packet through the `Router`, which puts it in a bounded
 //! queue, so no thread waits for another. Each takes its queue in batches, which grow with the load.
-//! A supervisor starts and replaces the cells' threads. The main thread serves admin and the control plane.
+//! A supervisor starts and replaces the cells' threads. The main thread serves the control plane.
 
 mod admin;
 mod board;
@@ -27,10 +27,12 @@ mod process;
 mod replicas;
 mod router;
 mod runaway;
+mod security;
 
 pub use admin::NodeStatus;
 pub use config::{NodeArgs, NodeConfig};
 pub use login::Signer;
 pub use node::run;
+pub use security::{AdminAccess, AdminClient, AdminError, Port, cluster_host};
 /// The allocator that a game's binary should install with `#[global_allocator]`.
 pub use tikv_jemallocator::Jemalloc as Allocator;

@@ -25,6 +25,7 @@ use crate::players::{self, Door, Mailbox, Shard};
 use crate::process::{self, Fatal};
 use crate::router::Router;
 use crate::runaway::{self, Bans};
+use crate::security::{self, AdminClient, AdminPort, Certificate};
 use crate::{NodeConfig, replicas};
 
 /// Runs a node until SIGTERM or SIGINT, or until it cannot go on. It takes over the process's logging,
@@ -70,15 +71,14 @@ async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyho
         play: advertised(&config.advertise, &play_port)?,
         admin: advertised(&config.admin_advertise, &admin_port)?,
     };
-    info!("node {} is starting, with its admin port at http://{}", profile.name, profile.admin);
+    info!("node {} is starting, with its admin port at {}", profile.name, config.admin_url(&profile.admin));
+    security::check_exposure(&config)?.iter().for_each(|opening| warn!("insecure: {}", opening.risk));
     if config.insecure && !config.listen.ip().is_loopback() {
         warn!("with --insecure, whoever can reach {} can log in as anybody", config.listen);
     }
     let takes_tokens = config.token_secret_file.is_some() || config.token_keys_file.is_some();
     if !config.insecure && !takes_tokens {
         warn!("nobody can log in: pass --token-secret-file or --token-keys-file");
-    } else if takes_tokens && config.tls_cert_file.is_none() && !config.listen.ip().is_loopback() {
-        warn!("tokens reach {} in the clear: pass --tls-cert-file, unless a proxy ends TLS", config.listen);
     }
     let url = config.play_url(&profile.play);
     let admin = Arc::new(Admin {
@@ -86,8 +86,11 @@ async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyho
         board: Arc::default(),
         joined: OnceLock::new(),
         router: OnceLock::new(),
+        client: AdminClient::of_node(&config)?,
     });
-    tokio::spawn(admin::serve(admin_port, admin.clone()));
+    let certificate = Certificate::load(&config)?;
+    let guarded = AdminPort::new(&config, certificate.clone(), admin.board.clone())?;
+    hand_over(admin_port, "admin", |port| guarded.serve(port, admin::routes(admin.clone())))?;
 
     let contents = Contents::of(&config)?;
     let control = Control::join(control_settings(&config, profile.clone(), contents.owner())).await?;
@@ -165,7 +168,7 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
     Settings { profile, dir: config.data.clone(), owner, backend, policy }
 }
 
-/// On another thread, so that signals and the admin port are served while a long log is read.
+/// On another thread, so that signals and etcd are seen to while a long log is read.
 async fn open_store(config: &NodeConfig, control: &Control, fatal: Fatal) -> anyhow::Result<Store> {
     let map = control.map();
     let replicas = map.layout().cells.iter().filter(|nodes| nodes.contains(&control.id())).count();

@@ -71,6 +71,8 @@ pub struct Cluster {
     /// http://HOST:PORT for each node's admin port
     #[arg(long = "cluster", value_name = "DIR|ADDRESSES")]
     pub addresses: Addresses,
+    #[command(flatten)]
+    pub access: unzoned_node::AdminAccess,
 }
 
 #[derive(Debug, Args)]

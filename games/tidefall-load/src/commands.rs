@@ -65,6 +65,7 @@ fn run(options: Run) -> Result<bool> {
     );
     options.out.iter().chain(&judging.report).try_for_each(|path| check_writable(path))?;
     let share = options.part.unwrap_or(Share::ALL);
+    let admin = cluster.access.client(&cluster.addresses)?;
     let leads = share.index == 0;
     let world = World::at(&cluster.addresses.play)?;
     let script = prepare(&world, &options)?;
@@ -85,7 +86,8 @@ fn run(options: Run) -> Result<bool> {
     let start_unix_us = options.start_at.map_or(unix_us() + START_DELAY_US, |at| u64::from(at) * SECOND_US);
     ensure!(start_unix_us > unix_us(), "--start-at passed before this part was ready; choose a later time");
     let (clock, timed_us) = (Clock::starting_at(start_unix_us), job.script.timed_us());
-    let watch = Watch::start(if leads { &cluster.addresses.admin } else { &[] }, clock, timed_us.clone());
+    let watch =
+        Watch::start(&admin, if leads { &cluster.addresses.admin } else { &[] }, clock, timed_us.clone());
     let mut scoreboard = Scoreboard::new(&timed_us);
     let played = crowd.play(clock, &mut |pulse| scoreboard.show(clock.now_us(), pulse))?;
     scoreboard.finish(played.history.len());

@@ -8,8 +8,8 @@ use std::ops::Range;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use reqwest::blocking::Client;
 use serde::{Deserialize, Serialize};
+use unzoned_node::{AdminClient, AdminError};
 
 use crate::play::Clock;
 use crate::traffic::SECOND_US;
@@ -52,10 +52,10 @@ struct Replica {
 pub struct Watch(Vec<JoinHandle<NodeLoad>>);
 
 impl Watch {
-    pub fn start(admins: &[String], clock: Clock, timed_us: Range<u64>) -> Watch {
+    pub fn start(client: &AdminClient, admins: &[String], clock: Clock, timed_us: Range<u64>) -> Watch {
         let watch = |admin: &String| {
-            let (admin, timed_us) = (admin.clone(), timed_us.clone());
-            thread::spawn(move || watch(admin, clock, timed_us))
+            let (client, admin, timed_us) = (client.clone(), admin.clone(), timed_us.clone());
+            thread::spawn(move || watch(&client, admin, clock, timed_us))
         };
         Watch(admins.iter().map(watch).collect())
     }
@@ -65,17 +65,22 @@ impl Watch {
     }
 }
 
-fn watch(admin: String, clock: Clock, timed_us: Range<u64>) -> NodeLoad {
-    let http = Client::builder().timeout(Duration::from_millis(900)).no_proxy().build();
-    let (http, url) = (http.expect("plain HTTP needs no setup"), format!("{admin}/status"));
-    let fetch = || http.get(&url).send()?.error_for_status()?.json::<Status>();
-    let mut load = NodeLoad { name: admin.clone(), admin, ..NodeLoad::default() };
+fn watch(client: &AdminClient, admin: String, clock: Clock, timed_us: Range<u64>) -> NodeLoad {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.expect("a runtime needs only a few files");
+    let fetch = || runtime.block_on(client.fetch::<Status>(&admin, "status", Duration::from_millis(900)));
+    let mut load = NodeLoad { name: admin.clone(), admin: admin.clone(), ..NodeLoad::default() };
     let mut last = None;
     for at_us in timed_us.clone().step_by(SECOND_US as usize).chain([timed_us.end]) {
         clock.sleep_until(at_us);
         match fetch() {
             Ok(status) => load.add(last.replace(status.clone()), status),
-            Err(_) => load.missed_samples += 1,
+            Err(error) => {
+                if load.missed_samples == 0 && matches!(error, AdminError::Refused(_)) {
+                    eprintln!("warning: the report will lack the figures of {admin}: {error}");
+                }
+                load.missed_samples += 1;
+            }
         }
     }
     load

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use serde::Deserialize;
 use unzoned_cell::{NodeId, Role, Status};
+use unzoned_node::AdminClient;
 
 #[derive(Debug, Deserialize)]
 pub struct NodeHealth {
@@ -23,11 +24,8 @@ pub struct NodeHealth {
 pub struct Health(pub Vec<Option<NodeHealth>>);
 
 impl Health {
-    pub async fn ask(http: &reqwest::Client, admins: &[String]) -> Health {
-        let ask = async |admin: &String| {
-            let request = http.get(format!("{admin}/status")).timeout(Duration::from_secs(2));
-            request.send().await.ok()?.json().await.ok()
-        };
+    pub async fn ask(client: &AdminClient, admins: &[String]) -> Health {
+        let ask = async |admin: &String| client.fetch(admin, "status", Duration::from_secs(2)).await.ok();
         Health(join_all(admins.iter().map(ask)).await)
     }
 

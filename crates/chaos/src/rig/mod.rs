@@ -76,7 +76,7 @@ pub struct Rig {
     subnet: [u8; 2],
     etcd_proxy: String,
     names_used: AtomicUsize,
-    http: reqwest::Client,
+    admin: unzoned_node::AdminClient,
 }
 
 impl Rig {
@@ -94,7 +94,7 @@ impl Rig {
             subnet: [rand::random_range(2..=254), rand::random()],
             etcd_proxy: String::new(),
             names_used: AtomicUsize::new(0),
-            http: reqwest::Client::builder().no_proxy().build()?,
+            admin: unzoned_node::AdminClient::insecure(),
             shape,
         };
         rig.etcd_proxy = format!("http://{}", rig.proxy(rig.etcd(), ETCD_PORT).await?);
@@ -152,7 +152,7 @@ impl Rig {
     }
 
     pub async fn health(&self) -> Health {
-        Health::ask(&self.http, &self.admins()).await
+        Health::ask(&self.admin, &self.admins()).await
     }
 
     /// Waits until every node has caught up, and every cell has all of its voters.

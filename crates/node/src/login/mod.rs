@@ -5,7 +5,6 @@
 
 mod keys;
 mod quota;
-mod renewed;
 mod tls;
 mod tokens;
 
@@ -22,10 +21,10 @@ use unzoned_gateway::{Authenticator, ConnectionId, DevTokens, Rate, Refusal, Ver
 
 use self::quota::Quota;
 pub use self::quota::{Excess, Seat};
-use self::renewed::Renewed;
 pub use self::tokens::Signer;
 pub(crate) use self::tokens::{Rules, Tokens};
 use crate::players::Mailbox;
+use crate::security::Renewed;
 use crate::{NodeConfig, clock};
 
 /// How many tokens may wait for each greeter.

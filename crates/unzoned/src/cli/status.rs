@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
 use serde::Serialize;
 use serde_json::{Value, json};
 use unzoned_cell::{CellId, NodeId, Role};
 use unzoned_control::local::{Addresses, ClusterFile};
-use unzoned_node::NodeStatus;
+use unzoned_node::{AdminAccess, AdminError, NodeStatus};
 
 use super::admin::Admin;
 
@@ -23,13 +23,15 @@ pub(super) struct Status {
     /// Print JSON, with everything that the nodes reported
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    access: AdminAccess,
 }
 
 /// One address, and what was found there.
 struct Node {
     admin: String,
     name: Option<String>,
-    answer: Result<NodeStatus, &'static str>,
+    answer: Result<NodeStatus, AdminError>,
 }
 
 #[derive(Serialize)]
@@ -58,21 +60,24 @@ impl Status {
         };
         // A reader such as `head` may leave early.
         let _ = writeln!(std::io::stdout(), "{text}");
+        for node in &nodes {
+            if let Err(AdminError::Refused(why)) = &node.answer {
+                bail!("cannot ask {}: {why}", node.admin);
+            }
+        }
         ensure!(nodes.iter().any(|node| node.answer.is_ok()), "no node answers: is the cluster running?");
         Ok(())
     }
 
     fn ask(&self) -> anyhow::Result<Vec<Node>> {
-        let addresses = self.cluster.parse::<Addresses>()?.admin;
-        ensure!(!addresses.is_empty(), "`status` needs the nodes' admin addresses, like http://host:7002");
+        let cluster = self.cluster.parse::<Addresses>()?;
+        ensure!(
+            !cluster.admin.is_empty(),
+            "`status` needs the nodes' admin addresses, like http://host:7002"
+        );
         let listed = ClusterFile::load(Path::new(&self.cluster)).ok().flatten().unwrap_or_default().nodes;
-        let answers = Admin::new()?.statuses(&addresses);
-        let nodes = addresses.into_iter().zip(answers).map(|(admin, answer)| {
-            let answer = answer.map_err(|error| match error {
-                _ if error.is_timeout() => "not answering",
-                _ if error.is_status() || error.is_decode() => "not a node's admin port",
-                _ => "down",
-            });
+        let answers = Admin::new(&self.access, &cluster)?.statuses(&cluster.admin);
+        let nodes = cluster.admin.into_iter().zip(answers).map(|(admin, answer)| {
             let listed = listed.iter().find(|node| node.admin == admin).map(|node| &node.name);
             let name = answer.as_ref().ok().map(|status| &status.name).or(listed).cloned();
             Node { admin, name, answer }
@@ -90,7 +95,10 @@ impl Node {
         match &self.answer {
             Ok(status) if status.ready => "ready",
             Ok(_) => "catching up",
-            Err(state) => state,
+            Err(AdminError::Down(_)) => "down",
+            Err(AdminError::Silent) => "not answering",
+            Err(AdminError::Refused(_)) => "refused",
+            Err(AdminError::Failed { .. } | AdminError::Garbled(_)) => "not a node's admin port",
         }
     }
 

@@ -113,7 +113,7 @@ impl Up {
         folder: &Folder,
         started: &mut Vec<Started>,
     ) -> anyhow::Result<()> {
-        let admin = Admin::new()?;
+        let admin = Admin::of_folder(&folder.path)?;
         let give_up = Instant::now() + Duration::from_secs(self.timeout_s.into());
         let mut saved = None;
         loop {

@@ -1,0 +1,19 @@
+//! The closed door: who may talk to a node's peer port and admin port, and how the node proves itself.
+//! Players are let in by [`crate::login`]. `docs/security.md` is the operator's view.
+
+mod admin_client;
+mod admin_port;
+mod certificate;
+mod exposure;
+mod guard;
+mod lobby;
+mod renewed;
+mod tls;
+
+pub use admin_client::{AdminAccess, AdminClient, AdminError};
+pub use admin_port::AdminPort;
+pub use certificate::{Certificate, cluster_host};
+pub use exposure::Port;
+pub(crate) use exposure::check as check_exposure;
+pub use renewed::{Renewed, Texts};
+pub use tls::{chain_and_key, provider};
