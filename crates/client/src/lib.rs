@@ -22,6 +22,7 @@ mod link;
 mod listening;
 mod lookout;
 mod options;
+mod sending;
 pub mod session;
 mod trust;
 mod watch;

@@ -11,13 +11,11 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use smol_str::SmolStr;
-use unzoned_protocol::{ClientMessage, Delivery, MAX_UNACKNOWLEDGED, Seq, ServerMessage, Task, code};
+use unzoned_protocol::{ClientMessage, Delivery, Seq, ServerMessage, Task, code};
 
+use crate::sending::Sending;
 use crate::{Answer, Call, Error, Rejection, Reply, Sight, Since, Timeouts};
 
-/// How many tasks are sent at first after `busy`, and after a resume. Each answer allows one more.
-const WINDOW_AFTER_BUSY: u64 = 1;
-const WINDOW_AFTER_RESUME: u64 = 32;
 /// How many copies of one `resume` may still be on their way through the cluster.
 const COPIES_OF_A_RESUME: u32 = 4;
 
@@ -88,21 +86,6 @@ enum Logout {
     Wanted,
     /// On some connection, so the session may have ended already.
     Sent,
-}
-
-/// How far one connection has got.
-#[derive(Debug)]
-struct Sending {
-    next: Seq,
-    /// How far beyond `ack` it may send.
-    window: u64,
-    paused_until: Option<Duration>,
-    /// Pauses since the last answer.
-    pauses: u32,
-    /// Since when the node has owed an answer and given none. `busy` is none: a node that cannot reach the
-    /// session's cell says it for ever.
-    owed_since: Option<Duration>,
-    has_sent_logout: bool,
 }
 
 impl Session {
@@ -326,14 +309,8 @@ impl Session {
 
     fn next_task(&mut self, now: Duration) -> Option<Task> {
         let State::Open { sending, .. } = &mut self.state else { return None };
-        sending.paused_until.take_if(|until| now >= *until);
-        let seq = sending.next.max(self.ack + 1);
-        if sending.paused_until.is_some() || seq > self.ack + sending.window {
-            return None;
-        }
-        let (Call { name, args, id }, _) = self.tasks.get((seq - self.ack - 1) as usize)?;
-        sending.next = seq + 1;
-        sending.owed_since.get_or_insert(now);
+        let seq = sending.take_next(now, self.ack, self.ack + self.tasks.len() as u64)?;
+        let (Call { name, args, id }, _) = &self.tasks[(seq - self.ack - 1) as usize];
         self.last_sent = self.last_sent.max(seq);
         Some(Task { seq, name: name.clone(), args: args.clone(), ack: self.ack, id: id.clone() })
     }
@@ -351,15 +328,7 @@ impl Session {
         if self.tasks.is_empty() {
             (self.failures, self.silences) = (0, 0);
         }
-        // Tasks before `next` have finished, but they too must be sent again to fetch their answers.
-        let sending = Sending {
-            next: self.ack + 1,
-            window: if resumed { WINDOW_AFTER_RESUME } else { MAX_UNACKNOWLEDGED },
-            paused_until: None,
-            pauses: 0,
-            owed_since: None,
-            has_sent_logout: false,
-        };
+        let sending = Sending::new(self.ack, resumed);
         (self.name, self.state) = (Some(name), State::Open { sending, resumed });
         self.actions.push_back(Action::Opened);
         self.actions.extend(
@@ -377,25 +346,16 @@ impl Session {
         while let Some((_, Some(answer))) = self.tasks.pop_front_if(|(_, answer)| answer.is_some()) {
             self.ack += 1;
             self.actions.push_back(Action::Answer { seq: self.ack, answer });
-            (self.failures, self.silences, sending.pauses) = (0, 0, 0);
-            sending.window = MAX_UNACKNOWLEDGED.min(sending.window + 1);
-            sending.owed_since = (!self.tasks.is_empty()).then_some(now);
+            (self.failures, self.silences) = (0, 0);
+            sending.handle_answer(now, !self.tasks.is_empty());
         }
     }
 
     fn busy(&mut self, now: Duration, seq: Seq, retry_after: Duration) {
         let State::Open { sending, .. } = &mut self.state else { return };
         self.actions.push_back(Action::Busy { seq });
-        if seq <= self.ack || seq >= sending.next {
-            return;
-        }
-        (sending.next, sending.window) = (seq, WINDOW_AFTER_BUSY);
-        if sending.paused_until.is_none() {
-            // A node that asks for a long pause has done the backing off already.
-            let backed_off = retry_after.min(Duration::from_millis(50)) * (1 << sending.pauses.min(3));
-            let pause = retry_after.min(Duration::from_secs(60)).max(backed_off);
-            sending.paused_until = Some(now + pause.mul_f64(self.rng.random_range(1.0..1.5)));
-            sending.pauses = sending.pauses.saturating_add(1);
+        if self.ack < seq && seq < sending.next {
+            sending.handle_busy(now, seq, retry_after, &mut self.rng);
         }
     }
 
