@@ -18,6 +18,22 @@ fn another_node(cluster: &Cluster, name: &str) -> Program {
     node.args(&["--insecure"])
 }
 
+/// Plays a little, stops the cluster and wipes etcd. Then `meanwhile` starts what is to be there first, and
+/// the rest follows. The world must be the old one.
+pub async fn survives_a_wiped_etcd<Started>(meanwhile: impl AsyncFnOnce(&Cluster) -> Started) {
+    let cluster = cluster(&[]).await;
+    let client = cluster.client(0, 1).await;
+    append(&client, "l", 7).await;
+    let foundings = entries(&client, "foundings").await;
+    cluster.down().await;
+    fs::remove_dir_all(cluster.etcd().data).unwrap();
+    let _started = meanwhile(&cluster).await;
+
+    cluster.up(&[]).await;
+    assert_eq!(entries(&client, "l").await, [7]);
+    assert_eq!(entries(&client, "foundings").await, foundings);
+}
+
 #[tokio::test]
 async fn tasks_failover_and_restarts_carry_on_without_etcd() {
     let cluster = cluster(&[]).await;
@@ -33,23 +49,18 @@ async fn tasks_failover_and_restarts_carry_on_without_etcd() {
 
 #[tokio::test]
 async fn a_wiped_etcd_gets_the_map_back_from_the_nodes() {
-    let cluster = cluster(&[]).await;
-    let client = cluster.client(0, 1).await;
-    append(&client, "l", 7).await;
-    let foundings = entries(&client, "foundings").await;
-    cluster.down().await;
-    fs::remove_dir_all(cluster.etcd().data).unwrap();
-    // This node can learn who it is only from etcd, and it is there first.
-    fs::remove_dir_all(cluster.node(0).data).unwrap();
-    let _etcd = Program::new(cluster.etcd().command).start(&cluster.log("etcd"));
-    fs::remove_file(cluster.log("n1")).unwrap();
-    let _blank = cluster.start_by_hand(0);
-    let is_waiting = async || fs::read_to_string(cluster.log("n1")).unwrap().contains("1 have registered");
-    until("the blank node to register", is_waiting).await;
-
-    cluster.up(&[]).await;
-    assert_eq!(entries(&client, "l").await, [7]);
-    assert_eq!(entries(&client, "foundings").await, foundings);
+    survives_a_wiped_etcd(async |cluster| {
+        // This node can learn who it is only from etcd, and it is there first.
+        fs::remove_dir_all(cluster.node(0).data).unwrap();
+        let etcd = Program::new(cluster.etcd().command).start(&cluster.log("etcd"));
+        fs::remove_file(cluster.log("n1")).unwrap();
+        let blank = cluster.start_by_hand(0);
+        let is_waiting =
+            async || fs::read_to_string(cluster.log("n1")).unwrap().contains("1 have registered");
+        until("the blank node to register", is_waiting).await;
+        (etcd, blank)
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -5,8 +5,9 @@ use std::path::Path;
 
 use unzoned_e2e::{Program, until};
 
+use crate::cluster;
+use crate::control_plane::survives_a_wiped_etcd;
 use crate::load::Load;
-use crate::{append, cluster, entries};
 
 /// Overwrites a file, or all the files in a folder.
 fn spoil(path: &Path) {
@@ -33,22 +34,17 @@ async fn a_node_catches_up_whichever_of_its_files_are_damaged() {
 
 #[tokio::test]
 async fn a_node_with_a_damaged_map_founds_nothing_in_a_wiped_etcd() {
-    let cluster = cluster(&[]).await;
-    let client = cluster.client(0, 1).await;
-    append(&client, "l", 7).await;
-    let foundings = entries(&client, "foundings").await;
-    cluster.down().await;
-    fs::remove_dir_all(cluster.etcd().data).unwrap();
-    spoil(&cluster.node(0).data.join("map.json"));
-    let _etcd = Program::new(cluster.etcd().command).start(&cluster.log("etcd"));
-    let etcd = cluster.etcd().url + "/health";
-    let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    until("etcd", async || http.get(&etcd).send().await.is_ok_and(|it| it.status().is_success())).await;
-    let _first = cluster.start_by_hand(0);
-    let is_waiting = async || fs::read_to_string(cluster.log("n1")).unwrap().contains("have lost the map");
-    until("the node to wait for the others", is_waiting).await;
-
-    cluster.up(&[]).await;
-    assert_eq!(entries(&client, "l").await, [7]);
-    assert_eq!(entries(&client, "foundings").await, foundings);
+    survives_a_wiped_etcd(async |cluster| {
+        spoil(&cluster.node(0).data.join("map.json"));
+        let etcd = Program::new(cluster.etcd().command).start(&cluster.log("etcd"));
+        let health = cluster.etcd().url + "/health";
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        until("etcd", async || http.get(&health).send().await.is_ok_and(|it| it.status().is_success())).await;
+        let first = cluster.start_by_hand(0);
+        let is_waiting =
+            async || fs::read_to_string(cluster.log("n1")).unwrap().contains("have lost the map");
+        until("the node to wait for the others", is_waiting).await;
+        (etcd, first)
+    })
+    .await;
 }
