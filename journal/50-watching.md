@@ -45,4 +45,5 @@ the world, and runs once, as a job of the session. The *view* sees only the obje
 as a handler's is.
 
 A right can be taken away, as when a player leaves a guild. To notice at once, the cell would have to watch all that each rule had read, on whatever cell.
-We ask again every five seconds instead, and only where a rule read something.
+We ask again every five seconds instead, and only where a rule read something. At first that meant an object, so a rule that looked only at the
+clock was never asked again. Now the time and random numbers count too.

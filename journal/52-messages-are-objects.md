@@ -45,7 +45,20 @@ left encoded, so that a send copies two blocks. These are medians of 21 attempts
 The log and the gateways both get only the delta. A gateway still decodes the whole channel in each tick that has a new message: 0.12 ms for the second
 row, and 1.2 ms for the last. It skips that when only the members have changed.
 
-## What is left
+## Deleting a channel
 
-A window is counted in messages and bytes, not in time, so that no clock decides what is lost. Nothing is ever deleted, since a channel that was made
-again would use its numbers twice, and a gateway could not tell a deleted channel from one that it has not heard of yet.
+At first nothing was deleted, so a game with a channel for each match would have grown for ever. Two things stood in the way.
+
+A channel that is made again must not use a number twice, or an old cursor would skip its messages, or be given ones that were never meant for it.
+
+| way | why not |
+|---|---|
+| A tombstone for each name | That is the growth itself. |
+| An incarnation in each membership, and numbers from 1 | A gap in the inbox can hide a leave and a join, so cursors would have to carry it too. |
+| Numbers from the clock | A clock may go back. |
+| **256 floors, each the highest number of its deleted channels** | Chosen. It costs one read when a channel is made. |
+
+And a gateway cannot tell a channel that has been deleted from old news that it did not exist yet. So a listener that waits for the last messages of a
+missing channel asks again, and takes only the answer to that as proof. Then it gives a gap.
+
+An inbox stays. With a floor, every new account would start with a gap for entries that never were.

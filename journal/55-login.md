@@ -38,3 +38,9 @@ instead of 3.2 to 3.5 s (0.3 to 0.5 s without TLS). What TLS adds to a task was 
 Behind a proxy every player has one address, and so has a load generator. A default that broke both would be switched off by
 everybody, so private addresses are exempt. An account's sessions across the cluster would need an object for each account, written
 at every login. Games that want that have hooks. Each node only counts the account's connections, and paces its logins.
+
+## An operator's account
+
+At first the operator `ann` and the player `ann` were one account, and the documents warned of it. A player who chose a member of staff's name got that
+person's messages and channels. A separate inbox alone would not have done, since handlers send to `tx.caller()` and name objects after it. So the account
+itself is now `operator#ann`, and no player's name can have a `#`.

@@ -32,3 +32,11 @@ outermost struct's fields are kept, and an outer field with something unknown in
 
 **The version** is a MessagePack extension in front of the value, and version 1 has none, so existing worlds are read as they are. A
 reserved field name would have been easier to read, but a player could have put that name into an object that is a map.
+
+## Timers
+
+A timer's arguments were read as a client's are. So a field that was added to one of their types used up every pending timer, and a build that was
+older than the task did the same: an auction would never have been settled. Now they are read as an object is, and whatever is `outdated` is put off.
+
+It is put off for a day and not for ever, because a task that was removed on purpose looks the same. A periodic timer is not put off: its next time might
+then be that of an alarm which is still being cleared. Arguments still have no versions, since a task can be given a new name where an object cannot.

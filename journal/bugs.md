@@ -100,3 +100,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | A cell stopped for good if it needed a muster after replacing a lost node, and the best log's end had been cut off: its checkpoint was new, but its note of the membership was old, and named the lost node | Simulator, seed 8647 | A change that any replica has applied counts as made if the best log reaches that far, in `replication/muster.rs` |
 | A client that started many watches at a nearly full cell waited seconds for them. The asks that got `busy` came back together, ever more slowly, and were refused again, so a short session could end first | The simulator, seed 500011736 | Each answer sends one refused ask again at once, in `gateway/src/watches.rs` |
 | A node took its sound store for damaged, stopped, and set its data aside. A read had seen half of a batch: when a flush or a compaction ends, the engine publishes a number beyond the batch that it is still inserting | The fault tests, seed 32, round 8. Then a test that reads objects while they are replaced, which failed within a second | A head without its bulk is read again between two batches, in `store/src/objects/mod.rs` |
+| A player got the direct messages and channels of the operator of the same name, and shared whatever a game names after its caller | Reading the changes | An operator's account is `operator#` and the name: see [55](55-login.md) |
+| A right to watch that depended only on the time, or on chance, never lapsed | Reading the changes | Such rules are asked again too, in `api/src/watch.rs` |
+| Adding a field to a type in a scheduled task's arguments used up every pending timer without running it. So did a timer that came due on an older build, or else that build dropped the arguments' newer fields in silence | Reading the changes | Additions are filled in, and the rest is put off: see [57](57-changing-a-type.md) |
+| Channels were never deleted, so a game with one for each match grew without bound | Reading the changes | [Floors](52-messages-are-objects.md), in `api/src/channels/sweep.rs` |

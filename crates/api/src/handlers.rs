@@ -3,6 +3,7 @@
 use std::any::TypeId;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use serde::Serialize;
 
@@ -10,7 +11,8 @@ use crate::hooks::Hooks;
 use crate::host::{Call, Effects, Host, Logic, MAX_OBJECTS, Origin, Patience, Rejection};
 use crate::shape::{Shape, Signature};
 use crate::watch::Views;
-use crate::{Handler, Key, Object, Ref, Result, Task, Tx, code, encoding, panics, reference, reject};
+use crate::{Handler, Key, Object, Ref, Result, Task, Tx};
+use crate::{channels, code, encoding, panics, reference, reject, timers};
 
 type NewWorld = dyn Fn(&mut Tx<'_>) -> Result<()> + Send + Sync;
 
@@ -25,6 +27,7 @@ pub struct Handlers {
     described: Vec<Shape>,
     pub(crate) hooks: Option<Hooks>,
     views: Views,
+    pub(crate) keep_empty_channels: Option<Duration>,
     /// Of all that is not a task.
     other_panics: AtomicU64,
 }
@@ -84,6 +87,13 @@ impl Handlers {
     /// Names a type that handlers send as a message, so that clients' generated types include it.
     pub fn message<T: schemars::JsonSchema>(mut self) -> Handlers {
         self.messages.push(Shape::of::<T>());
+        self
+    }
+
+    /// Sets how long a channel outlives its last member, so that former members can fetch what they missed.
+    /// The default is a day, and `Duration::MAX` keeps channels for good.
+    pub fn keep_empty_channels(mut self, period: Duration) -> Handlers {
+        self.keep_empty_channels = Some(period);
         self
     }
 
@@ -152,7 +162,14 @@ impl Handlers {
             audience,
             task: TypeId::of::<T>(),
             attempt: |handlers, call, host| {
-                Tx::attempt(handlers, call, host, |tx| encoding::decode_arguments::<T>(call.args)?.run(tx))
+                Tx::attempt(handlers, call, host, |tx| {
+                    let decode = if call.origin == Origin::Timer {
+                        timers::decode::<T>
+                    } else {
+                        encoding::decode_arguments::<T>
+                    };
+                    decode(call.args)?.run(tx)
+                })
             },
             decode: |args| encoding::decode_arguments::<T>(args).map(drop),
             signature: T::signature,
@@ -191,12 +208,18 @@ impl Handlers {
         if let Origin::Watcher { .. } | Origin::View(_) = call.origin {
             return self.views.attempt(self, call, host);
         }
-        let registered = self.tasks.get(name).ok_or_else(|| {
-            reject!(
-                code = code::UNKNOWN_TASK,
-                "this game has no task `{name}`: check its spelling and registration"
-            )
-        })?;
+        let Some(registered) = self.tasks.get(name) else {
+            return match call.origin {
+                Origin::Timer if name == channels::SWEEP => {
+                    Tx::attempt(self, call, host, |tx| tx.sweep(str::from_utf8(call.args)?))
+                }
+                Origin::Timer => Err(timers::outdated(name, "it has no such task")),
+                _ => Err(reject!(
+                    code = code::UNKNOWN_TASK,
+                    "this game has no task `{name}`: check its spelling and registration"
+                )),
+            };
+        };
         match (registered.audience, call.origin) {
             (Audience::Operators, Origin::Player) => {
                 Err(reject!(code = code::FORBIDDEN, "`{name}` is for operators: log in as one to send it"))

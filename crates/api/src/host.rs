@@ -26,6 +26,12 @@ pub const MAX_NAME_BYTES: usize = 256;
 /// The kind of the objects that hold a [`Timer`].
 pub const TIMER_KIND: &str = "$timer";
 
+/// The account of the operator with this name. No player's name has a `#`, so the two never share an inbox,
+/// or anything else that is named after the caller.
+pub fn operator_account(name: &str) -> SmolStr {
+    smol_str::format_smolstr!("operator#{name}")
+}
+
 /// A game, as a cell sees it.
 pub trait Logic: Send + Sync {
     /// Makes one attempt at a task. Never unwinds: a handler's panic is a rejection.
@@ -94,7 +100,7 @@ pub enum Origin {
     NewWorld,
     /// The call has the hook's name, and its `args` are the session's name, as plain UTF-8.
     Hook(Hook),
-    /// The rules for watching an object, whose key is `args`, as text. The reply is a [`ViewId`].
+    /// The rules for watching an object, whose key is `args`, as text. The reply is a [`Permit`].
     Watcher {
         /// Whether the watcher is an operator.
         operator: bool,
@@ -107,9 +113,18 @@ pub enum Origin {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ViewId(pub u32);
 
-impl ViewId {
+/// What the rules give a watcher whom they let in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permit {
+    /// What it sees.
+    pub view: ViewId,
+    /// They used the time or a random number, so they may say otherwise though no object changes.
+    pub is_fickle: bool,
+}
+
+impl Permit {
     /// Reads the reply of an attempt for [`Origin::Watcher`].
-    pub fn from_reply(reply: &[u8]) -> Option<ViewId> {
+    pub fn from_reply(reply: &[u8]) -> Option<Permit> {
         rmp_serde::from_slice(reply).ok()
     }
 }
@@ -205,9 +220,26 @@ pub struct Timer {
     pub due_ms: u64,
     /// Each run is due this long after the last one was due, however late that one ran. Never zero.
     pub period_ms: Option<u64>,
+    /// When it was first tried, if it has been [put off](Timer::put_off).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_try_ms: Option<u64>,
 }
 
 impl Timer {
+    /// What replaces a timer whose task was rejected, if a build that can run the task may yet come. Any
+    /// other rejection counts as the run. A periodic timer has its next period anyway.
+    pub fn put_off(&self, why: &Rejection, now_ms: u64) -> Option<Timer> {
+        const SECOND_MS: u64 = 1000;
+        const LONGEST_PAUSE_MS: u64 = 60 * SECOND_MS;
+        const PATIENCE_MS: u64 = 24 * 3600 * SECOND_MS;
+        let now_ms = now_ms.max(self.due_ms);
+        let first_try_ms = self.first_try_ms.unwrap_or(now_ms);
+        let waited_ms = now_ms.saturating_sub(first_try_ms);
+        let due_ms = now_ms.checked_add(waited_ms.clamp(SECOND_MS, LONGEST_PAUSE_MS))?;
+        (why.code == crate::code::OUTDATED && self.period_ms.is_none() && waited_ms < PATIENCE_MS)
+            .then(|| Timer { due_ms, first_try_ms: Some(first_try_ms), ..self.clone() })
+    }
+
     /// The object that holds this timer.
     pub fn to_value(&self) -> Value {
         Value::new(rmp_serde::to_vec_named(self).expect("a timer is plain data").into())

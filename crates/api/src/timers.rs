@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smol_str::SmolStr;
 
 use crate::host::{MAX_NAME_BYTES, MAX_OBJECT_BYTES, TIMER_KIND, Timer, Value};
-use crate::{Key, Result, Task, encoding};
+use crate::{Error, Key, Result, Storable, Task, code, encoding, reject, schema};
 
 /// Names a scheduled task. Store it in an object, to [`cancel`](crate::Tx::cancel) the task later.
 ///
@@ -39,8 +40,43 @@ pub(crate) fn encode<T: Task>(task: &T, caller: &str, due_ms: u64, period_ms: Op
     // Arguments that cannot be read back are refused now, while there is a caller to tell.
     drop(encoding::decode_arguments::<T>(&args)?);
     let expected_bytes = T::NAME.len() + args.len() + caller.len();
-    let timer = Timer { name: SmolStr::new_static(T::NAME), args, caller: caller.into(), due_ms, period_ms };
+    let timer = Timer { period_ms, ..once(T::NAME, args, caller, due_ms) };
     encoding::encode(&timer, what, expected_bytes, MAX_OBJECT_BYTES).map(Value::new)
+}
+
+pub(crate) fn once(name: &'static str, args: Bytes, caller: &str, due_ms: u64) -> Timer {
+    let (name, caller) = (SmolStr::new_static(name), caller.into());
+    Timer { name, args, caller, due_ms, period_ms: None, first_try_ms: None }
+}
+
+/// A call that has been stored, perhaps by another build.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct Pending<T>(T);
+
+#[diagnostic::do_not_recommend]
+impl<T: Serialize + de::DeserializeOwned> Storable for Pending<T> {}
+
+/// Reads a timer's arguments as an object is read, so what has been added since is filled in. They fitted
+/// the build that stored them, so any misfit is `outdated`.
+pub(crate) fn decode<T: Task>(args: &[u8]) -> Result<T> {
+    let why = match schema::read::<Pending<T>>(args, &"it") {
+        Ok((Pending(task), None)) => return Ok(task),
+        Ok((_, Some(unknown))) => format!("it does not know the field `{}`", unknown.example()),
+        Err(_) => match encoding::decode_arguments::<T>(args) {
+            Ok(task) => return Ok(task),
+            Err(error) => error.into_rejection().message,
+        },
+    };
+    Err(outdated(T::NAME, &why))
+}
+
+pub(crate) fn outdated(task: &str, why: &str) -> Error {
+    reject!(
+        code = code::OUTDATED,
+        "another build scheduled `{task}`, and this one cannot run it ({why}): keep a task as it was until \
+         its timers have fired"
+    )
 }
 
 /// Rounds up, so that nothing is due early.

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use serde::Serialize;
 
 use crate::host::{
-    Access, Call, Effects, Host, MAX_NAME_BYTES, MAX_REPLY_BYTES, Missing, Origin, TIMER_KIND,
+    Access, Call, Effects, Host, MAX_NAME_BYTES, MAX_REPLY_BYTES, Missing, Origin, TIMER_KIND, Value,
 };
 use crate::random::Stream;
 use crate::touched::{Place, Touched};
@@ -24,12 +24,14 @@ use crate::{code, encoding, panics, reject, timers};
 /// value or borrowed.
 pub struct Tx<'a> {
     call: Call<'a>,
-    handlers: &'a Handlers,
+    pub(crate) handlers: &'a Handlers,
     host: RefCell<&'a mut dyn Host>,
     touched: RefCell<Touched>,
     random: Stream,
     /// The host has answered [`Missing`].
     abandoned: Cell<bool>,
+    /// The handler has asked for the time or for random numbers.
+    pub(crate) is_fickle: Cell<bool>,
 }
 
 /// Objects.
@@ -133,7 +135,7 @@ impl Tx<'_> {
 /// Who, when, and by what chance.
 impl<'a> Tx<'a> {
     /// The account that sent this task, or that sent the task that scheduled it. Empty in the handler
-    /// for a new world, and in the tasks that descend from it.
+    /// for a new world, and in the tasks that descend from it. The operator `ann` is `operator#ann`.
     pub fn caller(&self) -> &'a str {
         self.call.caller
     }
@@ -146,12 +148,13 @@ impl<'a> Tx<'a> {
     /// Milliseconds since the Unix epoch, fixed for the attempt. A later task may run on a machine whose
     /// clock is behind, so subtract times with `saturating_sub`.
     pub fn now_ms(&self) -> u64 {
+        self.is_fickle.set(true);
         self.call.now_ms
     }
 
     /// [`now_ms`](Tx::now_ms) as a `SystemTime`.
     pub fn now(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH + Duration::from_millis(self.call.now_ms)
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.now_ms())
     }
 
     /// Random numbers. Every call continues the same stream.
@@ -164,6 +167,7 @@ impl<'a> Tx<'a> {
     /// }
     /// ```
     pub fn rng(&self) -> Random<'_> {
+        self.is_fickle.set(true);
         Random(&self.random)
     }
 }
@@ -237,6 +241,7 @@ impl<'a> Tx<'a> {
             touched: RefCell::default(),
             random: Stream::new(call.seed),
             abandoned: Cell::new(false),
+            is_fickle: Cell::new(false),
         };
         let name = if call.origin == Origin::NewWorld { "on_new_world" } else { call.name };
         let outcome = panics::contain(name, || {
@@ -320,6 +325,10 @@ impl<'a> Tx<'a> {
         self.handlers.check_registered::<T>()?;
         let due_ms = self.call.now_ms.saturating_add(delay_ms);
         let timer = timers::encode(&task, self.call.caller, due_ms, period_ms)?;
+        self.store_timer(timer, due_ms)
+    }
+
+    pub(crate) fn store_timer(&self, timer: Value, due_ms: u64) -> Result<TimerHandle> {
         let (key, place) = self.mint(TIMER_KIND)?;
         self.touched.borrow_mut()[place].schedule(timer, due_ms);
         Ok(TimerHandle(key))

@@ -24,7 +24,7 @@ use std::any::type_name;
 
 use serde::Serialize;
 
-use crate::host::{Call, Effects, Host, MAX_NAME_BYTES, Origin, ViewId};
+use crate::host::{Call, Effects, Host, MAX_NAME_BYTES, Origin, Permit, ViewId};
 use crate::shape::Shape;
 use crate::{Handlers, Key, Object, Ref, Result, Tx, code, reject};
 
@@ -117,7 +117,7 @@ impl Views {
         let effects = Tx::attempt(handlers, call, host, |tx| {
             for view in self.of(kind) {
                 if (view.rule)(tx, key)? {
-                    return Ok(view.id);
+                    return Ok(Permit { view: view.id, is_fickle: tx.is_fickle.get() });
                 }
             }
             Err(reject!(code = code::FORBIDDEN, "the game does not let this account watch {key}"))

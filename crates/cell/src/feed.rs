@@ -97,7 +97,7 @@ pub enum Content {
 /// What the game's rules say about one watcher of one object.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
-    /// It `may_lapse` if the rules read any object.
+    /// It `may_lapse` if the rules used any object, the time or a random number.
     Allowed {
         view: ViewId,
         may_lapse: bool,

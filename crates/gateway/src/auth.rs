@@ -1,5 +1,6 @@
 //! Who a token belongs to.
 
+use unzoned_api::host::operator_account;
 use unzoned_cell::request::Identity;
 
 use crate::ConnectionId;
@@ -44,5 +45,5 @@ pub fn identity(account: &str, operator: bool) -> Result<Identity, String> {
     if !(1..=MAX_ACCOUNT_BYTES).contains(&account.len()) || !account.bytes().all(plain) {
         return Err(format!("an account is 1 to {MAX_ACCOUNT_BYTES} letters, digits or any of `-_.@|:+`"));
     }
-    Ok(Identity { account: account.into(), operator })
+    Ok(Identity { account: if operator { operator_account(account) } else { account.into() }, operator })
 }

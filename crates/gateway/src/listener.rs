@@ -27,12 +27,17 @@ pub struct Listener {
     cursors: Option<Cursors>,
     /// The memberships at the inbox's cursor. `None` until the channels' cursors are known to match them.
     memberships: Option<BTreeMap<SmolStr, Membership>>,
+    /// The number of a leave whose channel is known to have been deleted since.
+    written_off: Option<u64>,
 }
 
 /// The deliveries of one turn.
 #[derive(Debug, Default)]
 pub struct Turn {
     pub deliveries: Vec<Delivery>,
+    /// The leave with this number waits for the last messages of a channel that was seen not to exist. That
+    /// may be from before it was made. If a later look says the same, call [`Listener::write_off`].
+    pub missing: Option<(SmolStr, u64)>,
     bytes: usize,
 }
 
@@ -52,7 +57,12 @@ impl Turn {
 
 impl Listener {
     pub fn new(account: SmolStr, cursors: Option<Cursors>) -> Listener {
-        Listener { account, cursors, memberships: None }
+        Listener { account, cursors, memberships: None, written_off: None }
+    }
+
+    /// Stops waiting for what was [`Turn::missing`]. The client gets a gap in its place.
+    pub fn write_off(&mut self, leave: u64) {
+        self.written_off = Some(leave);
     }
 
     /// The channels that the next turn should be able to see.
@@ -94,8 +104,14 @@ impl Listener {
                     if let Some(view) = view(&channel) {
                         relay(&channel, &view.log, until, cursors, &mut turn);
                     }
-                    if cursors.channels.get(&channel).is_some_and(|&cursor| cursor < until) {
-                        break;
+                    if let Some(&cursor) = cursors.channels.get(&channel).filter(|&&cursor| cursor < until) {
+                        if self.written_off != Some(number) {
+                            let is_missing = view(&channel).is_some_and(|view| view.log.last() == 0);
+                            turn.missing = is_missing.then_some((channel, number));
+                            break;
+                        }
+                        let (channel, missed) = (Some(channel.clone()), until - cursor);
+                        turn.give(cursors, Delivery::Gap { channel, number: until, missed });
                     }
                     memberships.remove(&channel);
                     Delivery::Left { channel, number }

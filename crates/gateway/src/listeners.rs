@@ -33,6 +33,8 @@ struct Seat {
     /// Once its session is open: the inbox, and the first round that is no older than the `listen`.
     inbox: Option<(SubscriptionId, Round)>,
     channels: Vec<(SmolStr, SubscriptionId)>,
+    /// The leave whose channel was last missing, and the first round that is newer than that news.
+    inquiry: Option<(u64, Round)>,
     /// After a full turn, the next is not before this.
     rests_until: Time,
     is_due: bool,
@@ -51,8 +53,8 @@ impl Listeners {
             return context.error(who, code::ALREADY_LISTENING, message);
         }
         let listener = Listener::new(SmolStr::default(), cursors);
-        let (inbox, channels, rests_until, is_due, is_stalled) = Default::default();
-        self.all.insert(who, Seat { listener, inbox, channels, rests_until, is_due, is_stalled });
+        let (inbox, channels, inquiry, rests_until, is_due, is_stalled) = Default::default();
+        self.all.insert(who, Seat { listener, inbox, channels, inquiry, rests_until, is_due, is_stalled });
     }
 
     /// The connection has its session. Its account is known only now: a `listen` may come while the token is checked.
@@ -125,8 +127,8 @@ impl Seat {
         context: &mut Context,
     ) -> bool {
         let Some(inbox) = self.inbox.and_then(|(id, needs)| sources.inbox(id, needs)) else { return false };
-        let view = |name: &str| sources.channel(self.channels.iter().find(|(channel, _)| channel == name)?.1);
-        let turn = self.listener.turn(inbox, view);
+        let id_of = |name: &str| Some(self.channels.iter().find(|(channel, _)| channel == name)?.1);
+        let turn = self.listener.turn(inbox, |name| sources.channel(id_of(name)?));
         let is_full = turn.is_full();
         if is_full {
             self.rests_until = now + TICK;
@@ -135,6 +137,16 @@ impl Seat {
             let is_gap = matches!(delivery, Delivery::Gap { .. });
             context.counters.count(if is_gap { Event::GapsSent } else { Event::DeliveriesSent });
             context.say(who, ServerMessage::Delivery(delivery));
+        }
+        if let Some((id, leave)) = turn.missing.and_then(|(channel, leave)| Some((id_of(&channel)?, leave))) {
+            match self.inquiry.filter(|&(asked_for, _)| asked_for == leave) {
+                None => self.inquiry = Some((leave, feeds.refresh(id))),
+                Some((_, needs)) if sources.round(id) < needs => {}
+                Some(_) => {
+                    self.listener.write_off(leave);
+                    return true;
+                }
+            }
         }
         if self.listener.needs(inbox).eq(self.channels.iter().map(|(name, _)| name)) {
             return is_full;

@@ -36,12 +36,14 @@ struct Source {
     key: Key,
     /// What the next edit applies to. Empty if the object does not exist.
     stored: Bytes,
+    /// That of the last update.
+    round: Round,
     view: Option<View>,
     listeners: BTreeSet<ConnectionId>,
 }
 
 enum View {
-    Inbox(InboxView, Round),
+    Inbox(InboxView),
     Channel(ChannelView),
 }
 
@@ -80,7 +82,8 @@ impl Sources {
     ) -> SubscriptionId {
         let subscribe = || feeds.subscribe(key.clone(), Lens::Stored, context.cells.layout().home(&key));
         let id = *self.ids.entry(key.clone()).or_insert_with(subscribe);
-        let new = || Source { key, stored: Bytes::new(), view: None, listeners: BTreeSet::new() };
+        let (stored, round, view, listeners) = Default::default();
+        let new = || Source { key, stored, round, view, listeners };
         self.all.entry(id).or_insert_with(new).listeners.insert(who);
         id
     }
@@ -101,8 +104,13 @@ impl Sources {
 
     /// The inbox, once it has come in the round `needs` or a later one.
     pub fn inbox(&self, id: SubscriptionId, needs: Round) -> Option<&InboxView> {
-        let View::Inbox(view, round) = self.all[&id].view.as_ref()? else { return None };
-        (*round >= needs).then_some(view)
+        let View::Inbox(view) = self.all[&id].view.as_ref()? else { return None };
+        (self.round(id) >= needs).then_some(view)
+    }
+
+    /// What it shows is no older than the orders of this round.
+    pub fn round(&self, id: SubscriptionId) -> Round {
+        self.all[&id].round
     }
 
     pub fn channel(&self, id: SubscriptionId) -> Option<&ChannelView> {
@@ -133,16 +141,18 @@ impl Source {
             Content::Failed(_) | Content::Moved(_) => return None,
         };
         if self.key.kind() == Inbox::KIND {
-            self.view =
-                Some(View::Inbox(Inbox::decode(&self.stored).and_then(InboxView::new).ok()?, update.round));
+            let inbox = Inbox::decode(&self.stored).and_then(InboxView::new).ok()?;
+            (self.view, self.round) = (Some(View::Inbox(inbox)), update.round);
             return Some(true);
         }
         let channel = Channel::decode(&self.stored).ok()?;
         // Joins and leaves are no news: an older version serves until there is a new message.
         if matches!(&self.view, Some(View::Channel(view)) if view.log.last() == channel.log.last()) {
-            return Some(false);
+            self.round = update.round;
+            // A listener may be waiting to hear again that it does not exist.
+            return Some(self.stored.is_empty());
         }
-        self.view = Some(View::Channel(ChannelView::new(channel).ok()?));
+        (self.view, self.round) = (Some(View::Channel(ChannelView::new(channel).ok()?)), update.round);
         Some(true)
     }
 }

@@ -3,7 +3,7 @@
 //! ```text
 //!   watch ──> the rules are asked ── allowed ──> in an audience ── unwatch, close, a failed view ──> gone
 //!                  │      ^                            │
-//!          refused v      └─── if they read objects ───┘
+//!          refused v      └─── if their say may lapse ─┘
 //!                 gone
 //! ```
 

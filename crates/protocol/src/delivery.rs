@@ -1,7 +1,7 @@
 //! What a listening client is sent, and the cursors that say how far it has got.
 //!
 //! An account has one *inbox*, with its direct messages, joins and leaves. The inbox and each channel
-//! number their entries from 1. Where a `channel` is optional, none means the inbox.
+//! number their entries in a row. Where a `channel` is optional, none means the inbox.
 
 use std::collections::BTreeMap;
 

@@ -124,6 +124,12 @@ impl Game {
         Game(self.0.on_leave(handler))
     }
 
+    /// Sets how long a channel outlives its last member, so that former members can fetch what they missed.
+    /// The default is a day, and `Duration::MAX` keeps channels for good.
+    pub fn keep_empty_channels(self, period: Duration) -> Game {
+        Game(self.0.keep_empty_channels(period))
+    }
+
     /// Sets how long a dropped player has to resume. The default is the node's `--session-ttl-ms`, an hour.
     pub fn grace_period(self, period: Duration) -> Game {
         Game(self.0.grace_period(period))

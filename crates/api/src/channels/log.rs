@@ -18,7 +18,7 @@ pub trait Entry: Serialize + DeserializeOwned {
     fn bytes(&self) -> usize;
 }
 
-/// Entries are numbered from 1, and a number is never used twice.
+/// Entries are numbered in a row, and a number is never used twice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Log<T> {
     /// The number of the last entry that is no longer kept.
@@ -71,7 +71,12 @@ impl<T: Entry> Log<T> {
     }
 
     pub(super) fn clear(&mut self) {
-        *self = Log { forgotten: self.last, last: self.last, ..Log::default() };
+        *self = Log::after(self.last);
+    }
+
+    /// An empty one, whose first entry will follow `last`.
+    pub(super) fn after(last: u64) -> Log<T> {
+        Log { forgotten: last, last, ..Log::default() }
     }
 }
 

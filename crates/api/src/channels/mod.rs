@@ -6,6 +6,7 @@
 
 mod log;
 mod stored;
+mod sweep;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -13,6 +14,7 @@ use smol_str::SmolStr;
 
 pub use self::log::{Entry, Log, Window};
 pub use self::stored::{Channel, Inbox, Membership, Notice, Roster};
+pub(crate) use self::sweep::SWEEP;
 use crate::{Name, Object, Ref, Result, Tx, WriteGuard, code, encoding, reject};
 
 /// The largest encoded message.
@@ -63,7 +65,10 @@ impl Tx<'_> {
             }
             old => old.map_or(0, |old| old.log.last()) + 1,
         };
-        let old = self.try_read(&channel)?.map_or_else(Channel::default, |old| Channel::clone(&old));
+        let old = match self.try_read(&channel)? {
+            Some(old) => Channel::clone(&old),
+            None => self.new_channel(name)?,
+        };
         let mut roster = old.roster()?;
         roster.insert(account, joined);
         let members = roster.encode();
@@ -74,7 +79,7 @@ impl Tx<'_> {
             ));
         }
         let (mut stored, mut inbox) = (self.write_or_create(&channel)?, self.write_or_create(&inbox)?);
-        stored.members = members;
+        *stored = Channel { members, ..old };
         let after = stored.log.last();
         inbox.channels.insert(name.into(), Membership { joined, after });
         inbox.log.push(Notice::Joined(name.into(), after))?;
@@ -92,7 +97,11 @@ impl Tx<'_> {
         let mut stored = self.write(&channel)?;
         let mut roster = stored.roster::<&str>()?;
         roster.remove(inbox.name());
-        stored.members = roster.encode();
+        let members = roster.encode();
+        if members.is_empty() {
+            self.note_emptied(name, &mut stored)?;
+        }
+        stored.members = members;
         let mut inbox = self.write(&inbox)?;
         inbox.channels.remove(name);
         inbox.log.push(Notice::Left(name.into(), membership, stored.log.last()))?;
@@ -128,11 +137,24 @@ impl Tx<'_> {
         Ok(inbox.channels.keys().map(SmolStr::to_string).collect())
     }
 
-    /// Frees the space of the messages that the channel keeps. Whoever has not had them gets a gap, so
-    /// schedule this for a while after the last one.
+    /// Frees the space of the messages that the channel keeps, and deletes it if it has no members. Whoever
+    /// has not had them gets a gap, so schedule this for a while after the last one.
     pub fn forget_messages(&self, channel: impl Name) -> Result<()> {
-        if let Some(mut channel) = self.try_write(channel_named(channel)?)? {
-            channel.log.clear();
+        let channel = channel_named(channel)?;
+        let Some(mut stored) = self.try_write(&channel)? else { return Ok(()) };
+        if stored.members.is_empty() {
+            drop(stored);
+            return self.delete_channel(&channel);
+        }
+        stored.log.clear();
+        Ok(())
+    }
+
+    /// Frees the space of what the account's inbox keeps. Its memberships go on, and if it has not had all,
+    /// it gets a gap.
+    pub fn forget_inbox(&self, account: impl Name) -> Result<()> {
+        if let Some(mut inbox) = self.try_write(inbox_of(account)?)? {
+            inbox.log.clear();
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 //!
 //! A membership is written in both, by one task. A gateway sees each object at its own pace, so each must
 //! be able to speak for itself: the channel, for who may hear its latest message, and the inbox, for where
-//! an ended membership stopped. Neither is ever deleted, or its numbers would be used again.
+//! an ended membership stopped. An inbox is never deleted, and a channel only as `sweep` does it.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +20,9 @@ pub struct Channel {
     pub members: Bytes,
     /// The messages.
     pub log: Log<Bytes>,
+    /// When it last lost its last member. Set while a timer is pending that may delete it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub emptied_ms: Option<u64>,
 }
 
 /// All that concerns one account.

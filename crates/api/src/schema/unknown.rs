@@ -93,9 +93,13 @@ impl Unknown {
     /// A task that has read a value and removes it is likely to be moving it, and cannot move all of it.
     #[cold]
     pub fn refuse_removal(&self, what: &dyn Display) -> Error {
+        would_lose(&format_args!("removing {what}"), self.example())
+    }
+
+    /// The name of one of the fields.
+    pub fn example(&self) -> &str {
         let own = self.fields.iter().filter_map(|(name, _)| name.as_str());
-        let loss = own.chain(self.frozen.iter().map(|frozen| &*frozen.loss)).next();
-        would_lose(&format_args!("removing {what}"), loss.unwrap_or_default())
+        own.chain(self.frozen.iter().map(|frozen| &*frozen.loss)).next().unwrap_or_default()
     }
 }
 

@@ -45,7 +45,7 @@ fn a_channel_keeps_a_window_and_never_uses_a_number_twice() {
     world.run(|tx| (0..5).try_for_each(|_| tx.send("a", &"x".repeat(16_000)))).unwrap();
     assert_eq!(window(&world), (1031, 1035));
     world.run(|tx| tx.leave("a", 1).and(tx.forget_messages("a"))).unwrap();
-    assert!(world.objects[&"@channel/a".into()].bytes().len() < 100);
+    assert!(!world.objects.contains_key(&"@channel/a".into()));
     world.run(|tx| tx.join("a", 1).map(drop)).unwrap();
     assert_eq!(stored::<Inbox>(&world, "1").channels["a"], Membership { joined: 3, after: 1035 });
 }
@@ -81,4 +81,11 @@ fn a_join_asks_for_the_inbox_and_the_channel_at_once() {
     world.elsewhere.extend(["@inbox/1".into(), "@channel/a".into()]);
     assert!(world.run(|tx| tx.join("a", 1).map(drop)).is_err());
     assert_eq!(world.asked.len(), 2);
+}
+
+#[test]
+fn a_channel_that_empties_again_and_again_has_one_timer() {
+    let mut world = World::new();
+    let mut visit = || world.run(|tx| tx.join("a", 1).and(tx.leave("a", 1)).map(drop)).unwrap().alarms.len();
+    assert_eq!([visit(), visit(), visit()], [1, 0, 0]);
 }

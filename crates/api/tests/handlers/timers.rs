@@ -101,3 +101,57 @@ fn a_task_that_could_never_run_is_refused_when_it_is_scheduled() {
         World::new().run_in(game(), |tx| tx.schedule_every(Duration::ZERO, pay(player(2), 1)).map(drop));
     assert_rejected(endless, "bad_arguments", "every 0 ms");
 }
+
+mod other_builds {
+    use unzoned_api::Handlers;
+    use unzoned_api::host::{Call, Origin, Rejection, Timer};
+    use unzoned_api::prelude::*;
+
+    use super::json;
+    use crate::world::{World, assert_rejected, call, pack};
+
+    #[derive(Serialize, Deserialize)]
+    struct Prize {
+        gold: u64,
+        gems: u64,
+    }
+
+    #[task]
+    fn award(_tx: &mut Tx, prize: Prize, times: u8) -> Result<(u64, u64, u8)> {
+        Ok((prize.gold, prize.gems, times))
+    }
+
+    fn fire(name: &str, args: serde_json::Value) -> Result<(u64, u64, u8), Rejection> {
+        let args = pack(&args);
+        let firing = Call { origin: Origin::Timer, ..call(name, &args) };
+        let effects = World::new().attempt(&Handlers::new().scheduled(award), firing)?;
+        Ok(rmp_serde::from_slice(&effects.reply).unwrap())
+    }
+
+    #[test]
+    fn what_has_been_added_to_a_pending_task_is_filled_in() {
+        assert_eq!(fire("award", json!({"prize": {"gold": 5}})), Ok((5, 0, 0)));
+    }
+
+    #[test]
+    fn a_pending_task_that_this_build_would_misread_is_outdated() {
+        let newer = json!({"prize": {"gold": 5, "gems": 1, "title": "Sir"}, "times": 1});
+        assert_rejected(fire("award", newer), "outdated", "`title`");
+        assert_rejected(fire("award", json!({"prize": {"gold": 5}, "to": 7})), "outdated", "`award`");
+        assert_rejected(fire("award", json!({"prize": {"coins": 5}})), "outdated", "`award`");
+        assert_rejected(fire("knight", json!({})), "outdated", "no such task");
+    }
+
+    #[test]
+    fn an_outdated_timer_is_put_off_for_a_day_and_no_other_at_all() {
+        let (name, args, caller, period_ms, first_try_ms) = Default::default();
+        let first = Timer { name, args, caller, due_ms: 0, period_ms, first_try_ms };
+        let outdated = Rejection::new("outdated", "");
+        let tries = std::iter::successors(Some(first.clone()), |it| it.put_off(&outdated, it.due_ms));
+        let seconds = Vec::from_iter(tries.map(|timer| timer.due_ms / 1000));
+        assert_eq!(seconds[..9], [0, 1, 2, 4, 8, 16, 32, 64, 124]);
+        assert_eq!(seconds.last(), Some(&(24 * 3600 + 4)));
+        assert_eq!(first.put_off(&Rejection::new("rejected", ""), 0), None);
+        assert_eq!(Timer { period_ms: Some(5), ..first }.put_off(&outdated, 0), None);
+    }
+}

@@ -91,6 +91,13 @@ fn fire(serving: &mut Serving, key: &Key, timer: Timer, now_ms: u64) -> Result<(
     let (origin, waited) = (Origin::Timer, turn.waited);
     let order = Order { name, args, caller, origin, now_ms, age: *age, anchor: key, id: None, waited };
     if let Err(rejection) = runner.run(cx, desk, order)?.answer {
+        if let Some(later) = timer.put_off(&rejection, now_ms) {
+            if timer.first_try_ms.is_none() {
+                tracing::warn!(task = %name, "a scheduled task is put off: {}", rejection.message);
+            }
+            rewind(serving, key, Some((later.due_ms, later.to_value())));
+            return Ok(());
+        }
         tracing::warn!(task = %name, code = %rejection.code, "a scheduled task was rejected: {}", rejection.message);
     }
     cx.counters.count(Event::TimersFired);

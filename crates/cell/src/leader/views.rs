@@ -1,7 +1,7 @@
 //! Runs the game's code for watchers: the rules that say who sees what, and the views. Neither changes anything.
 
 use smol_str::{SmolStr, format_smolstr};
-use unzoned_api::host::{Access, Call, Host, Logic, Missing, Origin, Rejection, Value, ViewId};
+use unzoned_api::host::{Access, Call, Host, Logic, Missing, Origin, Permit, Rejection, Value, ViewId};
 use unzoned_api::{Key, code};
 
 use super::Context;
@@ -34,8 +34,10 @@ pub(super) fn judge(
         return Err(attempt.touched);
     }
     cx.counters.count(Event::WatchersJudged);
-    Ok(match result.map(|effects| ViewId::from_reply(&effects.reply)) {
-        Ok(Some(view)) => Verdict::Allowed { view, may_lapse: attempt.touched.len() > 1 },
+    Ok(match result.map(|effects| Permit::from_reply(&effects.reply)) {
+        Ok(Some(Permit { view, is_fickle })) => {
+            Verdict::Allowed { view, may_lapse: is_fickle || attempt.touched.len() > 1 }
+        }
         Ok(None) => Verdict::Refused(Rejection::new(code::FORBIDDEN, "the game has named no view")),
         Err(rejection) => Verdict::Refused(rejection),
     })

@@ -131,6 +131,11 @@ fn is_in_debt(tx: &Tx, _: &Ref<Wallet>) -> Result<bool> {
     Ok(tx.try_read(Ref::<Wallet>::named(tx.caller()))?.is_some_and(|wallet| wallet.gold < 0))
 }
 
+/// A wallet that is named after a time is open until then.
+fn is_still_open(tx: &Tx, wallet: &Ref<Wallet>) -> Result<bool> {
+    Ok(wallet.name().parse().is_ok_and(|closes_ms: u64| tx.now_ms() < closes_ms))
+}
+
 fn found(tx: &mut Tx) -> Result<()> {
     change(tx, &Ref::<List>::named("foundings"), |list| list.entries.push(tx.now_ms()))
 }
@@ -152,6 +157,7 @@ fn main() -> ExitCode {
         .task(fill)
         .watch(anyone, |list: &List| list.entries.clone())
         .watch(anyone, |blob: &Blob| "a".repeat(blob.filling.len()))
+        .watch(is_still_open, |wallet| wallet.gold)
         .watch(is_in_debt, |wallet| wallet.gold)
         .on_new_world(found)
         .main()

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use unzoned_client::{Client, Error};
-use unzoned_e2e::{Cluster, within};
+use unzoned_e2e::{Cluster, until, within};
 
 use crate::{ARCHIVE, call, is_unavailable};
 
@@ -59,4 +59,20 @@ async fn a_world_goes_back_and_forth_between_builds_and_loses_no_field() {
     assert_outdated(&client, "show", "bob", "version 2").await;
     assert_outdated(&client, "earn", "bob", "version 2").await;
     assert_eq!(act(&client, "show", "ann").await, ann);
+}
+
+#[tokio::test]
+async fn a_timer_that_an_older_build_cannot_run_waits_for_the_newer_one() {
+    let cluster = Cluster::new(ARCHIVE);
+    let client = start_as(&cluster, "reworked").await;
+    let bob = json!({"pennies": 1, "sword": {"edge": 2, "rune": 7}, "title": "Sir"});
+    call::<()>(&client, "enlist", json!({"hero": "bob", "value": bob})).await;
+
+    let client = restart_as(&cluster, "wider").await;
+    act(&client, "earn_later", "bob").await;
+    let has_tried = |node| std::fs::read_to_string(cluster.log(node)).unwrap().contains("is put off");
+    until("the timer to be tried", async || ["n1", "n2", "n3"].into_iter().any(has_tried)).await;
+
+    let client = restart_as(&cluster, "reworked").await;
+    until("the timer to fire", async || act(&client, "show", "bob").await["pennies"] == 2).await;
 }

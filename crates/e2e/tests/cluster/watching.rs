@@ -88,3 +88,18 @@ async fn a_watcher_that_does_not_read_gets_the_latest_and_not_a_backlog() {
     }
     assert!(values < CHANGES * BLOBS / 2, "{values} values were kept for it");
 }
+
+#[tokio::test]
+async fn a_right_to_watch_that_depends_only_on_the_time_lapses() {
+    let cluster = cluster(&[]).await;
+    let guest = cluster.client(0, "bob").await;
+    let mut wallet = None;
+    // On a slow machine, the first wallet may have closed before the rule is asked.
+    until("a watch to begin", async || {
+        let closes_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() + 3000;
+        wallet.insert(guest.watch(&format!("wallet/{closes_ms}")).unwrap()).changed::<i64>().await.is_ok()
+    })
+    .await;
+    let end = within("the rule to be asked again", wallet.unwrap().changed::<i64>()).await;
+    assert!(matches!(end, Err(Error::WatchEnded(why)) if why.code == "forbidden"));
+}

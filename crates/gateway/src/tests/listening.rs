@@ -31,8 +31,8 @@ impl Host for Objects {
         Ok(self.0.get(key).cloned())
     }
 
-    fn mint(&mut self, _: &str) -> Key {
-        unreachable!("messages need no new names")
+    fn mint(&mut self, kind: &str) -> Key {
+        Key::minted(kind, unzoned_api::Slot(0), self.0.len())
     }
 }
 
@@ -49,7 +49,12 @@ impl Scene {
     fn commit(&mut self, task: impl FnOnce(&mut Tx) -> Result<()>) {
         let call = Call { name: "", args: &[], caller: "", origin: Origin::Operator, now_ms: 0, seed: 0 };
         let ((), effects) = Handlers::new().run_closure(&call, &mut self.objects, task).unwrap();
-        self.objects.0.extend(effects.writes.into_iter().map(|(key, value)| (key, value.unwrap())));
+        for (key, value) in effects.writes {
+            match value {
+                Some(value) => self.objects.0.insert(key, value),
+                None => self.objects.0.remove(&key),
+            };
+        }
     }
 
     /// Ann logs in, and listens without waiting.
@@ -171,6 +176,47 @@ fn a_leave_that_is_heard_of_first_waits_for_the_last_messages() {
     scene.commit(|tx| tx.send("a", "bye").and(tx.leave("a", "ann")).and(tx.send_to("ann", "gone")));
     assert_eq!(scene.publish("@inbox"), "");
     assert_eq!(scene.publish("@channel"), "a2, left a, 3");
+}
+
+/// Ann has had a stay in `b` with two messages, and that channel has been deleted.
+fn scene_with_a_deleted_channel() -> Scene {
+    let mut scene = Scene::new();
+    scene.commit(|tx| tx.join("b", "ann").and(tx.send("b", "one")).and(tx.send("b", "two")));
+    scene.commit(|tx| tx.leave("b", "ann").and(tx.forget_messages("b")));
+    scene
+}
+
+#[test]
+fn what_went_with_a_deleted_channel_is_a_gap() {
+    assert_eq!(scene_with_a_deleted_channel().listen(1, &[("b", 1)]), "gap to 2, left b");
+}
+
+#[test]
+fn an_old_cursor_gets_nothing_from_a_new_channel_of_the_same_name() {
+    let mut scene = scene_with_a_deleted_channel();
+    scene.commit(|tx| tx.join("b", "bob").and((0..3).try_for_each(|_| tx.send("b", "secret"))));
+    scene.commit(|tx| tx.join("b", "ann").and(tx.send("b", "hello")));
+    assert_eq!(scene.listen(1, &[("b", 1)]), "gap to 2, left b, joined b, b6");
+}
+
+#[test]
+fn old_news_that_a_channel_is_missing_makes_no_gap() {
+    let mut scene = Scene::new();
+    scene.commit(|tx| tx.join("b", "ann").map(drop));
+    assert_eq!(scene.listen(0, &[]), "joined b");
+    scene.commit(|tx| tx.leave("b", "ann").and(tx.forget_messages("b")));
+    assert_eq!(scene.publish("@channel"), "");
+    scene.commit(|tx| tx.join("b", "ann").and(tx.send("b", "hello")).and(tx.leave("b", "ann")).map(drop));
+    assert_eq!(scene.publish("@inbox"), "left b, joined b, b1, left b");
+}
+
+#[test]
+fn an_operator_does_not_share_the_inbox_of_the_player_of_the_same_name() {
+    let mut scene = Scene::new();
+    let operator = crate::identity("ann", true).unwrap().account;
+    scene.commit(|tx| tx.join("a", operator.as_str()).and(tx.send_to(operator.as_str(), "secret")));
+    assert_eq!(scene.listen(0, &[]), "");
+    assert!(crate::identity(&operator, false).is_err());
 }
 
 #[test]

@@ -81,7 +81,9 @@ impl Ear {
             let views =
                 BTreeMap::from_iter(self.listener.needs(&inbox).map(|name| (name.clone(), view(name))));
             let turn = self.listener.turn(&inbox, |name| views.get(name));
-            if turn.deliveries.is_empty() && self.listener.needs(&inbox).eq(views.keys()) {
+            if let Some((_, leave)) = turn.missing {
+                self.listener.write_off(leave);
+            } else if turn.deliveries.is_empty() && self.listener.needs(&inbox).eq(views.keys()) {
                 return deliveries;
             }
             deliveries.extend(turn.deliveries);

@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use unzoned_api::host::{Origin, Rejection, ViewId};
+use unzoned_api::host::{Origin, Permit, Rejection};
 use unzoned_api::{Leaving, Object, Ref, Task};
 
 use super::sessions::Session;
@@ -76,7 +76,7 @@ impl Player {
         let name = format!("watch {}", key.kind());
         let origin = Origin::Watcher { operator: self.session.operator };
         let rules = Order { origin, ..self.session.task(&name, key.as_str().as_bytes()) };
-        let view = ViewId::from_reply(&stage.look(rules)?).expect("the rules name a view");
+        let view = Permit::from_reply(&stage.look(rules)?).expect("the rules name a view").view;
         if !stage.state.shelf.objects.contains_key(key) {
             return Ok(None);
         }

@@ -107,12 +107,13 @@ impl Stage {
 
     /// As `run`, for a task whose answer goes to nobody.
     #[track_caller]
-    pub fn run_unheard(&mut self, order: Order<'_>) {
-        if let Err(rejection) = self.run(order) {
-            // The test runner shows this if the test fails.
-            eprintln!("`{}` was rejected, with nobody to tell: {rejection}", order.name);
-            self.state.unheard.push(Unheard { task: order.name.into(), at_ms: self.state.now_ms, rejection });
-        }
+    pub fn run_unheard(&mut self, order: Order<'_>) -> Option<Rejection> {
+        let rejection = self.run(order).err()?;
+        // The test runner shows this if the test fails.
+        eprintln!("`{}` was rejected, with nobody to tell: {rejection}", order.name);
+        let (task, at_ms) = (order.name.into(), self.state.now_ms);
+        self.state.unheard.push(Unheard { task, at_ms, rejection: rejection.clone() });
+        Some(rejection)
     }
 
     /// Runs a test's own closure. It draws no number from the world's luck, so looking changes no later result.
@@ -168,7 +169,11 @@ impl Stage {
     #[track_caller]
     fn fire(&mut self, key: Key, timer: Timer) {
         let Timer { name, args, caller, .. } = &timer;
-        self.run_unheard(Order { name, args, caller, origin: Origin::Timer });
+        let failure = self.run_unheard(Order { name, args, caller, origin: Origin::Timer });
+        if let Some(later) = failure.and_then(|why| timer.put_off(&why, self.state.now_ms)) {
+            self.state.shelf.write(key.clone(), Some(later.to_value()));
+            return self.state.set_alarm(key, later.due_ms);
+        }
         let cancelled_itself = self.state.shelf.objects.remove(&key).is_none();
         let due_ms = timer.period_ms.and_then(|period_ms| timer.due_ms.checked_add(period_ms));
         if let Some(due_ms) = due_ms.filter(|_| !cancelled_itself) {

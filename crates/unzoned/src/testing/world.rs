@@ -81,8 +81,10 @@ impl World {
     }
 
     /// Logs in an operator, who may also send the game's operator tasks. No hook runs for it.
-    pub fn operator(&self, account: impl Display) -> Player {
-        Player::log_in(self, account.to_string(), true).expect("only a hook refuses a login")
+    /// Its account is `operator#` and the name.
+    pub fn operator(&self, name: impl Display) -> Player {
+        let account = unzoned_api::host::operator_account(&name.to_string());
+        Player::log_in(self, account.into(), true).expect("only a hook refuses a login")
     }
 
     pub(super) fn share(&self) -> World {

@@ -76,3 +76,44 @@ fn a_gap_in_the_inbox_is_followed_by_the_joins_and_leaves_that_it_hid() {
     let heard = transcript(&mut ann).replace("inbox: spam, ", "");
     assert_eq!(heard, "inbox missed 2, left old, joined new, kept: one, new: two");
 }
+
+#[test]
+fn a_channel_is_deleted_a_day_after_it_last_had_a_member() {
+    use std::time::Duration;
+
+    use unzoned::testing::Delivery;
+
+    #[task]
+    fn visit(tx: &mut Tx) -> Result<()> {
+        tx.join("cave", tx.caller())?;
+        tx.send("cave", "echo")?;
+        tx.leave("cave", tx.caller()).map(drop)
+    }
+    let world = World::new(Game::new().task(visit));
+    let (mut prompt, mut late) = (world.listen("ann"), world.listen("ann"));
+    for _ in 0..2 {
+        world.player("ann").call(visit()).unwrap();
+        world.advance(Duration::from_hours(23));
+    }
+    assert_eq!(prompt.messages::<String>(), ["echo", "echo"]);
+    world.advance(Duration::from_hours(1));
+    assert_eq!(late.deliveries().iter().filter(|it| matches!(it, Delivery::Gap { .. })).count(), 2);
+    world.player("ann").call(visit()).unwrap();
+    assert_eq!(prompt.messages::<String>(), ["echo"]);
+}
+
+#[test]
+fn an_inbox_that_is_forgotten_leaves_a_gap_and_keeps_its_channels() {
+    use unzoned::testing::Delivery;
+
+    #[task]
+    fn tidy(tx: &mut Tx) -> Result<Vec<String>> {
+        tx.join("cave", "ann")?;
+        tx.forget_inbox("ann")?;
+        tx.channels_of("ann")
+    }
+    let world = World::new(Game::new().task(tidy));
+    let mut ear = world.listen("ann");
+    assert_eq!(world.player("ann").call(tidy()).unwrap(), ["cave"]);
+    assert!(matches!(ear.deliveries()[..], [Delivery::Gap { channel: None, .. }, Delivery::Joined { .. }]));
+}

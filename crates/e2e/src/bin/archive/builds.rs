@@ -19,12 +19,17 @@ macro_rules! tasks {
         }
 
         #[task]
+        fn earn_later(tx: &mut Tx, hero: Ref<Hero>) -> Result<()> {
+            tx.schedule(earn(hero)).map(drop)
+        }
+
+        #[task]
         fn sharpen(tx: &mut Tx, hero: Ref<Hero>) -> Result<()> {
             tx.write(hero).map(|mut hero| hero.sword.edge += 1)
         }
 
         pub fn add_to(game: Game) -> Game {
-            game.task(enlist).task(show).task(earn).task(sharpen)
+            game.task(enlist).task(show).task(earn).task(earn_later).task(sharpen)
         }
     };
 }

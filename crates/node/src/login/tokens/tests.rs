@@ -43,7 +43,7 @@ fn pair(algorithm: Algorithm) -> (EncodingKey, String) {
 #[test]
 fn only_a_claim_that_is_exactly_true_makes_an_operator() {
     let check = |op| tokens(Some(SECRET), None).check(&with_secret(SECRET, json!({"op": op}))).unwrap();
-    assert_eq!(check(json!(true)), Identity { account: "ann".into(), operator: true });
+    assert_eq!(check(json!(true)), Identity { account: "operator#ann".into(), operator: true });
     assert!([json!(null), json!(false), json!("true"), json!(1)].into_iter().all(|op| !check(op).operator));
 }
 
