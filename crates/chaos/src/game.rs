@@ -1,7 +1,7 @@
 //! The list-append game. It shares a world with Tidefall, so that both meet the same faults.
 
 use unzoned::prelude::*;
-use unzoned_check::messages::{Deed, Said};
+use unzoned_check::messages::Deed;
 use unzoned_check::{Key, Mark, Read, Reply};
 
 /// The code of a refusal that was asked for. Its message is the ends of the lists that it read, as JSON.
@@ -64,14 +64,7 @@ fn transact(tx: &mut Tx, mark: Mark, order: Order) -> Result<Reply> {
 /// Does the deeds, and appends its mark to the list of each channel and inbox that they concern.
 #[task]
 pub fn speak(tx: &mut Tx, mark: Mark, deeds: Vec<Deed>, refuse: bool) -> Result<()> {
-    for (place, deed) in deeds.iter().enumerate() {
-        match deed {
-            Deed::Join { channel, account } => _ = tx.join(channel, account)?,
-            Deed::Leave { channel, account } => _ = tx.leave(channel, account)?,
-            Deed::Send { channel, bytes } => tx.send(channel, &Said(mark, place).text(*bytes))?,
-            Deed::SendTo { account, bytes } => tx.send_to(account, &Said(mark, place).text(*bytes))?,
-        }
-    }
+    Deed::perform(tx, mark, &deeds)?;
     let order = Order { appends: Deed::lists(&deeds), refuse, ..Order::default() };
     transact(mark, order).run(tx).map(drop)
 }
@@ -87,5 +80,9 @@ pub fn list(key: &str) -> Ref<List> {
 
 /// All of Tidefall, and the lists.
 pub fn arena() -> Game {
-    tidefall::game().task(transact).task(speak).task(read_whole)
+    tidefall::game()
+        .task(transact)
+        .task(speak)
+        .task(read_whole)
+        .watch(unzoned::watch::anyone, |list: &List| list.marks.clone())
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use adya::{Opts, Valid, Workload};
 use anyhow::{Result, bail, ensure};
 use serde_json::{Value, json};
+use unzoned_cell::feed::TICK;
+use unzoned_check::watching::{self, Watch};
 use unzoned_check::{Answer, History, Task, busy, durability, minority, once, serializability, session};
 
 /// Fails with all that any checker has found.
@@ -22,6 +24,18 @@ pub fn judge(history: &History) -> Result<()> {
     let found: Vec<String> = found.chain(by_adya(history).err().map(|error| error.to_string())).collect();
     ensure!(found.is_empty(), "{}", found.join("\n"));
     Ok(())
+}
+
+/// `is_finished` if the history ends by reading every list.
+pub fn judge_watches(history: &History, watches: &[Watch], is_finished: bool) -> Result<()> {
+    // Nothing says when a value left its node, so only their number can be held against the tick.
+    watching::check(history, watches, 0)?;
+    for Watch { key, sent, sights } in watches {
+        let span = sights.last().map_or(0, |last| last.at - sent);
+        let most = 1 + u128::from(span) / TICK.as_micros();
+        ensure!(sights.len() as u128 <= most, "the watch of {key} had {} values in {span} µs", sights.len());
+    }
+    Ok(if is_finished { watching::check_lasting(history, watches) } else { Ok(()) }?)
 }
 
 /// Fails unless `adya` is sure that the history is strictly serializable.

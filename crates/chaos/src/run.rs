@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{ValueEnum, value_parser};
 use unzoned_check::Split;
 
-use crate::judge::{Census, judge};
+use crate::judge::{Census, judge, judge_watches};
 use crate::lists::{self, Crowd, Legacy};
 use crate::nemesis::{Fault, Nemesis};
 use crate::rig::{Rig, Shape, Tally};
@@ -44,6 +44,9 @@ pub struct Load {
     /// Players who join, leave, send and listen, 10 tasks a second each. 0 leaves them out
     #[arg(long, default_value_t = 12, value_parser = value_parser!(u16).range(0..=100))]
     pub talkers: u16,
+    /// Players who watch eight of the lists at a time. 0 leaves them out
+    #[arg(long, default_value_t = 6, value_parser = value_parser!(u16).range(0..=100))]
+    pub watchers: u16,
     /// Save every round's history, and not only one that fails
     #[arg(long)]
     pub keep: bool,
@@ -123,6 +126,7 @@ struct Run<'a> {
     sent_to_minorities: usize,
     /// The messages and the gaps that were delivered.
     talk: (usize, usize),
+    sights: usize,
     tidefall: Vec<tidefall::Outcome>,
     /// From the end of a round's faults to the end of its last read.
     longest_finish: Duration,
@@ -131,7 +135,7 @@ struct Run<'a> {
 impl<'a> Run<'a> {
     fn new(chaos: &'a Path, dir: &'a Path, urls: Vec<String>, load: &'a Load) -> Run<'a> {
         let (legacies, lists, resumes, sent_to_minorities, tidefall, longest_finish) = Default::default();
-        let talk = (0, 0);
+        let (talk, sights) = Default::default();
         Run {
             chaos,
             dir,
@@ -142,6 +146,7 @@ impl<'a> Run<'a> {
             resumes,
             sent_to_minorities,
             talk,
+            sights,
             tidefall,
             longest_finish,
         }
@@ -173,6 +178,7 @@ impl<'a> Run<'a> {
         let tidefall = if players > 0 { Some(tidefall::Round::start(plan, report).await?) } else { None };
         let mut lists = lists::Round::new(&self.urls);
         lists.play(self.load.crowd, seed);
+        lists.watch(self.load.watchers, seed);
         let talk = talk::Round::start(&self.urls, self.load.talkers, seed);
         say(format_args!("round {number} begins"));
 
@@ -187,10 +193,16 @@ impl<'a> Run<'a> {
         record.history.splits = splits;
         self.resumes += record.resumes;
         self.sent_to_minorities += record.sent_to_minorities();
-        let history = record.history;
-        let (verdict, history) = tokio::task::spawn_blocking(move || (judge(&history), history)).await?;
+        self.sights += record.sights();
+        let (lists::Record { history, watches, .. }, is_finished) = (record, progress.is_ok());
+        let verdict = move || {
+            let verdict = judge(&history).and_then(|()| judge_watches(&history, &watches, is_finished));
+            (verdict, history, watches)
+        };
+        let (verdict, history, watches) = tokio::task::spawn_blocking(verdict).await?;
         if self.load.keep || verdict.is_err() || progress.is_err() {
             save(&history, self.dir.join(format!("lists-{number}.json")))?;
+            save(&watches, self.dir.join(format!("watches-{number}.json")))?;
         }
         self.lists.add(&history);
         verdict.and(progress)?;
@@ -213,6 +225,7 @@ impl<'a> Run<'a> {
         let sum = |part: fn(&tidefall::Outcome) -> u64| self.tidefall.iter().map(part).sum::<u64>();
         println!("lists     {}; {} resumes", self.lists, self.resumes);
         println!("talk      {} messages and {} gaps were delivered", self.talk.0, self.talk.1);
+        println!("watches   {} values were checked", self.sights);
         if self.sent_to_minorities > 0 {
             println!("splits    {} new tasks were sent to a minority", self.sent_to_minorities);
         }

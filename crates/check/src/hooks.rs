@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Anomaly, Concern, Key};
+use crate::{Anomaly, Concern, Key, Micros};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
@@ -23,6 +23,10 @@ pub enum Event {
 #[derive(Clone, Debug, Default)]
 pub struct Seen {
     pub session: Key,
+    /// When it sent the `open` that made it.
+    pub asked_at: Micros,
+    /// When it first heard `logged_out` or `unknown_session`.
+    pub told_gone_at: Option<Micros>,
     /// On how many connections it heard `opened`.
     pub connections: usize,
     pub sent_logout: bool,
@@ -57,7 +61,27 @@ pub fn check(diary: &[(Key, Event)], seen: &[Seen], opens: usize) -> Result<Vec<
             Err(fault) => return Concern::Hooks.broken(format!("session {session} {fault}: {life:?}")),
         }
     }
-    Ok(staying)
+    check_ends(diary, seen).map(|()| staying)
+}
+
+/// A session that was said to have ended had left by then, and so before any that was opened later logged in.
+fn check_ends(diary: &[(Key, Event)], seen: &[Seen]) -> Result<(), Anomaly> {
+    let mut to_leave =
+        BTreeMap::from_iter(seen.iter().filter_map(|it| Some((&it.session, it.told_gone_at?))));
+    for (session, event) in diary {
+        if let Event::Logout | Event::Expiry = event {
+            to_leave.remove(session);
+        } else if *event == Event::Login
+            && let Some(new) = seen.iter().find(|it| it.session == *session)
+            && let Some((old, at)) = to_leave.iter().find(|&(_, &at)| at < new.asked_at)
+        {
+            return Concern::Hooks.broken(format!(
+                "session {old} was said to have ended at {at} µs, but had not left when {session} logged in"
+            ));
+        }
+    }
+    let Some(session) = to_leave.keys().next() else { return Ok(()) };
+    Concern::Hooks.broken(format!("session {session} was said to have ended, but has not left"))
 }
 
 fn check_order(life: &[Event]) -> Result<State, String> {
@@ -115,6 +139,20 @@ mod tests {
             &[Login, Drop, Expiry, Resume],
         ];
         lives.iter().for_each(|life| assert!(judge(life, Seen::default()).is_err(), "{life:?}"));
+    }
+
+    #[test]
+    fn a_session_that_is_said_to_have_ended_before_it_has_left_is_caught() {
+        let old = Seen { session: "a".into(), told_gone_at: Some(5), ..Seen::default() };
+        let diary =
+            [("a", Login), ("a", Drop), ("b", Login), ("a", Expiry)].map(|(name, it)| (name.into(), it));
+        let passes = |diary, asked_at| {
+            check(diary, &[old.clone(), Seen { session: "b".into(), asked_at, ..Seen::default() }], 2).is_ok()
+        };
+        assert_eq!(
+            [passes(&diary[..], 4), passes(&diary[..], 6), passes(&diary[..3], 4)],
+            [true, false, false]
+        );
     }
 
     #[test]

@@ -4,11 +4,13 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use crate::lists::Lists;
 use crate::{Anomaly, Concern, History, Key, Micros, Read};
 
 /// One `watch` on one connection, and what came of it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Watch {
     pub key: Key,
     /// When it was about to be sent.
@@ -17,7 +19,7 @@ pub struct Watch {
 }
 
 /// One `changed`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sight {
     pub node: u16,
     /// When it left the node.

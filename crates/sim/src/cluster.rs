@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tracing::info;
 use unzoned_api::host::Logic;
@@ -45,6 +46,8 @@ impl Cluster {
         }
         env.after(0, Happening::Control);
         let game = setup.hooks.into_iter().fold(game::handlers(), hooks::add_to);
+        let keeps_empty = setup.chatter.as_ref().and_then(|chatter| chatter.keeps_empty);
+        let game = game.keep_empty_channels(keeps_empty.map_or(Duration::MAX, Duration::from_micros));
         let (network, logic) = (Network::new(setup.weather), Arc::new(game));
         Cluster { env, setup, nodes, network, lines: Lines::default(), etcd, logic, leaders: BTreeMap::new() }
     }

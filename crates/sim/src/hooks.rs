@@ -11,7 +11,7 @@ use unzoned_check::{Answer, Key, Mark, Reply};
 use unzoned_protocol::{ClientMessage, ServerMessage};
 
 use crate::dice::Dice;
-use crate::env::{MS, SECOND};
+use crate::env::{MS, Micros, SECOND};
 use crate::lines::Up;
 use crate::player::Player;
 use crate::workload::{Order, account_of};
@@ -98,6 +98,8 @@ pub struct Visits {
     sessions: BTreeMap<usize, (usize, Seen)>,
     /// By account.
     opens: BTreeMap<usize, usize>,
+    /// By session.
+    last_opens: BTreeMap<usize, Micros>,
     signatures: Vec<Mark>,
     pages: BTreeMap<Mark, Vec<Line>>,
 }
@@ -109,9 +111,12 @@ impl Visits {
         Order::new(mark, sign(mark), &[])
     }
 
-    pub fn sent(&mut self, account: usize, session: usize, message: &ClientMessage) {
+    pub fn sent(&mut self, now: Micros, account: usize, session: usize, message: &ClientMessage) {
         match message {
-            ClientMessage::Open { .. } => *self.opens.entry(account).or_default() += 1,
+            ClientMessage::Open { .. } => {
+                *self.opens.entry(account).or_default() += 1;
+                self.last_opens.insert(session, now);
+            }
             ClientMessage::Logout => self.of(account, session).sent_logout = true,
             _ => {}
         }
@@ -121,7 +126,9 @@ impl Visits {
     pub fn heard(&mut self, account: usize, number: usize, message: &ServerMessage) {
         match message {
             ServerMessage::Opened { session, .. } => {
+                let asked_at = self.last_opens[&number];
                 let seen = self.of(account, number);
+                seen.asked_at = asked_at;
                 (seen.session, seen.connections) = (session.clone(), seen.connections + 1);
             }
             ServerMessage::LoggedOut => self.of(account, number).heard_logged_out = true,
@@ -199,6 +206,8 @@ impl World {
                 sessions.entry(turn.session as usize).and_modify(|(_, seen)| seen.tasks.push(turn.seq));
             }
         }
-        sessions.into_values().filter(|(owner, _)| *owner == account).map(|(_, seen)| seen).collect()
+        let told =
+            |seen: Seen| Seen { told_gone_at: self.record.farewells.told_gone_at(&seen.session), ..seen };
+        sessions.into_values().filter(|(owner, _)| *owner == account).map(|(_, seen)| told(seen)).collect()
     }
 }

@@ -167,7 +167,7 @@ impl Player {
         let (line, now) = (reach.lines.get(id), Duration::from_micros(reach.env.now));
         trace!(target: "sim::player", "session {} hears on line {id}: {signal:?}", line.session);
         if let Down::Message(message) = &signal {
-            reach.record.heard(reach.env, line, message);
+            reach.record.heard(reach.env, (id, line), message);
             reach.record.watches.heard(reach.env, (id, line), message);
         }
         if self.line != Some(id) {
@@ -209,12 +209,13 @@ impl Player {
                 }
                 Action::Disconnect => self.hang_up(reach),
                 Action::Send(message) => {
-                    reach.record.visits.sent(self.account, self.session, &message);
+                    reach.record.visits.sent(reach.env.now, self.account, self.session, &message);
                     if let ClientMessage::Task(task) = &message {
                         reach.record.sent(reach.env, self.session, task.seq);
                         self.last_sent = Some(task.clone());
                     }
                     let line = self.line.expect("the client sends only while it is connected");
+                    reach.record.farewells.sent(line, &message);
                     if let ClientMessage::Watch { key } = &message {
                         reach.record.watches.sent(reach.env.now, line, key);
                     }

@@ -4,10 +4,12 @@ use unzoned_api::code::PANICKED;
 use unzoned_check::{Answer, Heard, History, Key, Mark, Task, Turn};
 use unzoned_protocol::{Seq, ServerMessage, code};
 
+use crate::Setup;
 use crate::env::Env;
+use crate::farewells::Farewells;
 use crate::game::{GENESIS, MARK_STEP, PURSES, REFUSED, named};
 use crate::hooks::Visits;
-use crate::lines::Line;
+use crate::lines::{Line, LineId};
 use crate::talk::Transcripts;
 use crate::watching::Watches;
 use crate::workload::Order;
@@ -21,13 +23,14 @@ pub struct Record {
     /// The marks of the tasks that set timers.
     pub armed: Vec<Mark>,
     pub visits: Visits,
+    pub farewells: Farewells,
     last_mark: Mark,
     /// Whether anything in this run could make a session expire.
     expiry_is_possible: bool,
 }
 
 impl Record {
-    pub fn new(expiry_is_possible: bool) -> Record {
+    pub fn new(setup: &Setup) -> Record {
         let intends = (0..PURSES).map(|n| Key::from(named("purse", n).name())).collect();
         let history =
             History { tasks: vec![Task { mark: GENESIS, intends, ..Task::default() }], splits: vec![] };
@@ -37,9 +40,10 @@ impl Record {
             armed: Vec::new(),
             visits: Visits::default(),
             watches: Watches::default(),
-            transcripts: Transcripts::default(),
+            transcripts: Transcripts::new(setup),
+            farewells: Farewells::new(setup),
             last_mark: 0,
-            expiry_is_possible,
+            expiry_is_possible: setup.sessions_may_expire(),
         }
     }
 
@@ -81,8 +85,15 @@ impl Record {
         self.task(session, seq).sent.push(env.now);
     }
 
-    pub fn heard(&mut self, env: &mut Env, line: &Line, message: &ServerMessage) {
+    pub fn heard(&mut self, env: &mut Env, (id, line): (LineId, &Line), message: &ServerMessage) {
         let (session, node) = (line.session, line.node);
+        let began = match message {
+            ServerMessage::Committed { seq, .. } | ServerMessage::Rejected { seq, .. } => {
+                Some(self.task(session, *seq).began())
+            }
+            _ => None,
+        };
+        self.farewells.heard(env.now, (id, line), message, began);
         let (seq, answer) = match message {
             ServerMessage::Changed { .. } | ServerMessage::WatchEnded { .. } => return,
             ServerMessage::Opened { next, .. } => return self.check_next(line, *next),

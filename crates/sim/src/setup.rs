@@ -112,7 +112,11 @@ impl Setup {
                 dice.chance(0.2).then_some(unzoned_gateway::Rate { per_s, burst: per_s / 10 });
         }
         if seed / FIRST_SEED_WITH_TALK % 2 == 1 {
-            setup.chatter = Some(Chatter::draw(&mut Dice::new(seed.rotate_left(8)), setup.players.len()));
+            let dice = &mut Dice::new(seed.rotate_left(8));
+            let chatter = setup.chatter.insert(Chatter::draw(dice, setup.players.len()));
+            if seed >= crate::FIRST_SEED_WITH_SWEEPS {
+                chatter.add_sweeps(dice);
+            }
         }
         if seed / FIRST_SEED_WITH_WATCHERS % 2 == 1 {
             let watches = dice.pick(&[0.02, 0.1, 0.5]);
@@ -191,6 +195,11 @@ impl Setup {
             hooks: None,
             chatter: None,
         }
+    }
+
+    /// The least true time that has passed when the nodes' wall clocks say that `span` has.
+    pub(crate) fn at_least(&self, span: Micros) -> Micros {
+        if self.temper.has(Menace::Clock) { 0 } else { span.saturating_sub(SKEW + MS) }
     }
 
     /// Whether anything in this run could make a session expire.

@@ -5,15 +5,18 @@ use unzoned_check::messages::{self, Act, Deed, Listener, Push, Said, Talk};
 use unzoned_check::{Answer, Key, Mark, Read, Reply};
 use unzoned_client::{Cursors, Delivery, Since, decode_body};
 
-use crate::World;
 use crate::dice::Dice;
 use crate::env::{MS, Micros};
 use crate::game::{Ending, List, Witness};
 use crate::workload::{Order, account_of};
 use crate::world::PATIENCE;
+use crate::{Setup, World};
 
 /// In this many seeds from here on, players also talk and listen. So they do in every other such stretch.
 pub const FIRST_SEED_WITH_TALK: u64 = 250_000_000;
+
+/// In the seeds with talk from here on, a channel with no members is soon deleted. In the others, never.
+pub const FIRST_SEED_WITH_SWEEPS: u64 = 29 * FIRST_SEED_WITH_TALK;
 
 /// How a run's players talk.
 #[derive(Clone, Debug)]
@@ -26,6 +29,8 @@ pub struct Chatter {
     pub long: f64,
     /// The chance that a deed is a join or a leave.
     pub churn: f64,
+    /// How long a channel outlives its last member. `None` is for good.
+    pub keeps_empty: Option<Micros>,
 }
 
 impl Chatter {
@@ -36,7 +41,14 @@ impl Chatter {
             accounts: account_of(players - 1) + 1,
             long: dice.pick(&[0.0, 0.02, 0.3]),
             churn: dice.pick(&[0.05, 0.3, 0.7]),
+            keeps_empty: None,
         }
+    }
+
+    /// Few accounts, so that channels often lose their last member.
+    pub(crate) fn add_sweeps(&mut self, dice: &mut Dice) {
+        self.keeps_empty = Some(dice.pick(&[0, 0, 50, 500]) * MS);
+        self.accounts = self.accounts.min(dice.pick(&[1, 2]));
     }
 
     pub(crate) fn order(&self, dice: &mut Dice, mark: Mark) -> Order {
@@ -63,14 +75,7 @@ impl Chatter {
 #[task]
 pub fn speak(tx: &mut Tx, mark: Mark, deeds: Vec<Deed>, ending: Ending) -> Result<Reply> {
     let mut witness = Witness::new(tx, mark);
-    for (place, deed) in deeds.iter().enumerate() {
-        match deed {
-            Deed::Join { channel, account } => _ = tx.join(channel, account)?,
-            Deed::Leave { channel, account } => _ = tx.leave(channel, account)?,
-            Deed::Send { channel, bytes } => tx.send(channel, &Said(mark, place).text(*bytes))?,
-            Deed::SendTo { account, bytes } => tx.send_to(account, &Said(mark, place).text(*bytes))?,
-        }
-    }
+    Deed::perform(tx, mark, &deeds)?;
     Deed::lists(&deeds).iter().try_for_each(|list| witness.append(&Ref::named(list), |_| ()))?;
     witness.end(ending)
 }
@@ -83,10 +88,14 @@ pub fn read_whole(tx: &mut Tx, mark: Mark, lists: Vec<Ref<List>>) -> Result<Repl
 }
 
 /// What players have said, and what each of them has been sent.
-#[derive(Default)]
 pub struct Transcripts(Talk);
 
 impl Transcripts {
+    pub fn new(setup: &Setup) -> Transcripts {
+        let keeps_empty = setup.chatter.as_ref().and_then(|chatter| chatter.keeps_empty);
+        Transcripts(Talk { keeps_empty: keeps_empty.map(|kept| setup.at_least(kept)), ..Talk::default() })
+    }
+
     /// Where a player starts to listen. Players are added in the order of their numbers.
     pub fn add_listener(&mut self, player: usize) -> Since {
         let from_now = player % 3 == 1;

@@ -33,7 +33,7 @@ impl World {
     /// A world whose first nodes are about to start.
     pub fn new(setup: Setup) -> World {
         trace::enter(0, None);
-        let record = Record::new(setup.sessions_may_expire());
+        let record = Record::new(&setup);
         World {
             cluster: Cluster::new(setup),
             players: Vec::new(),

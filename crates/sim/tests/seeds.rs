@@ -33,6 +33,11 @@ fn the_first_seeds_with_talk_pass() {
 }
 
 #[test]
+fn the_first_seeds_that_delete_channels_pass() {
+    all_pass((unzoned_sim::FIRST_SEED_WITH_SWEEPS..).take(30));
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number"));

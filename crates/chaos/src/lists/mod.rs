@@ -7,6 +7,7 @@ mod legacy;
 mod orders;
 mod player;
 mod record;
+mod watcher;
 mod wire;
 
 use std::collections::BTreeSet;
@@ -24,6 +25,7 @@ pub use self::legacy::Legacy;
 use self::orders::Orders;
 use self::player::Player;
 pub use self::record::Record;
+use self::watcher::Watcher;
 use self::wire::Wire;
 use crate::game::Order;
 use crate::{until, within};
@@ -53,6 +55,7 @@ struct Table {
 pub struct Round {
     table: Arc<Table>,
     players: JoinSet<Result<()>>,
+    watchers: JoinSet<Result<Watcher>>,
 }
 
 impl Round {
@@ -60,7 +63,7 @@ impl Round {
         let name = format!("{:010x}", rand::random::<u64>() >> 24);
         let (orders, record) = (Mutex::new(Orders::new(&name)), Mutex::default());
         let table = Table { name, urls: urls.into(), orders, record, is_closed: AtomicBool::new(false) };
-        Round { table: Arc::new(table), players: JoinSet::new() }
+        Round { table: Arc::new(table), players: JoinSet::new(), watchers: JoinSet::new() }
     }
 
     /// Creates these lists, and makes them the cold ones that players use.
@@ -77,6 +80,20 @@ impl Round {
             let player = Player::new(&self.table, number.into(), SmallRng::from_rng(&mut rng));
             self.players.spawn(player.play(f64::from(crowd.list_rate) / f64::from(crowd.list_players)));
         }
+    }
+
+    pub fn watch(&mut self, watchers: u16, seed: u64) {
+        let mut rng = SmallRng::seed_from_u64(!seed);
+        for number in 0..watchers {
+            self.watchers
+                .spawn(Watcher::new(&self.table, number.into(), SmallRng::from_rng(&mut rng)).play());
+        }
+    }
+
+    /// Waits until watchers have been sent this many more values.
+    pub async fn is_seen(&self, sights: usize) -> Result<()> {
+        let goal = self.table.record.lock().sights() + sights;
+        until("values to reach watchers", async || self.table.record.lock().sights() >= goal).await
     }
 
     /// Waits until players have heard of this many more commits.
@@ -98,7 +115,7 @@ impl Round {
     }
 
     /// Ends the round, once the faults have stopped. Every task that is still wanted must get its answer,
-    /// and every node must commit a new one.
+    /// every node must commit a new one, and every watch must come to show the latest.
     pub async fn finish(&mut self) -> Result<()> {
         self.table.is_closed.store(true, Relaxed);
         while let Some(played) = within("the players' last answers", self.players.join_next()).await? {
@@ -109,7 +126,11 @@ impl Round {
                 Order { appends: vec![format!("{}.last", self.table.name).into()], ..Order::default() };
             self.insist(vec![order], Some(node)).await?;
         }
-        self.read_everything().await
+        self.read_everything().await?;
+        while let Some(watcher) = within("the watchers to stop", self.watchers.join_next()).await? {
+            watcher??.catch_up().await?;
+        }
+        Ok(())
     }
 
     /// Sends away any players who are left.

@@ -1,7 +1,10 @@
 //! Writes the history: each copy of a task just before it is sent, and each answer just after it arrives.
 
+use std::collections::HashMap;
+
 use anyhow::{Context, Result, bail, ensure};
-use unzoned_check::{Answer, Heard, History, Mark, Micros, Task, Turn};
+use unzoned_check::watching::{self, Sight, Watch};
+use unzoned_check::{Answer, Heard, History, Key, Mark, Micros, Read, Task, Turn};
 use unzoned_protocol::{Seq, ServerMessage, code};
 
 use crate::game::{Order, REFUSED};
@@ -21,6 +24,9 @@ pub struct Record {
     pub history: History,
     pub commits: usize,
     pub resumes: usize,
+    pub watches: Vec<Watch>,
+    /// By session and list: the place of its latest watch.
+    places: HashMap<(usize, Key), usize>,
     /// The marks of each session's tasks.
     sessions: Vec<Vec<Mark>>,
     /// When each task was first sent, and to which node.
@@ -56,6 +62,24 @@ impl Record {
         Ok(())
     }
 
+    pub fn watching(&mut self, line: Line, key: &str) {
+        self.places.insert((line.session, list_of(key)), self.watches.len());
+        self.watches.push(Watch { key: list_of(key), sent: now(), sights: Vec::new() });
+    }
+
+    /// What keeps the session's watch of the list from being up to date.
+    pub fn lag(&self, session: usize, list: &Key) -> Option<String> {
+        let Some(&place) = self.places.get(&(session, list.clone())) else {
+            return Some(format!("the watcher of {list} has not connected"));
+        };
+        watching::check_latest(&self.history, &self.watches[place]).err().map(|lag| lag.to_string())
+    }
+
+    /// How many values watchers were sent.
+    pub fn sights(&self) -> usize {
+        self.watches.iter().map(|watch| watch.sights.len()).sum()
+    }
+
     /// How many new tasks went to the smaller side of a split. These are what puts promise 5 to the test.
     pub fn sent_to_minorities(&self) -> usize {
         let is_cut_off = |&&(at, node): &&(Micros, u16)| {
@@ -70,7 +94,8 @@ impl Record {
         let (seq, answer) = match message {
             ServerMessage::Pong => bail!("a pong came with no ping"),
             ServerMessage::LoggedOut => bail!("a session was logged out unasked"),
-            ServerMessage::Changed { .. } | ServerMessage::WatchEnded { .. } => return Ok(()),
+            ServerMessage::Changed { key, value } => return self.saw(line, list_of(key), value.as_deref()),
+            ServerMessage::WatchEnded { key, message, .. } => bail!("the watch of {key} ended: {message}"),
             ServerMessage::Opened { next, .. } => return self.check_next(line, *next),
             ServerMessage::Delivery(_) => return Ok(()),
             ServerMessage::Busy { seq, .. } => (seq, Answer::Busy),
@@ -98,6 +123,18 @@ impl Record {
         Ok(())
     }
 
+    fn saw(&mut self, line: Line, key: Key, value: Option<&[u8]>) -> Result<()> {
+        let place = self
+            .places
+            .get(&(line.session, key.clone()))
+            .with_context(|| format!("nobody asked for {key}"))?;
+        let marks =
+            value.map_or(Ok(Vec::new()), rmp_serde::from_slice).context("a value is not the view's")?;
+        let (node, at, read) = (line.node as u16, now(), Read { key, skipped: 0, marks });
+        self.watches[*place].sights.push(Sight { node, left: at, at, read });
+        Ok(())
+    }
+
     /// `next` is past every task that was answered before the connection began, and past none that is unsent.
     fn check_next(&mut self, line: Line, next: Seq) -> Result<()> {
         let tasks = self.sessions[line.session].iter().map(|&mark| &self.history.tasks[mark as usize]);
@@ -119,4 +156,8 @@ impl Record {
         let mark = mark.with_context(|| format!("session {session} never had a task {seq}"))?;
         Ok(&mut self.history.tasks[*mark as usize])
     }
+}
+
+fn list_of(key: &str) -> Key {
+    key.trim_start_matches("list/").into()
 }

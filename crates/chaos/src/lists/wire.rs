@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::client::ClientRequestBuilder;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async_with_config};
-use unzoned_check::Mark;
+use unzoned_check::{Key, Mark};
 use unzoned_client::session::{Action, Session};
 use unzoned_client::{Call, Timeouts};
 use unzoned_protocol::{ClientMessage, Encoding};
@@ -64,6 +64,16 @@ impl Wire {
         self.session.submit(Call { id: id.as_deref().map(Into::into), ..call });
         self.unanswered.push_back(id);
         Ok(mark)
+    }
+
+    pub fn set_watched(&mut self, list: &Key, is_watched: bool) {
+        let key = format!("list/{list}");
+        if is_watched { self.session.watch(&key) } else { self.session.unwatch(&key) }
+    }
+
+    /// What keeps its watch of the list from being up to date.
+    pub fn lag(&self, list: &Key) -> Option<String> {
+        self.table.record.lock().lag(self.number, list)
     }
 
     /// Drops the connection, whatever is on its way.
@@ -136,6 +146,8 @@ impl Wire {
         let (socket, line) = self.connection.as_mut().expect("a session sends only while it is connected");
         if let ClientMessage::Task(task) = message {
             self.table.record.lock().sending(*line, task.seq)?;
+        } else if let ClientMessage::Watch { key } = message {
+            self.table.record.lock().watching(*line, key);
         }
         let frame = Message::binary(ENCODING.encode_client(message)?);
         if !matches!(timeout(SOCKET_TIMEOUT, socket.send(frame)).await, Ok(Ok(()))) {

@@ -9,6 +9,7 @@ mod messages;
 mod planted;
 mod random;
 mod rebuild;
+mod watching;
 
 use std::path::Path;
 

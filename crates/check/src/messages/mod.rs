@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use smol_str::{SmolStr, format_smolstr};
+use unzoned_api::Tx;
 
 use self::ear::Ear;
 use self::truth::Truth;
@@ -21,6 +22,8 @@ use crate::{Anomaly, Concern, Key, Mark, Micros, Read};
 pub struct Talk {
     pub acts: BTreeMap<Mark, Act>,
     pub listeners: Vec<Listener>,
+    /// If the game deletes a channel that has no members: how long it must at least have had none.
+    pub keeps_empty: Option<Micros>,
 }
 
 /// One task.
@@ -102,6 +105,16 @@ impl Talk {
 }
 
 impl Deed {
+    /// Does the deeds of the task with this mark.
+    pub fn perform(tx: &Tx, mark: Mark, deeds: &[Deed]) -> unzoned_api::Result<()> {
+        deeds.iter().enumerate().try_for_each(|(place, deed)| match deed {
+            Deed::Join { channel, account } => tx.join(channel, account).map(drop),
+            Deed::Leave { channel, account } => tx.leave(channel, account).map(drop),
+            Deed::Send { channel, bytes } => tx.send(channel, &Said(mark, place).text(*bytes)),
+            Deed::SendTo { account, bytes } => tx.send_to(account, &Said(mark, place).text(*bytes)),
+        })
+    }
+
     /// The lists that a task with these deeds must append its mark to, once each.
     pub fn lists<'a>(deeds: impl IntoIterator<Item = &'a Deed>) -> Vec<Key> {
         let lists = deeds.into_iter().flat_map(|deed| match deed {

@@ -27,6 +27,8 @@ pub(super) struct Truth<'a> {
 pub(super) struct Stream {
     entries: Vec<Entry>,
     window: usize,
+    /// For each time that it lost its last member: how many entries it had, and when it may first be deleted.
+    deletions: Vec<(u64, Micros)>,
 }
 
 pub(super) struct Entry {
@@ -50,12 +52,16 @@ impl<'a> Truth<'a> {
         let lists = lists.iter().map(|read| (&read.key, &read.marks[..])).collect();
         let mut truth = Truth { talk, lists, channels: BTreeMap::new(), counts: BTreeMap::new() };
         for name in Vec::from_iter(truth.lists.keys().copied()) {
-            let (mut members, mut entries) = (BTreeSet::new(), Vec::new());
+            let (mut members, mut entries, mut deletions) = (BTreeSet::new(), Vec::new(), Vec::new());
             for (entry, deed) in truth.deeds(name) {
                 let count = entries.len() as u64;
                 match deed {
                     Deed::Join { channel, account } if channel == name => _ = members.insert(account),
-                    Deed::Leave { channel, account } if channel == name => _ = members.remove(account),
+                    Deed::Leave { channel, account } if channel == name => {
+                        if members.remove(account) && members.is_empty() {
+                            deletions.extend(talk.keeps_empty.map(|kept| (count, entry.began + kept)));
+                        }
+                    }
                     Deed::Send { channel, .. } if channel == name && !members.is_empty() => {
                         entries.push(entry);
                         continue;
@@ -64,7 +70,7 @@ impl<'a> Truth<'a> {
                 }
                 truth.counts.insert(entry.said, count);
             }
-            truth.channels.insert(name, Stream { entries, window: CHANNEL_WINDOW });
+            truth.channels.insert(name, Stream { entries, window: CHANNEL_WINDOW, deletions });
         }
         truth
     }
@@ -117,7 +123,7 @@ impl<'a> Truth<'a> {
             }
             entries.push(entry);
         }
-        (Stream { entries, window: INBOX_WINDOW }, stays)
+        (Stream { entries, window: INBOX_WINDOW, deletions: Vec::new() }, stays)
     }
 
     /// Every deed of every task in the list, in order.
@@ -146,12 +152,13 @@ impl Stream {
         self.entries.get(number.checked_sub(1)? as usize)
     }
 
-    /// Whether the entry could have been pushed out of the window by then.
+    /// Whether the entry could have been pushed out of the window by then, or deleted with its channel.
     pub fn may_have_dropped(&self, number: u64, at: Micros) -> bool {
         let from = self.entries.iter().skip(number.saturating_sub(1) as usize);
         let since = Vec::from_iter(from.take_while(|entry| entry.began <= at).take(self.window + 1));
         let bytes =
             since.iter().filter_map(|entry| Some(entry.said.text(0).len().max(entry.bytes?) + HEADER_BYTES));
-        since.len() > self.window || bytes.sum::<usize>() > WINDOW_BYTES
+        let is_deleted = self.deletions.iter().any(|&(count, from)| number <= count && from <= at);
+        is_deleted || since.len() > self.window || bytes.sum::<usize>() > WINDOW_BYTES
     }
 }

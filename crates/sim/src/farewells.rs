@@ -1,0 +1,111 @@
+//! Judges each `logged_out` and `unknown_session` as it is heard: a session ends only when its client has asked
+//! for that, or when its grace period has run out.
+
+use std::collections::BTreeMap;
+
+use unzoned_check::Key;
+use unzoned_protocol::{ClientMessage, ServerMessage, code};
+
+use crate::Setup;
+use crate::env::Micros;
+use crate::lines::{Line, LineId};
+
+pub struct Farewells {
+    /// How long after it was last present a session may first expire.
+    grace: Micros,
+    calls: BTreeMap<LineId, Call>,
+    lives: BTreeMap<Key, Life>,
+}
+
+/// One connection, once it is known whose it is.
+struct Call {
+    session: Key,
+    sent_logout: bool,
+}
+
+#[derive(Default)]
+struct Life {
+    /// It has been present at some moment since this.
+    present_since: Micros,
+    sent_logout: bool,
+    told_gone_at: Option<Micros>,
+}
+
+impl Farewells {
+    pub fn new(setup: &Setup) -> Farewells {
+        // Without hooks it is counted from the session's last write, which a repeated answer does not show.
+        let grace = setup.hooks.and_then(|patience| patience.grace_period).unwrap_or_default();
+        let (calls, lives) = Default::default();
+        Farewells { grace: setup.at_least(grace.as_micros() as Micros), calls, lives }
+    }
+
+    pub fn sent(&mut self, line: LineId, message: &ClientMessage) {
+        match message {
+            ClientMessage::Resume { session, .. } => _ = self.attach(line, session),
+            ClientMessage::Logout => {
+                let call = self.calls.get_mut(&line).expect("only an open session logs out");
+                call.sent_logout = true;
+                self.lives.entry(call.session.clone()).or_default().sent_logout = true;
+            }
+            _ => {}
+        }
+    }
+
+    /// `began` is when the task was first sent, if this is its final answer. Panics on a failure.
+    pub fn heard(
+        &mut self,
+        now: Micros,
+        (id, line): (LineId, &Line),
+        message: &ServerMessage,
+        began: Option<Micros>,
+    ) {
+        let name = self.calls.get(&id).map(|call| call.session.clone());
+        match (message, name) {
+            (ServerMessage::Opened { session, .. }, _) => {
+                self.attach(id, session).was_present(session, line.dialled_at)
+            }
+            (ServerMessage::LoggedOut, name) => {
+                let call = self.calls.get(&id).filter(|call| call.sent_logout);
+                let call =
+                    call.unwrap_or_else(|| panic!("session {name:?} was logged out unasked, on line {id}"));
+                self.lives.entry(call.session.clone()).or_default().told_gone_at.get_or_insert(now);
+            }
+            (ServerMessage::Error { code, .. }, name) if code == code::UNKNOWN_SESSION => {
+                let name = name.unwrap_or_else(|| panic!("the `open` on line {id} got `unknown_session`"));
+                let life = self.lives.entry(name.clone()).or_default();
+                assert!(
+                    life.sent_logout || life.present_since + self.grace <= now,
+                    "session {name} was unknown at {now} µs, but was present after {} µs, and had {} µs of grace",
+                    life.present_since,
+                    self.grace
+                );
+                life.told_gone_at.get_or_insert(now);
+            }
+            (_, Some(name)) if let Some(began) = began => {
+                self.lives.entry(name.clone()).or_default().was_present(&name, began)
+            }
+            _ => {}
+        }
+    }
+
+    /// When any connection was first told that the session had ended.
+    pub fn told_gone_at(&self, session: &Key) -> Option<Micros> {
+        self.lives.get(session)?.told_gone_at
+    }
+
+    fn attach(&mut self, line: LineId, session: &Key) -> &mut Life {
+        self.calls.entry(line).or_insert_with(|| Call { session: session.clone(), sent_logout: false });
+        self.lives.entry(session.clone()).or_default()
+    }
+}
+
+impl Life {
+    fn was_present(&mut self, name: &Key, since: Micros) {
+        if let Some(gone_at) = self.told_gone_at.filter(|&gone_at| gone_at < since) {
+            panic!(
+                "session {name} was said to have ended at {gone_at} µs, but served what was sent at {since} µs"
+            );
+        }
+        self.present_since = self.present_since.max(since);
+    }
+}
