@@ -53,6 +53,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [19](19-placement-and-local-clusters.md) Placing replicas, and running a cluster on one machine
 - [27](27-relays-and-lost-maps.md) Relays round a cut link, and lost maps
 - [54](54-hooks.md) Hooks are steps of the session
+- [77](77-the-recorder-pulls.md) The recorder pulls, and nodes write nothing
 - [55](55-login.md) Strangers' arithmetic stays off the gateway's thread
 
 ## Evidence

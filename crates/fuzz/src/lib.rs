@@ -45,6 +45,7 @@ pub const TARGETS: &[Target] = &[
     Target { mutations: 2000, ..target("settings", files::settings) },
     // zstd's own buffers are not counted, and it limits them itself.
     Target { mutations: 2000, ..target("trace", files::trace) },
+    target("recording", targets::recording::batches),
 ];
 
 impl Target {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use unzoned_protocol::{Seq, ServerMessage, code};
+use unzoned_recording::Tape;
 
 use crate::cells::Cells;
 use crate::limiter::Limiter;
@@ -19,6 +20,8 @@ pub(crate) struct Context {
     pub load: Load,
     pub counters: Counters,
     pub clients: Vec<(ConnectionId, ToClient)>,
+    /// While traffic is being recorded.
+    pub tape: Option<Tape>,
 }
 
 /// What connections hold.

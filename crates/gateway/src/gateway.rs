@@ -12,6 +12,7 @@ use unzoned_cell::packet::LeaderNews;
 use unzoned_cell::request::{self, Outcome, Response};
 use unzoned_cell::{CellId, GatewayId, Layout, Now, Time};
 use unzoned_protocol::{ClientMessage, Malformed, Numbers, code};
+use unzoned_recording::Tape;
 
 use crate::cells::Cells;
 use crate::connection::Connection;
@@ -75,6 +76,7 @@ impl Gateway {
             load: Load::default(),
             counters: Counters::default(),
             clients: Vec::new(),
+            tape: None,
         };
         let (connections, due, alarms, flying, new_terms, is_cut_off) = Default::default();
         Gateway {
@@ -282,6 +284,11 @@ impl Gateway {
     /// The longest pause that `busy` now asks for. It is long while refusals are many.
     pub fn pause(&self) -> Duration {
         self.context.pause.length()
+    }
+
+    /// While there is a tape here, each task of a player that is admitted is noted on it.
+    pub fn tape(&mut self) -> &mut Option<Tape> {
+        &mut self.context.tape
     }
 
     pub fn counters(&self) -> &Counters {

@@ -3,10 +3,12 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
+use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_cell::request::{Seq, Task, Work};
 use unzoned_cell::{CellId, Now, Time};
 use unzoned_protocol::{Numbers, ServerMessage, code};
+use unzoned_recording::{Sent, Tape};
 
 use crate::context::Context;
 use crate::line::{Fate, Line, Standing};
@@ -31,7 +33,7 @@ impl Session {
     pub fn handle_task(
         &mut self,
         now: Now,
-        id: ConnectionId,
+        (id, account): (ConnectionId, &SmolStr),
         task: unzoned_protocol::Task,
         is_stalled: bool,
         context: &mut Context,
@@ -54,8 +56,22 @@ impl Session {
             Some(reason) => context.busy(id, seq, reason),
             None => {
                 context.counters.count(Event::TasksAdmitted);
-                self.line.admit(Task { seq, name, args, id: caller_id }, now.wall_us);
+                let task = Task { seq, name, args, id: caller_id };
+                if let Some(tape) = &mut context.tape {
+                    self.record(now.time, account, &task, tape);
+                }
+                self.line.admit(task, now.wall_us);
             }
+        }
+    }
+
+    /// An operator's tasks are not the game's traffic, and may well hold secrets.
+    #[cold]
+    fn record(&self, now: Time, account: &SmolStr, task: &Task, tape: &mut Tape) {
+        if self.pace.is_some() {
+            let Task { seq, name, args, id } = task.clone();
+            let (session, account) = (self.key.name().into(), account.clone());
+            tape.note(&Sent { at_us: now.0, session, seq, account, name, args, id });
         }
     }
 

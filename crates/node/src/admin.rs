@@ -66,6 +66,7 @@ pub fn routes(admin: Arc<Admin>) -> Router {
         .route("/status", get(async |State(admin): State<Arc<Admin>>| Json(admin.status())))
         .route("/metrics", get(metrics))
         .route("/census", get(census::serve))
+        .route("/record", crate::recording::routes())
         .fallback(async || (StatusCode::NOT_FOUND, "Try /healthz, /readyz, /status, /metrics or /census.\n"))
         .with_state(admin)
 }

@@ -18,6 +18,7 @@ pub struct Board {
     pub layout: Mutex<Option<Arc<Layout>>>,
     pub replicas: Mutex<BTreeMap<CellId, Status>>,
     pub gateways: Mutex<BTreeMap<u16, unzoned_gateway::Status>>,
+    pub spool: Mutex<unzoned_recording::Spool>,
 }
 
 impl Board {

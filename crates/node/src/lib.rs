@@ -24,6 +24,7 @@ mod node;
 mod peers;
 mod players;
 mod process;
+mod recording;
 mod replicas;
 mod router;
 mod runaway;
@@ -33,6 +34,7 @@ pub use admin::NodeStatus;
 pub use config::{NodeArgs, NodeConfig};
 pub use login::Signer;
 pub use node::run;
+pub use recording::Roster;
 pub use security::{AdminAccess, AdminClient, AdminError, Port, cluster_host};
 /// The allocator that a game's binary should install with `#[global_allocator]`.
 pub use tikv_jemallocator::Jemalloc as Allocator;

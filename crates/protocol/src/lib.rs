@@ -14,6 +14,7 @@ mod skim;
 pub use delivery::{Cursors, Delivery, MAX_CHANNELS};
 pub use encoding::{Encoding, Malformed};
 pub use message::{ClientMessage, Seq, ServerMessage, Task, code};
+pub use payload::write_json;
 pub use skim::Numbers;
 
 /// The largest frame that a client may send.

@@ -52,9 +52,9 @@ pub(crate) fn check(bytes: &[u8], max_depth: usize) -> Result<(), Malformed> {
     }
 }
 
-/// Appends the value as JSON. This cannot fail, since a task that has committed must be answered: what
+/// Appends MessagePack as JSON. This cannot fail, since a task that has committed must be answered: what
 /// JSON has no way to say is sent as its bytes.
-pub(crate) fn write_json(value: &[u8], json: &mut Vec<u8>) {
+pub fn write_json(value: &[u8], json: &mut Vec<u8>) {
     let start = json.len();
     let mut from = rmp_serde::Deserializer::from_read_ref(value);
     from.set_max_depth(MAX_JSON_DEPTH + 1);

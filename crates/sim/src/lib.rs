@@ -24,6 +24,7 @@ mod node;
 mod player;
 mod process;
 mod record;
+mod recording;
 mod setup;
 mod sweep;
 mod talk;

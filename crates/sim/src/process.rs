@@ -10,6 +10,7 @@ use unzoned_cell::packet::{Body, CellMessage, Packet};
 use unzoned_cell::{CellId, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Status};
 use unzoned_control::ClusterMap;
 use unzoned_gateway::{ConnectionId, DevTokens, Gateway, ToClient};
+use unzoned_recording::Spool;
 
 use crate::clock::Clock;
 use crate::disk::{Disk, Job, Latency, Progress};
@@ -71,6 +72,7 @@ pub struct Process {
     gateway: Option<Gateway>,
     gateway_due: Due,
     lines: BTreeSet<LineId>,
+    spool: Spool,
 }
 
 struct Hosted {
@@ -153,6 +155,12 @@ impl Process {
 
     pub fn lines(&self) -> impl Iterator<Item = LineId> {
         self.lines.iter().copied()
+    }
+
+    /// With all that the gateway has recorded.
+    pub fn spool(&mut self, now_us: u64) -> &mut Spool {
+        self.gateway.iter_mut().for_each(|gateway| self.spool.collect(now_us, 0, gateway.tape()));
+        &mut self.spool
     }
 
     pub fn handle(&mut self, around: &mut Around<'_>, input: Input) {

@@ -1,7 +1,11 @@
 //! Writes the history: every task that crosses a player's connection, and every answer.
 
+use std::collections::BTreeMap;
+
+use smol_str::SmolStr;
 use unzoned_api::code::PANICKED;
 use unzoned_check::{Answer, Heard, History, Key, Mark, Task, Turn};
+use unzoned_client::Call;
 use unzoned_protocol::{Seq, ServerMessage, code};
 
 use crate::Setup;
@@ -20,6 +24,10 @@ pub struct Record {
     pub transcripts: Transcripts,
     /// For each session, the place in the history of each of its tasks.
     sessions: Vec<Vec<usize>>,
+    /// Each session's tasks as they were sent, with its account.
+    pub calls: BTreeMap<(usize, Seq), (usize, Call)>,
+    /// The sessions, by the cluster's names for them.
+    pub names: BTreeMap<SmolStr, usize>,
     /// The marks of the tasks that set timers.
     pub armed: Vec<Mark>,
     pub visits: Visits,
@@ -37,6 +45,8 @@ impl Record {
         Record {
             history,
             sessions: Vec::new(),
+            calls: BTreeMap::new(),
+            names: BTreeMap::new(),
             armed: Vec::new(),
             visits: Visits::default(),
             watches: Watches::default(),
@@ -62,6 +72,7 @@ impl Record {
         self.transcripts.submitted(env.now, order);
         let tasks = &mut self.history.tasks;
         self.sessions[session].push(tasks.len());
+        self.calls.insert((session, self.sessions[session].len() as Seq), (account, order.call.clone()));
         tasks.push(Task {
             mark: order.mark,
             turn: Some(Turn { session: session as u64, seq: self.sessions[session].len() as u64 }),
@@ -96,7 +107,10 @@ impl Record {
         self.farewells.heard(env.now, (id, line), message, began);
         let (seq, answer) = match message {
             ServerMessage::Changed { .. } | ServerMessage::WatchEnded { .. } => return,
-            ServerMessage::Opened { next, .. } => return self.check_next(line, *next),
+            ServerMessage::Opened { session: name, next } => {
+                self.names.insert(name.clone(), session);
+                return self.check_next(line, *next);
+            }
             ServerMessage::Delivery(_) => return,
             ServerMessage::LoggedOut | ServerMessage::Pong => return,
             ServerMessage::Busy { seq, .. } => (seq, Answer::Busy),

@@ -83,6 +83,7 @@ impl World {
         }
         self.settle();
         self.check();
+        self.check_recording();
     }
 
     fn storm(&mut self) {

@@ -11,6 +11,7 @@ use crate::nemesis::Nemesis;
 use crate::player::{Player, Reach};
 use crate::process::Input;
 use crate::record::Record;
+use crate::recording::Recording;
 use crate::trap::Trap;
 use crate::workload::Order;
 use crate::{Coverage, Setup, trace};
@@ -25,6 +26,7 @@ pub struct World {
     pub cluster: Cluster,
     pub(crate) players: Vec<Player>,
     pub(crate) record: Record,
+    pub(crate) recording: Recording,
     pub(crate) nemesis: Nemesis,
     pub(crate) steps: u64,
 }
@@ -35,6 +37,7 @@ impl World {
         trace::enter(0, None);
         let record = Record::new(&setup);
         World {
+            recording: Recording::new(setup.seed),
             cluster: Cluster::new(setup),
             players: Vec::new(),
             record,
@@ -169,6 +172,7 @@ impl World {
             Happening::Strike(menace, node, lasts) => self.nemesis.strike(cluster, menace, node, lasts),
             Happening::Control => cluster.control(),
         }
+        self.recording.keep_up(&mut self.cluster);
         Trap::check(&mut self.cluster.env);
     }
 

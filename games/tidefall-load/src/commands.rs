@@ -105,8 +105,16 @@ fn prepare(world: &World, options: &Run) -> Result<Script> {
     let traffic = &options.traffic;
     let mut script = match &options.trace {
         Some(path) => {
-            let reader = trace::Reader::open(path)?;
-            let (size, end_us) = (reader.size, reader.validate()?.saturating_add(1));
+            let reader = trace::Reader::open_in(path, world.charter()?.map(|charter| charter.size))?;
+            let (size, (last_us, skipped)) = (reader.size, reader.validate()?);
+            if let Some(first) = skipped.first {
+                let lines = HumanCount(skipped.lines);
+                step(
+                    "skipping",
+                    &format!("{lines} recorded tasks that cannot be played. The first is {first:#}"),
+                );
+            }
+            let end_us = last_us.saturating_add(1);
             ensure!(
                 end_us > traffic.warm_up,
                 "the trace ends within the warm-up, so nothing would be timed; give a shorter --warm-up"

@@ -47,6 +47,7 @@ fn main() {
     answers(said);
     map();
     files();
+    save("recording", &unzoned_fuzz::targets::recording::seed());
 }
 
 fn save(target: &str, parts: &[impl AsRef<[u8]>]) {

@@ -4,4 +4,5 @@ pub mod cell;
 pub mod files;
 pub mod handlers;
 pub mod players;
+pub mod recording;
 pub mod store;

@@ -186,7 +186,9 @@ impl Connection {
             Phase::Open(session) if session.is_leaving => {
                 context.error(self.id, code::NOT_OPEN, "a task cannot follow `logout`; open a new session");
             }
-            Phase::Open(session) => session.handle_task(now, self.id, task, is_stalled, context),
+            Phase::Open(session) => {
+                session.handle_task(now, (self.id, &self.account), task, is_stalled, context)
+            }
             Phase::Opening { early, .. } => {
                 if early.len() < EARLY_TASKS && task.args.len() <= EARLY_TASK_BYTES {
                     early.push(task);

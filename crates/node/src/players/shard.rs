@@ -124,6 +124,10 @@ impl Shard {
                 self.to_read.append(&mut self.flooding);
                 tally.post(&self.router.board, self.gateway.counters().iter());
                 self.router.board.gateways.lock().insert(self.number, self.gateway.status());
+                // A gateway does not wait for a recording. Its tape keeps until the next time.
+                if let Some(mut spool) = self.router.board.spool.try_lock() {
+                    spool.collect(now.time.0, self.number, self.gateway.tape());
+                }
             }
             wake_at = [poll_at, self.rested_at()].into_iter().flatten().fold(post_at, Time::min);
             if self.connections.len() >= CROWD && !self.has_input(now.time) {

@@ -105,7 +105,8 @@ impl Caller {
         let verdict = self.port.guard.judge(method, path, request.headers(), lacks_tls);
         if verdict == Verdict::Welcome {
             self.known.set();
-            if !method.is_safe() {
+            // A recorder asks ten times a second, and its route logs the first.
+            if !method.is_safe() && (method.as_str(), path) != ("POST", "/record") {
                 info!("the admin port was asked by {} to {method} {path:.100}", self.address);
             }
         }

@@ -48,7 +48,7 @@ impl Call {
     }
 }
 
-fn argument(text: &str) -> Result<(String, Value), &'static str> {
+pub(super) fn argument(text: &str) -> Result<(String, Value), &'static str> {
     let (name, value) = text.split_once('=').ok_or("write each argument as NAME=VALUE, such as gold=5")?;
     Ok((name.into(), serde_json::from_str(value).unwrap_or_else(|_| value.into())))
 }

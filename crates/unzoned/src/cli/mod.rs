@@ -7,6 +7,7 @@ mod dev;
 mod folder;
 mod login;
 mod ports;
+mod record;
 mod status;
 mod token;
 mod types;
@@ -39,6 +40,8 @@ enum Command {
     Cluster(cluster::Command),
     /// Show how a cluster's nodes and cells are doing
     Status(status::Status),
+    /// Record what players send, as one trace from all nodes
+    Record(record::Record),
     /// Send one task as a player, and print its reply
     Call(call::Call),
     /// Watch an object as a player, and print it whenever it changes
@@ -55,6 +58,7 @@ pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
         Command::Node(node) => unzoned_node::run(node.0, logic),
         Command::Cluster(command) => command.run(),
         Command::Status(status) => status.run(),
+        Command::Record(record) => record.run(),
         Command::Call(call) => call.run(),
         Command::Watch(watch) => watch.run(),
         Command::Token(token) => token.run(),

@@ -67,8 +67,8 @@ impl Script {
         let end_us = self.timed_us().end;
         Ok(match self {
             Script::Scenario(plan) => Box::new(Generator::new(plan.clone())?.map(Ok)),
-            Script::Trace { path, .. } => Box::new(
-                trace::Reader::open(path)?
+            Script::Trace { path, size, .. } => Box::new(
+                trace::Reader::open_in(path, Some(*size))?
                     .take_while(move |next| !next.as_ref().is_ok_and(|a| a.due_us >= end_us)),
             ),
         })

@@ -165,3 +165,20 @@ fn a_bad_line_in_a_trace_is_named() {
         assert!(error.contains("line 3") && error.contains(problem), "{error}");
     }
 }
+
+#[test]
+fn a_recording_is_played_without_what_is_not_tidefalls_and_need_not_describe_its_world() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let lines = [
+        r#"{"recorded_at": 1800000000}"#,
+        r#"{"t": 1, "player": "ann", "task": "gather", "args": {}}"#,
+        r#"{"t": 2, "player": 90, "task": "fly", "args": {}}"#,
+        r#"{"t": 3, "player": 6, "task": "sail", "args": {"sector": 1, "x": 2, "y": 3, "chat": true}, "id": "k"}"#,
+    ];
+    std::fs::write(&file, lines.join("\n")).unwrap();
+    let reader = trace::Reader::open(file.path()).unwrap();
+    assert_eq!(reader.size, Size { players: 7, accounts: 28 });
+    let (last_us, skipped) = reader.validate().unwrap();
+    assert_eq!((last_us, skipped.lines), (3, 2));
+    assert_eq!(trace::Reader::open_in(file.path(), Some(SIZE)).unwrap().size, SIZE);
+}

@@ -1,0 +1,188 @@
+//! Nodes with clocks of their own, and a recorder, under virtual time.
+
+use bytes::Bytes;
+use unzoned_recording::{Hole, LEASE_US, Losses, Recorder, Sent, Spool, Tape};
+
+const MS: u64 = 1_000;
+const NAMES: [&str; 2] = ["a", "b"];
+
+#[derive(Default)]
+struct Node {
+    spool: Spool,
+    tape: Option<Tape>,
+    ahead_us: u64,
+    /// Asks reach it, but its answers are lost.
+    is_mute: bool,
+    is_deaf: bool,
+}
+
+struct Rig {
+    now_us: u64,
+    began_us: u64,
+    nodes: [Node; 2],
+    recorder: Recorder,
+    trace: Vec<Sent>,
+}
+
+fn sent(at_us: u64, session: &str, seq: u64, args: Bytes) -> Sent {
+    Sent { at_us, session: session.into(), seq, account: "7".into(), name: "hit".into(), args, id: None }
+}
+
+impl Rig {
+    fn new() -> Rig {
+        let nodes = [Node::default(), Node { ahead_us: 3_600_000 * MS, ..Node::default() }];
+        let mut rig = Rig { now_us: 0, began_us: 0, nodes, recorder: Recorder::new(1), trace: Vec::new() };
+        while rig.now_us == 0 || !rig.recorder.has_begun() {
+            rig.pass(100 * MS);
+        }
+        Rig { began_us: rig.now_us, ..rig }
+    }
+
+    fn admit_with(&mut self, node: usize, session: &str, seq: u64, args: Bytes) {
+        self.now_us += 1;
+        let Node { tape, ahead_us, .. } = &mut self.nodes[node];
+        tape.iter_mut()
+            .for_each(|tape| tape.note(&sent(self.now_us + *ahead_us, session, seq, args.clone())));
+    }
+
+    fn admit(&mut self, node: usize, session: &str, seq: u64) {
+        self.admit_with(node, session, seq, unzoned_protocol::NO_ARGS);
+    }
+
+    fn pass(&mut self, time_us: u64) {
+        for _ in 0..time_us / (100 * MS) {
+            self.now_us += 100 * MS;
+            for (node, name) in self.nodes.iter_mut().zip(NAMES) {
+                let (ask, shown_us) = (self.recorder.ask(self.now_us, name), self.now_us + node.ahead_us);
+                node.spool.collect(shown_us, 0, &mut node.tape);
+                let batch = (!node.is_deaf).then(|| node.spool.handle_ask(shown_us, ask, shown_us).unwrap());
+                if let Some(batch) = batch.filter(|_| !node.is_mute) {
+                    self.recorder.handle_batch(name, self.now_us..self.now_us, &batch()).unwrap();
+                }
+            }
+            self.trace.extend(std::iter::from_fn(|| self.recorder.poll(self.now_us)));
+        }
+    }
+
+    /// The trace, as each task's session and `seq`.
+    fn finish(mut self) -> (String, Losses) {
+        let end_us = self.now_us;
+        self.pass(3_000 * MS);
+        self.trace.extend(std::iter::from_fn(|| self.recorder.drain()));
+        assert!(self.trace.is_sorted_by_key(|sent| sent.at_us));
+        let tasks: Vec<_> = self.trace.iter().map(|sent| format!("{}{}", sent.session, sent.seq)).collect();
+        (tasks.join(" "), self.recorder.losses(self.began_us..end_us))
+    }
+}
+
+#[test]
+fn tasks_of_two_nodes_are_in_their_true_order_though_the_clocks_are_an_hour_apart() {
+    let mut rig = Rig::new();
+    for (node, session, seq) in [(1, "x", 1), (0, "y", 1), (1, "x", 2), (0, "y", 2)] {
+        rig.admit(node, session, seq);
+    }
+    assert_eq!(rig.finish(), ("x1 y1 x2 y2".into(), Losses::default()));
+}
+
+#[test]
+fn a_task_is_recorded_once_however_late_and_wherever_it_is_sent_again() {
+    let mut rig = Rig::new();
+    for node in [1, 0, 1] {
+        rig.admit(node, "x", 1);
+        rig.admit(node, "y", 1);
+    }
+    rig.pass(60_000 * MS);
+    rig.admit(0, "x", 1);
+    rig.admit(0, "x", 2);
+    assert_eq!(rig.finish(), ("x1 y1 x2".into(), Losses::default()));
+}
+
+#[test]
+fn a_session_keeps_its_order_when_times_contradict_it() {
+    let mut rig = Rig::new();
+    rig.admit(1, "x", 2);
+    rig.pass(300 * MS);
+    rig.admit(0, "y", 1);
+    rig.admit(0, "x", 1);
+    assert_eq!(rig.finish(), ("x1 x2 y1".into(), Losses::default()));
+}
+
+#[test]
+fn a_node_that_is_unheard_for_a_few_seconds_loses_nothing() {
+    let mut rig = Rig::new();
+    rig.nodes[0].is_mute = true;
+    rig.admit(0, "x", 1);
+    rig.admit(1, "x", 2);
+    rig.pass(LEASE_US / 2);
+    rig.nodes[0].is_mute = false;
+    assert_eq!(rig.finish(), ("x1 x2".into(), Losses::default()));
+}
+
+#[test]
+fn a_node_that_restarts_takes_part_again_and_what_it_lost_is_reported() {
+    let mut rig = Rig::new();
+    rig.admit(1, "x", 1);
+    rig.pass(100 * MS);
+    let heard_until_us = rig.now_us;
+    rig.admit(1, "x", 2);
+    rig.nodes[1] = Node::default();
+    rig.pass(200 * MS);
+    let during_us = heard_until_us..rig.now_us;
+    rig.admit(1, "x", 3);
+    let holes = vec![Hole { node: "b".into(), during_us }];
+    assert_eq!(rig.finish(), ("x1 x3".into(), Losses { holes, dropped: vec![], missing: 1 }));
+}
+
+#[test]
+fn a_node_that_is_no_longer_asked_stops_and_the_trace_goes_on_without_it() {
+    let mut rig = Rig::new();
+    rig.nodes[0].is_deaf = true;
+    rig.admit(1, "x", 1);
+    rig.pass(LEASE_US + 200 * MS);
+    assert!(rig.nodes[0].tape.is_none() && !rig.nodes[0].spool.is_recording());
+    assert_eq!(rig.trace.len(), 1);
+    let holes = vec![Hole { node: "a".into(), during_us: rig.began_us..rig.now_us }];
+    assert_eq!(rig.finish().1.holes, holes);
+}
+
+#[test]
+fn what_finds_no_room_is_dropped_and_counted_exactly() {
+    let (mut rig, args) = (Rig::new(), Bytes::from(vec![0; 200_000]));
+    rig.nodes[0].is_mute = true;
+    for seq in 1..=600 {
+        rig.admit_with(0, "x", seq, args.clone());
+        rig.pass(if seq % 30 == 0 { 100 * MS } else { 0 });
+    }
+    rig.nodes[0].is_mute = false;
+    let (trace, losses) = rig.finish();
+    let written = trace.split(' ').count() as u64;
+    assert!((300..360).contains(&written), "{written} tasks were kept");
+    assert_eq!((losses.dropped, losses.holes), (vec![("a".into(), 600 - written)], vec![]));
+}
+
+#[test]
+fn a_second_recording_is_refused_until_the_first_has_stopped() {
+    let Rig { now_us, nodes: [Node { mut spool, .. }, _], .. } = Rig::new();
+    let ask = Recorder::new(2).ask(0, "a");
+    spool.stop(2);
+    assert!(spool.handle_ask(now_us, ask, 9).is_err());
+    spool.stop(1);
+    assert!(spool.handle_ask(now_us, ask, 9).is_ok());
+}
+
+#[test]
+fn a_line_names_the_player_by_a_number_only_if_that_is_its_exact_name() {
+    let line = |account: &str, id: Option<&str>| {
+        let sent = sent(1500, "secret", 3, Bytes::from_static(b"\x81\xa2to\x4d"));
+        let mut line = Vec::new();
+        Sent { account: account.into(), id: id.map(Into::into), ..sent }.write_line(&mut line);
+        String::from_utf8(line).unwrap()
+    };
+    assert_eq!(line("17", None), "{\"t\":1500,\"player\":17,\"task\":\"hit\",\"args\":{\"to\":77}}\n");
+    for account in ["ann", "017", "+17", "9007199254740993"] {
+        assert!(line(account, None).contains(&format!("\"player\":\"{account}\"")));
+    }
+    assert!(
+        line("0", Some("a\"b")).ends_with("0,\"task\":\"hit\",\"args\":{\"to\":77},\"id\":\"a\\\"b\"}\n")
+    );
+}

@@ -1,0 +1,101 @@
+//! Every run's traffic is recorded, by the production recorder, and the trace is held against what the players
+//! really sent. It has dice of its own and puts nothing on the agenda, so it does not change the run.
+
+use std::collections::BTreeSet;
+
+use unzoned_cell::NodeId;
+use unzoned_recording::{Hole, Recorder, Sent};
+
+use crate::World;
+use crate::cluster::Cluster;
+use crate::dice::Dice;
+use crate::env::{MS, Micros, SECOND};
+
+const INTERVAL: Micros = 100 * MS;
+/// How far off the ends of a reported hole may be. Some machines' clocks run at four times the true pace.
+const SLACK: Micros = 400 * MS;
+
+pub struct Recording {
+    recorder: Recorder,
+    trace: Vec<Sent>,
+    dice: Dice,
+    due_at: Micros,
+    /// A node that is not heard until then, and whether the asks still reach it.
+    unheard: Option<(NodeId, Micros, bool)>,
+}
+
+impl Recording {
+    pub fn new(seed: u64) -> Recording {
+        let dice = Dice::new(!seed);
+        Recording { recorder: Recorder::new(1), trace: Vec::new(), dice, due_at: 0, unheard: None }
+    }
+
+    pub fn keep_up(&mut self, cluster: &mut Cluster) {
+        let now = cluster.env.now;
+        if now < self.due_at {
+            return;
+        }
+        self.due_at = now + INTERVAL;
+        self.unheard.take_if(|(_, until, _)| *until < now);
+        if self.unheard.is_none() && self.dice.chance(0.01) {
+            let until = now + self.dice.scale(INTERVAL..=20 * SECOND);
+            self.unheard = Some((self.dice.pick(&cluster.node_ids()), until, self.dice.chance(0.5)));
+        }
+        for node in &mut cluster.nodes {
+            let (id, shown_us) = (node.machine.id, node.machine.clock.read(now).time.0);
+            let ask = self.recorder.ask(now, &id.to_string());
+            let Some(spool) = node.vitals.running().map(|process| process.spool(shown_us)) else { continue };
+            let unheard = self.unheard.filter(|(unheard, ..)| *unheard == id);
+            if unheard.is_some_and(|(.., is_asked)| !is_asked) {
+                continue;
+            }
+            let batch = spool.handle_ask(shown_us, ask, self.dice.seed()).expect("there is one recorder");
+            if unheard.is_none() && !self.dice.chance(0.05) {
+                let exchange = now.saturating_sub(self.dice.scale(100..=50 * MS))..now;
+                self.recorder.handle_batch(&id.to_string(), exchange, &batch()).expect("a batch decodes");
+            }
+        }
+        self.trace.extend(std::iter::from_fn(|| self.recorder.poll(now)));
+    }
+}
+
+impl World {
+    /// The trace is sorted, and holds only what was sent, once, in each session's order. It holds every task
+    /// that was answered, unless a hole is reported at that node and time.
+    pub(crate) fn check_recording(&mut self) {
+        let (now, Recording { recorder, trace, .. }) = (self.now(), &mut self.recording);
+        trace.extend(std::iter::from_fn(|| recorder.drain()));
+        assert!(trace.is_sorted_by_key(|sent| sent.at_us), "the recording is not sorted");
+        let mut recorded = BTreeSet::new();
+        for sent in trace.iter() {
+            let (session, seq) = (self.record.names[&sent.session], sent.seq);
+            let (account, call) = &self.record.calls[&(session, seq)];
+            let is_true = (&sent.name, &sent.args, &sent.id) == (&call.name, &call.args, &call.id);
+            assert!(is_true && sent.account == account.to_string(), "{sent:?} was recorded, and never sent");
+            let is_in_order = recorded.range((session, seq)..(session + 1, 0)).next().is_none();
+            assert!(is_in_order, "task {seq} of session {session} was recorded twice, or out of order");
+            recorded.insert((session, seq));
+        }
+
+        let losses = recorder.losses(0..now);
+        let mut lost = 0;
+        for task in &self.record.history.tasks {
+            let (Some(turn), Some(heard)) = (task.turn, task.outcome()) else { continue };
+            if !recorded.contains(&(turn.session as usize, turn.seq)) {
+                let excuses = |Hole { node, during_us }: &Hole| {
+                    *node == NodeId(heard.node).to_string()
+                        && during_us.start <= heard.at + SLACK
+                        && task.sent[0] <= during_us.end + SLACK
+                };
+                assert!(
+                    losses.holes.iter().any(excuses),
+                    "the recording lacks {task}, and admits to {losses:?}"
+                );
+                lost += 1;
+            }
+        }
+        let counts =
+            [("sim_tasks_recorded", recorded.len() as u64), ("sim_tasks_lost_to_the_recording", lost)];
+        self.cluster.env.coverage.add(counts);
+    }
+}
