@@ -86,12 +86,13 @@ impl Source {
         tasks.iter_mut().for_each(|sent| sent.at_us = ours(sent.at_us));
         self.dropped = self.dropped.saturating_add(batch.dropped.saturating_sub(take.dropped));
         (take.next, take.dropped) = (batch.next, batch.dropped);
-        if let Some(covers_us) = batch.covers_us {
+        if let Some(until_us) = batch.until_us.map(ours) {
+            // The node's clock has no say in where a hole ends, since a wrong one could make it vanish.
             if !std::mem::replace(&mut take.has_begun, true) {
-                self.miss(self.until_us..ours(covers_us.start));
+                self.miss(self.until_us..exchange_us.end);
             }
-            if ours(covers_us.end) > self.until_us {
-                (self.until_us, self.advanced_at_us) = (ours(covers_us.end), exchange_us.end);
+            if until_us > self.until_us {
+                (self.until_us, self.advanced_at_us) = (until_us, exchange_us.end);
             }
         }
         Ok(tasks)

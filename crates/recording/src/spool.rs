@@ -4,7 +4,6 @@
 //! node that restarts takes part again by itself, and a recorder that dies leaves nothing running.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -31,8 +30,9 @@ pub struct Ask {
 pub(crate) struct Batch {
     pub take: u64,
     pub now_us: u64,
-    /// All that was admitted in this time is in this batch or an earlier one, or else counted as dropped.
-    pub covers_us: Option<Range<u64>>,
+    /// All that the take noted until then is in this batch or an earlier one, or else counted as dropped.
+    /// `None` until every gateway has a tape.
+    pub until_us: Option<u64>,
     /// In the whole take.
     pub dropped: u64,
     pub next: u64,
@@ -56,8 +56,6 @@ struct Take {
     id: u64,
     recording: u64,
     asked_at_us: u64,
-    /// When the last of the gateways began.
-    since_us: u64,
     chunks: VecDeque<Chunk>,
     /// The number of the first of them.
     first: u64,
@@ -83,9 +81,7 @@ impl Spool {
         let preceded_until_us = self.collected_until_us();
         let collected_at_us = self.gateways.entry(gateway).or_default();
         let Some(take) = &mut self.take else { return *tape = None };
-        if collected_at_us.replace(now_us).is_none() {
-            take.since_us = take.since_us.max(now_us);
-        }
+        *collected_at_us = Some(now_us);
         let Tape { bytes, tasks, dropped } = tape.replace(Tape::default()).unwrap_or_default();
         take.dropped += dropped;
         if take.bytes >= MAX_BYTES {
@@ -128,7 +124,7 @@ impl Spool {
         let batch = Batch {
             take: take.id,
             now_us,
-            covers_us: until_us.map(|until_us| take.since_us..until_us).filter(|it| !it.is_empty()),
+            until_us,
             dropped: take.dropped,
             next: take.first + chunks.len() as u64,
             chunks,
