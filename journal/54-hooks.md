@@ -37,3 +37,9 @@ always has. For the same reason a resume of a present session runs `on_drop` fir
 
 Seeds 1,000,000,000 to 1,000,002,999 passed, with 47,935 drops (7,098 of them by silence), 41,729 resumes, 56,057 logouts and 7,652
 refused logins. They found no bug. Without the raised epoch (`--plant task-after-drop`), 6 of 200 seeds fail.
+
+## Judging the end of a session
+
+At first the simulator excused every `unknown_session` in a game with hooks. Now it is held against the grace period. We tried that on a runtime that
+gave only half of the period, and none of 200 runs noticed: a client seldom comes back in the other half. So the hooks also note their times in the
+diary, which covers the sessions that nobody comes back to. Then 48 of 200 failed.

@@ -34,3 +34,8 @@ included, and compares what they print. Only the five lines that make the projec
 Following it by hand, in an empty folder and with no lock file, the first build took 1 min 39 s on 8 jobs without debug information
 (7.6 minutes of CPU, so expect about four minutes on two cores). A rebuild took 3 s, and `cluster up` 1 s. That run changed two things:
 the text had a real-looking process id that a reader could paste and kill, and `types` called the tutorial's objects `unknown`.
+
+## Following it
+
+Followed to the letter from an empty folder, with the Rust pasted by a script, the tutorial's commands took 75 s, of which the first build took 65 s.
+That was with eight jobs on a busy machine, without debug information, and with most crates already downloaded. Every answer was as printed.

@@ -23,7 +23,8 @@ pub const FIRST_SEED_WITH_HOOKS: u64 = 1_000_000_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Line {
-    Hook(Key, Event),
+    /// With the hook's own time, in milliseconds.
+    Hook(Key, Event, u64),
     Signed(Mark),
 }
 
@@ -69,7 +70,7 @@ fn note(tx: &Tx, session: &str, event: Event) -> Result<()> {
     }
     // Players' tasks move this one about.
     tx.try_read(game::named("few", 0))?;
-    write(tx, Line::Hook(session.into(), event))
+    write(tx, Line::Hook(session.into(), event, tx.now_ms()))
 }
 
 fn write(tx: &Tx, line: Line) -> Result<()> {
@@ -158,8 +159,9 @@ impl World {
                 break lines;
             }
         };
+        self.check_grace(&lines);
         let entry = |line| match line {
-            Line::Hook(session, event) => (session, event),
+            Line::Hook(session, event, _) => (session, event),
             Line::Signed(mark) => {
                 let turn = self.record.by_mark(mark).turn.expect("a player sent it");
                 let (_, seen) = &self.record.visits.sessions[&(turn.session as usize)];
@@ -167,6 +169,27 @@ impl World {
             }
         };
         lines.into_iter().map(entry).collect()
+    }
+
+    /// Every session that expired had its whole grace period, even if its client never came back to notice.
+    fn check_grace(&self, diary: &[Line]) {
+        let (setup, mut dropped_ms) = (&self.cluster.setup, BTreeMap::new());
+        let grace = setup.hooks.and_then(|patience| patience.grace_period).unwrap_or_default();
+        for line in diary {
+            match line {
+                Line::Hook(session, Event::Drop, at_ms) => _ = dropped_ms.insert(session, *at_ms),
+                Line::Hook(session, Event::Expiry, at_ms)
+                    if let Some(&since_ms) = dropped_ms.get(session) =>
+                {
+                    let waited_ms = at_ms.saturating_sub(since_ms);
+                    assert!(
+                        waited_ms * MS >= setup.at_least(grace.as_micros() as Micros),
+                        "session {session} expired {waited_ms} ms after it dropped, with {grace:?} of grace"
+                    );
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Sends every player away, and demands that each session has lived a proper life to its end.
