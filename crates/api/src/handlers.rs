@@ -21,6 +21,8 @@ type NewWorld = dyn Fn(&mut Tx<'_>) -> Result<()> + Send + Sync;
 /// Registering a name twice panics, so the mistake stops the game's first start.
 #[derive(Default)]
 pub struct Handlers {
+    /// The crate of the first task.
+    game: &'static str,
     tasks: BTreeMap<&'static str, Registered>,
     new_world: Option<Box<NewWorld>>,
     messages: Vec<Shape>,
@@ -158,6 +160,9 @@ impl Handlers {
 
     #[track_caller]
     fn register<T: Task>(mut self, audience: Audience) -> Handlers {
+        if self.game.is_empty() {
+            self.game = std::any::type_name::<T>().split("::").next().unwrap_or_default();
+        }
         let registered = Registered {
             audience,
             task: TypeId::of::<T>(),
@@ -252,6 +257,10 @@ impl Logic for Handlers {
             }
             rejection
         })
+    }
+
+    fn game(&self) -> &str {
+        self.game
     }
 
     fn patience(&self) -> Option<Patience> {

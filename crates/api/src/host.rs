@@ -45,6 +45,11 @@ pub trait Logic: Send + Sync {
 
     /// `None` if the game does not care when players come and go. Then no [`Hook`] is run.
     fn patience(&self) -> Option<Patience>;
+
+    /// Tells this game from others, and stays the same from build to build. Empty if there is no telling.
+    fn game(&self) -> &str {
+        ""
+    }
 }
 
 /// A cell, as an attempt sees it.

@@ -35,3 +35,7 @@ pub use replica::{Output, Replica};
 pub use routes::Routes;
 pub use stats::{Counters, Counts, Event};
 pub use status::{Role, Status};
+
+/// Of all that is stored: a cell's entries, books and sessions, and the cluster map. Raise it with every change
+/// to those, since data that does not decode is taken for damage. `docs/upgrading.md` has the steps.
+pub const FORMAT: u8 = 4;

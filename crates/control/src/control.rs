@@ -8,14 +8,14 @@ use tokio::task::JoinSet;
 use unzoned_cell::NodeId;
 
 use crate::memory::Memory;
-use crate::{ClusterId, ClusterMap, ControlError, Policy, Profile, Report, embedded, etcd};
+use crate::{ClusterId, ClusterMap, ControlError, Credentials, Policy, Profile, Report, embedded, etcd};
 
 /// Where the cluster map is kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Backend {
     /// In the node's own folder. The cluster is this one node.
     Embedded,
-    /// In etcd, under keys that start with `prefix`. Endpoints look like `http://10.0.0.1:2379`.
+    /// In etcd, under keys that start with `prefix`. Endpoints look like `https://10.0.0.1:2379`.
     Etcd { endpoints: Vec<String>, prefix: String },
 }
 
@@ -29,6 +29,8 @@ pub struct Settings {
     pub owner: Option<Owner>,
     pub backend: Backend,
     pub policy: Policy,
+    /// `None` for a node without TLS. What it says replaces the profile's `trust`.
+    pub credentials: Option<watch::Receiver<Credentials>>,
 }
 
 #[derive(Clone, Debug)]

@@ -23,6 +23,8 @@ pub(crate) async fn run(
         while let Some(next) = planner.plan(Time(0), &map, &health) {
             map = next;
         }
+        // One file holds both the format and the word that it is saved.
+        map.settle(id, settings.profile.build.formats.newest);
         if saved_version.replace(map.version) != Some(map.version) {
             let memory = Memory::new(settings, id, map.clone());
             memory.save(&settings.dir).await?;

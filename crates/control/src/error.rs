@@ -41,7 +41,13 @@ pub enum ControlError {
     )]
     OtherId { dir: PathBuf },
 
-    #[error("{0:?} is not an etcd address. Write it like http://10.0.0.1:2379")]
+    #[error("this build cannot run {what}: {why}")]
+    Incompatible { what: String, why: String },
+
+    #[error("this node may not join the cluster: {0}")]
+    Unwelcome(String),
+
+    #[error("{0:?} is not an etcd address. Write it like https://10.0.0.1:2379")]
     EtcdAddress(String),
 
     #[error(

@@ -4,6 +4,7 @@
 //! node at a time also runs the [`Planner`], which has no I/O and so runs in the simulator too.
 //! No task ever waits for any of this.
 
+mod admission;
 mod control;
 mod embedded;
 mod error;
@@ -17,10 +18,13 @@ mod memory;
 mod placement;
 mod planner;
 mod report;
+mod versions;
 
+pub use admission::{Credentials, Trust};
 pub use control::{Backend, Control, Owner, Settings};
 pub use error::ControlError;
 pub use map::{ClusterId, ClusterMap, Member, Profile};
 pub use memory::has_joined;
 pub use planner::{Planner, Policy};
 pub use report::{Health, LedCell, Report};
+pub use versions::{Build, FORMATS, Span, Standing, Terms, Unknown, WIRE};

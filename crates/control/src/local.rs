@@ -7,6 +7,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ControlError, files};
 
+/// Of `cluster.json`. Raise it if an older command would do harm by ignoring or dropping a new field.
+const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Stamped<T> {
+    #[serde(default)]
+    format: u32,
+    #[serde(flatten)]
+    file: T,
+}
+
 /// `cluster.json`, as kept by `cluster up` and `dev`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterFile {
@@ -45,12 +56,21 @@ impl ClusterFile {
 
     /// `None` if the folder holds no cluster.
     pub fn load(dir: &Path) -> Result<Option<ClusterFile>, ControlError> {
-        files::read(&ClusterFile::path(dir))
+        let path = ClusterFile::path(dir);
+        if let Some(format) = files::read::<Stamped<()>>(&path)?.map(|it| it.format).filter(|&it| it > FORMAT)
+        {
+            let why = format!("its format is {format}, and this build reads {FORMAT}. Use the newer build");
+            return Err(ControlError::Incompatible {
+                what: format!("the cluster of {}", path.display()),
+                why,
+            });
+        }
+        files::read(&path)
     }
 
     /// Replaces the file in one step, so a reader never sees half of it.
     pub fn save(&self, dir: &Path) -> Result<(), ControlError> {
-        files::write(&ClusterFile::path(dir), self)
+        files::write(&ClusterFile::path(dir), &Stamped { format: FORMAT, file: self })
     }
 }
 
@@ -75,6 +95,23 @@ impl SecretsFolder {
 
     pub fn admin_token(&self) -> PathBuf {
         self.0.join("admin.token")
+    }
+
+    pub fn metrics_token(&self) -> PathBuf {
+        self.0.join("metrics.token")
+    }
+
+    /// For `--token-secret-file`.
+    pub fn login_secret(&self) -> PathBuf {
+        self.0.join("login.secret")
+    }
+
+    pub fn certificate(&self, name: &str) -> PathBuf {
+        self.0.join(format!("{name}.pem"))
+    }
+
+    pub fn key(&self, name: &str) -> PathBuf {
+        self.0.join(format!("{name}.key"))
     }
 }
 
@@ -137,6 +174,15 @@ mod tests {
         let addresses: Addresses = "ws://a:1,wss://b:1/play, http://a:2/,b:2".parse().unwrap();
         assert_eq!(addresses.play, ["ws://a:1/play", "wss://b:1/play"]);
         assert_eq!(addresses.admin, ["http://a:2", "http://b:2"]);
+    }
+
+    #[test]
+    fn a_file_of_a_newer_command_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        ClusterFile::default().save(dir.path()).unwrap();
+        assert_eq!(ClusterFile::load(dir.path()).unwrap(), Some(ClusterFile::default()));
+        std::fs::write(ClusterFile::path(dir.path()), r#"{"format": 2, "nodes": 7}"#).unwrap();
+        assert!(matches!(ClusterFile::load(dir.path()), Err(ControlError::Incompatible { .. })));
     }
 
     #[test]

@@ -5,6 +5,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use unzoned_cell::{Layout, NodeId};
 
+use crate::{Build, FORMATS, Standing, Terms, Trust, Unknown};
+
 /// Tells one world from another, so that their nodes and folders never mix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
@@ -28,6 +30,12 @@ pub struct Profile {
     pub play: String,
     /// Where operators reach it, as `host:port`.
     pub admin: String,
+    #[serde(default)]
+    pub build: Build,
+    #[serde(default)]
+    pub trust: Trust,
+    #[serde(flatten)]
+    pub unknown: Unknown,
 }
 
 /// A node that has registered. It stays in the map while it is away.
@@ -35,12 +43,16 @@ pub struct Profile {
 pub struct Member {
     pub id: NodeId,
     pub profile: Profile,
+    #[serde(flatten)]
+    pub standing: Standing,
 }
 
 /// The nodes, and the planner's wish for each cell.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub cluster: ClusterId,
+    #[serde(flatten)]
+    pub terms: Terms,
     /// Rises with every change.
     pub version: u64,
     /// How many replicas each cell has. 0 until the world is founded.
@@ -56,7 +68,16 @@ pub struct ClusterMap {
 impl ClusterMap {
     /// A cluster with no nodes and no world yet.
     pub fn new(cluster: ClusterId) -> ClusterMap {
-        ClusterMap { cluster, version: 0, replicas: 0, nodes: Vec::new(), cells: Vec::new(), opened: false }
+        let terms = Terms::new(FORMATS.oldest);
+        ClusterMap {
+            cluster,
+            terms,
+            version: 0,
+            replicas: 0,
+            nodes: Vec::new(),
+            cells: Vec::new(),
+            opened: false,
+        }
     }
 
     /// Whether the cells have been placed.
@@ -88,7 +109,9 @@ impl ClusterMap {
             return member.id;
         }
         let id = self.new_id(&profile.name);
-        self.nodes.insert(self.nodes.partition_point(|member| member.id < id), Member { id, profile });
+        let standing = Standing { saved_format: self.terms.format, ..Standing::default() };
+        self.nodes
+            .insert(self.nodes.partition_point(|member| member.id < id), Member { id, profile, standing });
         self.version += 1;
         id
     }

@@ -13,7 +13,7 @@ use serde_json::Value;
 use tracing::warn;
 use unzoned_cell::NodeId;
 
-use crate::{Backend, ClusterMap, ControlError, Settings, files};
+use crate::{Backend, Build, ClusterMap, ControlError, Settings, Terms, files};
 
 const CHECKSUM: &str = "checksum";
 const ASIDE: &str = "damaged";
@@ -35,7 +35,7 @@ impl Memory {
         if let Some(owner) = settings.owner.as_ref().filter(|owner| owner.name != settings.profile.name) {
             return Err(ControlError::OtherNode { dir, owner: owner.name.clone() });
         }
-        let memory = match read(&path) {
+        let memory = match read(&path, &settings.profile.build) {
             Ok(Some(memory)) => memory,
             Ok(None) if is_only_copy && settings.owner.is_some() => return Err(ControlError::NoMap { path }),
             Ok(None) => return Ok(None),
@@ -77,11 +77,18 @@ pub fn has_joined(dir: &Path) -> bool {
     path(dir).exists() || path(dir).with_extension(ASIDE).exists()
 }
 
-fn read(path: &Path) -> Result<Option<Memory>, ControlError> {
+fn read(path: &Path, build: &Build) -> Result<Option<Memory>, ControlError> {
     let Some(mut memory) = files::read::<Value>(path)? else { return Ok(None) };
     let parsed = match memory.as_object_mut().and_then(|fields| fields.remove(CHECKSUM)) {
         Some(sum) if sum != checksum(&mut memory) => Err(serde::de::Error::custom("its checksum is wrong")),
-        _ => serde_json::from_value(memory),
+        _ => {
+            // First, since a map in another format may not parse, and must not be taken for a damaged one.
+            if let Ok(terms) = Terms::deserialize(&memory["map"]) {
+                let what = format!("the world in {}", path.parent().unwrap_or(path).display());
+                terms.admit(build).map_err(|why| ControlError::Incompatible { what, why })?;
+            }
+            serde_json::from_value(memory)
+        }
     };
     parsed.map(Some).map_err(|cause| ControlError::Damaged { path: path.into(), cause })
 }
@@ -108,7 +115,14 @@ mod tests {
         let mut map = ClusterMap::new(ClusterId(u64::MAX));
         let id = map.register(profile.clone());
         let owner = Some(Owner { cluster: map.cluster, name: profile.name.clone() });
-        let settings = Settings { profile, dir: dir.into(), owner, backend, policy: Policy::default() };
+        let settings = Settings {
+            profile,
+            dir: dir.into(),
+            owner,
+            backend,
+            policy: Policy::default(),
+            credentials: None,
+        };
         Memory::new(&settings, id, map).save(dir).await.unwrap();
         settings
     }
@@ -127,6 +141,16 @@ mod tests {
                 None => assert_eq!(fs::read(dir.path().join("map.damaged")).unwrap(), damaged),
             }
         }
+    }
+
+    #[tokio::test]
+    async fn a_map_in_a_newer_format_is_refused_and_not_taken_for_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        let settings = saved(dir.path(), Backend::Etcd { endpoints: Vec::new(), prefix: "/".into() }).await;
+        let newer = r#"{"map": {"format": 99, "nodes": "in another shape"}}"#;
+        fs::write(path(dir.path()), newer).unwrap();
+        assert!(Memory::load(&settings).unwrap_err().to_string().contains("its format is 99"));
+        assert_eq!(fs::read_to_string(path(dir.path())).unwrap(), newer);
     }
 
     #[tokio::test]

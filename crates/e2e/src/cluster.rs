@@ -7,8 +7,9 @@ use std::sync::Mutex;
 
 use serde_json::Value;
 use tempfile::TempDir;
-use unzoned_client::{Client, Options};
-use unzoned_control::local::{ClusterFile, EtcdEntry, NodeEntry};
+use unzoned_client::{Client, Options, Trust};
+use unzoned_control::local::{Addresses, ClusterFile, EtcdEntry, NodeEntry, SecretsFolder};
+use unzoned_node::{AdminAccess, AdminClient, Signer};
 
 use crate::{PATIENCE, Program, Running, until};
 
@@ -49,7 +50,7 @@ impl Cluster {
     pub async fn up(&self, flags: &[&str]) {
         self.up_command(flags).succeeds().await;
         let commands = self.file().nodes.into_iter().map(|node| node.command).chain([self.etcd().command]);
-        let addresses = commands.flatten().filter_map(|word| word.trim_start_matches("http://").parse().ok());
+        let addresses = commands.flatten().filter_map(|word| word.rsplit("://").next()?.parse().ok());
         self.port_claims.lock().unwrap().extend(addresses.flat_map(UdpSocket::bind::<SocketAddr>));
     }
 
@@ -71,6 +72,18 @@ impl Cluster {
 
     pub fn log(&self, name: &str) -> PathBuf {
         self.dir().join(format!("{name}.log"))
+    }
+
+    /// Waits until the log of the process `name` has these words.
+    pub async fn until_logged(&self, name: &str, words: &str) {
+        let has_them = async || std::fs::read_to_string(self.log(name)).is_ok_and(|log| log.contains(words));
+        until(&format!("{name} to log {words:?}"), has_them).await;
+    }
+
+    /// The cluster map, as a node has saved it.
+    pub fn saved_map(&self, node: usize) -> Value {
+        let file = std::fs::read(self.node(node).data.join("map.json")).unwrap();
+        serde_json::from_slice::<Value>(&file).unwrap()["map"].take()
     }
 
     /// Starts a node by its `command`, as an operator would.
@@ -101,17 +114,31 @@ impl Cluster {
             .unwrap()
     }
 
+    /// With the cluster's credentials, if it has any.
+    pub fn admin(&self) -> AdminClient {
+        let cluster = Addresses { secrets: SecretsFolder::find(self.dir()), ..Addresses::default() };
+        AdminAccess::default().client(&cluster).unwrap()
+    }
+
     /// Each node's own `/status`. All must be up.
     pub async fn node_statuses(&self) -> Vec<Value> {
-        let http = reqwest::Client::builder().no_proxy().timeout(PATIENCE).build().unwrap();
-        let ask = async |node: NodeEntry| http.get(node.admin + "/status").send().await?.json().await;
+        let admin = self.admin();
+        let ask = async |node: NodeEntry| admin.fetch(&node.admin, "status", PATIENCE).await;
         futures_util::future::try_join_all(self.file().nodes.into_iter().map(ask)).await.unwrap()
     }
 
-    /// How to log in at `node`, or at the others when it fails.
+    /// How to log in at `node`, or at the others when it fails. In a secured cluster, a `dev:` token
+    /// stands for a signed one.
     pub fn options(&self, node: usize, token: &str) -> Options {
         let mut options = Options::new(self.file().nodes.into_iter().map(|node| node.url), token);
         options.urls.rotate_left(node);
+        if let Some(secrets) = SecretsFolder::find(self.dir()) {
+            options.trust = Trust::from_pem(&std::fs::read(secrets.authorities()).unwrap()).unwrap();
+            if let Some((kind @ ("dev" | "dev-operator"), account)) = token.split_once(':') {
+                let signer = Signer::new(&secrets.login_secret(), None, None).unwrap();
+                options.token = signer.sign(account, kind != "dev", 10 * PATIENCE).unwrap();
+            }
+        }
         Options { open_timeout: PATIENCE, ..options }
     }
 
@@ -121,7 +148,7 @@ impl Cluster {
 
     async fn kill_listener(&self, pid: u32, url: &str) {
         self.signal(pid, "KILL").await;
-        let address = url.trim_start_matches("http://");
+        let address = url.rsplit("://").next().unwrap();
         until("a killed process to go", async || tokio::net::TcpStream::connect(address).await.is_err())
             .await;
     }

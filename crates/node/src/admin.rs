@@ -16,11 +16,11 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use unzoned_cell::{NodeId, Role, Status};
-use unzoned_control::Control;
+use unzoned_control::{Build, Control};
 use unzoned_store::Store;
 
 use crate::board::Board;
-use crate::security::AdminClient;
+use crate::security::{AdminClient, Certificate, Renewed};
 use crate::{census, router, runaway};
 
 /// What `/status` answers.
@@ -29,6 +29,12 @@ pub struct NodeStatus {
     pub name: String,
     /// 0 until the node has joined its cluster.
     pub id: NodeId,
+    #[serde(default)]
+    pub build: Build,
+    /// The format that the cluster writes. `None` until the node has joined.
+    pub format: Option<u32>,
+    /// When the node's certificate runs out, in seconds since the Unix epoch.
+    pub certificate_expires_s: Option<u64>,
     pub ready: bool,
     /// Why the node is not ready.
     pub waiting_for: Option<String>,
@@ -56,6 +62,8 @@ pub struct Admin {
     /// For asking the other nodes, at the admin addresses of the cluster map.
     #[allow(dead_code)]
     pub client: AdminClient,
+    pub build: Build,
+    pub certificate: Option<Renewed<Certificate>>,
 }
 
 /// All but the two probes are behind the guard. One that changes anything must not answer to `GET`.
@@ -100,6 +108,9 @@ impl Admin {
         NodeStatus {
             name: self.name.clone(),
             id: self.joined.get().map_or(NodeId(0), |(control, _)| control.id()),
+            build: self.build.clone(),
+            format: self.joined.get().map(|(control, _)| control.map().writable_format()),
+            certificate_expires_s: self.certificate.as_ref().map(|it| it.get().expires_s),
             ready: waiting_for.is_none(),
             waiting_for,
             cpu_us: runaway::process_cpu().as_micros() as u64,

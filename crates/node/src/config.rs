@@ -45,6 +45,12 @@ pub struct NodeConfig {
     /// The cluster's name in etcd, so that several can share one, and in its certificates
     #[arg(long, env = "UNZONED_CLUSTER_NAME", default_value = "unzoned", value_name = "NAME")]
     pub cluster_name: String,
+    /// What `status` calls this build, such as 1.4.2. Different builds must differ in it [default: a hash]
+    #[arg(long, env = "UNZONED_BUILD", value_name = "NAME")]
+    pub build: Option<String>,
+    /// The game's name. A world refuses any other than its own [default: the crate of the first task]
+    #[arg(long, env = "UNZONED_GAME", value_name = "NAME")]
+    pub game: Option<String>,
 
     /// Where to listen for players
     #[arg(long, env = "UNZONED_LISTEN", default_value = "127.0.0.1:7001", value_name = "IP:PORT")]
@@ -217,6 +223,10 @@ impl NodeConfig {
             "--name {:?} will not do: use up to 128 letters, digits, dots, dashes and underscores",
             self.name
         );
+        for (flag, name) in [("build", &self.build), ("game", &self.game)] {
+            let is_good = name.as_ref().is_none_or(|name| (1..=128).contains(&name.len()));
+            ensure!(is_good, "--{flag} will not do: give it 1 to 128 characters");
+        }
         let reachable = self.peer_advertise.is_some() || !self.peer_listen.ip().is_unspecified();
         ensure!(
             reachable || self.etcd.is_empty(),

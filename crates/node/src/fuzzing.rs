@@ -5,11 +5,11 @@ use std::path::Path;
 use tokio::io::{join, sink};
 use unzoned_cell::NodeId;
 use unzoned_cell::packet::Packet;
-use unzoned_control::ClusterId;
+use unzoned_control::{Build, ClusterId, ClusterMap};
 
 use crate::login::{Rules, Tokens};
 use crate::peers::frame::{self, Kind, MAX_BODY_BYTES, Reader};
-use crate::peers::hello::{self, Call};
+use crate::peers::hello::{self, Call, Card};
 use crate::players;
 use crate::runaway::{Breadcrumb, Offence};
 
@@ -20,11 +20,16 @@ pub fn peer_frame(kind: u8, body: &[u8]) -> Vec<u8> {
     frame
 }
 
+/// What a node says of itself in a handshake.
+pub fn peer_card() -> Card {
+    Card::new(&ClusterMap::new(ClusterId(1)), &Build::default())
+}
+
 /// Reads `stream` as each side of a handshake, and as what follows one. True if any made sense of it.
 pub async fn peer_stream(stream: &[u8]) -> bool {
-    let (cluster, caller, called) = (ClusterId(1), NodeId(1), NodeId(2));
-    hello::hear(&mut join(stream, sink()), cluster, called).await.is_ok()
-        | hello::say(&mut join(stream, sink()), Kind::Hello, cluster, Call { from: caller, to: called })
+    let (card, caller, called) = (peer_card(), NodeId(1), NodeId(2));
+    hello::hear(&mut join(stream, sink()), &card, called).await.is_ok()
+        | hello::say(&mut join(stream, sink()), Kind::Hello, &card, Call { from: caller, to: called })
             .await
             .is_ok()
         | peer_frames(stream).await.is_ok()

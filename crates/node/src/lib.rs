@@ -26,6 +26,7 @@ mod players;
 mod process;
 mod recording;
 mod replicas;
+mod rollout;
 mod router;
 mod runaway;
 mod security;

@@ -20,9 +20,10 @@ use unzoned_store::{Identity, Store};
 use crate::admin::{self, Admin};
 use crate::folder::Contents;
 use crate::login::{Checker, Login};
-use crate::peers::{self, Links};
+use crate::peers::{self, Caller, Links, Lock};
 use crate::players::{self, Door, Mailbox, Shard};
 use crate::process::{self, Fatal};
+use crate::rollout::{self, Rollout};
 use crate::router::Router;
 use crate::runaway::{self, Bans};
 use crate::security::{self, AdminClient, AdminPort, Certificate};
@@ -70,6 +71,8 @@ async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyho
         peer: advertised(&config.peer_advertise, &peer_port)?,
         play: advertised(&config.advertise, &play_port)?,
         admin: advertised(&config.admin_advertise, &admin_port)?,
+        build: rollout::this_build(&config, &*logic),
+        ..Profile::default()
     };
     info!("node {} is starting, with its admin port at {}", profile.name, config.admin_url(&profile.admin));
     security::check_exposure(&config)?.iter().for_each(|opening| warn!("insecure: {}", opening.risk));
@@ -81,19 +84,23 @@ async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyho
         warn!("nobody can log in: pass --token-secret-file or --token-keys-file");
     }
     let url = config.play_url(&profile.play);
+    let certificate = Certificate::load(&config)?;
     let admin = Arc::new(Admin {
         name: config.name.clone(),
         board: Arc::default(),
         joined: OnceLock::new(),
         router: OnceLock::new(),
         client: AdminClient::of_node(&config)?,
+        build: profile.build.clone(),
+        certificate: certificate.clone(),
     });
-    let certificate = Certificate::load(&config)?;
     let guarded = AdminPort::new(&config, certificate.clone(), admin.board.clone())?;
     hand_over(admin_port, "admin", |port| guarded.serve(port, admin::routes(admin.clone())))?;
 
     let contents = Contents::of(&config)?;
-    let control = Control::join(control_settings(&config, profile.clone(), contents.owner())).await?;
+    let credentials = security::credentials::follow(&config, certificate.clone())?;
+    let settings = Settings { credentials, ..control_settings(&config, profile.clone(), contents.owner()) };
+    let control = Control::join(settings).await?;
     contents.set_aside_if_nameless()?;
     let cluster = control.map().cluster;
     let store = Arc::new(open_store(&config, &control, fatal.clone()).await?);
@@ -103,12 +110,19 @@ async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyho
 
     let shards = config.gateways.map_or(config.cores().div_ceil(4), usize::from);
     let (gateways, polls) = (0..shards).map(|_| Mailbox::new()).collect::<Result<(Vec<_>, Vec<_>), _>>()?;
-    let links = Links::new(control.id(), control.maps(), process::reactor("peers-out")?);
+    let caller = Caller {
+        id: control.id(),
+        build: profile.build.clone(),
+        lock: Lock(certificate),
+        maps: control.maps(),
+    };
+    let links = Links::new(caller, process::reactor("peers-out")?);
     let board = admin.board.clone();
     let (replicas, summoned) = Default::default();
     let router = Arc::new(Router { id: control.id(), links, gateways, replicas, summoned, board });
     admin.router.get_or_init(|| router.clone());
     let bans = Arc::new(Bans::new(cluster));
+    let rollout = Rollout::follow(&profile.build, control.maps());
 
     let greeters = (0..shards).map(|number| process::reactor(&format!("greeter-{number}")));
     let greeters = greeters.collect::<Result<Vec<_>, _>>()?;
@@ -126,14 +140,14 @@ async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyho
         spawn(format!("gateway-{number}"), &fatal, move || shard.run())?;
     }
     let election_timeout = config.cell(1).election_timeout;
-    hand_over(peer_port, "peers-in", |port| {
-        peers::serve(port, cluster, router.clone(), bans.clone(), election_timeout)
-    })?;
+    let receiver = peers::Receiver { router: router.clone(), bans: bans.clone(), rollout: rollout.clone() };
+    let greeter = process::reactor("peers-greeter")?;
+    hand_over(peer_port, "peers-in", |port| peers::serve(port, receiver, greeter, election_timeout))?;
     let (gateways, board) = (router.gateways.clone(), router.board.clone());
     let drop_after = logic.patience().map(|patience| patience.drop_after);
     let door = Door { gateways, greeters, login, board, max_files, drop_after };
     hand_over(play_port, "door", |port| players::serve(port, door))?;
-    let shared = replicas::Shared { config, logic, store, router, bans, fatal: fatal.clone() };
+    let shared = replicas::Shared { config, logic, store, router, bans, rollout, fatal: fatal.clone() };
     let supervised = control.clone();
     spawn("supervisor".into(), &fatal, move || replicas::supervise(shared, &supervised))?;
 
@@ -165,7 +179,7 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
         replace_after: Duration::from_millis(config.replace_after_ms),
         ..Policy::default()
     };
-    Settings { profile, dir: config.data.clone(), owner, backend, policy }
+    Settings { profile, dir: config.data.clone(), owner, backend, policy, credentials: None }
 }
 
 /// On another thread, so that signals and etcd are seen to while a long log is read.

@@ -65,6 +65,18 @@ pub enum Command {
     Worker { file: PathBuf },
 }
 
+impl Command {
+    pub fn cluster(&self) -> Option<&Cluster> {
+        match self {
+            Command::Seed { cluster, .. } | Command::Audit { cluster } | Command::Merge { cluster, .. } => {
+                Some(cluster)
+            }
+            Command::Run(run) => Some(&run.cluster),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Debug, Args)]
 pub struct Cluster {
     /// A cluster's folder, or addresses with commas between: ws://HOST:PORT/play for players, and

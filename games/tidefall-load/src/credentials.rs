@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use unzoned_client::{Options, Trust};
+use unzoned_control::local::SecretsFolder;
 use unzoned_node::Signer;
 
 /// Longer than any run, since a player must be able to resume at its end.
@@ -32,6 +33,13 @@ pub struct Credentials {
 }
 
 impl Credentials {
+    /// Takes what no flag gave from the folder of a secured cluster.
+    pub fn or_from(mut self, secrets: Option<&SecretsFolder>) -> Credentials {
+        self.token_secret_file = self.token_secret_file.or(secrets.map(SecretsFolder::login_secret));
+        self.ca_file = self.ca_file.or(secrets.map(SecretsFolder::authorities));
+        self
+    }
+
     /// From now on, the whole process logs in so.
     pub fn adopt(self) -> Result<()> {
         let signer =

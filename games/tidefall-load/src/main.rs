@@ -7,6 +7,7 @@ use tidefall_load::cli::Cli;
 
 fn main() -> ExitCode {
     let Cli { command, credentials } = Cli::parse();
+    let credentials = credentials.or_from(command.cluster().and_then(|it| it.addresses.secrets.as_ref()));
     match credentials.adopt().and_then(|()| tidefall_load::commands::execute(command)) {
         Ok(true) => ExitCode::SUCCESS,
         Ok(false) => ExitCode::FAILURE,

@@ -11,8 +11,9 @@ use reqwest::Url;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use tokio::sync::watch;
 
-use crate::ControlError;
+use crate::{ControlError, Credentials};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A watch on a member that is cut off from the others stays silent, so none is trusted for longer.
@@ -26,7 +27,13 @@ pub(crate) struct Hiccup(pub String);
 impl From<reqwest::Error> for Hiccup {
     fn from(error: reqwest::Error) -> Hiccup {
         let root = std::iter::successors(std::error::Error::source(&error), |cause| cause.source()).last();
-        Hiccup(root.map_or_else(|| error.to_string(), |root| format!("{error}: {root}")))
+        let text = root.map_or_else(|| error.to_string(), |root| format!("{error}: {root}"));
+        let advice = match () {
+            () if text.contains("peer certificate") => ". etcd's certificate will not do: see --etcd-ca-file",
+            () if text.contains("fatal alert") => ". etcd refuses this node: see --etcd-cert-file",
+            () => "",
+        };
+        Hiccup(text + advice)
     }
 }
 
@@ -54,23 +61,29 @@ pub(super) enum Guard<'a> {
 
 /// Wherever a key is read or watched, one that ends in a slash stands for all the keys below it.
 pub(super) struct Client {
-    http: reqwest::Client,
+    plain: reqwest::Client,
+    credentials: Option<watch::Receiver<Credentials>>,
     endpoints: Vec<Url>,
     turn: AtomicUsize,
 }
 
 impl Client {
-    pub fn new(endpoints: &[String]) -> Result<Client, ControlError> {
+    pub fn new(
+        endpoints: &[String],
+        credentials: Option<watch::Receiver<Credentials>>,
+    ) -> Result<Client, ControlError> {
         let parse = |text: &String| {
             let url = Url::parse(&if text.contains("://") { text.clone() } else { format!("http://{text}") });
-            url.ok().filter(|url| url.scheme() == "http").ok_or(ControlError::EtcdAddress(text.clone()))
+            url.ok()
+                .filter(|url| ["http", "https"].contains(&url.scheme()))
+                .ok_or(ControlError::EtcdAddress(text.clone()))
         };
         let endpoints: Vec<Url> = endpoints.iter().map(parse).collect::<Result<_, _>>()?;
         if endpoints.is_empty() {
             return Err(ControlError::EtcdAddress(String::new()));
         }
-        let http = reqwest::Client::builder().no_proxy().build().expect("plain HTTP needs nothing set up");
-        Ok(Client { http, endpoints, turn: AtomicUsize::new(0) })
+        let plain = reqwest::Client::builder().no_proxy().build().expect("plain HTTP needs nothing set up");
+        Ok(Client { plain, credentials, endpoints, turn: AtomicUsize::new(0) })
     }
 
     /// Sends later calls to the next of the endpoints.
@@ -148,7 +161,9 @@ impl Client {
     fn post(&self, method: &str, request: Value) -> reqwest::RequestBuilder {
         let mut url = self.endpoints[self.turn.load(Relaxed) % self.endpoints.len()].clone();
         url.set_path(&format!("/v3/{method}"));
-        self.http.post(url).json(&request)
+        let http =
+            self.credentials.as_ref().map_or_else(|| self.plain.clone(), |it| it.borrow().http.clone());
+        http.post(url).json(&request)
     }
 }
 

@@ -10,6 +10,7 @@
 //! a blip, a restart of etcd and a wiped etcd all take the path that every start takes.
 
 pub(crate) mod client;
+mod doorstep;
 mod planning;
 pub(crate) mod presence;
 mod registry;
@@ -56,7 +57,7 @@ pub(crate) async fn run(
 ) -> Result<Infallible, ControlError> {
     let prefix = prefix.trim_end_matches('/');
     let etcd = Etcd {
-        client: Client::new(endpoints)?,
+        client: Client::new(endpoints, settings.credentials.clone())?,
         map_key: format!("{prefix}/map"),
         live_prefix: format!("{prefix}/live/"),
         planner_key: format!("{prefix}/planner"),

@@ -20,6 +20,9 @@ const PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Record {
+    /// Fields may be added without raising it: nobody rewrites another's record.
+    #[serde(default)]
+    format: u32,
     peer: String,
     report: Report,
 }
@@ -73,7 +76,8 @@ impl<'a> Presence<'a> {
     }
 
     async fn put(&self, guard: Guard<'_>, report: Report) -> Result<(), Hiccup> {
-        let record = Record { peer: self.profile.peer.clone(), report };
+        let format = self.profile.build.formats.oldest;
+        let record = Record { format, peer: self.profile.peer.clone(), report };
         let written = self.etcd.client.put_if(&[guard], &self.key, &record, Some(self.lease)).await?;
         written.then_some(()).ok_or_else(|| Hiccup(format!("{} changed hands", self.key)))
     }

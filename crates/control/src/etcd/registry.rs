@@ -9,11 +9,11 @@ use std::time::Duration;
 use tracing::{info, warn};
 use unzoned_cell::NodeId;
 
-use super::client::{Guard, Hiccup};
-use super::{Etcd, Setback};
+use super::client::{Guard, Hiccup, Revision};
+use super::{Etcd, Setback, doorstep};
 use crate::control::Link;
 use crate::memory::Memory;
-use crate::{ClusterId, ClusterMap, ControlError, Settings};
+use crate::{ClusterId, ClusterMap, ControlError, Profile, Settings};
 
 pub(super) struct Registry<'a> {
     etcd: &'a Etcd,
@@ -21,17 +21,21 @@ pub(super) struct Registry<'a> {
     memory: Option<Memory>,
     /// The cluster that the node registered in, even if it is not founded yet.
     cluster: Option<ClusterId>,
+    /// Of the last map that this process has written to the folder, or found there.
+    saved_format: u32,
 }
 
 impl<'a> Registry<'a> {
     pub fn new(etcd: &'a Etcd, settings: &'a Settings, memory: Option<Memory>) -> Registry<'a> {
-        Registry { etcd, settings, memory, cluster: None }
+        let saved_format = memory.as_ref().map_or(0, |memory| memory.map.terms.format);
+        Registry { etcd, settings, memory, cluster: None, saved_format }
     }
 
     /// Fails if this etcd is not for this node. Writes nothing.
     pub async fn check(&self) -> Result<(), Setback> {
+        doorstep::check_format(self.etcd, self.settings).await?;
         let (stored, _) = self.etcd.client.get::<ClusterMap>(&self.etcd.map_key).await?;
-        self.proposal(stored.as_ref().map(|entry| &entry.value)).map(drop)
+        self.proposal(stored.as_ref().map(|entry| &entry.value)).await.map(drop)
     }
 
     /// Sees to it that etcd has the best map that the node knows of, with the node in it.
@@ -40,7 +44,7 @@ impl<'a> Registry<'a> {
         loop {
             let (stored, _) = self.etcd.client.get::<ClusterMap>(key).await?;
             let (stored, changed) = stored.map(|entry| (entry.value, entry.changed)).unzip();
-            let (map, id) = self.proposal(stored.as_ref())?;
+            let (map, id) = self.proposal(stored.as_ref()).await?;
             let unchanged = Guard::LastChanged(key, changed.unwrap_or_default());
             if stored.as_ref() == Some(&map) || self.etcd.client.put_if(&[unchanged], key, &map, None).await?
             {
@@ -54,13 +58,16 @@ impl<'a> Registry<'a> {
 
     /// Remembers each founded map, and hands it to the node.
     pub async fn follow(&mut self, id: NodeId, link: &mut Link) -> Result<Infallible, Setback> {
+        let mut credentials = self.settings.credentials.clone();
         loop {
             let (stored, seen) = self.etcd.client.get::<ClusterMap>(&self.etcd.map_key).await?;
+            let changed = stored.as_ref().map(|entry| entry.changed).unwrap_or_default();
             let Some(map) = stored.map(|entry| entry.value).filter(|map| self.is_sequel(map, id)) else {
                 return Err(Hiccup("the map in etcd was removed or replaced".into()).into());
             };
+            doorstep::check_terms(&map.terms, self.settings)?;
             if map.is_founded() {
-                self.adopt(Memory::new(self.settings, id, map), link).await?;
+                self.adopt(Memory::new(self.settings, id, map.clone()), link).await?;
             } else {
                 info!(
                     "waiting for {} nodes: {} have registered",
@@ -68,8 +75,30 @@ impl<'a> Registry<'a> {
                     map.nodes.len()
                 );
             }
-            self.etcd.client.watch(&self.etcd.map_key, seen).await?;
+            self.keep_current(id, &map, changed).await?;
+            tokio::select! {
+                news = self.etcd.client.watch(&self.etcd.map_key, seen) => news?,
+                Some(()) = async { credentials.as_mut()?.changed().await.ok() } => {}
+            }
         }
+    }
+
+    /// Writes what has changed about this node, unless the map has moved on, which its watch will then say.
+    async fn keep_current(&self, id: NodeId, map: &ClusterMap, changed: Revision) -> Result<(), Setback> {
+        let (mut next, trust) = (map.clone(), doorstep::profile(self.settings)?.trust);
+        if let Some(member) = next.nodes.iter_mut().find(|it| it.id == id && it.profile.trust != trust) {
+            doorstep::check(self.etcd, self.settings, map).await?;
+            member.profile.trust = trust;
+            next.version += 1;
+        }
+        next.settle(id, self.saved_format);
+        if next != *map {
+            // Every node may have news at once.
+            tokio::time::sleep(Duration::from_millis(rand::random_range(0..=map.nodes.len() as u64))).await;
+            let key = &self.etcd.map_key;
+            self.etcd.client.put_if(&[Guard::LastChanged(key, changed)], key, &next, None).await?;
+        }
+        Ok(())
     }
 
     /// Lets the node start on the map that it remembers.
@@ -83,7 +112,8 @@ impl<'a> Registry<'a> {
         if self.memory.as_ref().is_none_or(|known| known.map != memory.map) {
             match memory.save(&self.settings.dir).await {
                 Err(error) if link.is_admitted() => warn!("the cluster map is not saved: {error}"),
-                saved => saved?,
+                Err(error) => return Err(error),
+                Ok(()) => self.saved_format = memory.map.terms.format,
             }
         }
         link.publish(self.memory.insert(memory));
@@ -97,12 +127,13 @@ impl<'a> Registry<'a> {
     }
 
     /// What etcd should hold in place of `stored`, and the node's id there.
-    fn proposal(&self, stored: Option<&ClusterMap>) -> Result<(ClusterMap, NodeId), Setback> {
+    async fn proposal(&self, stored: Option<&ClusterMap>) -> Result<(ClusterMap, NodeId), Setback> {
         let mut map = match &self.memory {
             Some(memory) => self.better(&memory.map, stored)?,
             None => self.fetched(stored)?,
         };
-        let id = map.register(self.settings.profile.clone());
+        doorstep::check(self.etcd, self.settings, &map).await?;
+        let id = map.register(doorstep::profile(self.settings)?);
         if self.memory.as_ref().is_some_and(|memory| memory.id != id) {
             return Err(ControlError::OtherId { dir: self.settings.dir.clone() }.into());
         }
@@ -157,6 +188,6 @@ fn can_stand_alone(map: &ClusterMap) -> bool {
 
 /// Whether `theirs` was begun by nodes of `ours` that found both etcd and their own folders empty.
 fn is_false_start(theirs: &ClusterMap, ours: &ClusterMap) -> bool {
-    let is_ours = |profile| ours.nodes.iter().any(|member| member.profile == profile);
-    !theirs.is_founded() && theirs.nodes.iter().map(|member| member.profile.clone()).all(is_ours)
+    let is_ours = |it: &Profile| ours.named(&it.name).is_some_and(|member| member.profile.peer == it.peer);
+    !theirs.is_founded() && theirs.nodes.iter().map(|member| &member.profile).all(is_ours)
 }

@@ -64,7 +64,15 @@ async fn both_go_back(cluster: &Cluster) {
 
 #[tokio::test]
 async fn every_player_commits_while_one_link_is_cut() {
-    let cluster = cluster(&[]).await;
+    cut_and_heal(cluster(&[]).await).await;
+}
+
+#[tokio::test]
+async fn a_relay_carries_tls_too() {
+    cut_and_heal(cluster(&["--secure"]).await).await;
+}
+
+async fn cut_and_heal(cluster: Cluster) {
     cluster.down().await;
     let (cut, is_cut) = watch::channel(false);
     tap(&cluster, 0, 1, is_cut.clone()).await;

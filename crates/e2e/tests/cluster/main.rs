@@ -10,8 +10,10 @@ mod damage;
 mod faults;
 mod load;
 mod overload;
+mod security;
 mod sessions;
 mod timers;
+mod versions;
 mod watching;
 
 use serde::de::DeserializeOwned;

@@ -77,8 +77,9 @@ fn packets(packets: Vec<Packet>) {
             save("packet", &[bytes]);
         }
     }
-    save("peer", &[postcard(&(1u8, 1u32, ClusterId(1), NodeId(1), NodeId(2)))]);
-    save("peer", &[postcard(&(2u8, Ok::<(), String>(())))]);
+    let card = unzoned_node::fuzzing::peer_card();
+    save("peer", &[postcard(&(1u8, 1u32, ClusterId(1), NodeId(1), NodeId(2), &card))]);
+    save("peer", &[postcard(&(2u8, Ok::<_, String>(&card)))]);
     save("peer", &[[&[3], &packets[0].0[..]].concat(), postcard(&(4u8, "sail", 7u64, 1u8))]);
 }
 

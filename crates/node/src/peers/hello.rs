@@ -1,31 +1,45 @@
-//! The handshake between nodes. It keeps out mistakes, not attackers: the peer port must be private.
+//! The handshake between nodes, inside TLS if they have it. It keeps out mistakes, and settles the wire version.
+//!
+//! Every future build must read and write these messages. So a field may be added at the end of [`Hello`] or
+//! of [`Welcome`], where older builds do not look, and nothing else may change.
 
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use serde::de::DeserializeOwned;
+use bytes::BytesMut;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use unzoned_cell::NodeId;
-use unzoned_control::ClusterId;
+use unzoned_control::{Build, ClusterId, ClusterMap, Span, Terms};
 
 use super::frame::{self, Kind, Reader};
 
-/// Raise it with every change to how packets are encoded. [`Hello`] itself must never change.
-const WIRE_VERSION: u32 = 3;
-const MAX_BYTES: usize = 1024;
-/// For connecting and the handshake together.
+const MAX_BYTES: usize = 4096;
+/// For connecting and the handshakes together.
 pub const TIMEOUT: Duration = Duration::from_secs(1);
 
+/// It is followed by the caller's [`Card`], except from builds that spoke only wire version 3.
 #[derive(Serialize, Deserialize)]
 struct Hello {
-    version: u32,
+    newest_wire: u32,
     cluster: ClusterId,
     from: NodeId,
     to: NodeId,
 }
 
-type Welcome = Result<(), String>;
+type Welcome = Result<Card, String>;
+
+/// What a node says of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Card {
+    cluster: ClusterId,
+    wire: Span,
+    formats: Span,
+    /// The cluster's, as far as the node knows. One that started without etcd may be behind.
+    format: u32,
+    game: String,
+    build: String,
+}
 
 /// Who is calling, and for whom. If that is not the node that was called, it is asked to be a relay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -34,58 +48,102 @@ pub struct Call {
     pub to: NodeId,
 }
 
+/// What both ends conclude from the two cards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Accord {
+    pub wire: u32,
+    pub is_same_build: bool,
+}
+
+impl Card {
+    pub fn new(map: &ClusterMap, build: &Build) -> Card {
+        let Build { game, id, wire, formats, .. } = build.clone();
+        Card { cluster: map.cluster, wire, formats, format: map.terms.format, game, build: id }
+    }
+
+    fn build(&self) -> Build {
+        Build { game: self.game.clone(), wire: self.wire, formats: self.formats, ..Build::default() }
+    }
+
+    fn agree(&self, other: &Card) -> Result<Accord, String> {
+        if self.cluster != other.cluster {
+            return Err(format!(
+                "a node of cluster {} met one of another: check --peer-advertise",
+                other.cluster
+            ));
+        }
+        let wire = self.build().agree(&other.build())?;
+        let terms = Terms::new(self.format.max(other.format));
+        let admitted = terms.admit(&self.build()).and(terms.admit(&other.build()));
+        admitted.map_err(|why| format!("one of the two cannot run this world: {why}"))?;
+        Ok(Accord { wire, is_same_build: self.build == other.build })
+    }
+}
+
 /// The sender's side. `kind` is [`Kind::Hello`] or [`Kind::Relay`].
 pub async fn say(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     kind: Kind,
-    cluster: ClusterId,
+    card: &Card,
     Call { from, to }: Call,
-) -> anyhow::Result<()> {
-    stream.write_all(&frame::of(kind, &Hello { version: WIRE_VERSION, cluster, from, to })).await?;
-    let (_, welcome) = read::<Welcome>(stream, &[Kind::Welcome]).await?;
-    welcome.map_err(|reason| anyhow!("it refused: {reason}"))
+) -> anyhow::Result<Accord> {
+    let hello = Hello { newest_wire: card.wire.newest, cluster: card.cluster, from, to };
+    write(stream, kind, &(hello, card)).await?;
+    let (_, body) = read(stream, &[Kind::Welcome]).await?;
+    let welcome: Welcome = postcard::from_bytes(&body).context("its handshake is malformed")?;
+    card.agree(&welcome.map_err(|reason| anyhow!("it refused: {reason}"))?).map_err(anyhow::Error::msg)
 }
 
-/// The receiver's side. A call for another node is still to be answered, with [`answer`].
+/// The receiver's side. A call for another node is still to be answered, with [`welcome`] or [`refuse`].
 pub async fn hear(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    cluster: ClusterId,
+    card: &Card,
     id: NodeId,
-) -> anyhow::Result<Call> {
-    let (kind, hello) = read::<Hello>(stream, &[Kind::Hello, Kind::Relay]).await?;
-    let call = Call { from: hello.from, to: hello.to };
-    let welcome: Welcome = if hello.version != WIRE_VERSION {
-        Err(format!(
-            "wire versions {} and {WIRE_VERSION} do not mix: run one build everywhere",
-            hello.version
-        ))
-    } else if hello.cluster != cluster {
-        Err(format!("a node of cluster {} called one of another: check --peer-advertise", hello.cluster))
-    } else if hello.to == id && kind == Kind::Hello {
-        Ok(())
-    } else if hello.to != id && kind == Kind::Relay {
-        return Ok(call);
-    } else {
-        Err(format!("a call for node {} reached node {id} by mistake: check --peer-advertise", hello.to))
+) -> anyhow::Result<(Call, Accord)> {
+    let (kind, body) = read(stream, &[Kind::Hello, Kind::Relay]).await?;
+    let (hello, rest) = postcard::take_from_bytes::<Hello>(&body).context("its handshake is malformed")?;
+    let Hello { newest_wire, from, to, .. } = hello;
+    let verdict = match postcard::from_bytes::<Card>(rest) {
+        Ok(theirs) => card.agree(&theirs),
+        Err(_) => Err(format!("one speaks wire version {}, and the other {newest_wire}", card.wire)),
     };
-    answer(stream, &welcome).await?;
-    welcome.map(|()| call).map_err(anyhow::Error::msg)
+    let why = match verdict {
+        Ok(accord) if kind == Kind::Hello && to == id => {
+            welcome(stream, card).await?;
+            return Ok((Call { from, to }, accord));
+        }
+        Ok(accord) if kind == Kind::Relay && to != id => return Ok((Call { from, to }, accord)),
+        Ok(_) => format!("a call for node {to} reached node {id} by mistake: check --peer-advertise"),
+        Err(why) => why,
+    };
+    refuse(stream, &why).await?;
+    bail!("node {from}: {why}")
 }
 
-pub async fn answer(stream: &mut (impl AsyncWrite + Unpin), welcome: &Welcome) -> std::io::Result<()> {
-    stream.write_all(&frame::of(Kind::Welcome, welcome)).await
+pub async fn welcome(stream: &mut (impl AsyncWrite + Unpin), card: &Card) -> std::io::Result<()> {
+    write(stream, Kind::Welcome, &Welcome::Ok(card.clone())).await
+}
+
+pub async fn refuse(stream: &mut (impl AsyncWrite + Unpin), why: &str) -> std::io::Result<()> {
+    write(stream, Kind::Welcome, &Welcome::Err(why.into())).await
+}
+
+async fn write(
+    stream: &mut (impl AsyncWrite + Unpin),
+    kind: Kind,
+    message: &impl Serialize,
+) -> std::io::Result<()> {
+    stream.write_all(&frame::of(kind, message)).await?;
+    stream.flush().await
 }
 
 /// Neither side sends more until it has its answer, so nothing is left in the reader.
-async fn read<T: DeserializeOwned>(
-    stream: &mut (impl AsyncRead + Unpin),
-    expected: &[Kind],
-) -> anyhow::Result<(Kind, T)> {
+async fn read(stream: &mut (impl AsyncRead + Unpin), expected: &[Kind]) -> anyhow::Result<(Kind, BytesMut)> {
     let mut reader = Reader::default();
     while reader.fill(stream).await? {
         if let Some((kind, body)) = reader.next(MAX_BYTES)? {
             ensure!(expected.contains(&kind), "it skipped the handshake");
-            return Ok((kind, postcard::from_bytes(&body).context("its handshake is malformed")?));
+            return Ok((kind, body));
         }
     }
     bail!("it hung up during the handshake")
@@ -93,26 +151,52 @@ async fn read<T: DeserializeOwned>(
 
 #[cfg(test)]
 mod tests {
-    use tokio::net::{TcpListener, TcpStream};
+    use unzoned_control::{FORMATS, WIRE};
 
     use super::*;
 
-    /// Calls node 2 of cluster 1. Returns what the caller is told.
-    async fn call(cluster: u64, to: u16) -> anyhow::Result<()> {
-        let listener = TcpListener::bind("127.0.0.1:0").await?;
-        let mut caller = TcpStream::connect(listener.local_addr()?).await?;
-        let (mut called, _) = listener.accept().await?;
-        let said =
-            say(&mut caller, Kind::Hello, ClusterId(cluster), Call { from: NodeId(1), to: NodeId(to) });
-        let (said, heard) = tokio::join!(said, hear(&mut called, ClusterId(1), NodeId(2)));
-        assert_eq!(said.is_ok(), heard.is_ok());
-        said
+    fn card() -> Card {
+        Card::new(&ClusterMap::new(ClusterId(1)), &Build { game: "chess".into(), ..Build::default() })
+    }
+
+    /// Calls node 2. Returns what the caller is told.
+    async fn call(caller: Card, to: u16) -> Result<Accord, String> {
+        let ((mut calling, mut called), card) = (tokio::io::duplex(1024), card());
+        let said = say(&mut calling, Kind::Hello, &caller, Call { from: NodeId(1), to: NodeId(to) });
+        let (said, heard) = tokio::join!(said, hear(&mut called, &card, NodeId(2)));
+        assert_eq!(said.as_ref().ok(), heard.as_ref().ok().map(|(_, accord)| accord));
+        said.map_err(|error| error.to_string())
     }
 
     #[tokio::test]
     async fn only_a_call_for_this_node_of_this_cluster_is_welcome() {
-        call(1, 2).await.unwrap();
-        assert!(call(9, 2).await.unwrap_err().to_string().contains("cluster"));
-        assert!(call(1, 3).await.unwrap_err().to_string().contains("node 3"));
+        call(card(), 2).await.unwrap();
+        assert!(call(Card { cluster: ClusterId(9), ..card() }, 2).await.unwrap_err().contains("cluster"));
+        assert!(call(card(), 3).await.unwrap_err().contains("node 3"));
+    }
+
+    #[tokio::test]
+    async fn a_newer_build_is_welcome_while_it_has_a_version_in_common() {
+        let wider = |span: Span| Span { newest: span.newest + 1, ..span };
+        let newer = Card { wire: wider(WIRE), formats: wider(FORMATS), build: "next".into(), ..card() };
+        assert_eq!(call(newer.clone(), 2).await, Ok(Accord { wire: WIRE.newest, is_same_build: false }));
+        for (card, mention) in [
+            (Card { wire: Span { oldest: 98, newest: 99 }, ..card() }, "98 to 99"),
+            (Card { format: FORMATS.newest + 1, ..newer }, "newer build"),
+            (Card { game: "go".into(), ..card() }, "chess"),
+        ] {
+            assert!(call(card, 2).await.unwrap_err().contains(mention), "{mention}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_hello_may_be_longer_than_ours_and_a_shorter_one_is_told_why_not() {
+        let hello = || Hello { newest_wire: 3, cluster: ClusterId(1), from: NodeId(1), to: NodeId(2) };
+        let heard = async |frame: Vec<u8>| {
+            hear(&mut tokio::io::join(&frame[..], tokio::io::sink()), &card(), NodeId(2)).await
+        };
+        heard(frame::of(Kind::Hello, &(hello(), card(), "a field of the future"))).await.unwrap();
+        let refusal = heard(frame::of(Kind::Hello, &hello())).await.unwrap_err();
+        assert!(refusal.to_string().contains("the other 3"));
     }
 }

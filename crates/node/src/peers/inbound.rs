@@ -7,62 +7,73 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use rustc_hash::FxHashMap;
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 use unzoned_cell::NodeId;
 use unzoned_cell::packet::Packet;
-use unzoned_control::ClusterId;
 
 use super::frame::{Kind, MAX_BODY_BYTES, Reader};
-use super::hello::{self, Call};
+use super::hello::{self, Accord, Call};
+use super::stream::Stream;
 use super::{isolation, relay};
 use crate::clock::Throttle;
 use crate::process;
+use crate::rollout::Rollout;
 use crate::router::Router;
 use crate::runaway::Bans;
+use crate::security::{self, Known, Lobby};
 
 /// One receipt covers all that arrives in this long.
 const RECEIPT_DELAY: Duration = Duration::from_millis(200);
-const MAX_HANDSHAKES: usize = 1024;
+const MAX_HANDSHAKES: usize = 512;
 
 static COMPLAINTS: Throttle = Throttle::new();
 
-/// Takes connections from other nodes, for ever.
-pub async fn serve(
-    listener: TcpListener,
-    cluster: ClusterId,
-    router: Arc<Router>,
-    bans: Arc<Bans>,
-    election_timeout: Duration,
-) {
+/// What all of a node's inbound links share.
+pub struct Receiver {
+    pub router: Arc<Router>,
+    pub bans: Arc<Bans>,
+    pub rollout: Arc<Rollout>,
+}
+
+/// Takes connections from other nodes, for ever. Handshakes run on `greeter`, since a stranger can ask for them.
+pub async fn serve(listener: TcpListener, receiver: Receiver, greeter: Handle, election_timeout: Duration) {
+    let (router, receiver) = (receiver.router.clone(), Arc::new(receiver));
     let (id, any_heard) = (router.id, Arc::new(AtomicBool::new(false)));
     tokio::spawn(isolation::watch(router.clone(), any_heard.clone(), election_timeout));
-    let mut handshakes = JoinSet::new();
+    let (mut handshakes, mut lobby) = (JoinSet::new(), Lobby::new(MAX_HANDSHAKES));
     let mut current: FxHashMap<Call, AbortHandle> = FxHashMap::default();
     loop {
         tokio::select! {
-            (mut stream, address) = process::accept(&listener), if handshakes.len() < MAX_HANDSHAKES => {
-                handshakes.spawn(async move {
-                    let heard = timeout(hello::TIMEOUT, hello::hear(&mut stream, cluster, id)).await;
-                    (heard.context("it said nothing").flatten(), stream, address)
-                });
+            (socket, address) = process::accept(&listener), if handshakes.len() < 2 * MAX_HANDSHAKES => {
+                let us = router.links.caller.clone();
+                let handshake = async move {
+                    let heard = timeout(hello::TIMEOUT, us.answer(socket)).await;
+                    (heard.context("it said nothing").flatten(), address)
+                };
+                if lobby.enter(address.ip(), Known::default(), handshakes.spawn_on(handshake, &greeter)) {
+                    router.board.count("peers_refused");
+                }
+                // The links come first.
+                tokio::task::yield_now().await;
             }
-            Some(Ok((heard, stream, address))) = handshakes.join_next() => match heard {
-                Ok(call) => {
-                    let router = router.clone();
+            Some(handshake) = handshakes.join_next() => match handshake {
+                Err(_thrown_out) => {}
+                Ok((Ok((stream, call, accord)), _)) => {
                     let task = if call.to == id {
-                        tokio::spawn(receive(stream, call.from, router, bans.clone(), any_heard.clone()))
+                        tokio::spawn(receive(stream, call.from, accord, receiver.clone(), any_heard.clone()))
                     } else {
-                        tokio::spawn(relay::serve(stream, call.to, router))
+                        tokio::spawn(relay::serve(stream, call.to, router.clone()))
                     };
                     // A sender has one connection, so it has given up on the last, perhaps unheard.
                     if let Some(last) = current.insert(call, task.abort_handle()) {
                         last.abort();
                     }
                 }
-                Err(error) => {
+                Ok((Err(error), address)) => {
                     router.board.count("peers_refused");
                     if COMPLAINTS.allows() {
                         warn!("refused a connection from {address} to the peer port: {error}");
@@ -74,16 +85,22 @@ pub async fn serve(
 }
 
 async fn receive(
-    stream: TcpStream,
+    stream: Stream,
     from: NodeId,
-    router: Arc<Router>,
-    bans: Arc<Bans>,
+    accord: Accord,
+    receiver: Arc<Receiver>,
     heard: Arc<AtomicBool>,
 ) {
-    let ended = read_frames(stream, from, &router, &bans, &heard).await;
+    let router = &receiver.router;
+    let distrust = router.links.caller.lock.distrust(&stream);
+    let ended = tokio::select! {
+        biased;
+        ended = read_frames(stream, from, accord, &receiver, &heard) => ended,
+        error = distrust => return warn!("closed the connection from node {from}: {error}"),
+    };
     router.suspect(from);
     if let Err(error) = ended
-        && !error.is::<std::io::Error>()
+        && (!error.is::<std::io::Error>() || security::explain(error.as_ref()).is_some())
     {
         router.board.count("peer_frames_damaged");
         if COMPLAINTS.allows() {
@@ -93,13 +110,12 @@ async fn receive(
 }
 
 async fn read_frames(
-    mut stream: TcpStream,
+    mut stream: Stream,
     from: NodeId,
-    router: &Router,
-    bans: &Bans,
+    accord: Accord,
+    Receiver { router, bans, rollout }: &Receiver,
     heard: &AtomicBool,
 ) -> anyhow::Result<()> {
-    stream.set_nodelay(true)?;
     let mut reader = Reader::default();
     let mut receipt = std::pin::pin!(sleep(Duration::ZERO));
     let mut owed = false;
@@ -108,6 +124,7 @@ async fn read_frames(
             biased;
             () = &mut receipt, if owed => {
                 stream.write_all(&[0]).await?;
+                stream.flush().await?;
                 owed = false;
                 continue;
             }
@@ -116,6 +133,9 @@ async fn read_frames(
             },
         }
         heard.store(true, Relaxed);
+        if !accord.is_same_build {
+            rollout.note_other_build();
+        }
         if !std::mem::replace(&mut owed, true) {
             receipt.as_mut().reset(Instant::now() + RECEIPT_DELAY);
         }

@@ -9,20 +9,17 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Buf;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::net::tcp::{ReadHalf, WriteHalf};
-use tokio::sync::{Notify, watch};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 use unzoned_cell::NodeId;
-use unzoned_control::ClusterMap;
 
-use super::frame::Kind;
+use super::Caller;
 use super::hello::{self, Call};
 use super::outbound::Outboxes;
 use super::outbox::Outbox;
-use super::relay;
+use super::stream::{self, Stream};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(100);
@@ -38,7 +35,7 @@ const RETURN_PAUSE: Duration = Duration::from_millis(500);
 
 pub struct Link {
     pub call: Call,
-    pub maps: watch::Receiver<Arc<ClusterMap>>,
+    pub caller: Arc<Caller>,
     pub outbox: Arc<Outbox>,
     /// All this node's links, which show who could be a relay.
     pub others: Arc<Outboxes>,
@@ -78,7 +75,7 @@ impl Link {
         }
     }
 
-    async fn keep_calling(&self, calling: &Notify, complaint: &mut Option<String>) -> TcpStream {
+    async fn keep_calling(&self, calling: &Notify, complaint: &mut Option<String>) -> Stream {
         let mut backoff = MIN_BACKOFF;
         loop {
             self.outbox.wait().await;
@@ -94,7 +91,7 @@ impl Link {
     }
 
     /// Asks the other nodes in turn, for as long as there is something to send.
-    async fn find_relay(&self, calling: &Notify) -> (TcpStream, NodeId) {
+    async fn find_relay(&self, calling: &Notify) -> (Stream, NodeId) {
         let (mut pause, mut turn) = (MIN_RELAY_PAUSE, usize::from(rand::random::<u16>()));
         loop {
             calling.notified().await;
@@ -111,23 +108,15 @@ impl Link {
 
     /// One of the third nodes that are not known to be out of reach.
     fn relay(&self, turn: usize) -> Option<NodeId> {
-        let (map, others) = (self.maps.borrow().clone(), self.others.read());
+        let (map, others) = (self.caller.map(), self.others.read());
         let is_third = |id: &NodeId| ![self.call.from, self.call.to].contains(id);
         let is_up = |id: &NodeId| others.get(id).is_none_or(|outbox| !outbox.is_down.load(Relaxed));
         let relays: Vec<NodeId> = map.nodes.iter().map(|it| it.id).filter(is_third).filter(is_up).collect();
         turn.checked_rem(relays.len()).map(|at| relays[at])
     }
 
-    async fn connect(&self, relay: Option<NodeId>) -> anyhow::Result<TcpStream> {
-        let map = self.maps.borrow().clone();
-        let connect = async {
-            let mut stream = relay::dial(&map, relay.unwrap_or(self.call.to)).await?;
-            if relay.is_some() {
-                hello::say(&mut stream, Kind::Relay, map.cluster, self.call).await?;
-            }
-            hello::say(&mut stream, Kind::Hello, map.cluster, self.call).await?;
-            Ok(stream)
-        };
+    async fn connect(&self, relay: Option<NodeId>) -> anyhow::Result<Stream> {
+        let connect = self.caller.call(self.call.to, relay);
         let hops = 1 + u32::from(relay.is_some());
         timeout(hops * hello::TIMEOUT, connect).await.context("it does not answer").flatten()
     }
@@ -142,14 +131,14 @@ impl Link {
     }
 
     fn name(&self, node: NodeId) -> String {
-        match self.maps.borrow().member(node) {
+        match self.caller.map().member(node) {
             Some(member) => format!("{} at {}", member.profile.name, member.profile.peer),
             None => node.to_string(),
         }
     }
 
     /// Uses `relayed` until a direct call gets through, and then that. Returns why the last one ended.
-    async fn carry_until_healed(&self, mut relayed: TcpStream) -> anyhow::Error {
+    async fn carry_until_healed(&self, mut relayed: Stream) -> anyhow::Error {
         let healed = async {
             loop {
                 sleep(RETURN_PAUSE).await;
@@ -169,31 +158,34 @@ impl Link {
     }
 
     /// Returns why the connection ended.
-    async fn carry(&self, stream: &mut TcpStream) -> anyhow::Error {
+    async fn carry(&self, stream: &mut Stream) -> anyhow::Error {
         let debt = Debt::default();
-        let (receipts, frames) = stream.split();
+        let distrust = self.caller.lock.distrust(stream);
+        let (receipts, frames) = tokio::io::split(&mut *stream);
         let Err(error) = tokio::select! {
             ended = self.write(frames, &debt) => ended,
             ended = expect_receipts(receipts, &debt) => ended,
+            error = distrust => Err(error),
         };
         // A reset, so that the kernel stops trying to deliver stale packets.
-        drop(socket2::SockRef::from(&*stream).set_linger(Some(Duration::ZERO)));
-        error
+        drop(socket2::SockRef::from(stream.socket()).set_linger(Some(Duration::ZERO)));
+        stream::plainly(error)
     }
 
-    async fn write(&self, mut stream: WriteHalf<'_>, debt: &Debt) -> anyhow::Result<Infallible> {
+    async fn write(&self, mut stream: WriteHalf<&mut Stream>, debt: &Debt) -> anyhow::Result<Infallible> {
         loop {
             self.outbox.wait().await;
             let (urgent, ordinary) = self.outbox.take();
             debt.owed.store(true, Relaxed);
             debt.writing.store(true, Relaxed);
             stream.write_all_buf(&mut Buf::chain(&urgent[..], &ordinary[..])).await?;
+            stream.flush().await?;
             debt.writing.store(false, Relaxed);
         }
     }
 }
 
-async fn expect_receipts(mut stream: ReadHalf<'_>, debt: &Debt) -> anyhow::Result<Infallible> {
+async fn expect_receipts(mut stream: ReadHalf<&mut Stream>, debt: &Debt) -> anyhow::Result<Infallible> {
     let mut waits = 0;
     loop {
         match timeout(RECEIPT_WAIT, stream.read(&mut [0; 64])).await {
@@ -216,7 +208,7 @@ mod tests {
     use tokio::runtime::Handle;
     use unzoned_cell::CellId;
     use unzoned_cell::packet::{Body, LeaderNews, Packet};
-    use unzoned_control::{ClusterId, Profile};
+    use unzoned_control::{ClusterId, ClusterMap, Profile};
 
     use super::*;
     use crate::peers::Links;
@@ -228,13 +220,15 @@ mod tests {
         let to =
             map.register(Profile { peer: listener.local_addr().unwrap().to_string(), ..Profile::default() });
         let from = NodeId(9);
-        let links = Links::new(from, watch::channel(Arc::new(map)).1, Handle::current());
+        let maps = tokio::sync::watch::channel(Arc::new(map)).1;
+        let caller = Caller { id: from, build: Default::default(), lock: Default::default(), maps };
+        let (card, links) = (caller.card(), Links::new(caller, Handle::current()));
         let packet =
             Packet { from, to, body: Body::News(LeaderNews { cell: CellId(0), leader: from, term: 1 }) };
         for _ in 0..2 {
             links.send([&packet]);
             let (mut stream, _) = listener.accept().await.unwrap();
-            assert_eq!(hello::hear(&mut stream, ClusterId(1), to).await.unwrap(), Call { from, to });
+            assert_eq!(hello::hear(&mut stream, &card, to).await.unwrap().0, Call { from, to });
             // Returns only when the sender gives up, having had no receipt.
             drop(stream.read_to_end(&mut Vec::new()).await);
         }

@@ -1,4 +1,4 @@
-//! Packets between nodes, over TCP.
+//! Packets between nodes, over TCP, and TLS if they have certificates.
 //!
 //! Each direction between two nodes has its own connection, made when there is first something to send:
 //!
@@ -13,6 +13,7 @@
 //! Receipts are how a sender notices a link that swallows everything. An idle link carries nothing.
 //! While a node cannot be reached directly, its connection runs through a third: see [`relay`].
 
+mod caller;
 pub(crate) mod frame;
 pub(crate) mod hello;
 mod inbound;
@@ -21,6 +22,9 @@ mod link;
 mod outbound;
 mod outbox;
 mod relay;
+mod stream;
 
-pub use inbound::serve;
+pub use caller::Caller;
+pub use inbound::{Receiver, serve};
 pub use outbound::Links;
+pub use stream::Lock;

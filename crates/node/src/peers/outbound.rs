@@ -7,11 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
-use tokio::sync::watch;
 use unzoned_cell::NodeId;
 use unzoned_cell::packet::{Body, Packet};
-use unzoned_control::ClusterMap;
 
+use super::Caller;
 use super::frame::{self, Kind};
 use super::hello::Call;
 use super::link::Link;
@@ -27,15 +26,14 @@ thread_local! {
 
 /// This node's links to all the others.
 pub struct Links {
-    id: NodeId,
-    maps: watch::Receiver<Arc<ClusterMap>>,
+    pub(super) caller: Arc<Caller>,
     reactor: Handle,
     outboxes: Arc<Outboxes>,
 }
 
 impl Links {
-    pub fn new(id: NodeId, maps: watch::Receiver<Arc<ClusterMap>>, reactor: Handle) -> Links {
-        Links { id, maps, reactor, outboxes: Arc::default() }
+    pub fn new(caller: Caller, reactor: Handle) -> Links {
+        Links { caller: caller.into(), reactor, outboxes: Arc::default() }
     }
 
     /// Sends packets, with one wake-up for each link. Returns how many were dropped at once. More may be later.
@@ -67,10 +65,6 @@ impl Links {
         })
     }
 
-    pub(super) fn map(&self) -> Arc<ClusterMap> {
-        self.maps.borrow().clone()
-    }
-
     /// Whether there are links, and none of them works, even through a relay.
     pub fn are_all_down(&self) -> bool {
         let outboxes = self.outboxes.read();
@@ -80,7 +74,7 @@ impl Links {
     /// Tells the other nodes of a runaway. One that misses this finds out the hard way.
     pub fn announce(&self, nodes: &[NodeId], offence: &Offence) {
         let frame = frame::of(Kind::Offence, offence);
-        for &node in nodes.iter().filter(|&&node| node != self.id) {
+        for &node in nodes.iter().filter(|&&node| node != self.caller.id) {
             let outbox = self.outbox(node);
             outbox.push(&frame, true);
             outbox.flush();
@@ -94,8 +88,8 @@ impl Links {
         let mut outboxes = self.outboxes.write();
         let outbox = outboxes.entry(to).or_insert_with(|| {
             let link = Link {
-                call: Call { from: self.id, to },
-                maps: self.maps.clone(),
+                call: Call { from: self.caller.id, to },
+                caller: self.caller.clone(),
                 outbox: Arc::default(),
                 others: self.outboxes.clone(),
             };

@@ -38,7 +38,14 @@ impl Driver {
         let Driver { cell, probe, .. } = self;
         let shared = self.shared.clone();
         let (id, inbox) = (shared.router.id, self.inbox.clone());
-        let guard = Guard::new(shared.logic.clone(), shared.bans.clone(), probe, &shared.config.data, cell)?;
+        let guard = Guard::new(
+            shared.logic.clone(),
+            shared.bans.clone(),
+            shared.rollout.clone(),
+            probe,
+            &shared.config.data,
+            cell,
+        )?;
         let (disk, recovered) =
             shared.store.recover(cell, move |reply| inbox.push_certain(Input::Disk(reply)))?;
         let config = shared.config.cell(self.layout.cells.iter().filter(|nodes| nodes.contains(&id)).count());

@@ -21,6 +21,7 @@ use self::driver::Driver;
 pub use self::inbox::Inbox;
 use self::inbox::Input;
 use crate::process::Fatal;
+use crate::rollout::Rollout;
 use crate::router::Router;
 use crate::runaway::{self, Bans, Probe, Watchdog};
 use crate::{NodeConfig, clock};
@@ -37,6 +38,7 @@ pub struct Shared {
     pub store: Arc<Store>,
     pub router: Arc<Router>,
     pub bans: Arc<Bans>,
+    pub rollout: Arc<Rollout>,
     pub fatal: Fatal,
 }
 

@@ -11,10 +11,12 @@ use unzoned_cell::CellId;
 use super::bans::Bans;
 use super::breadcrumb::Breadcrumb;
 use super::probe::Probe;
+use crate::rollout::Rollout;
 
 pub struct Guard {
     game: Arc<dyn Logic>,
     bans: Arc<Bans>,
+    rollout: Arc<Rollout>,
     probe: &'static Probe,
     breadcrumb: Breadcrumb,
 }
@@ -24,6 +26,7 @@ impl Guard {
     pub fn new(
         game: Arc<dyn Logic>,
         bans: Arc<Bans>,
+        rollout: Arc<Rollout>,
         probe: &'static Probe,
         dir: &Path,
         cell: CellId,
@@ -35,7 +38,7 @@ impl Guard {
         if let Some(offence) = offence {
             bans.convict(offence);
         }
-        Ok(Guard { game, bans, probe, breadcrumb })
+        Ok(Guard { game, bans, rollout, probe, breadcrumb })
     }
 }
 
@@ -49,7 +52,7 @@ impl Logic for Guard {
         self.breadcrumb.enter(call.name, fingerprint);
         let result = self.probe.watch(call.name, fingerprint, || self.game.run(call, &mut host));
         self.breadcrumb.leave(fingerprint, host.whole);
-        result
+        result.map_err(|rejection| self.rollout.soften(call, rejection))
     }
 
     fn patience(&self) -> Option<Patience> {

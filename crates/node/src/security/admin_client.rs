@@ -9,7 +9,8 @@ use serde::de::DeserializeOwned;
 use tokio_rustls::rustls::RootCertStore;
 use unzoned_control::local::{Addresses, SecretsFolder};
 
-use super::{Renewed, Texts, admin_port, certificate, guard, tls};
+use super::verifiers::Members;
+use super::{Renewed, Texts, admin_port, cluster_host, guard, tls};
 use crate::NodeConfig;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -147,7 +148,8 @@ fn http([token, authorities]: Texts<'_>, cluster_name: &str) -> anyhow::Result<r
         headers.insert(AUTHORIZATION, value);
     }
     let tls = match authorities {
-        Some(pem) => certificate::admin_client(tls::authorities(pem, "--cluster-ca-file")?, cluster_name)?,
+        Some(pem) => Members::new(tls::authorities(pem, "--cluster-ca-file")?, cluster_host(cluster_name)?)?
+            .admin_client()?,
         None => tls::client(RootCertStore::empty())?.with_no_client_auth(),
     };
     let builder = reqwest::Client::builder().no_proxy().redirect(redirect::Policy::none());

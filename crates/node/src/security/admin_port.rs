@@ -110,11 +110,11 @@ impl Caller {
                 info!("the admin port was asked by {} to {method} {path:.100}", self.address);
             }
         }
-        let mut response = match verdict.refusal() {
+        let mut response = match verdict.objection() {
             None => self.routes.call(request).await?,
-            Some(refusal) => {
-                self.complain(&format!("{verdict:?}, for {path:.100}"));
-                refusal
+            Some(objection) => {
+                self.complain(&format!("it asked for {path:.100}, but {objection}"));
+                verdict.refusal(objection)
             }
         };
         let headers = response.headers_mut();

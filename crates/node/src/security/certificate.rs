@@ -1,4 +1,4 @@
-//! A node's certificate, and what makes another's acceptable.
+//! A node's own certificate, and the TLS settings that come of it.
 //!
 //! A certificate belongs to a cluster if an authority in `--cluster-ca-file` signed it for the name
 //! `CLUSTER.unzoned.internal`. That name is never looked up. So one authority can serve many clusters, and
@@ -7,13 +7,13 @@
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail};
-use tokio_rustls::rustls::client::WebPkiServerVerifier;
-use tokio_rustls::rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use tokio_rustls::rustls::{
-    ClientConfig, DigitallySignedStruct, Error, RootCertStore, ServerConfig, SignatureScheme,
-};
+use tokio_rustls::rustls::client::Resumption;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, TrustAnchor, UnixTime};
+use tokio_rustls::rustls::version::TLS13;
+use tokio_rustls::rustls::{ClientConfig, Error, RootCertStore, ServerConfig};
+use unzoned_control::Trust;
 
+use super::verifiers::Members;
 use super::{Renewed, Texts, tls};
 use crate::NodeConfig;
 
@@ -26,7 +26,14 @@ pub fn cluster_host(cluster_name: &str) -> anyhow::Result<ServerName<'static>> {
 
 /// One version of the node's three files.
 pub struct Certificate {
+    pub members: Arc<Members>,
+    pub peer_server: Arc<ServerConfig>,
+    pub peer_client: Arc<ClientConfig>,
     pub admin_server: Arc<ServerConfig>,
+    /// When the first certificate of the chain runs out, in seconds since the Unix epoch.
+    pub expires_s: u64,
+    chain: Vec<CertificateDer<'static>>,
+    trust: Trust,
 }
 
 impl Certificate {
@@ -37,65 +44,61 @@ impl Certificate {
         Renewed::start(files.map(Clone::clone), move |texts| Certificate::new(texts, &cluster_name))
     }
 
-    fn new(texts: Texts<'_, 3>, _cluster_name: &str) -> anyhow::Result<Certificate> {
-        let [Some(_), Some(chain), Some(key)] = texts else { bail!("a node's three files go together") };
+    pub fn new(texts: Texts<'_, 3>, cluster_name: &str) -> anyhow::Result<Certificate> {
+        let [Some(ca), Some(chain), Some(key)] = texts else { bail!("a node's three files go together") };
+        let (roots, host) = (tls::authorities(ca, "--cluster-ca-file")?, cluster_host(cluster_name)?);
         let (chain, key) = tls::chain_and_key(chain, key, "node")?;
-        let admin_server = ServerConfig::builder_with_provider(tls::provider())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)
-            .context("the key is not that of the first certificate")?;
-        Ok(Certificate { admin_server: admin_server.into() })
+        let members = Arc::new(Members::new(roots.clone(), host.clone())?);
+        members.check(&chain, UnixTime::now()).map_err(|error| anyhow!(own_flaw(error)))?;
+        let has_signed = |anchor: &&TrustAnchor<'static>| {
+            let alone = Members::new(RootCertStore { roots: vec![(*anchor).clone()] }, host.clone());
+            alone.is_ok_and(|it| it.check(&chain, UnixTime::now()).is_ok())
+        };
+        let trust = Trust {
+            signer: roots.roots.iter().find(has_signed).map(fingerprint),
+            believes: roots.roots.iter().map(fingerprint).collect(),
+            ..Trust::default()
+        };
+
+        let server = || ServerConfig::builder_with_provider(tls::provider());
+        let admin_server = (server().with_safe_default_protocol_versions()?.with_no_client_auth())
+            .with_single_cert(chain.clone(), key.clone_key())
+            .context("--node-key-file is not the key of the first certificate")?;
+        let mut peer_server = (server().with_protocol_versions(&[&TLS13])?)
+            .with_client_cert_verifier(members.clone())
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        let mut peer_client = tls::client(roots)?.with_client_auth_cert(chain.clone(), key)?;
+        // Every link shows its certificates anew.
+        (peer_server.send_tls13_tickets, peer_client.resumption) = (0, Resumption::disabled());
+        Ok(Certificate {
+            members,
+            peer_server: peer_server.into(),
+            peer_client: peer_client.into(),
+            admin_server: admin_server.into(),
+            expires_s: chain.iter().filter_map(expiry_s).min().unwrap_or(0),
+            chain,
+            trust,
+        })
+    }
+
+    /// For the cluster map. Fails once the certificate has expired.
+    pub fn trust(&self) -> Result<Trust, String> {
+        self.members.check(&self.chain, UnixTime::now()).map(|()| self.trust.clone()).map_err(own_flaw)
     }
 }
 
-/// For calling admin ports. It believes a node of the cluster at any address, and a proxy at its own.
-pub(super) fn admin_client(roots: RootCertStore, cluster_name: &str) -> anyhow::Result<ClientConfig> {
-    let usual = WebPkiServerVerifier::builder_with_provider(roots.into(), tls::provider()).build()?;
-    let verifier = AdminVerifier { usual, cluster: cluster_host(cluster_name)? };
-    let builder =
-        ClientConfig::builder_with_provider(tls::provider()).with_safe_default_protocol_versions()?;
-    Ok(builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier)).with_no_client_auth())
+fn own_flaw(error: Error) -> String {
+    match error {
+        Error::InvalidCertificate(flaw) => format!("this node's certificate {}", tls::describe(&flaw)),
+        other => format!("this node's certificate is of no use: {other}"),
+    }
 }
 
-#[derive(Debug)]
-struct AdminVerifier {
-    usual: Arc<WebPkiServerVerifier>,
-    cluster: ServerName<'static>,
+/// Of the key, so that it outlasts a renewal of the authority's own certificate.
+fn fingerprint(authority: &TrustAnchor<'_>) -> String {
+    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&authority.subject_public_key_info))
 }
 
-impl ServerCertVerifier for AdminVerifier {
-    fn verify_server_cert(
-        &self,
-        leaf: &CertificateDer<'_>,
-        rest: &[CertificateDer<'_>],
-        host: &ServerName<'_>,
-        ocsp: &[u8],
-        now: UnixTime,
-    ) -> Result<ServerCertVerified, Error> {
-        let verify = |name| self.usual.verify_server_cert(leaf, rest, name, ocsp, now);
-        verify(host).or_else(|_| verify(&self.cluster))
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        leaf: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        self.usual.verify_tls12_signature(message, leaf, signature)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        leaf: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, Error> {
-        self.usual.verify_tls13_signature(message, leaf, signature)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.usual.supported_verify_schemes()
-    }
+fn expiry_s(certificate: &CertificateDer<'_>) -> Option<u64> {
+    x509_parser::parse_x509_certificate(certificate).ok()?.1.validity().not_after.timestamp().try_into().ok()
 }

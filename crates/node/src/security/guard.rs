@@ -108,23 +108,29 @@ impl Guard {
 
 impl Verdict {
     /// `None` if the request may go on to its route.
-    pub fn refusal(self) -> Option<Response> {
-        let forbidden = |text: &'static str| Some((StatusCode::FORBIDDEN, text).into_response());
-        match self {
-            Verdict::Probe | Verdict::Welcome => None,
-            Verdict::NeedsTls => forbidden("This port has TLS. Use https://\n"),
-            Verdict::MetricsOnly => forbidden("That token is good only for /metrics.\n"),
-            Verdict::OtherSite => forbidden("A page from another site may not call the admin port.\n"),
-            Verdict::OtherHost => forbidden(
-                "Without --admin-token-file, this port answers only to an IP address, a private name, or \
-                 the name in --admin-advertise.\n",
-            ),
-            Verdict::NeedsToken => {
-                let text = "This needs a line of the node's --admin-token-file: as a bearer token, as the \
-                            password of any user, or in a command's --admin-token-file.\n";
-                let challenge = [(WWW_AUTHENTICATE, "Basic realm=\"Unzoned\"")];
-                Some((StatusCode::UNAUTHORIZED, challenge, text).into_response())
+    pub fn objection(self) -> Option<&'static str> {
+        Some(match self {
+            Verdict::Probe | Verdict::Welcome => return None,
+            Verdict::NeedsTls => "this port has TLS: use https://",
+            Verdict::MetricsOnly => "that token is good only for /metrics",
+            Verdict::OtherSite => "a page from another site may not call the admin port",
+            Verdict::OtherHost => {
+                "without --admin-token-file, this port answers only to an IP address, a private name, or the \
+                 name in --admin-advertise"
             }
+            Verdict::NeedsToken => {
+                "this needs a line of the node's --admin-token-file: as a bearer token, as the password of any \
+                 user, or in a command's --admin-token-file"
+            }
+        })
+    }
+
+    pub fn refusal(self, objection: &str) -> Response {
+        let text = format!("{objection}\n");
+        if self == Verdict::NeedsToken {
+            (StatusCode::UNAUTHORIZED, [(WWW_AUTHENTICATE, "Basic realm=\"Unzoned\"")], text).into_response()
+        } else {
+            (StatusCode::FORBIDDEN, text).into_response()
         }
     }
 }

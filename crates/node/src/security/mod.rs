@@ -4,16 +4,21 @@
 mod admin_client;
 mod admin_port;
 mod certificate;
+pub mod credentials;
 mod exposure;
 mod guard;
 mod lobby;
 mod renewed;
 mod tls;
+mod verifiers;
 
 pub use admin_client::{AdminAccess, AdminClient, AdminError};
 pub use admin_port::AdminPort;
 pub use certificate::{Certificate, cluster_host};
 pub use exposure::Port;
 pub(crate) use exposure::check as check_exposure;
+pub use lobby::{Known, Lobby};
 pub use renewed::{Renewed, Texts};
-pub use tls::{chain_and_key, provider};
+#[cfg(test)]
+pub use tls::{authorities, client};
+pub use tls::{chain_and_key, explain, is_next, provider};

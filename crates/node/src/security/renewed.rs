@@ -48,7 +48,7 @@ impl<T: Send + Sync + 'static> Renewed<T> {
                         (in_use, complaint) = (texts, None);
                         info!("took up the change to {names}");
                     }
-                    Err(why) if complaint.as_ref() == Some(&texts) => drop(why),
+                    Err(_) if complaint.as_ref() == Some(&texts) => {}
                     Err(why) => {
                         warn!("ignoring the change to {names}: {why}");
                         complaint = Some(texts);
@@ -69,7 +69,6 @@ impl<T: Send + Sync + 'static> Renewed<T> {
     }
 
     /// Waits for a version that this handle has not returned from here before.
-    #[allow(dead_code)]
     pub async fn next(&mut self) -> Arc<T> {
         if self.0.changed().await.is_err() {
             std::future::pending::<()>().await;

@@ -12,6 +12,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{
     self, AlertDescription as Alert, CertificateError as Flaw, ClientConfig, ConfigBuilder, RootCertStore,
 };
+use x509_parser::time::ASN1Time;
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with a C compiler alone")]
 pub fn provider() -> Arc<CryptoProvider> {
@@ -80,14 +81,17 @@ pub fn describe(flaw: &Flaw) -> String {
         Flaw::UnknownIssuer | Flaw::BadSignature => {
             "was signed by no authority in --cluster-ca-file: is it another cluster's?".into()
         }
-        Flaw::ExpiredContext { time, not_after } => {
-            format!("expired {} s ago: renew it", time.as_secs().saturating_sub(not_after.as_secs()))
+        Flaw::ExpiredContext { not_after, .. } => {
+            match ASN1Time::from_timestamp(not_after.as_secs() as i64) {
+                Ok(time) => format!("expired at {time}: renew it"),
+                Err(_) => "has expired: renew it".into(),
+            }
         }
         Flaw::NotValidYet | Flaw::NotValidYetContext { .. } => "is not valid yet: check the clocks".into(),
         Flaw::NotValidForNameContext { expected, presented } => format!(
             "is not for {}, but for {}: is it another cluster's? See --cluster-name",
             expected.to_str(),
-            presented.join(", ")
+            presented.join(", ").replace("DnsName", "").replace("IpAddress", "").replace(['(', '"', ')'], "")
         ),
         Flaw::InvalidPurpose | Flaw::InvalidPurposeContext { .. } => {
             "is not a node's, which must be good for both serverAuth and clientAuth".into()
@@ -104,7 +108,9 @@ fn find<'a>(error: &'a (dyn Error + 'static)) -> Option<&'a rustls::Error> {
 
 /// Whether what a caller sends first is a TLS handshake. Takes nothing from the stream.
 pub async fn is_next(stream: &TcpStream) -> std::io::Result<bool> {
-    let mut first = [0];
-    stream.peek(&mut first).await?;
-    Ok(first[0] == u8::from(rustls::ContentType::Handshake))
+    let mut first = [0, 3];
+    if stream.peek(&mut first).await? == 0 {
+        return Err(std::io::Error::new(std::io::ErrorKind::UnexpectedEof, "it hung up"));
+    }
+    Ok(first == [u8::from(rustls::ContentType::Handshake), 3])
 }

@@ -6,16 +6,18 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use unzoned_client::{Client, Options, Trust};
 use unzoned_control::local::Addresses;
+use unzoned_node::Signer;
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(15);
 const LOGOUT_TIMEOUT: Duration = Duration::from_secs(3);
+const TOKEN_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(clap::Args)]
 pub(super) struct Login {
     /// The folder of `cluster up` or `dev`, or the nodes' ws:// addresses with commas between them
     #[arg(long, env = "UNZONED_CLUSTER", default_value = "unzoned-dev", value_name = "DIR|ADDRESSES")]
     cluster: String,
-    /// Log in as this account, with a development token
+    /// Log in as this account, with a development token, or one signed with the secret in the cluster's folder
     #[arg(long = "as", value_name = "ACCOUNT", required_unless_present = "token")]
     account: Option<String>,
     /// With --as: log in as an operator
@@ -43,13 +45,22 @@ impl Login {
     }
 
     fn options(&self) -> anyhow::Result<Options> {
-        let urls = self.cluster.parse::<Addresses>()?.play;
+        let Addresses { play: urls, secrets, .. } = self.cluster.parse()?;
         ensure!(!urls.is_empty(), "give the addresses that players use, like ws://host:7001/play");
-        let scheme = if self.operator { "dev-operator" } else { "dev" };
-        let token = self.account.as_ref().map(|account| format!("{scheme}:{account}")).or(self.token.clone());
-        let trust = |file: &PathBuf| anyhow::Ok(Trust::from_pem(&std::fs::read(file)?)?);
-        let trust =
-            self.ca_file.as_ref().map(trust).transpose().context("cannot use --ca-file")?.unwrap_or_default();
-        Ok(Options { trust, open_timeout: OPEN_TIMEOUT, ..Options::new(urls, token.unwrap_or_default()) })
+        let token = match (&self.account, &secrets) {
+            (None, _) => self.token.clone().unwrap_or_default(),
+            (Some(account), Some(secrets)) => Signer::new(&secrets.login_secret(), None, None)?.sign(
+                account,
+                self.operator,
+                TOKEN_LIFETIME,
+            )?,
+            (Some(account), None) => {
+                format!("{}:{account}", if self.operator { "dev-operator" } else { "dev" })
+            }
+        };
+        let ca_file = self.ca_file.clone().or(secrets.map(|secrets| secrets.authorities()));
+        let trust = |file: PathBuf| anyhow::Ok(Trust::from_pem(&std::fs::read(file)?)?);
+        let trust = ca_file.map(trust).transpose().context("cannot use --ca-file")?.unwrap_or_default();
+        Ok(Options { trust, open_timeout: OPEN_TIMEOUT, ..Options::new(urls, token) })
     }
 }

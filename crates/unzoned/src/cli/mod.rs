@@ -2,6 +2,7 @@
 
 mod admin;
 mod call;
+mod certs;
 mod cluster;
 mod dev;
 mod folder;
@@ -48,6 +49,9 @@ enum Command {
     Watch(watch::Watch),
     /// Sign a token with the nodes' shared secret
     Token(token::Token),
+    /// Make the certificates and tokens that a real cluster needs
+    #[command(subcommand)]
+    Certs(certs::Command),
     /// Write the game's types for the TypeScript client
     Types(types::Types),
 }
@@ -62,6 +66,7 @@ pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
         Command::Call(call) => call.run(),
         Command::Watch(watch) => watch.run(),
         Command::Token(token) => token.run(),
+        Command::Certs(command) => command.run(),
         Command::Types(types) => types.run(&logic),
     };
     match outcome {

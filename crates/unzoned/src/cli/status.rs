@@ -1,6 +1,6 @@
 //! `status`: a table of nodes and a table of cells, put together from what each node says of itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::Path;
 
@@ -119,6 +119,7 @@ impl Node {
                 status.sessions.to_string(),
                 led().map(|replica| replica.tasks_per_s).sum::<u64>().to_string(),
                 ByteSize(status.rss_bytes).to_string(),
+                status.build.id.clone(),
             ]);
         }
         row
@@ -154,7 +155,7 @@ fn cells(nodes: &[Node]) -> Vec<Cell> {
 
 fn tables(nodes: &[Node], cells: &[Cell]) -> String {
     let mut text = table(
-        ["NODE", "ADMIN", "STATE", "ID", "LEADS", "SESSIONS", "TASKS/S", "MEMORY"],
+        ["NODE", "ADMIN", "STATE", "ID", "LEADS", "SESSIONS", "TASKS/S", "MEMORY", "BUILD"],
         nodes.iter().map(Node::row),
     );
     if !cells.is_empty() {
@@ -174,6 +175,10 @@ fn tables(nodes: &[Node], cells: &[Cell]) -> String {
     }
     for node in nodes.iter().filter_map(Node::status) {
         text.extend(node.waiting_for.iter().map(|what| format!("\n{} is waiting for {what}.", node.name)));
+    }
+    let builds = BTreeSet::from_iter(nodes.iter().filter_map(Node::status).map(|status| &status.build.id));
+    if builds.len() > 1 {
+        text += &format!("\n\nThe nodes run {} different builds.", builds.len());
     }
     let ready = nodes.iter().filter_map(Node::status).filter(|status| status.ready).count();
     let led = cells.iter().filter(|cell| cell.leader.is_some()).count();

@@ -51,7 +51,7 @@ pub mod first {
     tasks!(gold);
 }
 
-/// Adds two fields.
+/// Adds two fields, and a task.
 pub mod wider {
     use unzoned::prelude::*;
 
@@ -66,6 +66,11 @@ pub mod wider {
     pub struct Sword {
         pub edge: u32,
         rune: u32,
+    }
+
+    #[task]
+    pub fn knight(tx: &mut Tx, hero: Ref<Hero>) -> Result<()> {
+        tx.write(hero).map(|mut hero| hero.title.push_str("Sir"))
     }
 
     tasks!(gold);

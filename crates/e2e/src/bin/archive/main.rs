@@ -8,7 +8,7 @@ use std::process::ExitCode;
 fn main() -> ExitCode {
     let game = collections::add_to(unzoned::Game::new());
     match std::env::var("ARCHIVE_BUILD").as_deref() {
-        Ok("wider") => builds::wider::add_to(game),
+        Ok("wider") => builds::wider::add_to(game).task(builds::wider::knight),
         Ok("reworked") => builds::reworked::add_to(game),
         _ => builds::first::add_to(game),
     }

@@ -12,6 +12,8 @@ use crate::cli::ports::Ports;
 const ETCD_VARIABLE: &str = "UNZONED_ETCD_BIN";
 /// The last flag that we give a node. The user's own come after it.
 const LAST_FLAG: &str = "--insecure";
+/// What stands in its place in a secured cluster, with a path after it.
+pub(super) const SECURE_LAST_FLAG: &str = "--token-secret-file=";
 const NODE_PORTS: [&str; 3] = ["--listen", "--admin-listen", "--peer-listen"];
 const ETCD_PORTS: [&str; 2] = ["--listen-client-urls", "--listen-peer-urls"];
 
@@ -109,6 +111,7 @@ pub(super) fn assign_ports(file: &mut ClusterFile, ports: &mut Ports) -> anyhow:
 
 /// Makes the nodes run this program. `node_flags`, unless empty, replace those that were given before.
 pub(super) fn set_programs(file: &mut ClusterFile, node_flags: &[String]) -> anyhow::Result<()> {
+    super::secure::lock_up(file)?;
     if let Some(etcd) = &mut file.etcd {
         let earlier = etcd.command.first().cloned().unwrap_or_default();
         etcd.command.splice(..etcd.command.len().min(1), [find_etcd(&earlier)?]);
@@ -116,7 +119,7 @@ pub(super) fn set_programs(file: &mut ClusterFile, node_flags: &[String]) -> any
     for node in &mut file.nodes {
         node.command.splice(..node.command.len().min(1), [crate::cli::program()?]);
         if !node_flags.is_empty() {
-            let ours = node.command.iter().position(|word| word == LAST_FLAG).map(|at| at + 1);
+            let ours = node.command.iter().position(|word| is_last_flag(word)).map(|at| at + 1);
             node.command.splice(ours.unwrap_or(node.command.len()).., node_flags.iter().cloned());
         }
         let config = crate::cli::node_config(&node.command)?;
@@ -127,7 +130,7 @@ pub(super) fn set_programs(file: &mut ClusterFile, node_flags: &[String]) -> any
 
 /// The addresses that a node's or etcd's command listens on.
 pub(super) fn listens_on(command: &[String]) -> impl Iterator<Item = SocketAddr> {
-    let address = |name| flag(command, name)?.trim_start_matches("http://").parse().ok();
+    let address = |name| flag(command, name)?.rsplit("://").next()?.parse().ok();
     NODE_PORTS.into_iter().chain(ETCD_PORTS).filter_map(address)
 }
 
@@ -153,11 +156,15 @@ fn flag<'a>(command: &'a [String], name: &str) -> Option<&'a str> {
     command.windows(2).find(|pair| pair[0] == name).map(|pair| pair[1].as_str())
 }
 
-fn set_flag(command: &mut Vec<String>, name: &str, value: impl ToString) {
+pub(super) fn is_last_flag(word: &str) -> bool {
+    word == LAST_FLAG || word.starts_with(SECURE_LAST_FLAG)
+}
+
+pub(super) fn set_flag(command: &mut Vec<String>, name: &str, value: impl ToString) {
     if let Some(at) = command.windows(2).position(|pair| pair[0] == name) {
         command[at + 1] = value.to_string();
     } else {
-        let end = command.iter().position(|word| word == LAST_FLAG).unwrap_or(command.len());
+        let end = command.iter().position(|word| is_last_flag(word)).unwrap_or(command.len());
         command.splice(end..end, [name.into(), value.to_string()]);
     }
 }

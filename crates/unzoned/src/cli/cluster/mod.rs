@@ -4,6 +4,7 @@
 
 mod commands;
 mod process;
+mod secure;
 mod up;
 
 use std::path::{Path, PathBuf};

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use clap::value_parser;
 use unzoned_control::Policy;
-use unzoned_control::local::ClusterFile;
+use unzoned_control::local::{ClusterFile, SecretsFolder};
 
 use super::commands::{self, Shape};
 use super::process::{Census, Service, Started};
@@ -34,6 +34,9 @@ pub(in crate::cli) struct Up {
     /// Deal the nodes into this many zones
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     zones: Option<u16>,
+    /// Use TLS and tokens everywhere, as a real cluster does. They are made in DIR/secrets
+    #[arg(long)]
+    secure: bool,
     /// How long to wait for the nodes to serve
     #[arg(long, default_value_t = 180, value_name = "SECONDS")]
     timeout_s: u32,
@@ -52,6 +55,14 @@ impl Up {
             Some(file) => self.reuse(file, &folder, &mut ports)?,
             None => commands::new_cluster(&folder.path, self.shape(), &mut ports)?,
         };
+        if self.secure && is_new {
+            super::secure::begin(&folder.path)?;
+        }
+        ensure!(
+            !self.secure || SecretsFolder::find(&folder.path).is_some(),
+            "the cluster in {} was made without --secure: leave that out, or choose another --dir",
+            folder.path.display()
+        );
         commands::set_programs(&mut file, &self.node_flags)?;
 
         let mut started = Vec::new();

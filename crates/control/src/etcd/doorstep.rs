@@ -1,0 +1,39 @@
+//! The checks that come before a node writes anything about itself to etcd.
+
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::{Etcd, Setback};
+use crate::{ClusterMap, ControlError, Profile, Settings, Terms, admission};
+
+/// The node's profile, with what its certificates say now.
+pub(super) fn profile(settings: &Settings) -> Result<Profile, ControlError> {
+    let trust = settings.credentials.as_ref().map(|it| it.borrow().trust.clone()).transpose();
+    let trust = trust.map_err(ControlError::Unwelcome)?.unwrap_or_default();
+    Ok(Profile { trust, ..settings.profile.clone() })
+}
+
+/// Looks at the format alone, since a map in another one may not even parse.
+pub(super) async fn check_format(etcd: &Etcd, settings: &Settings) -> Result<(), Setback> {
+    let (stored, _) = etcd.client.get::<Value>(&etcd.map_key).await?;
+    let Some(Ok(terms)) = stored.map(|entry| Terms::deserialize(entry.value)) else { return Ok(()) };
+    Ok(check_terms(&Terms::new(terms.format), settings)?)
+}
+
+pub(super) fn check_terms(terms: &Terms, settings: &Settings) -> Result<(), ControlError> {
+    let refusal = |why| ControlError::Incompatible { what: "the cluster in etcd".into(), why };
+    terms.admit(&settings.profile.build).map_err(refusal)
+}
+
+/// `map` is as it was before the node wrote itself in.
+pub(super) async fn check(etcd: &Etcd, settings: &Settings, map: &ClusterMap) -> Result<(), Setback> {
+    let profile = profile(settings)?;
+    check_terms(&map.terms, settings)?;
+    if admission::is_like_all(map, &profile) {
+        return Ok(());
+    }
+    let (entries, _) = etcd.client.list::<Value>(&etcd.live_prefix).await?;
+    let names = entries.iter().filter_map(|entry| entry.key.strip_prefix(&etcd.live_prefix));
+    let alive = Vec::from_iter(names.map(String::from));
+    Ok(admission::judge(map, &profile, &alive).map_err(ControlError::Unwelcome)?)
+}

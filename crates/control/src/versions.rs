@@ -1,0 +1,268 @@
+//! What lets different builds share a cluster, including builds that do not exist yet.
+//!
+//! A build states the range of *wire* versions that it speaks, and of *formats* that it reads. A format covers
+//! all that outlives a link: the store, log entries, books, the map and reports. The cluster moves on to a new
+//! one in two steps, so that no folder ever holds what a build that it would let in cannot read:
+//!
+//! ```text
+//! every member's build reads F ──> the map's format is F ──> every member has saved that map ──> F is written
+//!                                  (older builds are refused)
+//! ```
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use unzoned_cell::{FORMAT, NodeId};
+
+use crate::ClusterMap;
+
+/// Raise `newest` with every change to how packets are encoded, and `oldest` only a release later.
+pub const WIRE: Span = Span { oldest: 4, newest: 4 };
+pub const FORMATS: Span = Span { oldest: FORMAT as u32, newest: FORMAT as u32 };
+
+/// The fields that a newer build has added to a part of the map. They are written back as they were read.
+pub type Unknown = BTreeMap<String, serde_json::Value>;
+
+/// Versions, with both ends included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(u32, u32)", into = "(u32, u32)")]
+pub struct Span {
+    pub oldest: u32,
+    pub newest: u32,
+}
+
+/// What a node runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Build {
+    /// Empty for a game that has no tasks yet.
+    pub game: String,
+    /// Tells one build of the game from another.
+    pub id: String,
+    /// Unzoned's version, for people.
+    pub runtime: String,
+    pub wire: Span,
+    pub formats: Span,
+    #[serde(flatten)]
+    pub unknown: Unknown,
+}
+
+/// What the map asks of every node. In every format, these two fields are at the map's top level.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// A build that cannot read this is refused. It only rises.
+    #[serde(default = "before_maps_had_formats")]
+    pub format: u32,
+    #[serde(default)]
+    pub game: String,
+    #[serde(flatten)]
+    pub unknown: Unknown,
+}
+
+/// What the map knows of a member's folder.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The format of the last map that the node has saved.
+    #[serde(default)]
+    pub saved_format: u32,
+    #[serde(flatten)]
+    pub unknown: Unknown,
+}
+
+fn before_maps_had_formats() -> u32 {
+    3
+}
+
+impl Span {
+    pub fn contains(self, version: u32) -> bool {
+        (self.oldest..=self.newest).contains(&version)
+    }
+
+    pub fn highest_in_common(self, other: Span) -> Option<u32> {
+        Some(self.newest.min(other.newest)).filter(|&it| self.contains(it) && other.contains(it))
+    }
+}
+
+impl From<(u32, u32)> for Span {
+    fn from((oldest, newest): (u32, u32)) -> Span {
+        Span { oldest, newest }
+    }
+}
+
+impl From<Span> for (u32, u32) {
+    fn from(span: Span) -> (u32, u32) {
+        (span.oldest, span.newest)
+    }
+}
+
+impl fmt::Display for Span {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.oldest)?;
+        if self.newest == self.oldest { Ok(()) } else { write!(f, " to {}", self.newest) }
+    }
+}
+
+impl Default for Build {
+    /// This runtime, with no game.
+    fn default() -> Build {
+        let (game, id, unknown) = Default::default();
+        Build { game, id, runtime: env!("CARGO_PKG_VERSION").into(), wire: WIRE, formats: FORMATS, unknown }
+    }
+}
+
+impl Build {
+    /// The wire version of a link between the two, or why there can be none. It reads the same from both ends.
+    pub fn agree(&self, other: &Build) -> Result<u32, String> {
+        if are_different_games(&self.game, &other.game) {
+            return Err(format!("one runs the game {:?}, and the other {:?}", self.game, other.game));
+        }
+        self.wire.highest_in_common(other.wire).ok_or_else(|| {
+            format!(
+                "one speaks wire version {}, and the other {}: upgrade one release at a time",
+                self.wire, other.wire
+            )
+        })
+    }
+}
+
+impl Terms {
+    /// Of a new cluster, before any node has registered.
+    pub fn new(format: u32) -> Terms {
+        Terms { format, game: String::new(), unknown: Unknown::new() }
+    }
+
+    /// Fails, with the reason and the cure, if `build` has no place in this world.
+    pub fn admit(&self, build: &Build) -> Result<(), String> {
+        let Terms { format, game, .. } = self;
+        if !build.formats.contains(*format) {
+            let cure = if *format > build.formats.newest {
+                "Run the newer build: a world cannot go back to an older format"
+            } else {
+                "Run the build that wrote it, and upgrade one release at a time"
+            };
+            return Err(format!("its format is {format}, and this build reads {}. {cure}", build.formats));
+        }
+        if are_different_games(game, &build.game) {
+            return Err(format!(
+                "it is a world of the game {game:?}, and this is {:?}. Run that game, or, if this is the \
+                 same one under a new name, pass --game {game}",
+                build.game
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn are_different_games(one: &str, other: &str) -> bool {
+    one != other && !one.is_empty() && !other.is_empty()
+}
+
+impl ClusterMap {
+    /// The newest format that may be written. It only rises, since a newcomer starts at the map's.
+    pub fn writable_format(&self) -> u32 {
+        self.nodes.iter().map(|member| member.standing.saved_format).fold(self.terms.format, u32::min)
+    }
+
+    /// Takes the steps that are due, after the node `id` has registered or has saved a map in `saved_format`.
+    pub(crate) fn settle(&mut self, id: NodeId, saved_format: u32) {
+        let is_founded = self.is_founded();
+        let readable = self.nodes.iter().map(|member| member.profile.build.formats.newest).min();
+        let Some(member) = self.nodes.iter_mut().find(|member| member.id == id) else { return };
+        let before = (self.terms.clone(), member.standing.saved_format);
+        member.standing.saved_format = saved_format.max(before.1);
+        if is_founded {
+            self.terms.format = self.terms.format.max(readable.unwrap_or(0));
+            if self.terms.game.is_empty() {
+                self.terms.game = member.profile.build.game.clone();
+            }
+        }
+        if before != (self.terms.clone(), member.standing.saved_format) {
+            self.version += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::{ClusterId, Health, Planner, Policy, Profile, Report};
+
+    const NOW: u32 = FORMATS.newest;
+
+    fn build(oldest: u32, newest: u32) -> Build {
+        let span = Span { oldest, newest };
+        Build { game: "chess".into(), wire: span, formats: span, ..Build::default() }
+    }
+
+    fn start(map: &mut ClusterMap, name: &str, build: Build) -> NodeId {
+        map.terms.admit(&build).unwrap();
+        let id = map.register(Profile { name: name.into(), build, ..Profile::default() });
+        map.settle(id, map.terms.format);
+        id
+    }
+
+    fn founded() -> ClusterMap {
+        let mut map = ClusterMap::new(ClusterId(1));
+        let ids = ["a", "b", "c"].map(|name| start(&mut map, name, build(NOW, NOW)));
+        let health = Health::from(ids.map(|id| (id, Report::default())));
+        let mut map = Planner::new(Policy::default()).plan(Default::default(), &map, &health).unwrap();
+        map.settle(ids[0], NOW);
+        map
+    }
+
+    #[test]
+    fn a_link_has_the_highest_wire_version_in_common() {
+        assert_eq!(build(4, 6).agree(&build(5, 9)), Ok(6));
+        assert_eq!(build(4, 5).agree(&build(4, 4)), Ok(4));
+        assert!(build(5, 6).agree(&build(4, 4)).unwrap_err().contains("5 to 6"));
+    }
+
+    #[test]
+    fn a_new_format_is_written_only_once_no_folder_would_let_an_old_build_in() {
+        let mut map = founded();
+        for name in ["a", "b"] {
+            start(&mut map, name, build(NOW, NOW + 1));
+        }
+        start(&mut map, "a", build(NOW, NOW));
+        start(&mut map, "c", build(NOW, NOW + 1));
+        assert_eq!(map.terms.format, NOW, "one node has gone back");
+
+        start(&mut map, "a", build(NOW, NOW + 1));
+        assert!(map.terms.admit(&build(NOW, NOW)).unwrap_err().contains("newer build"));
+        for member in map.nodes.clone() {
+            assert_eq!(map.writable_format(), NOW);
+            map.settle(member.id, NOW + 1);
+        }
+        start(&mut map, "newcomer", build(NOW + 1, NOW + 2));
+        assert_eq!((map.terms.format, map.writable_format()), (NOW + 1, NOW + 1));
+    }
+
+    #[test]
+    fn a_world_belongs_to_the_game_that_founded_it() {
+        let other = Build { game: "go".into(), ..Build::default() };
+        assert!(founded().terms.admit(&other).unwrap_err().contains("--game chess"));
+    }
+
+    /// This covers whatever is added to the map later: give a new struct a field of [`Unknown`].
+    #[test]
+    fn every_part_of_the_map_keeps_the_fields_of_a_newer_build() {
+        fn widen(value: &mut Value) {
+            match value {
+                Value::Array(items) => items.iter_mut().for_each(widen),
+                Value::Object(fields) => {
+                    fields.values_mut().for_each(widen);
+                    if fields.keys().any(|key| key.parse::<u64>().is_err()) {
+                        fields.insert("from_the_future".into(), json!({"big": u64::MAX}));
+                    }
+                }
+                _ => {}
+            }
+        }
+        let mut document = json!(founded());
+        widen(&mut document);
+        assert_eq!(json!(serde_json::from_value::<ClusterMap>(document.clone()).unwrap()), document);
+    }
+}

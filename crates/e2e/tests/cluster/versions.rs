@@ -1,0 +1,126 @@
+//! Builds that may share a cluster, and builds that may not.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+use unzoned_client::Error;
+use unzoned_e2e::{Cluster, Program, Running, until};
+
+use crate::{ARCHIVE, append, call, cluster, entries};
+
+/// Changes the map in etcd, as a newer build might.
+async fn edit_map(cluster: &Cluster, edit: impl FnOnce(&mut Value)) {
+    let mut map = cluster.saved_map(0);
+    edit(&mut map);
+    map["version"] = json!(map["version"].as_u64().unwrap() + 100);
+    let [key, value] = ["/unzoned/map".into(), map.to_string()].map(|text| BASE64_STANDARD.encode(text));
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let put = http.post(cluster.etcd().url + "/v3/kv/put").json(&json!({"key": key, "value": value}));
+    put.send().await.unwrap().error_for_status().unwrap();
+}
+
+fn contents(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| contents(&entry.unwrap().path())).collect(),
+        Err(_) => [(path.into(), fs::read(path).unwrap())].into(),
+    }
+}
+
+#[tokio::test]
+async fn another_game_is_refused_by_the_folder_and_by_the_cluster_and_changes_nothing() {
+    let cluster = cluster(&[]).await;
+    append(&cluster.client(0, 1).await, "l", 7).await;
+    cluster.kill(2).await;
+    let node = cluster.node(2);
+    let other_game = || Program::new([ARCHIVE.into()].iter().chain(&node.command[1..]));
+    let before = contents(&node.data);
+    other_game().fails_saying(&["the world in", "\"testbed\"", "\"archive\""]).await;
+    assert!(contents(&node.data) == before);
+
+    let (kept, members) = (node.data.with_extension("kept"), cluster.saved_map(0)["nodes"].take());
+    fs::rename(&node.data, &kept).unwrap();
+    other_game().fails_saying(&["the cluster in etcd", "--game testbed"]).await;
+    assert_eq!((contents(&node.data).len(), cluster.saved_map(0)["nodes"].take()), (1, members));
+
+    fs::remove_dir_all(&node.data).and_then(|()| fs::rename(kept, &node.data)).unwrap();
+    cluster.up(&[]).await;
+    assert_eq!(entries(&cluster.client(2, 1).await, "l").await, [7]);
+}
+
+#[tokio::test]
+async fn a_newer_builds_fields_are_kept_and_its_format_is_refused() {
+    let cluster = cluster(&[]).await;
+    edit_map(&cluster, |map| {
+        map["weather"] = json!("fair");
+        map["nodes"][0]["profile"]["rack"] = json!(7);
+    })
+    .await;
+    cluster.kill(2).await;
+    let rewriter = Program::new(cluster.node(2).command).args(&["--zone", "z9"]).start(&cluster.log("n3"));
+    let is_rewritten = async || cluster.saved_map(0)["nodes"][2]["profile"]["zone"] == "z9";
+    until("the node to rewrite the map", is_rewritten).await;
+    let map = cluster.saved_map(0);
+    assert_eq!((&map["weather"], &map["nodes"][0]["profile"]["rack"]), (&json!("fair"), &json!(7)));
+
+    cluster.signal(rewriter.id().unwrap(), "KILL").await;
+    rewriter.wait_with_output().await.unwrap();
+    edit_map(&cluster, |map| (map["format"], map["nodes"]) = (json!(99), json!("in another shape"))).await;
+    let before = contents(&cluster.node(2).data);
+    Program::new(cluster.node(2).command).fails_saying(&["its format is 99", "newer build"]).await;
+    assert!(contents(&cluster.node(2).data) == before);
+}
+
+/// A program that really differs, as a new build does.
+async fn upgrade(cluster: &Cluster, node: usize) -> Running {
+    let (entry, program) = (cluster.node(node), cluster.dir().join("wider"));
+    if !program.exists() {
+        let script = "cp \"$0\" \"$1\" && echo wider >> \"$1\"";
+        Program::new(["sh", "-c", script, ARCHIVE, program.to_str().unwrap()]).succeeds().await;
+    }
+    cluster.kill(node).await;
+    let command = Program::new([program.display().to_string()].iter().chain(&entry.command[1..]));
+    let running = command.env("ARCHIVE_BUILD", Some("wider")).start(&cluster.log(&entry.name));
+    until("the node to be ready", async || cluster.status().await["nodes"][node]["ready"] == true).await;
+    running
+}
+
+#[tokio::test]
+async fn while_builds_are_mixed_a_new_task_commits_or_is_unavailable_and_is_never_unknown() {
+    let cluster = Cluster::new(ARCHIVE);
+    cluster.up(&["--cells-per-node", "2"]).await;
+    let mut players = Vec::new();
+    for hero in 0..24 {
+        let player = cluster.client(hero % 3, hero).await;
+        let value = json!({"gold": 0, "sword": {"edge": 0}});
+        call::<()>(&player, "enlist", json!({"hero": hero, "value": value})).await;
+        players.push((player, 0));
+    }
+    let code = |answer| match answer {
+        Ok(()) => "committed".to_string(),
+        Err(Error::Rejected(rejection)) => rejection.code.to_string(),
+        Err(error) => panic!("{error}"),
+    };
+    assert_eq!(code(players[0].0.call("knight", &json!({"hero": 0})).await), "unknown_task");
+
+    let mut upgraded = Vec::new();
+    for node in 0..3 {
+        upgraded.push(upgrade(&cluster, node).await);
+        let table = cluster.command(&["status", "--cluster", "DIR"]).succeeds().await;
+        assert_eq!(table.contains("2 different builds"), node < 2, "{table}");
+        for (hero, (player, honours)) in players.iter_mut().enumerate() {
+            call::<()>(player, "earn", json!({"hero": hero})).await;
+            match &*code(player.call("knight", &json!({"hero": hero})).await) {
+                "committed" => *honours += 1,
+                other => assert_eq!(other, "unavailable"),
+            }
+        }
+    }
+    for (hero, (player, honours)) in players.iter().enumerate() {
+        call::<()>(player, "knight", json!({"hero": hero})).await;
+        let shown: Value = call(player, "show", json!({"hero": hero})).await;
+        assert_eq!((&shown["gold"], &shown["title"]), (&json!(3), &json!("Sir".repeat(honours + 1))));
+    }
+}

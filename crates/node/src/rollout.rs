@@ -1,0 +1,79 @@
+//! Which build this node runs, and what it does about a task that it cannot run while other builds are about.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tracing::info;
+use unzoned_api::code;
+use unzoned_api::host::{Call, Logic, Origin, Rejection};
+use unzoned_control::{Build, ClusterMap};
+
+use crate::{NodeConfig, clock};
+
+/// How long another build counts as present after its last frame.
+const MEMORY: Duration = Duration::from_secs(10);
+
+/// Unless it is given a name, a build is known by a hash of the program.
+pub fn this_build(config: &NodeConfig, logic: &dyn Logic) -> Build {
+    let hash = || {
+        // The link leads to the program that runs, even if an upgrade has replaced its file.
+        let program = std::fs::read("/proc/self/exe").or_else(|_| std::fs::read(std::env::current_exe()?));
+        format!("{:08x}", xxhash_rust::xxh3::xxh3_64(&program.unwrap_or_default()) as u32)
+    };
+    let game = config.game.clone().unwrap_or_else(|| logic.game().into());
+    Build { game, id: config.build.clone().unwrap_or_else(hash), ..Build::default() }
+}
+
+/// Whether builds are mixed. The map tells before the first frame, and links tell when etcd is down.
+#[derive(Default)]
+pub struct Rollout {
+    is_mixed_in_map: AtomicBool,
+    is_mixed_until_us: AtomicU64,
+}
+
+impl Rollout {
+    /// Must be called within a runtime.
+    pub fn follow(build: &Build, mut maps: watch::Receiver<Arc<ClusterMap>>) -> Arc<Rollout> {
+        let (rollout, id) = (Arc::new(Rollout::default()), build.id.clone());
+        rollout.read(&maps.borrow_and_update(), &id);
+        let following = rollout.clone();
+        tokio::spawn(async move {
+            while maps.changed().await.is_ok() {
+                let map = maps.borrow_and_update().clone();
+                following.read(&map, &id);
+            }
+        });
+        rollout
+    }
+
+    /// A node that holds nothing does not count, or one that has died would keep the builds mixed for ever.
+    fn read(&self, map: &ClusterMap, id: &str) {
+        let layout = map.layout();
+        let mut others = map.nodes.iter().filter(|member| member.profile.build.id != id);
+        let is_mixed = others.any(|it| layout.cell_ids().any(|cell| layout.replicas(cell).contains(&it.id)));
+        if self.is_mixed_in_map.swap(is_mixed, Relaxed) != is_mixed {
+            info!("{} run this node's build, {id}", if is_mixed { "not all nodes" } else { "all nodes now" });
+        }
+    }
+
+    pub fn note_other_build(&self) {
+        self.is_mixed_until_us.store((clock::time() + MEMORY).0, Relaxed);
+    }
+
+    /// While builds are mixed, a task that this one lacks may well exist, so the player is told to try again.
+    pub fn soften(&self, call: &Call<'_>, rejection: Rejection) -> Rejection {
+        let is_sent = matches!(call.origin, Origin::Player | Origin::Operator);
+        if !is_sent || rejection.code != code::UNKNOWN_TASK || !self.is_mixed() {
+            return rejection;
+        }
+        let message =
+            format!("the game is being upgraded, so try again soon. For now, {}", rejection.message);
+        Rejection::new("unavailable", message)
+    }
+
+    fn is_mixed(&self) -> bool {
+        self.is_mixed_in_map.load(Relaxed) || clock::time().0 < self.is_mixed_until_us.load(Relaxed)
+    }
+}

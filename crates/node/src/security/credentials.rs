@@ -1,0 +1,75 @@
+//! Keeps the control plane supplied with a way to reach etcd, and with what the node's certificate is worth.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::sync::watch;
+use tokio_rustls::rustls::pki_types::UnixTime;
+use tracing::{error, warn};
+use unzoned_control::{Credentials, Trust};
+
+use super::{Certificate, Renewed, Texts, tls};
+use crate::NodeConfig;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const WARN_EVERY_S: u64 = 3600;
+const WARN_AHEAD_S: u64 = 7 * 24 * 3600;
+
+/// `None` if the node has no use for TLS here. Must be called within a runtime.
+pub fn follow(
+    config: &NodeConfig,
+    certificate: Option<Renewed<Certificate>>,
+) -> anyhow::Result<Option<watch::Receiver<Credentials>>> {
+    let etcd = etcd(config)?;
+    if etcd.is_none() && certificate.is_none() {
+        return Ok(None);
+    }
+    let etcd = etcd.unwrap_or(Renewed::fixed(reqwest::Client::builder().no_proxy().build()?));
+    let certificate = move || certificate.as_ref().map(Renewed::get);
+    let trust = |certificate: Option<&Certificate>| certificate.map_or(Ok(Trust::default()), |it| it.trust());
+    let mut http = etcd.get();
+    let (renew, current) =
+        watch::channel(Credentials { http: (*http).clone(), trust: trust(certificate().as_deref()) });
+    tokio::spawn(async move {
+        let mut warned_s = 0;
+        loop {
+            let (now_s, certificate) = (UnixTime::now().as_secs(), certificate());
+            let left_s = certificate.as_ref().map_or(u64::MAX, |it| it.expires_s.saturating_sub(now_s));
+            if left_s < WARN_AHEAD_S && now_s >= warned_s + WARN_EVERY_S {
+                warn!("this node's certificate has {} hours left: renew it", left_s / 3600);
+                warned_s = now_s;
+            }
+            let trust = trust(certificate.as_deref());
+            if trust != renew.borrow().trust || !Arc::ptr_eq(&http, &etcd.get()) {
+                trust.as_ref().err().into_iter().for_each(|why| error!("no new link can be made: {why}"));
+                http = etcd.get();
+                renew.send_replace(Credentials { http: (*http).clone(), trust });
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    });
+    Ok(Some(current))
+}
+
+fn etcd(config: &NodeConfig) -> anyhow::Result<Option<Renewed<reqwest::Client>>> {
+    if !config.etcd.iter().any(|url| url.starts_with("https://")) {
+        return Ok(None);
+    }
+    let authorities = config.etcd_ca_file.as_ref().or(config.cluster_ca_file.as_ref());
+    let authorities = authorities.context("etcd's https:// addresses need --etcd-ca-file")?;
+    let chain = config.etcd_cert_file.clone().or(config.node_cert_file.clone());
+    let key = config.etcd_key_file.clone().or(config.node_key_file.clone());
+    Renewed::start([Some(authorities.clone()), chain, key], etcd_client)
+}
+
+fn etcd_client([authorities, chain, key]: Texts<'_, 3>) -> anyhow::Result<reqwest::Client> {
+    let builder = tls::client(tls::authorities(authorities.unwrap_or_default(), "--etcd-ca-file")?)?;
+    let tls = match chain.zip(key).map(|(chain, key)| tls::chain_and_key(chain, key, "etcd")).transpose()? {
+        Some((chain, key)) => builder
+            .with_client_auth_cert(chain, key)
+            .context("the key is not that of the first certificate")?,
+        None => builder.with_no_client_auth(),
+    };
+    Ok(reqwest::Client::builder().no_proxy().use_preconfigured_tls(tls).build()?)
+}
