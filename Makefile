@@ -23,7 +23,7 @@ test:
 	scripts/tools.sh cargo test --workspace --locked --no-fail-fast
 	@$(MAKE) --no-print-directory test-web
 
-# The TypeScript client on a real cluster, and Tidefall in a real browser.
+# The TypeScript client on a real cluster, and Tidefall and the console in a real browser.
 test-web:
 	scripts/tools.sh --node scripts/web.sh test
 

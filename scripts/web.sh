@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: web.sh build | test
 #
-# Builds the TypeScript client and Tidefall's page, or tests both on real clusters and in a real browser.
+# Builds the TypeScript client and Tidefall's page, or tests both, and the console, on real clusters and in a real browser.
 # Run it through `tools.sh --node`.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -11,10 +11,14 @@ page=games/tidefall/web
 
 have() { command -v "$1" >/dev/null; }
 
-for package in $client $page; do
-    if [[ ! $package/node_modules/.package-lock.json -nt $package/package-lock.json ]]; then
-        (cd $package && npm ci --no-audit --no-fund --loglevel error)
+install() {
+    if [[ ! $1/node_modules/.package-lock.json -nt $1/package-lock.json ]]; then
+        (cd "$1" && npm ci --no-audit --no-fund --loglevel error)
     fi
+}
+
+for package in $client $page; do
+    install $package
     (cd $package && npm run --silent build)
 done
 [[ $1 == test ]] || exit 0
@@ -45,3 +49,5 @@ export CHROMIUM UNZONED_BINARIES
 "$UNZONED_BINARIES/tidefall" types --out $client/test/tidefall.ts
 (cd $client && npm test)
 (cd $page && npm test)
+install console
+(cd console && npm test)

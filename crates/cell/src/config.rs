@@ -36,6 +36,8 @@ pub struct Config {
     pub linger: Duration,
     /// From this many tasks a second a leader's beat has its full period. Below a quarter of it, there is no beat.
     pub busy_tasks_per_s: f32,
+    /// Whether leaders note tasks by name, and the hottest and most moved objects. Nothing else depends on it.
+    pub keeps_diary: bool,
 }
 
 impl Default for Config {
@@ -56,6 +58,7 @@ impl Default for Config {
             copy_ttl: Duration::from_secs(60),
             linger: Duration::from_millis(20),
             busy_tasks_per_s: 1600.0,
+            keeps_diary: true,
         }
     }
 }

@@ -9,17 +9,20 @@ use std::sync::Arc;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use unzoned_api::Key;
 use unzoned_api::host::Logic;
 
 use crate::books::Books;
 use crate::disk::{Damaged, DiskReply, DiskRequest, Recovered};
+use crate::finding::Finding;
 use crate::layout::Homes;
-use crate::leader::{Context, Leader, Stopwatch};
+use crate::leader::{Context, Diary, Leader, Stopwatch};
 use crate::overlay::Overlay;
 use crate::packet::{Body, CellMessage, Input, LeaderNews, Message, Packet};
+use crate::page::Page;
 use crate::replay::Replay;
 use crate::replication::{self, Chore, Committed, ReplicaId, Replication, Setting};
-use crate::{CellId, Census, Config, Counters, Event, Layout, NodeId, Now, Routes, Status, Time};
+use crate::{CellId, Census, Config, Counters, Event, Latencies, Layout, NodeId, Now, Routes, Status, Time};
 
 /// How many inputs are kept for a leader that is about to start, here or on another node.
 const MAX_HELD_INPUTS: usize = 1024;
@@ -30,6 +33,8 @@ const MAX_HELD_INPUTS: usize = 1024;
 pub struct Output {
     pub packets: Vec<Packet>,
     pub disk: Vec<DiskRequest>,
+    /// The answers to [`Replica::inspect`].
+    pub findings: Vec<Finding>,
 }
 
 pub struct Replica {
@@ -97,6 +102,8 @@ impl Replica {
             rng,
             cx: Context {
                 now,
+                diary: Diary::new(cell, &config),
+                commit_latencies: Latencies::default(),
                 config,
                 routes: Routes::new(layout.clone(), 0),
                 postmarks: Default::default(),
@@ -259,6 +266,7 @@ impl Replica {
         }
         output.packets.append(&mut self.cx.output.packets);
         output.disk.append(&mut self.cx.output.disk);
+        output.findings.append(&mut self.cx.output.findings);
         let working = self.leader.as_ref().filter(|_| self.successor.is_none());
         let leader_wakes_at = working.map_or(Time(u64::MAX), |leader| leader.wake_at(&self.cx));
         self.replication.wake_at().min(leader_wakes_at).max(now.time)
@@ -412,5 +420,21 @@ impl Replica {
 
     pub fn counters(&self) -> &Counters {
         &self.cx.counters
+    }
+
+    pub fn commit_latencies(&self) -> &Latencies {
+        &self.cx.commit_latencies
+    }
+
+    /// What its leaders have noted since the last call. Meant for about once a second.
+    pub fn turn_page(&mut self) -> Page {
+        self.leader.iter().for_each(|leader| leader.note_heat(&mut self.cx));
+        self.cx.diary.turn_page()
+    }
+
+    /// Asks about an object. False if the replica does not lead, or has too many questions. A leader that is
+    /// deposed meanwhile never answers.
+    pub fn inspect(&mut self, ticket: u64, key: Key) -> bool {
+        self.leader.as_mut().is_some_and(|leader| leader.inspect(ticket, key))
     }
 }

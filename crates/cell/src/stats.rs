@@ -4,51 +4,71 @@ use std::marker::PhantomData;
 
 use strum::{EnumCount, IntoEnumIterator};
 
-/// Something worth counting. Its name in metrics is its name here, in snake case.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, strum::EnumIter, strum::IntoStaticStr)]
+/// Something worth counting. Its name in metrics is its name here, in snake case, and its comment is its help text.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, EnumCount, strum::EnumIter, strum::EnumMessage, strum::IntoStaticStr,
+)]
 #[strum(serialize_all = "snake_case")]
 pub enum Event {
     /// A task ran to the end and succeeded. Counted when it runs, a moment before it commits.
     TasksCommitted,
+    /// A task was refused by its handler, failed, or was unknown, malformed or `unavailable`.
     TasksRejected,
     /// A finished task had waited for another cell, or travelled to one.
     TasksWaited,
     /// Bytes of entries that this replica wrote to its log.
     LogBytes,
+    /// A leader added an entry to its log.
     EntriesProposed,
     /// From sealing each entry until it had committed, summed.
     CommitMicros,
     /// A busy leader sealed an entry, and will wait for its next beat to seal another.
     Beats,
 
+    /// A task went to a cell that held more of the weight that it needed.
     TasksTravelled,
     /// A request came to a cell that did not have its session, and was passed on.
     RequestsForwarded,
+    /// A leader answered a request with `busy`.
     RequestsRefused,
+    /// A handler touched an object that was elsewhere or on disk, and had to run again.
     AttemptsAbandoned,
     /// A task was sent again after it had finished, and got the same answer.
     AnswersRepeated,
     /// A task's id had been used before, and it got the first reply.
     IdsRepeated,
+    /// A task's needs kept changing, so it reserved what it had read.
     TasksReserving,
     /// So many tasks were gathering objects already that this one queued, without pins, for its turn.
     TasksDeferred,
+    /// A task waited so long for an object that it dropped its pins.
     TasksStalled,
+    /// A task was rejected, because an object stayed out of reach until its deadline.
     TasksUnavailable,
+    /// A scheduled task ran.
     TimersFired,
+    /// A leader made a session.
     SessionsOpened,
+    /// A session was taken up on another connection.
     SessionsResumed,
+    /// A session ended, because nobody used it or came back to it.
     SessionsExpired,
+    /// A player ended a session.
     SessionsLoggedOut,
+    /// A session lost its connection, and the game's hooks were told.
     SessionsDropped,
     /// A session was dropped because its gateway had said nothing for too long.
     SessionsFellSilent,
+    /// The game's login hook turned a player away.
     LoginsRefused,
     /// A hook panicked, or one that cannot refuse was rejected.
     HooksFailed,
 
+    /// An object was lent to another cell.
     LoansGranted,
+    /// A borrower was asked to give an object back.
     LoansRecalled,
+    /// A borrower kept an object for good.
     LoansKept,
     /// An object stayed, whoever wanted it, because a hot object's next task is likely to need it.
     LoansLingered,
@@ -62,18 +82,27 @@ pub enum Event {
     LoansWithoutValue,
     /// An object left a cell where a younger task had pinned it.
     PinsBroken,
+    /// Another cell was sent a copy of an object, to read.
     CopiesGranted,
+    /// A copy was called in, for a write or a loan or because it was old.
     CopiesRevoked,
     /// A copy was granted past a waiting writer, because one of the holders is silent.
     CopiesGrantedPastWriter,
     /// A task that kept losing its copies asked for a loan instead.
     CopiesShunned,
+    /// An idle object was sent back to its home.
     ObjectsSentHome,
+    /// An overloaded cell handed a heavy object to an idler one.
     ObjectsShed,
+    /// An object was read from disk.
     ObjectsLoaded,
+    /// An object was dropped from a leader's cache, to make room.
     ObjectsEvicted,
+    /// A letter to another cell was sent again.
     LettersResent,
+    /// A letter came that had been taken already.
     LettersRepeated,
+    /// A letter came before one that precedes it.
     LettersOutOfOrder,
     /// A cell said that it lacked some letters, and was sent all that it had not acknowledged.
     GapsReported,
@@ -86,6 +115,7 @@ pub enum Event {
     WatchersJudged,
     /// A message went to a gateway, with all the updates that were due for it.
     Pushes,
+    /// An update of a watched object went to a gateway.
     UpdatesPushed,
     /// A gateway was told to subscribe at another cell.
     SubscriptionsMoved,
@@ -94,17 +124,25 @@ pub enum Event {
     /// A gateway stopped renewing its feed.
     FeedsLapsed,
 
+    /// A replica began to lead its cell.
     LeadersStarted,
     /// A follower had reason to think that its leader had died.
     LeadersSuspected,
+    /// A leader made way for another replica.
     LeadershipsHandedOver,
+    /// A leader proposed a change of its cell's replicas.
     MembershipChanges,
+    /// A replica joined a muster, because its cell could not elect a leader.
     MustersJoined,
+    /// A muster got a cell going again.
     MustersFounded,
+    /// A replica finished merging its log into its store.
     Checkpoints,
     /// A follower took no entries, because its checkpoint was too far behind.
     AppendsDeclined,
+    /// A replica was too far behind for the log, and began to pull a snapshot.
     SnapshotsStarted,
+    /// A replica caught up from a snapshot.
     SnapshotsInstalled,
 }
 

@@ -46,6 +46,7 @@ pub struct Control {
     maps: watch::Receiver<Arc<ClusterMap>>,
     reports: watch::Sender<Report>,
     expulsion: watch::Receiver<Option<Arc<ControlError>>>,
+    in_touch: watch::Receiver<bool>,
     _task: Arc<JoinSet<()>>,
 }
 
@@ -60,7 +61,8 @@ impl Control {
         let (reports, reported) = watch::channel(Report::default());
         let (admit, admission) = oneshot::channel();
         let (expel, expulsion) = watch::channel(None);
-        let mut link = Link { reports: reported, admit: Some(admit), maps: None };
+        let (touch, in_touch) = watch::channel(settings.backend == Backend::Embedded);
+        let mut link = Link { reports: reported, in_touch: touch, admit: Some(admit), maps: None };
         let mut task = JoinSet::new();
         task.spawn(async move {
             let Err(error) = match &settings.backend {
@@ -75,7 +77,7 @@ impl Control {
             }
         });
         let (id, maps) = admission.await.expect("the control plane's task does not panic")?;
-        Ok(Control { id, maps, reports, expulsion, _task: Arc::new(task) })
+        Ok(Control { id, maps, reports, expulsion, in_touch, _task: Arc::new(task) })
     }
 
     pub fn id(&self) -> NodeId {
@@ -90,6 +92,11 @@ impl Control {
     /// For waiting on changes to [`Control::map`].
     pub fn maps(&self) -> watch::Receiver<Arc<ClusterMap>> {
         self.maps.clone()
+    }
+
+    /// Whether the node holds its lease in etcd, or needs none.
+    pub fn is_in_touch(&self) -> bool {
+        *self.in_touch.borrow()
     }
 
     /// Says how this node's cells are doing. Never blocks, works from any thread, and costs nothing if
@@ -113,6 +120,7 @@ type Admission = Result<(NodeId, watch::Receiver<Arc<ClusterMap>>), ControlError
 /// A backend's end of a [`Control`].
 pub(crate) struct Link {
     pub reports: watch::Receiver<Report>,
+    pub in_touch: watch::Sender<bool>,
     admit: Option<oneshot::Sender<Admission>>,
     maps: Option<watch::Sender<Arc<ClusterMap>>>,
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use unzoned_cell::Latencies;
 use unzoned_protocol::{Seq, ServerMessage, code};
 use unzoned_recording::Tape;
 
@@ -19,6 +20,7 @@ pub(crate) struct Context {
     /// Of all connections together.
     pub load: Load,
     pub counters: Counters,
+    pub latencies: Latencies,
     pub clients: Vec<(ConnectionId, ToClient)>,
     /// While traffic is being recorded.
     pub tape: Option<Tape>,

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rustc_hash::{FxHashMap, FxHashSet};
 use unzoned_cell::packet::LeaderNews;
 use unzoned_cell::request::{self, Outcome, Response};
-use unzoned_cell::{CellId, GatewayId, Layout, Now, Time};
+use unzoned_cell::{CellId, GatewayId, Latencies, Layout, Now, Time};
 use unzoned_protocol::{ClientMessage, Malformed, Numbers, code};
 use unzoned_recording::Tape;
 
@@ -75,6 +75,7 @@ impl Gateway {
             authenticator,
             load: Load::default(),
             counters: Counters::default(),
+            latencies: Latencies::default(),
             clients: Vec::new(),
             tape: None,
         };
@@ -293,6 +294,11 @@ impl Gateway {
 
     pub fn counters(&self) -> &Counters {
         &self.context.counters
+    }
+
+    /// Of every task that has had a final answer, from its admission.
+    pub fn latencies(&self) -> &Latencies {
+        &self.context.latencies
     }
 
     pub fn status(&self) -> Status {

@@ -140,12 +140,12 @@ impl Line {
         entry.map(|entry| entry.fate = Some(fate)).is_some()
     }
 
-    /// The next answer that is due to the client, and how many times.
-    pub fn pop_settled(&mut self) -> Option<(Seq, Fate, u32)> {
+    /// The next answer that is due to the client, how many times, and when its task came.
+    pub fn pop_settled(&mut self) -> Option<(Seq, Fate, u32, u64)> {
         let entry = self.flying.pop_front_if(|entry| entry.fate.is_some())?;
         self.bytes -= weight(&entry.task);
         self.finished = self.finished.max(entry.task.seq);
-        Some((entry.task.seq, entry.fate?, entry.copies))
+        Some((entry.task.seq, entry.fate?, entry.copies, entry.born_us))
     }
 
     /// No copy of the request runs anything from `from` on. Takes back those tasks, and all that wait behind

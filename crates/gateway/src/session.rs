@@ -149,8 +149,8 @@ impl Session {
     }
 
     /// Passes on the answers that no earlier task holds back.
-    pub fn answer(&mut self, id: ConnectionId, context: &mut Context) {
-        while let Some((seq, fate, copies)) = self.line.pop_settled() {
+    pub fn answer(&mut self, now: Now, id: ConnectionId, context: &mut Context) {
+        while let Some((seq, fate, copies, born_us)) = self.line.pop_settled() {
             let message = match fate {
                 Fate::Finished(Ok(reply)) => ServerMessage::Committed { seq, reply },
                 Fate::Finished(Err(why)) => {
@@ -164,6 +164,7 @@ impl Session {
                 }
             };
             context.counters.count(Event::TasksAnswered);
+            context.latencies.record(Duration::from_micros(now.wall_us.saturating_sub(born_us)));
             context.limiter.task_finished();
             std::iter::repeat_n(message, copies as usize).for_each(|message| context.say(id, message));
         }

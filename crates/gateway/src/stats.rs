@@ -3,14 +3,21 @@
 use strum::EnumCount;
 use unzoned_cell::Counts;
 
-/// Something worth counting. Its name in metrics is its name here, in snake case.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, strum::EnumIter, strum::IntoStaticStr)]
+/// Something worth counting. Its name in metrics is its name here, in snake case, and its comment is its help text.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, EnumCount, strum::EnumIter, strum::EnumMessage, strum::IntoStaticStr,
+)]
 #[strum(serialize_all = "snake_case", prefix = "gateway_")]
 pub enum Event {
+    /// A player connected.
     Connections,
+    /// A connection opened a new session.
     SessionsOpened,
+    /// A connection resumed a session.
     SessionsResumed,
+    /// A player's token was not accepted.
     TokensRefused,
+    /// A task was let in, to be sent to a cell.
     TasksAdmitted,
     /// A final answer went to a client.
     TasksAnswered,
@@ -32,11 +39,15 @@ pub enum Event {
     BusyFromCell,
     /// A cell said `busy`, but another copy of the request might still run, so the client was not told.
     BusyWithheld,
+    /// A request, with some of one connection's tasks, went to a cell.
     Requests,
+    /// A request was sent again, because no answer had come.
     ResentOnTimeout,
+    /// A request was sent again, because a cell had a new leader.
     ResentOnNews,
     /// A request was not sent again, because its cell was still working through older ones.
     ResendsPostponed,
+    /// An idle session was touched, so that it would not expire.
     KeepAlives,
     /// `changed` went to a watcher.
     ChangesSent,

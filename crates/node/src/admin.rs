@@ -1,25 +1,21 @@
-//! The admin port: `/healthz`, `/readyz`, `/status`, `/metrics` and `/census`. But for the last, it answers from the
-//! board, so it works however busy or stuck the replicas are.
+//! The admin port's routes, and `/healthz`, `/readyz` and `/status`. These answer from the board, so they work however
+//! busy or stuck the replicas are.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
-use prometheus_client::metrics::counter::ConstCounter;
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 use unzoned_cell::{NodeId, Role, Status};
 use unzoned_control::{Build, Control};
 use unzoned_store::Store;
 
 use crate::board::Board;
+use crate::observe::{self, Observer};
 use crate::security::{AdminClient, Certificate, Renewed};
 use crate::{census, router, runaway};
 
@@ -51,6 +47,9 @@ pub struct NodeStatus {
     pub wal_bytes: u64,
     pub wal_syncs: u64,
     pub replicas: Vec<Status>,
+    /// Of the nodes that vote in its replicas' cells, dead or alive.
+    #[serde(default)]
+    pub names: BTreeMap<NodeId, String>,
 }
 
 pub struct Admin {
@@ -60,10 +59,10 @@ pub struct Admin {
     pub joined: OnceLock<(Control, Arc<Store>)>,
     pub router: OnceLock<Arc<router::Router>>,
     /// For asking the other nodes, at the admin addresses of the cluster map.
-    #[allow(dead_code)]
     pub client: AdminClient,
     pub build: Build,
     pub certificate: Option<Renewed<Certificate>>,
+    pub observer: Observer,
 }
 
 /// All but the two probes are behind the guard. One that changes anything must not answer to `GET`.
@@ -72,10 +71,12 @@ pub fn routes(admin: Arc<Admin>) -> Router {
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(readyz))
         .route("/status", get(async |State(admin): State<Arc<Admin>>| Json(admin.status())))
-        .route("/metrics", get(metrics))
+        .merge(observe::routes())
         .route("/census", get(census::serve))
         .route("/record", crate::recording::routes())
-        .fallback(async || (StatusCode::NOT_FOUND, "Try /healthz, /readyz, /status, /metrics or /census.\n"))
+        .fallback(async || {
+            (StatusCode::NOT_FOUND, "Try /, /healthz, /readyz, /status, /metrics or /census.\n")
+        })
         .with_state(admin)
 }
 
@@ -98,13 +99,15 @@ impl Admin {
         Some(format!("the replica of cell {behind} to catch up"))
     }
 
-    fn status(&self) -> NodeStatus {
+    pub fn status(&self) -> NodeStatus {
         let waiting_for = self.waiting_for();
         let disk = self.joined.get().map(|(_, store)| store.stats()).unwrap_or_default();
         // One lock at a time.
         let gateways = self.board.gateways.lock().clone();
         let counters = self.board.counters.lock().clone();
-        let replicas = self.board.replicas.lock().values().cloned().collect();
+        let replicas: Vec<Status> = self.board.replicas.lock().values().cloned().collect();
+        let map = self.joined.get().map(|(control, _)| control.map());
+        let named = |&id| Some((id, map.as_ref()?.member(id)?.profile.name.clone()));
         NodeStatus {
             name: self.name.clone(),
             id: self.joined.get().map_or(NodeId(0), |(control, _)| control.id()),
@@ -121,6 +124,7 @@ impl Admin {
             counters: counters.into_iter().map(|(name, count)| (name.into(), count)).collect(),
             wal_bytes: disk.wal_bytes,
             wal_syncs: disk.wal_syncs,
+            names: replicas.iter().flat_map(|replica| &replica.voters).filter_map(named).collect(),
             replicas,
         }
     }
@@ -131,47 +135,4 @@ async fn readyz(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
         None => (StatusCode::OK, "ready\n".into()),
         Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("waiting for {reason}\n")),
     }
-}
-
-async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
-    let mut text = String::new();
-    let encoded = prometheus_client::encoding::text::encode(&mut text, &registry(&admin.status()));
-    encoded.expect("writing to a string cannot fail");
-    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
-}
-
-fn registry(status: &NodeStatus) -> Registry {
-    let mut registry = Registry::with_prefix("unzoned");
-    for (name, &count) in &status.counters {
-        registry.register(name, "Counted since the process started", ConstCounter::new(count));
-    }
-    registry.register("cpu_seconds", "Processor time used", ConstCounter::new(status.cpu_us as f64 / 1e6));
-    registry.register("wal_bytes", "Bytes written to the log's files", ConstCounter::new(status.wal_bytes));
-    registry.register("wal_syncs", "Syncs of the log's files", ConstCounter::new(status.wal_syncs));
-    for (name, help, value) in [
-        ("ready", "1 if the node has caught up", i64::from(status.ready)),
-        ("rss_bytes", "Resident memory", status.rss_bytes as i64),
-        ("connections", "Players' connections", status.connections as i64),
-        ("sessions", "Connections that have a session", status.sessions as i64),
-        ("watches", "Objects watched, counted once for each connection", status.watches as i64),
-    ] {
-        registry.register(name, help, ConstGauge::new(value));
-    }
-    let mut per_cell = |name: &str, help: &str, value: fn(&Status) -> u64| {
-        let family = Family::<[(&str, u32); 1], Gauge>::default();
-        for replica in &status.replicas {
-            family.get_or_create(&[("cell", replica.cell.0)]).set(value(replica) as i64);
-        }
-        registry.register(format!("cell_{name}"), help, family);
-    };
-    per_cell("leader", "1 if this replica leads", |it| u64::from(it.role == Role::Leader));
-    per_cell("recovering", "1 if this replica is catching up", |it| u64::from(it.role == Role::Recovering));
-    per_cell("trouble", "1 if this replica needs an operator", |it| u64::from(it.trouble.is_some()));
-    per_cell("term", "The Raft term", |it| it.term);
-    per_cell("voters", "Replicas that vote", |it| it.voters.len() as u64);
-    per_cell("applied", "The last entry applied", |it| it.applied);
-    per_cell("tasks_per_second", "Tasks run in the last second", |it| it.tasks_per_s);
-    per_cell("waiting", "Requests that wait for objects", |it| it.waiting as u64);
-    per_cell("cached_bytes", "Objects in memory", |it| it.cached_bytes as u64);
-    registry
 }

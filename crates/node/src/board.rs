@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use unzoned_cell::{CellId, Layout, Status};
+use unzoned_cell::page::Page;
+use unzoned_cell::{CellId, Latencies, Layout, Status};
 
 /// How stale a post may get.
 pub const POST_INTERVAL: Duration = Duration::from_millis(50);
@@ -19,6 +20,10 @@ pub struct Board {
     pub replicas: Mutex<BTreeMap<CellId, Status>>,
     pub gateways: Mutex<BTreeMap<u16, unzoned_gateway::Status>>,
     pub spool: Mutex<unzoned_recording::Spool>,
+    pub task_latencies: Mutex<Latencies>,
+    pub commit_latencies: Mutex<Latencies>,
+    /// What the replicas have noted since the history last took it.
+    pub page: Mutex<Page>,
 }
 
 impl Board {
@@ -30,9 +35,13 @@ impl Board {
 
 /// What one source of counts has posted so far. The totals outlive the source.
 #[derive(Default)]
-pub struct Tally(Vec<u64>);
+pub struct Tally(Vec<u64>, Latencies);
 
 impl Tally {
+    pub fn post_latencies(&mut self, total: &Mutex<Latencies>, own: &Latencies) {
+        total.lock().add(&own.since(&std::mem::replace(&mut self.1, *own)));
+    }
+
     /// `counts` must name the same things in the same order every time.
     pub fn post(&mut self, board: &Board, counts: impl Iterator<Item = (&'static str, u64)>) {
         let mut totals = board.counters.lock();

@@ -15,6 +15,7 @@ use unzoned_gateway::Rate;
 use unzoned_store::Identity;
 
 use crate::memory::{Budget, LogShare};
+use crate::process::LogFormat;
 use crate::security::{self, Port};
 
 const WORLD: &str = "A new world (read only when it is made)";
@@ -82,6 +83,9 @@ pub struct NodeConfig {
     /// What to log, such as `debug` or `info,unzoned_cell=debug`
     #[arg(long, env = "UNZONED_LOG", default_value = "info", value_name = "FILTER")]
     pub log: String,
+    /// How to write the log
+    #[arg(long, env = "UNZONED_LOG_FORMAT", default_value = "text", value_name = "FORMAT")]
+    pub log_format: LogFormat,
 
     /// Accept tokens that are signed with a shared secret: one on each line of this file
     #[arg(long, env = "UNZONED_TOKEN_SECRET_FILE", value_name = "FILE", help_heading = LOGIN)]
@@ -203,6 +207,9 @@ pub struct NodeConfig {
     /// The most that a replica pulls of a snapshot in a second [default: 64MiB]
     #[arg(long, env = "UNZONED_SNAPSHOT_RATE", value_name = "SIZE", help_heading = TUNING)]
     pub snapshot_rate: Option<ByteSize>,
+    /// Note nothing about single tasks and objects, so that the console and the metrics show only totals
+    #[arg(long, env = "UNZONED_NO_DIARY", help_heading = TUNING)]
+    pub no_diary: bool,
 }
 
 impl Default for NodeConfig {
@@ -351,6 +358,7 @@ impl NodeConfig {
             checkpoint_bytes: checkpoint_after,
             max_backlog_bytes: checkpoint_after.max(checkpoint_bytes as usize),
             retained_log_bytes: size(self.retained_log, retained_bytes as usize),
+            keeps_diary: !self.no_diary,
             snapshot_bytes_per_s: self.snapshot_rate.map_or(default.snapshot_bytes_per_s, |rate| rate.0),
             ..default
         }

@@ -21,6 +21,7 @@ pub mod fuzzing;
 mod login;
 mod memory;
 mod node;
+mod observe;
 mod peers;
 mod players;
 mod process;
@@ -35,6 +36,8 @@ pub use admin::NodeStatus;
 pub use config::{NodeArgs, NodeConfig};
 pub use login::Signer;
 pub use node::run;
+pub use observe::{CellRow, Inspection, Migration, NodeRow, Overview, Point, Stored, Whereabouts};
+pub use process::LogFormat;
 pub use recording::Roster;
 pub use security::{AdminAccess, AdminClient, AdminError, Port, cluster_host};
 /// The allocator that a game's binary should install with `#[global_allocator]`.

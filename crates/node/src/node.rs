@@ -20,9 +20,10 @@ use unzoned_store::{Identity, Store};
 use crate::admin::{self, Admin};
 use crate::folder::Contents;
 use crate::login::{Checker, Login};
+use crate::observe::{self, Observer};
 use crate::peers::{self, Caller, Links, Lock};
 use crate::players::{self, Door, Mailbox, Shard};
-use crate::process::{self, Fatal};
+use crate::process::{self, Fatal, LogFormat};
 use crate::rollout::{self, Rollout};
 use crate::router::Router;
 use crate::runaway::{self, Bans};
@@ -33,7 +34,17 @@ use crate::{NodeConfig, replicas};
 /// signals and panics, and leaves its threads running: call it once, from a plain `main`, and then exit.
 pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
     config.validate()?;
-    process::start_logging(&config.log)?;
+    process::start_logging(&config.log, config.log_format)?;
+    let log_format = config.log_format;
+    let ending = live(config, logic);
+    // The caller would print the reason as plain text.
+    if runaway::any_parked() || log_format == LogFormat::Json && ending.is_err() {
+        runaway::exit_now(ending.inspect_err(|error| error!("{error:#}")).is_err().into());
+    }
+    ending
+}
+
+fn live(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
     config.budget().choose_page_size();
     // Never closed: the folder is in use for as long as any thread lives.
     std::mem::forget(process::lock_folder(&config.data)?);
@@ -53,9 +64,6 @@ pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
         Ok(())
     });
     runtime.shutdown_background();
-    if runaway::any_parked() {
-        runaway::exit_now(ending.inspect_err(|error| error!("{error:#}")).is_err().into());
-    }
     ending
 }
 
@@ -93,7 +101,9 @@ async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyho
         client: AdminClient::of_node(&config)?,
         build: profile.build.clone(),
         certificate: certificate.clone(),
+        observer: Observer::new(&config)?,
     });
+    observe::keep_history(&admin);
     let guarded = AdminPort::new(&config, certificate.clone(), admin.board.clone())?;
     hand_over(admin_port, "admin", |port| guarded.serve(port, admin::routes(admin.clone())))?;
 

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
+use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
@@ -34,14 +35,29 @@ impl Fatal {
     }
 }
 
+/// How the log is written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    Text,
+    /// One object on each line
+    Json,
+}
+
 /// Logs to standard error, unless the game has already set up logging of its own.
-pub fn start_logging(filter: &str) -> anyhow::Result<()> {
+pub fn start_logging(filter: &str, format: LogFormat) -> anyhow::Result<()> {
     let parsed = EnvFilter::try_new(format!("fjall=warn,lsm_tree=warn,raft_engine=warn,{filter}"));
     let filter = parsed.map_err(|_| anyhow!("--log {filter:?} is not a filter: try `info` or `debug`"))?;
     // Not through `stderr()`, whose lock a runaway handler may hold for good.
     let file = File::from(std::io::stderr().as_fd().try_clone_to_owned()?);
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(file.is_terminal());
-    drop(logger.with_target(false).log_internal_errors(false).with_writer(file).try_init());
+    let logger = logger.log_internal_errors(false).with_writer(file);
+    drop(match format {
+        LogFormat::Text => logger.with_target(false).try_init(),
+        LogFormat::Json => {
+            logger.with_ansi(false).json().flatten_event(true).with_span_list(false).try_init()
+        }
+    });
     Ok(())
 }
 

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tracing::info;
+use unzoned_api::Key;
 use unzoned_api::host::Logic;
+use unzoned_cell::finding::Finding;
+use unzoned_cell::page::Page;
 use unzoned_cell::{CellId, NodeId, Role, Status};
 use unzoned_control::Report;
 
@@ -79,6 +82,20 @@ impl Cluster {
         let leaders =
             self.statuses().filter(|(_, status)| status.cell == cell && status.role == Role::Leader);
         leaders.max_by_key(|(_, status)| status.term)
+    }
+
+    /// Asks a replica about an object, as an operator would. If it answers, that is the next of the findings.
+    pub fn inspect(&mut self, node: NodeId, cell: CellId, key: Key) {
+        self.deliver(node, Input::Inspect(cell, key));
+    }
+
+    pub fn findings(&self) -> &[Finding] {
+        &self.env.findings
+    }
+
+    /// Every page that a replica has turned, merged.
+    pub fn diaries(&self) -> &Page {
+        &self.env.diaries
     }
 
     /// The first thing that keeps the cluster from being as the planner wishes, with every replica voting.

@@ -5,6 +5,8 @@ use std::collections::BinaryHeap;
 use std::hash::{Hash, Hasher};
 
 use rustc_hash::FxHasher;
+use unzoned_cell::finding::Finding;
+use unzoned_cell::page::Page;
 use unzoned_cell::{CellId, NodeId};
 pub use unzoned_check::Micros;
 
@@ -47,6 +49,9 @@ pub struct Env {
     pub dice: Dice,
     pub coverage: Coverage,
     pub trap: Option<Trap>,
+    /// What operators would have been shown.
+    pub diaries: Page,
+    pub findings: Vec<Finding>,
     /// Ties are broken by the order of scheduling. The last number is a place in `happenings`.
     agenda: BinaryHeap<Reverse<(Micros, u64, usize)>>,
     happenings: Vec<Option<Happening>>,
@@ -62,6 +67,8 @@ impl Env {
             dice: Dice::new(seed),
             coverage: Coverage::default(),
             trap: None,
+            diaries: Page::default(),
+            findings: Vec::new(),
             agenda: BinaryHeap::new(),
             happenings: Vec::new(),
             free: Vec::new(),

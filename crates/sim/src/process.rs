@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tracing::{debug, trace};
+use unzoned_api::Key;
 use unzoned_api::host::Logic;
 use unzoned_cell::disk::{Damaged, DiskReply};
 use unzoned_cell::packet::{Body, CellMessage, Packet};
@@ -34,6 +35,7 @@ pub enum Input {
     /// The connection from that node has closed.
     Suspicion(NodeId),
     Line(LineId, Up),
+    Inspect(CellId, Key),
     PollReplica(CellId),
     PollGateway,
 }
@@ -184,6 +186,11 @@ impl Process {
                 }
             }
             Input::Line(line, signal) => self.serve(around, line, signal),
+            Input::Inspect(cell, key) => {
+                let Some(hosted) = self.replicas.get_mut(&cell) else { return };
+                hosted.replica.inspect(0, key);
+                hosted.due.soon(around, Input::PollReplica(cell));
+            }
             Input::PollReplica(cell) => self.poll_replica(around, cell),
             Input::PollGateway => self.poll_gateway(around),
         }
@@ -215,6 +222,7 @@ impl Process {
             self.erase(around, status.cell);
         }
         for hosted in self.replicas.values_mut() {
+            around.env.diaries.merge(&hosted.replica.turn_page());
             if around.env.dice.chance(around.setup.cache_changes) {
                 around.env.coverage.count("sim_cache_limits_changed");
                 hosted.replica.set_cache_bytes(around.env.dice.scale(200..=1 << 20) as usize);
@@ -368,6 +376,7 @@ impl Process {
         for packet in output.packets {
             around.send(packet);
         }
+        around.env.findings.extend(output.findings);
         for request in output.disk {
             trace!(target: "sim::disk", "{request:?}");
             if let Some(job) =

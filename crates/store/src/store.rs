@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
-use unzoned_cell::CellId;
 use unzoned_cell::disk::{DiskReply, Recovered};
+use unzoned_cell::{CellId, Latencies};
 
 use crate::alarm::Alarm;
 use crate::disk::Tenant;
@@ -54,6 +54,8 @@ pub struct Stats {
     /// Bytes really written to the log's files, with framing and with entries copied forward.
     pub wal_bytes: u64,
     pub wal_syncs: u64,
+    /// Of writing one group of entries, and syncing it.
+    pub sync_latencies: Latencies,
 }
 
 /// An open data folder. Share it with an `Arc`. Dropping it finishes the writes that were submitted, stops

@@ -88,8 +88,8 @@ pub(super) fn answer(serving: &mut Serving, alarm: &Alarm, set_by: CellId) -> Re
 fn fire(serving: &mut Serving, key: &Key, timer: Timer, now_ms: u64) -> Result<(), Needs> {
     let Serving { cx, desk, runner, age, turn } = serving;
     let Timer { name, args, caller, .. } = &timer;
-    let (origin, waited) = (Origin::Timer, turn.waited);
-    let order = Order { name, args, caller, origin, now_ms, age: *age, anchor: key, id: None, waited };
+    let (origin, waited, story) = (Origin::Timer, turn.waited, &turn.story);
+    let order = Order { name, args, caller, origin, now_ms, age: *age, anchor: key, id: None, waited, story };
     if let Err(rejection) = runner.run(cx, desk, order)?.answer {
         if let Some(later) = timer.put_off(&rejection, now_ms) {
             if timer.first_try_ms.is_none() {
@@ -119,7 +119,7 @@ fn rewind(serving: &mut Serving, key: &Key, next: Option<(u64, Value)>) {
 }
 
 /// Each cell does this once. The first to hold [`WORLD`] runs the handler, and the others find it done.
-pub(super) fn begin(Serving { cx, desk, runner, age, .. }: &mut Serving) -> Result<(), Needs> {
+pub(super) fn begin(Serving { cx, desk, runner, age, turn }: &mut Serving) -> Result<(), Needs> {
     let key = Key::from(WORLD);
     if desk.require(&key, Access::Read, *age)?.is_none() {
         desk.require(&key, Access::Write, *age)?;
@@ -134,6 +134,7 @@ pub(super) fn begin(Serving { cx, desk, runner, age, .. }: &mut Serving) -> Resu
             anchor: &key,
             id: None,
             waited: false,
+            story: &turn.story,
         };
         if let Err(rejection) = runner.run(cx, desk, order)?.answer {
             tracing::error!(

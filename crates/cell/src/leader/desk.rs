@@ -46,6 +46,10 @@ impl Desk {
         let keep = self.placement.should_give(cx.now.time, &mut self.holdings, &self.post, (key, to), why);
         tracing::trace!(target: "placement", kind = key.kind(), ?why, keep, "lent");
         cx.counters.add(Event::ObjectsFollowed, (keep && why == Lending::Asked { follows: true }).into());
+        if keep {
+            let now = cx.now;
+            cx.diary.note_gift(now, key, to, || self.holdings.weight(now.time, key));
+        }
         self.holdings.lend(cx, key, to, keep);
         if !key.is_internal() {
             *self.moves.entry(key.clone()).or_default() += 1;

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use super::mail::{Cargo, Hint, Parcel};
 use crate::books::{Alarm, Books, Effect, LetterNo, Op};
+use crate::finding::Finding;
 use crate::layout::Homes;
 use crate::request::Response;
 use crate::{CellId, GatewayId, Time};
@@ -23,6 +24,7 @@ pub(super) struct Outputs {
     pub parcels: Vec<(CellId, Parcel)>,
     pub hints: Vec<(CellId, Hint)>,
     pub responses: Vec<(GatewayId, Response)>,
+    pub findings: Vec<Finding>,
     /// Cells that are waiting to hear that we have taken their letters.
     pub receipts: Vec<CellId>,
     /// The letters that the entry takes. Nobody waits for these, so they are no reason to seal it.
@@ -36,6 +38,7 @@ impl Outputs {
         self.parcels.is_empty()
             && self.hints.is_empty()
             && self.responses.is_empty()
+            && self.findings.is_empty()
             && self.receipts.is_empty()
             && self.puzzle.is_none()
     }
@@ -118,6 +121,10 @@ impl Draft {
 
     pub fn respond(&mut self, gateway: GatewayId, response: Response) {
         self.outputs.responses.push((gateway, response));
+    }
+
+    pub fn report(&mut self, finding: Finding) {
+        self.outputs.findings.push(finding);
     }
 
     pub fn hint(&mut self, to: CellId, hint: Hint) {

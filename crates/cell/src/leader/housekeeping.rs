@@ -59,6 +59,7 @@ impl Housekeeping {
             return;
         }
         self.balanced_at = now;
+        cx.diary.note_loans(&desk.moves);
         self.most_moved = desk.moves.drain().max_by_key(|(_, count)| *count);
         let shed = desk.placement.shed(now, &desk.holdings, &desk.post, rng);
         cx.counters.add(Event::ObjectsShed, shed.len() as u64);

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
+use super::diary::Story;
 use crate::books::Alarm;
 use crate::request::{Connection, Request, Seq, Work};
 use crate::{CellId, Time};
@@ -126,6 +127,7 @@ pub(super) struct Turn {
     /// It has needed another cell.
     pub waited: bool,
     pub stage: Stage,
+    pub story: Story,
     changes: u8,
     /// How many copies have been revoked while it waited.
     pub copies_lost: u8,
@@ -155,6 +157,7 @@ impl Turn {
             travels: 0,
             waited: false,
             stage,
+            story: Story::default(),
             changes: 0,
             copies_lost: 0,
             stalls: 0,
@@ -168,6 +171,11 @@ impl Turn {
         if *self.seq.get_or_insert(seq) != seq {
             *self = Turn::new(now, Some(seq));
         }
+    }
+
+    /// It has come through the turnstile.
+    pub fn start_over(&mut self, now: Time) {
+        *self = Turn { story: std::mem::take(&mut self.story), ..Turn::new(now, self.seq) };
     }
 
     pub fn is_out_of_patience(&self, now: Time) -> bool {
@@ -227,6 +235,7 @@ impl Job {
         if goes_on && touched > self.turn.record {
             (self.turn.since, self.turn.record) = (now, touched);
         }
+        self.turn.story.retries = self.turn.story.retries.saturating_add(1);
         self.needs = needs;
     }
 }

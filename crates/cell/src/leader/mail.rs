@@ -109,6 +109,8 @@ pub(super) struct Visit {
     pub needs: Needs,
     pub travels: u8,
     pub forwards: u8,
+    /// How many attempts it has made, for the diary.
+    pub retries: u8,
     /// The heaviest object that drew the job, with the weight that the sender believes it has.
     pub drawn_by: Option<(Key, f32)>,
 }

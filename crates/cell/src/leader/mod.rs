@@ -9,19 +9,22 @@
 //! | [`requests`]         | [`holdings`]        | [`heat`]                       |
 //! | [`runner`]           | [`post`]            | [`habits`]                     |
 //!
-//! What watchers see goes through [`subjects`], [`publisher`] and [`views`].
+//! What watchers see goes through [`subjects`], [`publisher`] and [`views`]. What operators see goes through
+//! [`diary`] and [`inspector`].
 
 mod alarms;
 mod attempt;
 mod broker;
 mod cache;
 mod desk;
+mod diary;
 mod draft;
 mod habits;
 mod heat;
 mod holdings;
 mod household;
 mod housekeeping;
+mod inspector;
 mod job;
 mod mail;
 mod mailroom;
@@ -50,9 +53,11 @@ use unzoned_api::host::Logic;
 
 use self::alarms::Ringer;
 use self::desk::Desk;
+pub(crate) use self::diary::Diary;
 use self::draft::Draft;
 use self::holdings::Holdings;
 use self::housekeeping::Housekeeping;
+use self::inspector::Inspector;
 use self::job::Errand;
 pub(crate) use self::mail::Mail;
 use self::mail::{Hint, Load};
@@ -71,7 +76,7 @@ use crate::overlay::Overlay;
 use crate::packet::{Body, Input, LeaderNews, Packet};
 use crate::postmark::Seen;
 use crate::request::Work;
-use crate::{Config, Counters, Event, Layout, Now, Output, Routes, Time};
+use crate::{Config, Counters, Event, Latencies, Layout, Now, Output, Routes, Time};
 
 /// How often timeouts are looked for, and ops that nobody waits for are committed.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
@@ -90,6 +95,8 @@ pub(crate) struct Context {
     pub routes: Routes,
     pub postmarks: Seen,
     pub counters: Counters,
+    pub commit_latencies: Latencies,
+    pub diary: Diary,
     pub output: Output,
     /// The driver's queue is too long.
     pub congested: bool,
@@ -101,6 +108,7 @@ pub(crate) struct Leader {
     scheduler: Scheduler,
     ringer: Ringer,
     publisher: Publisher,
+    inspector: Inspector,
     housekeeping: Housekeeping,
     pulse: Pulse,
     /// The open entry is not sealed before this.
@@ -126,6 +134,7 @@ impl Leader {
         Leader {
             ringer: Ringer::new(&draft),
             publisher: Publisher::new(logic.clone(), seed),
+            inspector: Inspector::default(),
             desk: Desk {
                 holdings: Holdings::new(cx, draft, seed),
                 waiting: Default::default(),
@@ -206,11 +215,14 @@ impl Leader {
     /// Lets out what waited for entries that have committed, and evicts what the overlay has too.
     pub fn handle_progress(&mut self, cx: &mut Context, committed: u64, applied: u64) {
         let Desk { holdings, waiting, post, .. } = &mut self.desk;
-        while let Some(outputs) = holdings.draft.release(committed) {
+        while let Some(mut outputs) = holdings.draft.release(committed) {
             cx.counters.add(Event::CommitMicros, (cx.now.time - outputs.proposed_at).as_micros() as u64);
+            cx.commit_latencies.record(cx.now.time - outputs.proposed_at);
+            cx.output.findings.append(&mut outputs.findings);
             post.release(cx.now.time, outputs);
         }
-        holdings.evict(cx, applied, |key| waiting.is_pinned(key) || self.scheduler.broker.is_wanted(key));
+        let is_wanted = |key: &Key| self.scheduler.broker.is_wanted(key) || self.inspector.wants(key);
+        holdings.evict(cx, applied, |key| waiting.is_pinned(key) || is_wanted(key));
         holdings.trim_copies(cx, |key| waiting.is_pinned(key));
     }
 
@@ -234,6 +246,7 @@ impl Leader {
         }
         self.scheduler.work(cx, &mut self.desk);
         self.publisher.work(cx, &mut self.desk);
+        self.inspector.work(cx, &mut self.desk);
         // What came in time for a beat should not miss it for being late in the queue.
         let grace = if self.scheduler.has_work(&self.desk) { self.pulse.period() } else { Duration::ZERO };
         let draft = &mut self.desk.holdings.draft;
@@ -318,6 +331,14 @@ impl Leader {
 
     pub fn cached_bytes(&self) -> usize {
         self.desk.holdings.cache.bytes()
+    }
+
+    pub fn inspect(&mut self, ticket: u64, key: Key) -> bool {
+        self.inspector.ask(ticket, key)
+    }
+
+    pub fn note_heat(&self, cx: &mut Context) {
+        cx.diary.note_heat(cx.now.time, &self.desk);
     }
 
     pub fn most_moved(&self) -> Option<(Key, u32)> {

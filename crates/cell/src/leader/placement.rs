@@ -91,6 +91,10 @@ impl Placement {
         }
     }
 
+    pub fn heavy(&self) -> &IndexSet<Key, FxBuildHasher> {
+        &self.heavy
+    }
+
     /// What this cell knows or believes of an object.
     pub fn sighting(&self, now: Time, holdings: &Holdings, key: &Key) -> Sighting {
         let homes = holdings.draft.homes;

@@ -29,7 +29,8 @@ use crate::request::{Answer, Connection, Outcome};
 /// A gateway touches an idle session this often within `drop_after`, so that a few touches may be lost.
 const HEARTBEATS: u32 = 4;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub(crate) enum Presence {
     /// It is an operator's, or the game had no hooks when it was opened.
     Ignored,
@@ -171,6 +172,7 @@ fn run(serving: &mut Serving, key: &Key, session: &Session, hook: Hook) -> Resul
         anchor: key,
         id: None,
         waited: turn.waited,
+        story: &turn.story,
     };
     let answer = runner.run(cx, desk, order)?.answer;
     if let Err(rejection) = &answer

@@ -178,12 +178,6 @@ impl Serving<'_> {
 
     fn run_task(&mut self, key: &Key, session: &Session, task: &Task) -> Result<Finished, Needs> {
         self.turn.start(self.cx.now.time, task.seq);
-        if self.turn.stage == Stage::Expired {
-            self.cx.counters.count(Event::TasksRejected);
-            self.cx.counters.count(Event::TasksUnavailable);
-            let message = "an object that the task needs could not be reached in time; nothing changed, so try again later";
-            return Ok(Finished { answer: Err(Rejection::new("unavailable", message)), wrote: false });
-        }
         let order = Order {
             name: &task.name,
             args: &task.args,
@@ -194,7 +188,16 @@ impl Serving<'_> {
             anchor: key,
             id: task.id.as_ref().map(|id| session.key_of_id(id)),
             waited: self.turn.waited,
+            story: &self.turn.story,
         };
+        if self.turn.stage == Stage::Expired {
+            self.cx.counters.count(Event::TasksRejected);
+            self.cx.counters.count(Event::TasksUnavailable);
+            let message = "an object that the task needs could not be reached in time; nothing changed, so try again later";
+            let rejection = Rejection::new("unavailable", message);
+            self.cx.diary.note_task(self.cx.now, &order, &[], Some(&rejection));
+            return Ok(Finished { answer: Err(rejection), wrote: false });
+        }
         self.runner.run(self.cx, self.desk, order)
     }
 

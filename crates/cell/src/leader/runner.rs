@@ -9,6 +9,7 @@ use unzoned_api::Key;
 use unzoned_api::host::{Access, Call, Host, Logic, Origin, Patience, Value};
 
 use super::attempt::{Attempt, Mint};
+use super::diary::Story;
 use super::habits::{self, Habits};
 use super::heat::HEAVY;
 use super::job::{Age, Need, Needs};
@@ -41,6 +42,7 @@ pub(super) struct Order<'a> {
     pub id: Option<Key>,
     /// It has needed another cell.
     pub waited: bool,
+    pub story: &'a Story,
 }
 
 pub(super) struct Finished {
@@ -61,13 +63,13 @@ impl Runner {
 
     /// Finishes the task, or says what it needs first.
     pub fn run(&mut self, cx: &mut Context, desk: &mut Desk, order: Order) -> Result<Finished, Needs> {
-        let Order { name, args, caller, origin, now_ms, age, anchor, id, waited } = order;
+        let Order { name, args, caller, origin, now_ms, age, anchor, waited, .. } = order;
         let call = Call { name, args, caller, origin, now_ms, seed: self.rng.random() };
         let mut touched = Needs::with_capacity(8);
         touched.push(Need::sure(anchor, Access::Write));
         let mut attempt = Attempt::new(desk, &mut self.mint, age, touched);
 
-        let first_reply = id.as_ref().map_or(Ok(None), |id| attempt.get(id, Access::Write));
+        let first_reply = order.id.as_ref().map_or(Ok(None), |id| attempt.get(id, Access::Write));
         let result = match first_reply {
             Ok(Some(reply)) => {
                 cx.counters.count(Event::IdsRepeated);
@@ -97,6 +99,7 @@ impl Runner {
             self.habits.learn(&call, &touched, result.is_ok());
         }
         desk.placement.load.count_task();
+        cx.diary.note_task(cx.now, &order, &touched, result.as_ref().err());
         self.note_uses(cx, desk, &call, &touched);
         let effects = match result {
             Ok(effects) => effects,
@@ -106,7 +109,7 @@ impl Runner {
             }
         };
         cx.counters.count(Event::TasksCommitted);
-        let id = id.map(|id| (id, Some(Value::new(effects.reply.clone()))));
+        let id = order.id.map(|id| (id, Some(Value::new(effects.reply.clone()))));
         let wrote = !effects.writes.is_empty();
         effects.writes.into_iter().chain(id).for_each(|(key, value)| desk.holdings.write(now, key, value));
         effects

@@ -19,8 +19,9 @@ use unzoned_api::Key;
 use unzoned_api::host::Access;
 
 use super::broker::Broker;
+use super::diary::Story;
 use super::heat::HOT;
-use super::job::{Age, Errand, Job, Need, Stage, Turn};
+use super::job::{Age, Errand, Job, Need, Stage};
 use super::mail::{Hint, Visit};
 use super::requests::Serving;
 use super::runner::Runner;
@@ -144,7 +145,8 @@ impl Scheduler {
 
     pub fn handle_visit(&mut self, cx: &mut Context, desk: &mut Desk, from: CellId, visit: Visit) {
         let now = cx.now.time;
-        let Visit { errand, born_us, needs, travels, forwards, drawn_by } = visit;
+        let Visit { errand, born_us, needs, travels, forwards, retries, drawn_by } = visit;
+        let story = Story::of_visitor(retries, travels, drawn_by.as_ref().map(|(key, _)| key));
         if let Some((key, believed)) = drawn_by
             && let Some(sighting) = desk.placement.correction(now, &desk.holdings, &key, believed)
         {
@@ -159,7 +161,7 @@ impl Scheduler {
             return refuse(cx, desk, &errand);
         }
         let mut job = Box::new(Job { needs, ..Job::new(now, errand, age(cx, desk, born_us)) });
-        (job.turn.travels, job.turn.waited) = (travels, true);
+        (job.turn.travels, job.turn.waited, job.turn.story) = (travels, true, story);
         self.visitors.push_back(job);
     }
 
@@ -186,7 +188,7 @@ impl Scheduler {
             } else if self.turnstile.is_open(&desk.waiting)
                 && let Some(mut job) = self.turnstile.pop()
             {
-                job.turn = Turn::new(cx.now.time, job.turn.seq);
+                job.turn.start_over(cx.now.time);
                 self.start(cx, desk, job);
             } else if let Some(job) = self.fresh.pop_front() {
                 self.start(cx, desk, job);
@@ -297,7 +299,10 @@ impl Scheduler {
             None => {
                 let lacking =
                     job.needs.iter().filter(|need| desk.holdings.get(&need.key, need.access).is_none());
-                lacking.for_each(|need| self.broker.touch(need.key.clone()));
+                for need in lacking {
+                    job.turn.story.note_wait(&need.key);
+                    self.broker.touch(need.key.clone());
+                }
                 let id = desk.waiting.park(job);
                 if is_ready {
                     desk.waiting.wake(now, id);

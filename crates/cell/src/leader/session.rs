@@ -10,6 +10,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Value;
 
 use super::presence::Presence;
+use crate::finding::SessionRecord;
 use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, Seq, answer_size};
 
 /// A session with this many bytes of answers unacknowledged runs no more tasks.
@@ -64,6 +65,12 @@ impl Session {
     pub fn to_value(&self) -> Value {
         let bytes = postcard::to_io(self, Vec::with_capacity(96 + self.unacknowledged_bytes()));
         Value::new(bytes.expect("a session is plain data").into())
+    }
+
+    pub fn into_record(self) -> SessionRecord {
+        let Session { identity, connection, epoch, used_ms, next, answers, presence, .. } = self;
+        let (node, presence, answers) = (connection.gateway.node, presence.into(), answers.into());
+        SessionRecord { identity, node, presence, epoch, used_ms, next, answers }
     }
 
     /// Whether a resume is a straggler from a connection that the player has already given up.

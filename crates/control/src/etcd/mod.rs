@@ -66,6 +66,7 @@ pub(crate) async fn run(
     let mut failures = 0;
     loop {
         let Err(setback) = attend(&etcd, settings, &mut registry, link, &mut failures).await;
+        link.in_touch.send_replace(false);
         let complain = failures % ATTEMPTS_PER_COMPLAINT == 0;
         failures += 1;
         match setback {
@@ -102,6 +103,7 @@ async fn attend(
         let id = registry.register().await?;
         info!(%id, "registered in etcd");
         *failures = 0;
+        link.in_touch.send_replace(true);
         registry.follow(id, link).await
     };
     tokio::select! {

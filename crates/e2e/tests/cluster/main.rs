@@ -9,6 +9,7 @@ mod cut_links;
 mod damage;
 mod faults;
 mod load;
+mod observing;
 mod overload;
 mod security;
 mod sessions;

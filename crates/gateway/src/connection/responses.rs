@@ -63,8 +63,8 @@ impl Connection {
             Outcome::Busy { .. } if is_logging_out => {
                 return self.flight.iter_mut().for_each(|flight| flight.hurry(now.time + 2 * RETRY_AFTER));
             }
-            Outcome::Finished { seq, answer } => self.settled(now.time, seq, Fate::Finished(answer), context),
-            Outcome::Forgotten { seq } => self.settled(now.time, seq, Fate::Forgotten, context),
+            Outcome::Finished { seq, answer } => self.settled(now, seq, Fate::Finished(answer), context),
+            Outcome::Forgotten { seq } => self.settled(now, seq, Fate::Forgotten, context),
             Outcome::Busy { seq } if asked.is_some() => self.refused(now.time, ticket, seq, context),
             Outcome::Busy { .. } | Outcome::Alive | Outcome::Verdict(_) | Outcome::Push(_) => {}
             Outcome::Superseded => {
@@ -107,13 +107,13 @@ impl Connection {
         }
     }
 
-    fn settled(&mut self, now: Time, seq: Seq, fate: Fate, context: &mut Context) {
+    fn settled(&mut self, now: Now, seq: Seq, fate: Fate, context: &mut Context) {
         let (Phase::Open(session), Some(flight)) = (&mut self.phase, &mut self.flight) else { return };
         if session.line.settle(seq, fate) {
-            if let Some(latency) = flight.progressed(now, context.resend_after()) {
-                context.limiter.sample(now, latency);
+            if let Some(latency) = flight.progressed(now.time, context.resend_after()) {
+                context.limiter.sample(now.time, latency);
             }
-            session.answer(self.id, context);
+            session.answer(now, self.id, context);
         }
     }
 

@@ -12,6 +12,7 @@ use unzoned_store::Disk;
 use super::Shared;
 use super::congestion::Congestion;
 use super::inbox::{Inbox, Input};
+use super::questions::Questions;
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
 use crate::runaway::{Guard, Probe};
@@ -22,6 +23,8 @@ const PAUSE: Duration = Duration::from_millis(150);
 const GRACE: Duration = Duration::from_millis(20);
 /// Trouble is logged after this long.
 const LASTING: Duration = Duration::from_secs(2);
+/// How often the diary is read.
+const PAGE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One incarnation of a replica.
 pub struct Driver {
@@ -68,6 +71,7 @@ impl Driver {
         let (mut batch, mut output) = (Vec::new(), Output::default());
         let (mut congestion, mut tally) = (Congestion::default(), Tally::default());
         let mut complaint = Complaint::default();
+        let (mut questions, mut turn_at) = (Questions::default(), clock::time());
         replica.set_stopwatch(clock::time);
         let mut post_at = clock::time();
         let (mut wake_at, mut listens_from) = (post_at, post_at);
@@ -88,6 +92,7 @@ impl Driver {
                     Input::News(news) => replica.handle_news(now, news),
                     Input::Suspicion(node) => replica.handle_suspicion(node),
                     Input::Disk(reply) => replica.handle_disk(now, reply)?,
+                    Input::Inspect(key, asker) => questions.ask(&mut replica, key, asker),
                     Input::Layout(layout) => {
                         self.layout = layout.clone();
                         replica.handle_layout(layout);
@@ -97,10 +102,17 @@ impl Driver {
             let poll_at = replica.poll(now, &mut output);
             output.disk.drain(..).for_each(|request| disk.submit(request));
             self.shared.router.send(&mut output.packets);
+            output.findings.drain(..).for_each(|finding| questions.answer(finding));
 
+            if now.time >= turn_at {
+                turn_at = now.time + PAGE_INTERVAL;
+                let page = replica.turn_page();
+                self.shared.router.board.page.lock().merge(&page);
+            }
             if now.time >= post_at {
                 post_at = now.time + POST_INTERVAL;
                 tally.post(&self.shared.router.board, replica.counters().iter());
+                tally.post_latencies(&self.shared.router.board.commit_latencies, replica.commit_latencies());
                 replica.set_cache_bytes(self.cache_bytes());
                 let status = replica.status();
                 if status.role == Role::Dismissed {

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
+use unzoned_api::Key;
 use unzoned_cell::disk::DiskReply;
+use unzoned_cell::finding::Finding;
 use unzoned_cell::packet::{CellMessage, LeaderNews};
 use unzoned_cell::{Layout, NodeId, Time};
 
@@ -25,6 +28,7 @@ pub enum Input {
     Suspicion(NodeId),
     Disk(DiskReply),
     Layout(Arc<Layout>),
+    Inspect(Key, oneshot::Sender<Finding>),
 }
 
 #[derive(Default)]
@@ -80,6 +84,13 @@ impl Inbox {
 
     pub fn push_suspicion(&self, node: NodeId) {
         self.push_urgent(Input::Suspicion(node), 0);
+    }
+
+    /// An operator's question goes with the urgent inputs, since overload is when it is asked.
+    pub fn inspect(&self, key: Key) -> oneshot::Receiver<Finding> {
+        let ((asker, finding), bytes) = (oneshot::channel(), key.as_str().len());
+        self.push_urgent(Input::Inspect(key, asker), bytes);
+        finding
     }
 
     /// For inputs that nobody would send again. The replica itself bounds how many there can be.

@@ -4,6 +4,7 @@
 mod congestion;
 mod driver;
 mod inbox;
+mod questions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -5,5 +5,6 @@ mod broken_drafts;
 mod collections;
 mod hooks;
 mod moves;
+mod observing;
 mod outages;
 mod stage;

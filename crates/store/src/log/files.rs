@@ -11,7 +11,9 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
+use unzoned_cell::Latencies;
 
 use crate::Stats;
 use crate::error::{Result, Trouble};
@@ -20,12 +22,14 @@ use crate::error::{Result, Trouble};
 pub(super) struct Meter {
     bytes: AtomicU64,
     syncs: AtomicU64,
+    pub(super) latencies: Mutex<Latencies>,
     failure: OnceLock<String>,
 }
 
 impl Meter {
     pub(super) fn stats(&self) -> Stats {
-        Stats { wal_bytes: self.bytes.load(Relaxed), wal_syncs: self.syncs.load(Relaxed) }
+        let (wal_bytes, wal_syncs) = (self.bytes.load(Relaxed), self.syncs.load(Relaxed));
+        Stats { wal_bytes, wal_syncs, sync_latencies: *self.latencies.lock() }
     }
 
     pub(super) fn check(&self) -> Result<()> {

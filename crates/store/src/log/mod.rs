@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 use std::{fs, io, thread};
 
 use bytes::Bytes;
@@ -109,7 +110,9 @@ impl Log {
             ledger.record(&mut batch, cell, change)?;
         }
         ledger.seal(&mut batch, &self.synced.objects)?;
+        let began = Instant::now();
         checked(&self.meter, || Ok(self.engine.write(&mut batch, true)?))?;
+        self.meter.latencies.lock().record(began.elapsed());
         self.synced.log.store(ledger.pairing().own, Ordering::Release);
         Ok(())
     }

@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
+use anyhow::{anyhow, ensure};
+use futures_util::StreamExt;
 use futures_util::future::join_all;
+use futures_util::stream::FuturesUnordered;
 use tokio::runtime::{Builder, Runtime};
 use unzoned_control::local::{Addresses, SecretsFolder};
 use unzoned_node::{AdminAccess, AdminClient, AdminError, NodeStatus};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// For a node that must ask others first.
+const LONG_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) struct Admin {
     pub runtime: Runtime,
@@ -32,6 +37,32 @@ impl Admin {
     pub fn readiness<'a>(&self, addresses: impl Iterator<Item = &'a String>) -> Vec<bool> {
         let ask = |admin: &String| self.client.send(self.client.get(admin, "readyz").timeout(TIMEOUT));
         self.runtime.block_on(join_all(addresses.map(async |admin| ask(admin).await.is_ok())))
+    }
+
+    /// A page that any node can give, from the first that shows itself to be alive and has it.
+    pub fn ask_any(&self, cluster: &Addresses, path: &str, query: &[(&str, &str)]) -> anyhow::Result<String> {
+        ensure!(!cluster.admin.is_empty(), "this needs a node's admin address, like http://host:7002");
+        let client = &self.client;
+        let probe = async |admin| (admin, client.send(client.get(admin, "healthz").timeout(TIMEOUT)).await);
+        self.runtime.block_on(async {
+            let mut probes = FuturesUnordered::from_iter(cluster.admin.iter().map(String::as_str).map(probe));
+            let (mut failure, mut asked) = (anyhow!("no node answers: is the cluster running?"), 0);
+            while let Some((admin, alive)) = probes.next().await.filter(|_| asked < 3) {
+                let request = client.get(admin, path).query(query).timeout(LONG_TIMEOUT);
+                asked += u32::from(alive.is_ok());
+                match async {
+                    alive?;
+                    Ok(client.send(request).await?.text().await?)
+                }
+                .await
+                {
+                    Ok(page) => return Ok(page),
+                    Err(AdminError::Down(_) | AdminError::Silent) => {}
+                    Err(error) => failure = anyhow!("asking {admin}: {error}"),
+                }
+            }
+            Err(failure)
+        })
     }
 
     /// For each address, its node's `/status`.

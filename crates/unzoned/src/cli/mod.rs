@@ -6,11 +6,14 @@ mod certs;
 mod cluster;
 mod dev;
 mod folder;
+mod inspect;
 mod login;
+mod output;
 mod ports;
 mod record;
 mod status;
 mod token;
+mod top;
 mod types;
 mod watch;
 
@@ -43,6 +46,10 @@ enum Command {
     Status(status::Status),
     /// Record what players send, as one trace from all nodes
     Record(record::Record),
+    /// Show what the console shows: load, latency, migrations, and the objects and tasks that stand out
+    Top(top::Top),
+    /// Show one object's committed value, and where it is
+    Inspect(inspect::Inspect),
     /// Send one task as a player, and print its reply
     Call(call::Call),
     /// Watch an object as a player, and print it whenever it changes
@@ -63,6 +70,8 @@ pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
         Command::Cluster(command) => command.run(),
         Command::Status(status) => status.run(),
         Command::Record(record) => record.run(),
+        Command::Top(top) => top.run(),
+        Command::Inspect(inspect) => inspect.run(),
         Command::Call(call) => call.run(),
         Command::Watch(watch) => watch.run(),
         Command::Token(token) => token.run(),

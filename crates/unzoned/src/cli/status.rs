@@ -1,12 +1,10 @@
 //! `status`: a table of nodes and a table of cells, put together from what each node says of itself.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Write;
 use std::path::Path;
 
 use anyhow::{bail, ensure};
 use bytesize::ByteSize;
-use comfy_table::{Table, presets};
 use serde::Serialize;
 use serde_json::{Value, json};
 use unzoned_cell::{CellId, NodeId, Role};
@@ -14,6 +12,7 @@ use unzoned_control::local::{Addresses, ClusterFile};
 use unzoned_node::{AdminAccess, AdminError, NodeStatus};
 
 use super::admin::Admin;
+use super::output::{self, table};
 
 #[derive(clap::Args)]
 pub(super) struct Status {
@@ -58,8 +57,7 @@ impl Status {
         } else {
             tables(&nodes, &cells)
         };
-        // A reader such as `head` may leave early.
-        let _ = writeln!(std::io::stdout(), "{text}");
+        output::print(&text);
         for node in &nodes {
             if let Err(AdminError::Refused(why)) = &node.answer {
                 bail!("cannot ask {}: {why}", node.admin);
@@ -128,8 +126,8 @@ impl Node {
 
 fn cells(nodes: &[Node]) -> Vec<Cell> {
     let statuses = || nodes.iter().filter_map(Node::status);
-    let name = |id: NodeId| statuses().find(|node| node.id == id).map(|node| node.name.clone());
-    let label = |id: NodeId| name(id).unwrap_or(format!("#{id}"));
+    let names = BTreeMap::from_iter(statuses().flat_map(|node| &node.names));
+    let label = |id: NodeId| names.get(&id).map_or(format!("#{id}"), |name| name.to_string());
     let mut replicas: BTreeMap<CellId, Vec<(&str, &unzoned_cell::Status)>> = BTreeMap::new();
     for node in statuses() {
         for replica in &node.replicas {
@@ -139,8 +137,8 @@ fn cells(nodes: &[Node]) -> Vec<Cell> {
     let cells = replicas.into_values().filter_map(|replicas| {
         let (_, best) = replicas.iter().max_by_key(|(_, it)| (it.term, it.role == Role::Leader))?;
         let mut troubles = Vec::from_iter(best.leader.is_none().then(|| "no leader".to_string()));
-        let unseen = best.voters.iter().filter(|&&id| name(id).is_none());
-        troubles.extend(unseen.map(|id| format!("no word from #{id}")));
+        let unseen = best.voters.iter().filter(|&&id| statuses().all(|node| node.id != id));
+        troubles.extend(unseen.map(|&id| format!("no word from {}", label(id))));
         for (node, replica) in &replicas {
             let recovering = (replica.role == Role::Recovering).then_some("catching up");
             troubles.extend(replica.trouble.as_deref().or(recovering).map(|text| format!("{node}: {text}")));
@@ -187,8 +185,4 @@ fn tables(nodes: &[Node], cells: &[Cell]) -> String {
         nodes.len(),
         cells.len()
     )
-}
-
-fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = Vec<String>>) -> String {
-    Table::new().load_preset(presets::NOTHING).set_header(header).add_rows(rows).trim_fmt()
 }

@@ -1,0 +1,185 @@
+// Uses the console in headless Chromium. The tests share one cluster and run in order. Set SCREENSHOTS to a
+// folder to get pictures.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+
+import { chromium } from "playwright-core";
+
+import { Cluster } from "./cluster.js";
+import { SILENT, enlarge } from "./large.js";
+
+const HOSTILE = `<img src=x onerror="document.title='owned'">`;
+
+const cluster = new Cluster();
+const errors = [];
+let browser, operator, page;
+
+before(async () => {
+  await cluster.start();
+  browser = await chromium.launch({
+    executablePath: process.env.CHROMIUM || undefined,
+    args: ["--disable-gpu"],
+  });
+  const httpCredentials = { username: "anybody", password: cluster.token };
+  operator = await browser.newContext({
+    httpCredentials,
+    viewport: { width: 1500, height: 900 },
+    colorScheme: "dark",
+  });
+  operator.setDefaultTimeout(60_000);
+  operator.on("weberror", (error) => errors.push(error.error()));
+  operator.on("console", (message) => /Security Policy/.test(message.text()) && errors.push(message.text()));
+  page = await visit();
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster.stop();
+});
+
+/** With `overview`, the page is given that in place of the real one. */
+async function visit(overview) {
+  const page = await operator.newPage();
+  if (overview) await page.route("**/api/overview", (route) => route.fulfill({ json: overview }));
+  await page.goto(cluster.nodes[0].admin);
+  await page.locator("main").waitFor();
+  return page;
+}
+
+function shows(selector, text, on = page) {
+  return on.locator(selector, { hasText: text }).first().waitFor();
+}
+
+async function inspect(key) {
+  await page.getByLabel("Inspect an object").fill(key);
+  await page.keyboard.press("Enter");
+  await page.locator("#inspector dl").waitFor();
+}
+
+async function photograph(name, on = page) {
+  const folder = process.env.SCREENSHOTS;
+  if (!folder) return;
+  await on.evaluate(() => scrollTo(0, 0));
+  await on.screenshot({ path: join(folder, `${name}.png`), fullPage: true });
+}
+
+test("neither the page nor its answers can be had without the token", async () => {
+  for (const path of ["", "api/overview", "api/object?key=ship/1", "api/digest"]) {
+    assert.equal((await fetch(`${cluster.nodes[0].admin}/${path}`)).status, 401, path);
+  }
+});
+
+test("every panel fills from a cluster under load", async () => {
+  await shows("#figures div", /nodes ready\s*3 of 3/);
+  await shows("#rate .legend", /committed [1-9]/);
+  await shows("#latency .legend", /99th percentile [\d.]+ m?s/);
+  await shows("#log .legend", /sync [\d.]+ m?s/);
+  await shows("#tasks td", "strike");
+  for (const panel of ["hottest", "most-moved", "slowest", "most-retried"]) await shows(`#${panel} a`, /./);
+  assert.equal(await page.locator("#nodes .tiles span").count(), 3);
+  await photograph("loaded");
+});
+
+test("a node that nobody has asked before has the history too", async () => {
+  const seen = (await cluster.ask("top", "history")).history.find((point) => point.per_s.committed > 0);
+  const first = await (await operator.request.get(`${cluster.nodes[2].admin}/api/overview`)).json();
+  assert(first.history.some((point) => point.at_s === seen.at_s && point.per_s.committed > 0));
+});
+
+test("an object opens from a table, and a session from its task", async () => {
+  await page.click("#pause");
+  await page.locator("#hottest a").first().click();
+  await shows("#inspector dl", /owner\s*cell \d+/);
+  await shows("#inspector pre", '"rev"');
+  await photograph("inspector");
+  await page.keyboard.press("Escape");
+  await page.click("#pause");
+  await page.locator('#most-retried a[title^="$s/"], #slowest a[title^="$s/"]').first().click();
+  await shows("#inspector pre", '"unacknowledged"');
+  await page.keyboard.press("Escape");
+});
+
+test("the command line shows the value that the page shows", async () => {
+  await inspect("recipe/1");
+  const { stored } = await cluster.ask("inspect", "recipe/1");
+  assert.deepEqual(
+    Object.keys(JSON.parse(await page.textContent("#inspector pre"))),
+    Object.keys(stored.value),
+  );
+  await page.keyboard.press("Escape");
+});
+
+test("what a player wrote is shown as text", async () => {
+  // This account is seeded, but not among those who play.
+  const call = (...words) =>
+    cluster.run("tidefall", "call", ...words, "--as", "399", "--cluster", cluster.world);
+  await call("sail", "sector=0", "x=1", "y=1", "chat=true");
+  await call("say", `text=${HOSTILE}`);
+  await inspect("@channel/sector/0");
+  await shows("#inspector pre", "<img src=x onerror=");
+  await page.keyboard.press("Escape");
+  await inspect(HOSTILE);
+  await shows("#inspector", "There is no such object.");
+  assert.equal(await page.locator("#inspector img").count(), 0);
+  await page.keyboard.press("Escape");
+});
+
+test("no text in an overview becomes markup", async () => {
+  const hostile = (name, value) => (typeof value === "string" && name !== "state" ? HOSTILE : value);
+  const overview = JSON.parse(JSON.stringify(await cluster.ask("top")), hostile);
+  overview.recent.tasks[HOSTILE] = overview.recent.tasks.strike;
+  const other = await visit(overview);
+  for (const panel of ["nodes", "cells", "hottest", "slowest"]) await shows(`#${panel} td`, HOSTILE, other);
+  assert.equal(await other.locator("main img").count(), 0);
+  await other.close();
+});
+
+test("400 nodes and 1,600 cells take two screens, with the trouble at the top", async () => {
+  const large = await visit(enlarge(await cluster.ask("top")));
+  assert.equal(await large.locator(".tiles span").count(), 2000);
+  assert.equal(await large.locator("#nodes .tiles .bad").count(), SILENT.length);
+  await shows("#troubles li", "cell 163 no leader", large);
+  await shows("#troubles li", `nodes ${SILENT.join(", ")} down`, large);
+  assert.equal(await large.textContent("#cells tbody td"), "163");
+  const { scrollHeight, scrollWidth } = await large.evaluate(() => {
+    const { scrollHeight, scrollWidth } = document.documentElement;
+    return { scrollHeight, scrollWidth };
+  });
+  assert(scrollHeight < 2 * 1080 && scrollWidth <= 1500, `${scrollWidth} by ${scrollHeight}`);
+  assert((await large.locator("*").count()) < 4000);
+  await photograph("large", large);
+
+  await large.locator("#nodes .tiles span").nth(29).click();
+  assert.deepEqual(await large.locator("#nodes tbody td:first-child").allTextContents(), ["n30"]);
+  await large.locator("#cells").getByRole("button", { name: "cell", exact: true }).click();
+  await large.locator("#cells").getByRole("button", { name: "Show more" }).click();
+  assert.equal(await large.locator("#cells tbody td:first-child").last().textContent(), "57");
+  await large.close();
+});
+
+test("the page goes on while a node is paused, and then dead", async () => {
+  process.kill(cluster.nodes[2].pid, "SIGSTOP");
+  await shows("#troubles li", "node n3 not answering");
+  await shows("#figures div", /cells with a leader\s*(\d+) of \1/);
+  await inspect("ship/399");
+  await page.keyboard.press("Escape");
+  process.kill(cluster.nodes[2].pid, "SIGKILL");
+  await shows("#troubles li", "node n3 down");
+  await shows("#cells td", "no word from n3");
+  await photograph("degraded");
+});
+
+test("when its own node dies, the page keeps what it had and points to another", async () => {
+  process.kill(cluster.nodes[0].pid, "SIGKILL");
+  await shows("#lost", "What you see is from");
+  await shows("#tasks td", "strike");
+  await page.locator("#lost a", { hasText: "n2" }).click();
+  await shows("#source", "seen from n2");
+  await shows("#troubles li", "no leader");
+});
+
+test("no page has thrown anything", () => {
+  assert.deepEqual(errors, []);
+});

@@ -1,0 +1,63 @@
+//! Looks at objects for operators. It moves nothing and warms nothing, and its findings wait for a commit
+//! as answers do, so they never show a write that might yet be undone.
+
+use unzoned_api::Key;
+use unzoned_api::host::Access;
+
+use super::{Context, Desk};
+use crate::books::Tenure;
+use crate::finding::{Finding, Standing};
+
+/// How many questions may wait for the disk or for room in the log.
+const MAX_QUESTIONS: usize = 16;
+
+#[derive(Debug, Default)]
+pub(super) struct Inspector {
+    questions: Vec<(u64, Key)>,
+}
+
+impl Inspector {
+    /// False if too many are waiting.
+    pub fn ask(&mut self, ticket: u64, key: Key) -> bool {
+        let has_room = self.questions.len() < MAX_QUESTIONS;
+        self.questions.extend(has_room.then_some((ticket, key)));
+        has_room
+    }
+
+    pub fn wants(&self, key: &Key) -> bool {
+        self.questions.iter().any(|(_, wanted)| wanted == key)
+    }
+
+    /// Call it only between tasks. A leader that cannot commit piles up no findings.
+    pub fn work(&mut self, cx: &mut Context, desk: &mut Desk) {
+        self.questions.retain(|(ticket, key)| {
+            let finding = desk.holdings.draft.has_room().then(|| look(cx, desk, *ticket, key)).flatten();
+            finding.map(|finding| desk.holdings.draft.report(finding)).is_none()
+        });
+    }
+}
+
+/// `None` while the object is being read from disk.
+fn look(
+    cx: &mut Context,
+    Desk { holdings, waiting, .. }: &mut Desk,
+    ticket: u64,
+    key: &Key,
+) -> Option<Finding> {
+    let home = holdings.draft.homes.of(key);
+    let (standing, value) = match holdings.tenure(key) {
+        Tenure::Owned => (Standing::Owned, holdings.cache.load(cx, key).value()?),
+        Tenure::Lent { to, .. } => (Standing::Lent { to }, holdings.cache.load(cx, key).value()?),
+        Tenure::Borrowed { from, .. } => (Standing::Borrowed { from }, holdings.get(key, Access::Read)?),
+        Tenure::Elsewhere { owner } => (Standing::Elsewhere { ask: owner.unwrap_or(home) }, &None),
+    };
+    Some(Finding {
+        ticket,
+        home,
+        standing,
+        value: value.as_ref().map(|value| value.bytes().clone()),
+        copies: holdings.holders(key).iter().map(|holder| holder.cell).collect(),
+        weight: holdings.weight(cx.now.time, key),
+        pinned: waiting.is_pinned(key),
+    })
+}

@@ -1,0 +1,176 @@
+//! What a replica has seen of tasks and objects, for operators. It is a hint, and no decision depends on it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use smol_str::SmolStr;
+use unzoned_api::Key;
+
+use crate::CellId;
+
+/// A stretch of one replica's diary, or of many that have been merged. Each list has its leaders first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Page {
+    /// Tasks that have finished, by name.
+    pub tasks: BTreeMap<SmolStr, TaskCounts>,
+    pub slowest: Vec<Tale>,
+    pub most_retried: Vec<Tale>,
+    pub hottest: Vec<HotObject>,
+    pub most_moved: Vec<MovedObject>,
+    /// The heaviest objects that were given to another cell for good.
+    pub gifts: Vec<Gift>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskCounts {
+    pub committed: u64,
+    pub rejected: u64,
+    /// Attempts that were abandoned, because an object was elsewhere or on disk.
+    pub retries: u64,
+    /// Tasks that had such an attempt, and the sum of their [`Tale::took_us`].
+    pub waits: u64,
+    pub wait_us: u64,
+}
+
+/// How one task fared.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tale {
+    pub task: SmolStr,
+    pub caller: SmolStr,
+    /// Its session or timer.
+    pub anchor: Key,
+    /// Where and when it finished.
+    pub cell: CellId,
+    pub at_ms: u64,
+    /// From when its request reached a gateway, or its timer was due, until it had run. Two nodes' clocks go into it.
+    pub took_us: u64,
+    pub retries: u8,
+    pub travels: u8,
+    /// The last few objects that it lacked. The one that came last is last.
+    pub waited_for: SmallVec<[Key; 3]>,
+    /// The code of its rejection.
+    pub rejected: Option<SmolStr>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HotObject {
+    pub key: Key,
+    pub owner: CellId,
+    pub uses_per_s: f32,
+    /// How many cells have a copy. Their reads are not among its uses.
+    pub copies: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MovedObject {
+    pub key: Key,
+    pub loans: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gift {
+    pub key: Key,
+    pub from: CellId,
+    pub to: CellId,
+    pub at_ms: u64,
+    pub weight: f32,
+}
+
+impl TaskCounts {
+    pub fn add(&mut self, other: &TaskCounts) {
+        self.committed = self.committed.saturating_add(other.committed);
+        self.rejected = self.rejected.saturating_add(other.rejected);
+        self.retries = self.retries.saturating_add(other.retries);
+        self.waits = self.waits.saturating_add(other.waits);
+        self.wait_us = self.wait_us.saturating_add(other.wait_us);
+    }
+}
+
+impl Page {
+    /// The length of each list.
+    pub const TOP: usize = 12;
+    /// How many of a list's tasks may have one name, so that the commonest does not crowd out the rest.
+    const TALES_PER_NAME: usize = 3;
+    /// How many names of tasks are told apart.
+    pub const MAX_NAMES: usize = 256;
+    /// Stands for the names beyond those, and for those that the game does not have, which players can make up.
+    pub const OTHER: &str = "(other)";
+
+    pub fn merge(&mut self, other: &Page) {
+        for (name, counts) in &other.tasks {
+            let has_room = self.tasks.len() < Page::MAX_NAMES || self.tasks.contains_key(name);
+            self.tasks
+                .entry(if has_room { name.clone() } else { Page::OTHER.into() })
+                .or_default()
+                .add(counts);
+        }
+        self.slowest.extend_from_slice(&other.slowest);
+        self.most_retried.extend_from_slice(&other.most_retried);
+        self.hottest.extend_from_slice(&other.hottest);
+        self.most_moved.extend_from_slice(&other.most_moved);
+        self.gifts.extend_from_slice(&other.gifts);
+        self.trim();
+    }
+
+    /// Puts each list in order, with an object at most once, and cuts it to length.
+    pub(crate) fn trim(&mut self) {
+        self.slowest.sort_by_key(|tale| Reverse(tale.took_us));
+        self.most_retried.sort_by_key(|tale| Reverse((tale.retries, tale.took_us)));
+        keep_first(&mut self.slowest, Page::TALES_PER_NAME, |a, b| a.task == b.task);
+        keep_first(&mut self.most_retried, Page::TALES_PER_NAME, |a, b| a.task == b.task);
+
+        self.hottest.sort_by(|a, b| b.uses_per_s.total_cmp(&a.uses_per_s));
+        keep_first(&mut self.hottest, 1, |a, b| a.key == b.key);
+        self.gifts.sort_by(|a, b| b.weight.total_cmp(&a.weight));
+        keep_first(&mut self.gifts, 1, |a, b| a.key == b.key);
+
+        self.most_moved.sort_by(|a, b| a.key.cmp(&b.key));
+        self.most_moved.dedup_by(|later, first| {
+            first.loans = first.loans.saturating_add(if later.key == first.key { later.loans } else { 0 });
+            later.key == first.key
+        });
+        self.most_moved.sort_by_key(|object| Reverse(object.loans));
+        self.most_moved.truncate(Page::TOP);
+    }
+}
+
+/// Keeps the first [`Page::TOP`], of which at most `most` are alike.
+fn keep_first<T>(list: &mut Vec<T>, most: usize, alike: impl Fn(&T, &T) -> bool) {
+    for item in std::mem::take(list) {
+        if list.len() < Page::TOP && list.iter().filter(|kept| alike(kept, &item)).count() < most {
+            list.push(item);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn moved(objects: impl IntoIterator<Item = (u64, u64)>) -> Page {
+        let object =
+            |(name, loans): (u64, u64)| MovedObject { key: Key::new("ship", &name.to_string()), loans };
+        Page { most_moved: objects.into_iter().map(object).collect(), ..Page::default() }
+    }
+
+    #[test]
+    fn an_objects_loans_are_summed_over_the_cells_that_lent_it() {
+        let mut page = moved([(1, 5), (2, 4)]);
+        page.merge(&moved([(2, 3), (3, 1)]));
+        assert_eq!(page, moved([(2, 7), (1, 5), (3, 1)]));
+    }
+
+    #[test]
+    fn merging_never_outgrows_the_limits_and_loses_no_count() {
+        let mut page = Page::default();
+        for n in 0..1000 {
+            let tasks = [(n.to_string().into(), TaskCounts { committed: 1, ..TaskCounts::default() })].into();
+            page.merge(&Page { tasks, ..moved([(n, n)]) });
+        }
+        assert_eq!(page.most_moved, moved((988..1000).rev().map(|n| (n, n))).most_moved);
+        assert_eq!(page.tasks.len(), Page::MAX_NAMES + 1);
+        assert_eq!(page.tasks.values().map(|counts| counts.committed).sum::<u64>(), 1000);
+    }
+}

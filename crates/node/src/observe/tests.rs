@@ -1,0 +1,115 @@
+//! The history and the overview, from made-up digests.
+
+use unzoned_api::Key;
+use unzoned_cell::page::{HotObject, Page};
+use unzoned_cell::{CellId, NodeId, Now, Role, Status, Time};
+use unzoned_control::{ClusterId, ClusterMap, Planner, Policy, Profile};
+
+use super::digest::{Digest, Vitals};
+use super::history::{History, SPAN_S, STEP_S, Step};
+use super::overview::Gathered;
+use super::{Overview, gatherer};
+
+fn step(at_s: u64, committed: u64) -> Step {
+    Step { at_s, nodes: 1, counts: [("committed".into(), committed)].into(), ..Step::default() }
+}
+
+struct Cluster {
+    map: ClusterMap,
+    gathered: Gathered,
+    now_s: u64,
+}
+
+impl Cluster {
+    fn new(nodes: usize) -> Cluster {
+        let mut map = ClusterMap::new(ClusterId(1));
+        let register = |n| map.register(Profile { name: format!("n{n}"), ..Profile::default() });
+        let health = (1..=nodes).map(register).map(|id| (id, Default::default())).collect();
+        let map = Planner::new(Policy { nodes, ..Policy::default() }).plan(Time(0), &map, &health).unwrap();
+        Cluster { map, gathered: Gathered::default(), now_s: 1000 }
+    }
+
+    fn now(&self) -> Now {
+        Now { time: Time(self.now_s * 1_000_000), wall_us: self.now_s * 1_000_000 }
+    }
+
+    /// All is as the planner wishes, and the node has committed one task a second for ever.
+    fn digest(&self, node: NodeId, after_s: u64) -> Digest {
+        let layout = self.map.layout();
+        let replica = |cell| -> Status {
+            let voters = layout.replicas(cell);
+            let role = if voters[0] == node { Role::Leader } else { Role::Follower };
+            let status = serde_json::json!({
+                "cell": cell, "role": role, "leader": voters[0], "term": 1, "voters": voters, "applied": 1,
+                "begun": true, "tasks_per_s": 1000 + cell.0, "waiting": 0, "cached_bytes": 1 << 20,
+            });
+            serde_json::from_value(status).unwrap()
+        };
+        let held = layout.cell_ids().filter(|&cell| layout.replicas(cell).contains(&node));
+        let status = serde_json::json!({
+            "name": format!("n{node}"), "id": node, "ready": true, "cpu_us": 0, "rss_bytes": 1, "connections": 1,
+            "sessions": 1, "counters": {}, "wal_bytes": 0, "wal_syncs": 0, "replicas": Vec::from_iter(held.map(replica)),
+        });
+        let steps = (self.now_s - SPAN_S..=self.now_s).filter(|at_s| at_s % STEP_S == 0 && *at_s >= after_s);
+        let key = Key::new("boss", &node.to_string());
+        let hottest = vec![HotObject { key, owner: CellId(0), uses_per_s: node.0.into(), copies: 0 }];
+        Digest {
+            status: serde_json::from_value(status).unwrap(),
+            vitals: Vitals { etcd_reachable: true, ..Vitals::default() },
+            steps: steps.map(|at_s| step(at_s, STEP_S)).collect(),
+            recent: Page { hottest, ..Page::default() },
+        }
+    }
+
+    fn round(&mut self, silent: &[u16]) -> Overview {
+        self.now_s += 10;
+        for node in self.map.layout().nodes {
+            if let Some((since, _)) = self.gathered.ask(node).filter(|_| !silent.contains(&node.0)) {
+                self.gathered.hear(self.now().time, node, Ok(self.digest(node, since.after_s)), true);
+            }
+        }
+        self.gathered.overview(self.now(), &self.map, "n1")
+    }
+}
+
+#[test]
+fn each_nodes_steps_are_counted_once_however_often_it_is_asked() {
+    let mut cluster = Cluster::new(3);
+    cluster.round(&[]);
+    let history = cluster.round(&[]).history;
+    assert_eq!(history.len() as u64, SPAN_S / STEP_S + 1);
+    assert!(history.iter().all(|point| point.nodes == 3 && point.per_s["committed"] == 3.0));
+}
+
+#[test]
+fn a_node_that_falls_silent_is_named_keeps_its_past_and_is_asked_only_once() {
+    let mut cluster = Cluster::new(3);
+    cluster.round(&[]);
+    let overview = cluster.round(&[2]);
+    assert_eq!(Vec::from_iter(overview.nodes.iter().map(|node| &*node.state)), ["ready", "silent", "ready"]);
+    assert!(overview.cells.iter().all(|cell| cell.troubles == ["no word from n2"]));
+    assert_eq!([overview.history[0].nodes, overview.history.last().unwrap().nodes], [3, 2]);
+    assert!(cluster.gathered.ask(NodeId(2)).is_none());
+}
+
+#[test]
+fn four_hundred_nodes_make_an_overview_that_a_browser_can_poll() {
+    let overview = Cluster::new(400).round(&[]);
+    assert_eq!((overview.nodes.len(), overview.cells.len(), overview.migrations.len()), (400, 1600, 0));
+    assert_eq!(
+        (overview.recent.hottest.len(), overview.recent.hottest[0].key.as_str()),
+        (Page::TOP, "boss/400")
+    );
+    let json = serde_json::to_vec(&overview).unwrap();
+    assert!(json.len() < 500_000 && gatherer::gzip(&json).len() < 50_000);
+}
+
+#[test]
+fn a_history_is_bounded_and_leaves_a_gap_for_a_pause() {
+    let mut history = History::default();
+    for at_s in (1000..3000).step_by(2).filter(|at_s| !(2900..2910).contains(at_s)) {
+        history.record(step(at_s, 5 * at_s), Page::default());
+    }
+    assert_eq!(history.steps.len() as u64, SPAN_S / STEP_S - 6);
+    assert!(history.steps.iter().all(|step| step.count("committed") == 10));
+}

@@ -1,0 +1,177 @@
+//! Stored objects as JSON, for people to read. It needs none of the game's types, and never fails: what JSON has no
+//! way to say is shown as `{"$hex": "..."}`.
+
+use std::fmt::Write;
+
+use bytes::Bytes;
+use rmpv::Value;
+use serde::{Serialize, Serializer};
+use serde_json::value::{RawValue, to_raw_value};
+use unzoned_api::Key;
+use unzoned_cell::finding::SessionRecord;
+
+/// As the decoder counts it, which is twice for each level.
+const MAX_DEPTH: usize = 200;
+/// The extension that holds a type's version.
+const VERSION: i8 = b'v' as i8;
+
+/// The version of the object's type, and its value.
+pub fn to_json(key: &Key, bytes: &Bytes) -> (u16, Box<RawValue>) {
+    let (version, value) = match SessionRecord::read(key, bytes) {
+        Some(record) => (1, session(record)),
+        None if key.kind().starts_with(['@', '$']) && key.kind() != "$id" && key.kind() != "$operator_id" => {
+            (1, unpack(decode(bytes)))
+        }
+        None => unstamp(decode(bytes)),
+    };
+    (version, to_raw_value(&Readable(&value)).expect("every key has been made a string"))
+}
+
+fn decode(mut bytes: &[u8]) -> Value {
+    let whole = bytes;
+    let value = rmpv::decode::read_value_with_max_depth(&mut bytes, MAX_DEPTH);
+    value.ok().filter(|_| bytes.is_empty()).unwrap_or_else(|| Value::Binary(whole.into()))
+}
+
+fn unstamp(value: Value) -> (u16, Value) {
+    if let Value::Array(parts) = &value
+        && let [Value::Ext(VERSION, version), body] = &parts[..]
+        && let [high, low] = version[..]
+    {
+        return (u16::from_be_bytes([high, low]), body.clone());
+    }
+    (1, value)
+}
+
+/// The runtime's own objects hold the game's values as bytes: a timer's arguments, a collection's entries.
+fn unpack(value: Value) -> Value {
+    match value {
+        Value::Binary(bytes) if bytes.is_empty() => Value::Nil,
+        Value::Binary(bytes) => unstamp(decode(&bytes)).1,
+        Value::Array(items) => Value::Array(items.into_iter().map(unpack).collect()),
+        Value::Map(fields) => Value::Map(fields.into_iter().map(unpack_field).collect()),
+        other => other,
+    }
+}
+
+fn unpack_field((name, value): (Value, Value)) -> (Value, Value) {
+    let value = match value {
+        // A channel's or an inbox's entries, end to end.
+        Value::Binary(bytes) if name.as_str() == Some("kept") => {
+            let mut rest = &bytes[..];
+            let entries = std::iter::from_fn(|| rmpv::decode::read_value_with_max_depth(&mut rest, 16).ok());
+            Value::Array(entries.map(unpack).collect())
+        }
+        other => unpack(other),
+    };
+    (name, value)
+}
+
+fn session(record: SessionRecord) -> Value {
+    let first = record.next.saturating_sub(record.answers.len() as u64);
+    let answers = (first..).zip(record.answers).map(|(seq, answer)| match answer {
+        Ok(reply) => map([("seq", seq.into()), ("reply", decode(&reply))]),
+        Err(why) => map([
+            ("seq", seq.into()),
+            ("rejected", why.code.as_str().into()),
+            ("message", why.message.into()),
+        ]),
+    });
+    map([
+        ("account", record.identity.account.as_str().into()),
+        ("operator", record.identity.operator.into()),
+        ("presence", record.presence.into()),
+        ("node", record.node.0.into()),
+        ("epoch", record.epoch.into()),
+        ("used_ms", record.used_ms.into()),
+        ("next", record.next.into()),
+        ("unacknowledged", Value::Array(answers.collect())),
+    ])
+}
+
+fn map<const N: usize>(fields: [(&str, Value); N]) -> Value {
+    Value::Map(fields.map(|(name, value)| (name.into(), value)).into())
+}
+
+/// Keeps the order of fields, which `serde_json::Value` would not.
+struct Readable<'a>(&'a Value);
+
+impl Serialize for Readable<'_> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match self.0 {
+            Value::Array(items) => to.collect_seq(items.iter().map(Readable)),
+            Value::Map(fields) if fields.iter().all(|(name, _)| name.is_str() || name.is_number()) => {
+                let text = |name: &Value| name.as_str().map_or_else(|| name.to_string(), String::from);
+                to.collect_map(fields.iter().map(|(name, value)| (text(name), Readable(value))))
+            }
+            Value::Map(fields) => {
+                to.collect_seq(fields.iter().map(|(name, value)| [name, value].map(Readable)))
+            }
+            Value::Binary(bytes) | Value::Ext(_, bytes) => to.collect_map([("$hex", hex(bytes))]),
+            Value::String(text) if text.is_err() => to.collect_map([("$hex", hex(text.as_bytes()))]),
+            number if number.as_f64().is_some_and(|number| !number.is_finite()) => to.collect_str(number),
+            other => other.serialize(to),
+        }
+    }
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().fold(String::new(), |mut text, byte| {
+        write!(text, "{byte:02x}").expect("writing to a string cannot fail");
+        text
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use unzoned_api::host::Timer;
+
+    use super::*;
+
+    #[track_caller]
+    fn check(key: &str, stored: &[u8], version: u16, json: &str) {
+        let shown = to_json(&Key::from(key), &Bytes::copy_from_slice(stored));
+        assert_eq!((shown.0, shown.1.get()), (version, json));
+    }
+
+    #[test]
+    fn fields_keep_their_order_and_numbers_their_digits() {
+        check(
+            "a/1",
+            b"\x82\xa1z\xcf\xff\xff\xff\xff\xff\xff\xff\xff\xa1a\xc0",
+            1,
+            r#"{"z":18446744073709551615,"a":null}"#,
+        );
+    }
+
+    #[test]
+    fn a_types_version_is_taken_off_its_value() {
+        check("a/1", b"\x92\xd5v\x00\x03\x81\x07\xc3", 3, r#"{"7":true}"#);
+    }
+
+    #[test]
+    fn what_json_cannot_say_is_still_shown() {
+        check("a/1", b"\x81\x92\x01\x02\xca\x7f\xc0\x00\x00", 1, r#"[[[1,2],"NaN"]]"#);
+        check("a/1", b"\x91\xc4\x01\x2a", 1, r#"[{"$hex":"2a"}]"#);
+        check("a/1", b"\xdd\xff\xff\xff\xff", 1, r#"{"$hex":"ddffffffff"}"#);
+        check("a/1", &[0x91; 5000], 1, &format!(r#"{{"$hex":"{}"}}"#, "91".repeat(5000)));
+    }
+
+    #[test]
+    fn a_timer_shows_its_arguments() {
+        let args = Bytes::from_static(b"\x81\xa3lot\x05");
+        let timer = Timer {
+            name: "settle".into(),
+            args,
+            caller: "7".into(),
+            due_ms: 9,
+            period_ms: None,
+            first_try_ms: None,
+        };
+        let (_, json) = to_json(&"$timer/~1.1.1".into(), timer.to_value().bytes());
+        assert!(
+            json.get().starts_with(r#"{"name":"settle","args":{"lot":5},"caller":"7","due_ms":9,"#),
+            "{json}"
+        );
+    }
+}

@@ -1,0 +1,64 @@
+//! `inspect`: one object's committed value, and where it is.
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use unzoned_node::{AdminAccess, Inspection, Whereabouts};
+
+use super::admin::Admin;
+use super::output;
+
+#[derive(clap::Args)]
+pub(super) struct Inspect {
+    /// The object's kind and name, such as ship/7. Sessions are '$s/NAME', and timers '$timer/NAME'
+    key: String,
+    /// The folder of `cluster up` or `dev`, or the admin addresses of some nodes with commas between them
+    #[arg(long, value_name = "DIR|ADDRESSES")]
+    cluster: String,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    access: AdminAccess,
+}
+
+impl Inspect {
+    pub fn run(self) -> anyhow::Result<()> {
+        let cluster = self.cluster.parse()?;
+        let answer =
+            Admin::new(&self.access, &cluster)?.ask_any(&cluster, "api/object", &[("key", &self.key)])?;
+        let inspection: Inspection = serde_json::from_str(&answer)?;
+        output::print(&if self.json { output::pretty(&answer) } else { describe(&inspection) });
+        ensure!(
+            self.json || inspection.stored.is_some(),
+            "there is no such object: a key is a kind and a name, as in ship/7"
+        );
+        Ok(())
+    }
+}
+
+fn describe(inspection: &Inspection) -> String {
+    let Inspection { key, slot, home, owner, borrower, may_lag, copies, weight, pinned, stored } = inspection;
+    let place = |Whereabouts { cell, node }: &Whereabouts| match node {
+        Some(node) => format!("cell {cell}, led by {node}"),
+        None => format!("cell {cell}"),
+    };
+    let copies = Vec::from_iter(copies.iter().map(ToString::to_string)).join(", ");
+    let mut facts = vec![
+        ["owner".into(), place(owner)],
+        ["home".into(), format!("cell {home}, slot {slot}")],
+        ["lent to".into(), borrower.as_ref().map_or("nobody".into(), place)],
+        ["copies in".into(), if copies.is_empty() { "no cell".into() } else { format!("cells {copies}") }],
+        [
+            "weight".into(),
+            format!("{weight:.1}{}", if *pinned { ", and tasks are waiting for it" } else { "" }),
+        ],
+    ];
+    let size = |bytes, version| format!("{}, as version {version} of its type", ByteSize(bytes as u64));
+    facts.extend(stored.iter().map(|stored| ["size".into(), size(stored.bytes, stored.version)]));
+    let mut parts = vec![output::table(["object", key.as_str()], facts.into_iter().map(Vec::from))];
+    parts.extend(
+        may_lag.then(|| "The borrower did not answer. This is the committed value that it was lent.".into()),
+    );
+    parts.extend(stored.iter().map(|stored| output::pretty(stored.value.get())));
+    parts.join("\n\n")
+}

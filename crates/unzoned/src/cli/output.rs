@@ -1,0 +1,41 @@
+//! Tables and JSON for a terminal. Players choose keys, values and accounts, so none of them may steer it.
+
+use std::io::Write;
+
+use comfy_table::{Table, presets};
+
+pub(super) fn table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = Vec<String>>) -> String {
+    let rows = rows.map(|row| Vec::from_iter(row.iter().map(|text| harmless(text))));
+    Table::new().load_preset(presets::NOTHING).set_header(header.map(harmless)).add_rows(rows).trim_fmt()
+}
+
+/// Lays JSON out, keeping the order of its fields and the digits of its numbers.
+pub(super) fn pretty(json: &str) -> String {
+    let mut text = Vec::new();
+    let mut from = serde_json::Deserializer::from_str(json);
+    let laid_out = serde_transcode::transcode(&mut from, &mut serde_json::Serializer::pretty(&mut text));
+    let text = laid_out.map_or(json.into(), |()| String::from_utf8_lossy(&text));
+    Vec::from_iter(text.lines().map(harmless)).join("\n")
+}
+
+pub(super) fn print(text: &str) {
+    // A reader such as `head` may leave early.
+    let _ = writeln!(std::io::stdout(), "{text}");
+}
+
+/// Escapes as JSON does, so JSON stays JSON. Besides controls, there are marks that turn a line round.
+fn harmless(text: &str) -> String {
+    let steers = |c: char| c.is_control() || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    text.chars().map(|c| if steers(c) { format!("\\u{:04x}", c as u32) } else { c.into() }).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_players_text_cannot_steer_the_terminal() {
+        assert_eq!(table(["KEY"], [vec!["a\x1b[2J\nb".into()]].into_iter()), " KEY\n a\\u001b[2J\\u000ab");
+        assert_eq!(pretty("{\"z\":\"\u{9b}\",\"a\":1}"), "{\n  \"z\": \"\\u009b\",\n  \"a\": 1\n}");
+    }
+}
