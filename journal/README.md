@@ -55,6 +55,8 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [54](54-hooks.md) Hooks are steps of the session
 - [77](77-the-recorder-pulls.md) The recorder pulls, and nodes write nothing
 - [55](55-login.md) Strangers' arithmetic stays off the gateway's thread
+- [75](75-a-closed-door.md) A certificate names a cluster, and the map knows who signs
+- [76](76-versions.md) Versions for builds that do not exist yet
 
 ## Evidence
 
