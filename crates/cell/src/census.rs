@@ -7,7 +7,6 @@ use unzoned_api::Key;
 
 use crate::CellId;
 use crate::books::{Books, Tenure};
-use crate::layout::Homes;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Census {
@@ -21,11 +20,10 @@ pub struct Census {
 }
 
 impl Census {
-    pub(crate) fn take(books: &Books, homes: Homes, number: u64) -> Census {
-        let mut census = Census { cell: homes.here, number, guests: Vec::new(), copied: Vec::new() };
+    pub(crate) fn take(books: &Books, number: u64) -> Census {
+        let mut census = Census { cell: books.here(), number, guests: Vec::new(), copied: Vec::new() };
         for key in (0..).map_while(|position| books.key_on_record(position)).collect::<BTreeSet<_>>() {
-            if matches!(books.tenure(homes, key), Tenure::Owned | Tenure::Lent { .. }) && !homes.is_here(key)
-            {
+            if matches!(books.tenure(key), Tenure::Owned | Tenure::Lent { .. }) && !books.is_home(key) {
                 census.guests.push(key.clone());
             }
             if let holders @ [_, ..] = books.holders(key) {

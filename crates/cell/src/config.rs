@@ -20,6 +20,10 @@ pub struct Config {
     pub snapshot_chunk_bytes: usize,
     /// The fastest that a replica pulls a snapshot.
     pub snapshot_bytes_per_s: u64,
+    /// The fastest that a leader sends objects after their slots, or out of a cell that is retiring.
+    pub move_bytes_per_s: u64,
+    /// Slots are handed over with about this many objects at a time.
+    pub handover_keys: usize,
     /// With this many requests queued or waiting for objects, a leader answers new ones with `busy`.
     pub max_waiting: usize,
     /// At least this many tasks may gather objects from other cells at once, and more while they seldom conflict.
@@ -50,6 +54,8 @@ impl Default for Config {
             retained_log_bytes: 64 << 20,
             snapshot_chunk_bytes: 1 << 20,
             snapshot_bytes_per_s: 64 << 20,
+            move_bytes_per_s: 4 << 20,
+            handover_keys: 2048,
             max_waiting: 4096,
             gathering: 64,
             task_deadline: Duration::from_secs(5),

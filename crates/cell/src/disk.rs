@@ -4,6 +4,8 @@
 //! `Truncate` keep their order. A replica has at most one `Append` outstanding, and at most one of
 //! `Checkpoint`, `Stage` and `Install`. There is no error reply: a node whose disk fails stops.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 pub use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
@@ -23,9 +25,12 @@ pub enum DiskRequest {
     /// Merge each object's changes into the store, in as many steps as suits it. Once all of them are
     /// durable, replace the checkpoint and sync. Answered by `Checkpointed`.
     Checkpoint(CheckpointJob),
-    /// Read objects in key order, from the first after `after`, until they exceed `max_bytes`. Checkpoints
+    /// Read objects in an order of the store's own, from the first after `after`, until they exceed `max_bytes`. Checkpoints
     /// may be written meanwhile. Answered by `Scanned`.
     Scan { ticket: u64, after: Option<Key>, max_bytes: usize },
+    /// Name the objects in these slots, but stop at the end of the slot in which they reach `enough`. Answered by
+    /// `Listed`.
+    List { ticket: u64, slots: Range<u32>, enough: usize },
     /// Put objects aside, unseen by `Load` and `Scan`. If `first`, drop what was put aside earlier.
     /// Answered by `Staged`.
     Stage { first: bool, objects: Vec<(Key, Stored)> },
@@ -67,6 +72,12 @@ pub enum DiskReply {
     Scanned {
         ticket: u64,
         objects: Vec<(Key, Stored)>,
+    },
+    /// `slots` are those that it got through.
+    Listed {
+        ticket: u64,
+        slots: Range<u32>,
+        keys: Vec<Key>,
     },
     Staged,
     Installed,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub struct NodeId(pub u16);
 
 /// One Raft group. Cells are numbered from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CellId(pub u32);
 
 /// One of a node's gateways. A node may run several, each on its own thread.

@@ -1,71 +1,108 @@
 //! What cells and gateways need of the cluster map.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
-use unzoned_api::{Key, SLOTS, Slot};
+use unzoned_api::Key;
 
-use crate::{CellId, NodeId};
+use crate::{CellId, NodeId, SlotMap};
 
-/// Where the planner wants each cell. It is a wish and a hint: who really votes in a cell is in that
-/// cell's log. Only the number of cells is binding, and it is fixed when the world is made.
+/// What the planner wants of each cell. It is a wish and a hint: who really votes in a cell, and which slots it
+/// really holds, is in that cell's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// Every node, including those that hold no replica.
     pub nodes: Vec<NodeId>,
-    /// For each cell, the nodes that should hold its replicas. The first should lead.
-    pub cells: Vec<Vec<NodeId>>,
+    pub cells: BTreeMap<CellId, Wish>,
+    /// How many cells the world began with.
+    pub founders: u32,
+    /// How many it has ever had. An id is never used twice.
+    pub births: u32,
+    /// What cells have reported that they hold.
+    pub homes: SlotMap,
+    pub moves: Vec<Move>,
     /// False only while the world is being made. Until then a cell may be founded on empty disks,
     /// and no session can be opened.
     pub opened: bool,
 }
 
+/// What the planner wants of one cell.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wish {
+    /// The nodes that should hold its replicas. The first should lead.
+    pub seats: Vec<NodeId>,
+    pub stage: Stage,
+}
+
+/// A cell's life. It goes only forwards, and after the last stage the cell is gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// It may be founded on empty disks, even more than once, so it has no dealings with other cells.
+    Founding,
+    /// It waits for its first slots.
+    Filling,
+    Open,
+    /// It gives away all that it has, and keeps nothing more.
+    Retiring,
+    /// It has nothing, and waits for every other cell's farewell.
+    Closing,
+}
+
+/// Slots that one cell should hand to another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub slots: Range<u32>,
+    pub from: CellId,
+    pub to: CellId,
+}
+
 impl Layout {
-    pub fn cell_ids(&self) -> impl Iterator<Item = CellId> + use<> {
-        (0..self.cells.len() as u32).map(CellId)
+    /// That of a world that has the cells that it began with, on these seats.
+    pub fn founded(nodes: Vec<NodeId>, seats: Vec<Vec<NodeId>>, opened: bool) -> Layout {
+        let founders = seats.len() as u32;
+        let wishes = seats.into_iter().map(|seats| Wish { seats, stage: Stage::Open });
+        let (cells, homes) = ((0..).map(CellId).zip(wishes).collect(), SlotMap::founded(founders));
+        Layout { nodes, cells, founders, births: founders, homes, moves: Vec::new(), opened }
+    }
+
+    pub fn cell_ids(&self) -> impl Iterator<Item = CellId> {
+        self.cells.keys().copied()
+    }
+
+    /// The cells that take new sessions and objects.
+    pub fn open_cells(&self) -> impl Iterator<Item = CellId> {
+        self.cells.iter().filter(|(_, wish)| wish.stage == Stage::Open).map(|(&cell, _)| cell)
+    }
+
+    /// The cells that should have a replica on this node.
+    pub fn cells_on(&self, node: NodeId) -> impl Iterator<Item = CellId> {
+        self.cells.iter().filter(move |(_, wish)| wish.seats.contains(&node)).map(|(&cell, _)| cell)
     }
 
     /// The nodes that should hold this cell's replicas. Empty if there is no such cell.
     pub fn replicas(&self, cell: CellId) -> &[NodeId] {
-        self.cells.get(cell.0 as usize).map_or(&[], Vec::as_slice)
+        self.cells.get(&cell).map_or(&[], |wish| &wish.seats)
+    }
+
+    /// `None` if the cell is gone, or newer than this layout.
+    pub fn stage(&self, cell: CellId) -> Option<Stage> {
+        self.cells.get(&cell).map(|wish| wish.stage)
+    }
+
+    pub fn is_gone(&self, cell: CellId) -> bool {
+        cell.0 < self.births && !self.cells.contains_key(&cell)
     }
 
     /// The cell's place among those that are best led by the same node.
     pub(crate) fn turn(&self, cell: CellId) -> u32 {
         let first = self.replicas(cell).first();
-        self.cells.iter().take(cell.0 as usize).filter(|nodes| nodes.first() == first).count() as u32
+        self.cells.range(..cell).filter(|(_, wish)| wish.seats.first() == first).count() as u32
     }
 
-    /// The cell where this key rests, and which knows where it is otherwise.
+    /// The cell where this key rests and which knows where it is otherwise, or one that knows the way there.
     pub fn home(&self, key: &Key) -> CellId {
-        Homes::new(CellId(0), self.cells.len()).of(key)
-    }
-}
-
-/// The slot map, as seen from one cell. Each cell has one run of slots.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Homes {
-    pub here: CellId,
-    cells: u32,
-}
-
-impl Homes {
-    pub fn new(here: CellId, cells: usize) -> Homes {
-        Homes { here, cells: cells as u32 }
-    }
-
-    pub fn of(self, key: &Key) -> CellId {
-        CellId(key.slot().0 * self.cells / SLOTS)
-    }
-
-    pub fn is_here(self, key: &Key) -> bool {
-        self.of(key) == self.here
-    }
-
-    /// The slot of the keys that this cell mints.
-    pub fn own_slot(self) -> Slot {
-        Slot((self.here.0 * SLOTS).div_ceil(self.cells))
-    }
-
-    pub fn cells(self) -> u32 {
-        self.cells
+        self.homes.holder(key.slot())
     }
 }

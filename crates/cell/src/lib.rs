@@ -26,6 +26,7 @@ mod replica;
 mod replication;
 pub mod request;
 mod routes;
+mod slots;
 mod stats;
 mod status;
 
@@ -33,12 +34,13 @@ pub use census::Census;
 pub use config::Config;
 pub use ids::{CellId, GatewayId, NodeId, Now, Time};
 pub use latencies::Latencies;
-pub use layout::Layout;
+pub use layout::{Layout, Move, Stage, Wish};
 pub use postmark::Postmark;
 pub use replica::{Output, Replica};
 pub use routes::Routes;
+pub use slots::{Run, SlotMap};
 pub use stats::{Counters, Counts, Event};
-pub use status::{Role, Status};
+pub use status::{Estate, Role, Status};
 
 /// Of all that is stored: a cell's entries, books and sessions, and the cluster map. Raise it with every change
 /// to those, since data that does not decode is taken for damage. `docs/upgrading.md` has the steps.

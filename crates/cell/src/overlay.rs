@@ -23,18 +23,32 @@ pub(crate) struct Overlay {
     /// What the checkpoint in progress is writing.
     frozen: Option<Arc<Layer>>,
     recent: Layer,
+    thaws: u64,
 }
 
 impl Overlay {
-    /// Files changes. `each` is given a function that takes a key, an entry's index and the change.
-    pub fn file<T>(&mut self, each: impl FnOnce(&mut dyn FnMut(Key, u64, &Change)) -> T) -> T {
-        let result = each(&mut |key, index, change| self.recent.push(key, index, change));
-        self.recent.link();
-        result
+    /// Files a change. Nothing may be read until [`Overlay::link`].
+    pub fn push(&mut self, key: Key, index: u64, change: &Change) {
+        self.recent.push(key, index, change);
     }
 
-    fn push(&mut self, key: Key, index: u64, change: Change) {
-        self.file(|push| push(key, index, &change));
+    pub fn link(&mut self) {
+        self.recent.link();
+    }
+
+    fn file(&mut self, key: Key, index: u64, change: Change) {
+        self.push(key, index, &change);
+        self.link();
+    }
+
+    /// The keys that have changes. One may come twice.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.frozen.as_deref().into_iter().chain([&self.recent]).flat_map(Layer::keys)
+    }
+
+    /// Rises whenever changes leave the overlay for the store.
+    pub fn thaws(&self) -> u64 {
+        self.thaws
     }
 
     /// All that a read of the store, started now, might lack.
@@ -64,6 +78,7 @@ impl Overlay {
 
     /// The checkpoint is in the store.
     pub fn thaw(&mut self) -> Garbage {
+        self.thaws += 1;
         Garbage::new(self.frozen.take())
     }
 }
@@ -92,9 +107,9 @@ impl CheckpointJob {
     ) -> CheckpointJob {
         let mut overlay = Overlay::default();
         for (key, bytes) in objects {
-            overlay.push(key, index, bytes.map_or(Change::Delete, Change::Put));
+            overlay.file(key, index, bytes.map_or(Change::Delete, Change::Put));
         }
-        deltas.into_iter().for_each(|(key, delta)| overlay.push(key, index, Change::Patch(delta)));
+        deltas.into_iter().for_each(|(key, delta)| overlay.file(key, index, Change::Patch(delta)));
         overlay.freeze(index, term, Books::default())
     }
 
@@ -122,9 +137,9 @@ mod tests {
     #[test]
     fn a_read_during_a_checkpoint_sees_the_frozen_changes_too() {
         let (mut overlay, key) = (Overlay::default(), Key::from("x"));
-        overlay.push(key.clone(), 1, Change::Put("a".into()));
+        overlay.file(key.clone(), 1, Change::Put("a".into()));
         overlay.freeze(1, 1, Books::default());
-        overlay.push(key.clone(), 2, Change::Patch(Delta::between(b"a", b"ab")));
+        overlay.file(key.clone(), 2, Change::Patch(Delta::between(b"a", b"ab")));
         assert_eq!(overlay.changes(&key).merge(None).unwrap().unwrap().bytes, "ab");
     }
 
@@ -132,9 +147,9 @@ mod tests {
     fn a_change_that_is_larger_than_a_page_is_read_back_with_those_around_it() {
         let (mut overlay, key) = (Overlay::default(), Key::from("x"));
         let versions = [vec![1; 10], vec![2; 200_000], vec![2; 200_001]];
-        overlay.push(key.clone(), 1, Change::Put(versions[0].clone().into()));
+        overlay.file(key.clone(), 1, Change::Put(versions[0].clone().into()));
         for (index, pair) in (2..).zip(versions.windows(2)) {
-            overlay.push(key.clone(), index, Change::Patch(Delta::between(&pair[0], &pair[1])));
+            overlay.file(key.clone(), index, Change::Patch(Delta::between(&pair[0], &pair[1])));
         }
         assert_eq!(overlay.changes(&key).merge(None).unwrap().unwrap().bytes, versions[2]);
     }

@@ -29,6 +29,10 @@ pub enum Bug {
     TrustInbox,
     /// A drop does not shut out the tasks that its connection still has under way.
     TaskAfterDrop,
+    /// Slots go to another cell without word of the objects that rest in them.
+    SlotsWithoutRecords,
+    /// A home believes news of a keep that has been overtaken.
+    BelieveOldNews,
 }
 
 #[cfg(debug_assertions)]

@@ -8,10 +8,9 @@ use std::time::Duration;
 use crate::Time;
 use crate::books::{Books, Effect, Op};
 use crate::disk::{Damaged, Entry};
-use crate::layout::Homes;
 use crate::overlay::Overlay;
 
-/// About half a millisecond's work.
+/// Little enough that a leader's next beat is not held up for long.
 const BATCH_BYTES: usize = 96 << 10;
 const MAX_DELAY: Duration = Duration::from_millis(20);
 
@@ -37,26 +36,19 @@ impl Replay {
         self.entries.first().map_or(applied, |entry| entry.index - 1)
     }
 
-    pub fn enter(
-        &mut self,
-        now: Time,
-        homes: Homes,
-        books: &mut Books,
-        overlay: &mut Overlay,
-    ) -> Result<(), Damaged> {
+    pub fn enter(&mut self, now: Time, books: &mut Books, overlay: &mut Overlay) -> Result<(), Damaged> {
         (self.bytes, self.entered_at) = (0, now);
-        overlay.file(|push| {
-            for entry in self.entries.drain(..) {
-                let mut ops = &entry.data[..];
-                while !ops.is_empty() {
-                    books.replay(homes, Op::decode(&mut ops)?, &mut |effect| {
-                        if let Effect::Changed(key, change) = effect {
-                            push(key, entry.index, &change);
-                        }
-                    });
-                }
+        for entry in self.entries.drain(..) {
+            let mut ops = &entry.data[..];
+            while !ops.is_empty() {
+                books.replay(Op::decode(&mut ops)?, &mut |effect| {
+                    if let Effect::Changed(key, change) = effect {
+                        overlay.push(key, entry.index, &change);
+                    }
+                });
             }
-            Ok(())
-        })
+        }
+        overlay.link();
+        Ok(())
     }
 }

@@ -15,14 +15,16 @@ use unzoned_api::host::Logic;
 use crate::books::Books;
 use crate::disk::{Damaged, DiskReply, DiskRequest, Recovered};
 use crate::finding::Finding;
-use crate::layout::Homes;
 use crate::leader::{Context, Diary, Leader, Stopwatch};
 use crate::overlay::Overlay;
 use crate::packet::{Body, CellMessage, Input, LeaderNews, Message, Packet};
 use crate::page::Page;
 use crate::replay::Replay;
 use crate::replication::{self, Chore, Committed, ReplicaId, Replication, Setting};
-use crate::{CellId, Census, Config, Counters, Event, Latencies, Layout, NodeId, Now, Routes, Status, Time};
+use crate::{
+    CellId, Census, Config, Counters, Estate, Event, Latencies, Layout, NodeId, Now, Role, Routes, Stage,
+    Status, Time,
+};
 
 /// How many inputs are kept for a leader that is about to start, here or on another node.
 const MAX_HELD_INPUTS: usize = 1024;
@@ -39,7 +41,7 @@ pub struct Output {
 
 pub struct Replica {
     node: NodeId,
-    homes: Homes,
+    cell: CellId,
     turn: u32,
     logic: Arc<dyn Logic>,
     rng: SmallRng,
@@ -55,6 +57,7 @@ pub struct Replica {
     checkpoint_at_bytes: usize,
     /// The driver's word on its queue.
     queue_is_long: bool,
+    stopping: bool,
     /// Found in the log. Reported with the disk's next reply.
     damage: Option<Damaged>,
     census: Option<Arc<Census>>,
@@ -66,9 +69,11 @@ macro_rules! setting {
         &Setting {
             now: $replica.cx.now.time,
             config: &$replica.cx.config,
-            wished: $replica.cx.layout.replicas($replica.homes.here),
+            wished: $replica.cx.layout.replicas($replica.cell),
             turn: $replica.turn,
-            world_opened: $replica.cx.layout.opened,
+            stopping: $replica.stopping,
+            world_opened: $replica.cx.layout.opened
+                && $replica.cx.layout.stage($replica.cell) != Some(Stage::Founding),
         }
     };
 }
@@ -87,10 +92,11 @@ impl Replica {
         disk: Recovered,
     ) -> Result<Replica, Damaged> {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let books = disk.checkpoint.as_ref().map_or(Ok(Books::default()), |it| Books::decode(&it.books))?;
+        let books = disk.checkpoint.as_ref().map(|checkpoint| Books::decode(&checkpoint.books));
+        let books = books.unwrap_or_else(|| Ok(Books::new(cell, layout.founders)))?;
         Ok(Replica {
             node,
-            homes: Homes::new(cell, layout.cells.len()),
+            cell,
             turn: layout.turn(cell),
             logic,
             replication: Replication::new(node, rng.random(), disk)?,
@@ -99,6 +105,7 @@ impl Replica {
             // Cells fill their logs at the same pace, and should not all write their checkpoints at once.
             checkpoint_at_bytes: rng.random_range(config.checkpoint_bytes / 4..=config.checkpoint_bytes),
             queue_is_long: false,
+            stopping: false,
             rng,
             cx: Context {
                 now,
@@ -136,7 +143,7 @@ impl Replica {
             }
             Message::ForLeader { input, passed_on } => self.handle_input(from, input, passed_on),
             Message::TakeCensus { number } => {
-                self.census = Some(Arc::new(Census::take(&self.cx.committed_books, self.homes, number)));
+                self.census = Some(Arc::new(Census::take(&self.cx.committed_books, number)));
             }
         }
     }
@@ -149,7 +156,7 @@ impl Replica {
             }
             (_, Some(leader)) if leader != self.node && !passed_on => {
                 self.pass_on(leader, input);
-                let news = LeaderNews { cell: self.homes.here, leader, term: self.replication.term() };
+                let news = LeaderNews { cell: self.cell, leader, term: self.replication.term() };
                 self.send(from, Body::News(news));
             }
             // Its sender will try again when it hears of a new leader.
@@ -184,6 +191,11 @@ impl Replica {
                 self.replication.handle_checkpointed(setting!(self), checkpoint);
             }
             DiskReply::Scanned { ticket, objects } => self.replication.handle_scanned(ticket, objects),
+            DiskReply::Listed { ticket, slots, keys } => {
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_listed(ticket, slots, keys);
+                }
+            }
             DiskReply::Staged => self.replication.handle_staged(now.time),
         }
         Ok(())
@@ -195,13 +207,17 @@ impl Replica {
     }
 
     pub fn handle_layout(&mut self, layout: Arc<Layout>) {
-        assert_eq!(layout.cells.len(), self.cx.layout.cells.len(), "a world keeps its number of cells");
         self.cx.routes.set_layout(layout.clone());
-        self.turn = layout.turn(self.homes.here);
+        self.turn = layout.turn(self.cell);
         self.cx.layout = layout;
         if let Some(leader) = &mut self.leader {
             leader.handle_layout(&self.cx);
         }
+    }
+
+    /// The node is about to stop, so another replica should lead.
+    pub fn set_stopping(&mut self) {
+        self.stopping = true;
     }
 
     /// The driver shares its memory among those of its replicas that lead.
@@ -250,7 +266,7 @@ impl Replica {
             output.disk.push(DiskRequest::Load { ticket: 0, key: "$damaged".into() });
             return now.time + self.cx.config.election_timeout;
         }
-        let (from, cell) = (self.node, self.homes.here);
+        let (from, cell) = (self.node, self.cell);
         output.packets.extend(self.replication.drain_messages(now.time).map(|(to, message)| Packet {
             from,
             to,
@@ -313,7 +329,7 @@ impl Replica {
 
     fn enter_committed(&mut self) -> Result<(), Damaged> {
         let Context { now, committed_books, overlay, .. } = &mut self.cx;
-        self.replay.enter(now.time, self.homes, committed_books, overlay)
+        self.replay.enter(now.time, committed_books, overlay)
     }
 
     fn depose_if_due(&mut self) {
@@ -331,7 +347,7 @@ impl Replica {
             self.enter_committed()?;
             tracing::info!(term, "leading");
             self.cx.counters.count(Event::LeadersStarted);
-            let news = LeaderNews { cell: self.homes.here, leader: self.node, term };
+            let news = LeaderNews { cell: self.cell, leader: self.node, term };
             self.leader =
                 Some(Leader::new(&mut self.cx, news, applied, self.logic.clone(), self.rng.random()));
             self.cx.layout.clone().nodes.iter().for_each(|&node| self.send(node, Body::News(news)));
@@ -392,7 +408,7 @@ impl Replica {
 
     fn pass_on(&mut self, leader: NodeId, input: Input) {
         let message = CellMessage(Message::ForLeader { input, passed_on: true });
-        self.send(leader, Body::Cell { cell: self.homes.here, message });
+        self.send(leader, Body::Cell { cell: self.cell, message });
     }
 
     fn send(&mut self, to: NodeId, body: Body) {
@@ -402,13 +418,16 @@ impl Replica {
     pub fn status(&self) -> Status {
         let leader = self.leader.as_ref();
         Status {
-            cell: self.homes.here,
-            role: self.replication.role(),
+            cell: self.cell,
+            role: if self.cx.layout.is_gone(self.cell) { Role::Dismissed } else { self.replication.role() },
             leader: self.replication.leader(),
             term: self.replication.term(),
             voters: self.replication.voters(),
             applied: self.replication.applied().index,
             begun: self.cx.committed_books.begun(),
+            is_handing_over: self.successor.is_some() || self.replication.is_handing_over(),
+            estate: leader
+                .map(|leader| Estate::of(&self.cx.committed_books, &self.cx.layout, leader.extra_work())),
             trouble: self.replication.trouble(),
             tasks_per_s: leader.map_or(0, Leader::tasks_per_s),
             waiting: leader.map_or(0, Leader::waiting),

@@ -27,6 +27,12 @@ struct Route {
     packets: u64,
 }
 
+impl Route {
+    fn to(node: NodeId) -> Route {
+        Route { node, term: 0, doubted_at: Time(0), packets: 0 }
+    }
+}
+
 impl Routes {
     /// `sender` must differ from every other's, and at every start.
     pub fn new(layout: Arc<Layout>, sender: u64) -> Routes {
@@ -38,6 +44,7 @@ impl Routes {
     }
 
     pub fn set_layout(&mut self, layout: Arc<Layout>) {
+        self.known.retain(|&cell, _| !layout.is_gone(cell));
         self.layout = layout;
     }
 
@@ -61,7 +68,11 @@ impl Routes {
 
     /// Takes in news. True if it tells of a new term, so that what was sent earlier may have been dropped.
     pub fn learn(&mut self, news: LeaderNews) -> bool {
-        let Some(route) = self.route(news.cell) else { return false };
+        if self.layout.is_gone(news.cell) {
+            return false;
+        }
+        // The cell may be newer than our layout.
+        let route = self.known.entry(news.cell).or_insert(Route::to(news.leader));
         let newer = news.term > route.term;
         if news.term >= route.term {
             (route.node, route.term) = (news.leader, news.term);
@@ -73,7 +84,7 @@ impl Routes {
     pub fn doubt(&mut self, now: Time, cell: CellId) {
         let layout = self.layout.clone();
         let replicas = layout.replicas(cell);
-        let Some(route) = self.route(cell) else { return };
+        let Some(route) = self.route(cell).filter(|_| !replicas.is_empty()) else { return };
         if now - route.doubted_at >= DOUBT_INTERVAL {
             let next = replicas.iter().position(|&node| node == route.node).map_or(0, |at| at + 1);
             (route.node, route.doubted_at) = (replicas[next % replicas.len()], now);
@@ -81,7 +92,7 @@ impl Routes {
     }
 
     fn route(&mut self, cell: CellId) -> Option<&mut Route> {
-        let node = *self.layout.replicas(cell).first()?;
-        Some(self.known.entry(cell).or_insert(Route { node, term: 0, doubted_at: Time(0), packets: 0 }))
+        let node = self.leader(cell)?;
+        Some(self.known.entry(cell).or_insert(Route::to(node)))
     }
 }

@@ -94,6 +94,16 @@ pub enum Event {
     ObjectsSentHome,
     /// An overloaded cell handed a heavy object to an idler one.
     ObjectsShed,
+    /// Slots that went to another cell.
+    SlotsHandedOver,
+    /// An object was sent after its slot, or out of a cell that is retiring.
+    ObjectsResettled,
+    /// News of a keep came to a cell that had handed the slot on.
+    NewsForwarded,
+    /// Alarms that a retiring cell left to another.
+    AlarmsHandedOver,
+    /// The cell promised one that is closing to send it nothing more.
+    Farewells,
     /// An object was read from disk.
     ObjectsLoaded,
     /// An object was dropped from a leader's cache, to make room.

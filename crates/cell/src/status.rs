@@ -5,7 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
-use crate::{CellId, Census, NodeId};
+use crate::books::Books;
+use crate::{CellId, Census, Layout, NodeId, Run, Stage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -30,6 +31,10 @@ pub struct Status {
     pub applied: u64,
     /// Whether the cell knows that the world's first handler has run. Until then it opens no sessions.
     pub begun: bool,
+    /// It leads, and is about to pass that on.
+    pub is_handing_over: bool,
+    /// From a leader that is at work.
+    pub estate: Option<Estate>,
     /// Why the replica cannot go on by itself, if an operator should know.
     pub trouble: Option<String>,
     pub tasks_per_s: u64,
@@ -40,4 +45,28 @@ pub struct Status {
     /// The last one that was asked for.
     #[serde(skip)]
     pub census: Option<Arc<Census>>,
+}
+
+/// What the planner must know of a cell to move slots, leaders and cells. It seldom changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Estate {
+    pub slots: Vec<Run>,
+    /// It is retiring, and has nothing left.
+    pub is_empty: bool,
+    /// It is closing, has nothing, and has had every other cell's farewell. This is final.
+    pub is_closed: bool,
+    /// How many usual cells' work it has long been doing, beyond its own.
+    pub extra_work: u8,
+}
+
+impl Estate {
+    /// `books` must be committed.
+    pub(crate) fn of(books: &Books, layout: &Layout, extra_work: u8) -> Estate {
+        let (here, stage) = (books.here(), layout.stage(books.here()));
+        let is_empty = stage >= Some(Stage::Retiring) && books.is_empty();
+        let has_left =
+            |cell| cell == here || books.channel(cell).is_some_and(|channel| channel.closed_by_peer);
+        let is_closed = is_empty && stage == Some(Stage::Closing) && layout.cell_ids().all(has_left);
+        Estate { slots: books.homes().runs_of(here).collect(), is_empty, is_closed, extra_work }
+    }
 }

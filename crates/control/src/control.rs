@@ -2,13 +2,18 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use unzoned_cell::NodeId;
 
 use crate::memory::Memory;
-use crate::{ClusterId, ClusterMap, ControlError, Credentials, Policy, Profile, Report, embedded, etcd};
+use crate::{
+    ClusterId, ClusterMap, ControlError, Credentials, DrainError, Policy, Profile, Report, embedded, etcd,
+};
+
+const ORDER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Where the cluster map is kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +50,7 @@ pub struct Control {
     id: NodeId,
     maps: watch::Receiver<Arc<ClusterMap>>,
     reports: watch::Sender<Report>,
+    orders: mpsc::Sender<Order>,
     expulsion: watch::Receiver<Option<Arc<ControlError>>>,
     in_touch: watch::Receiver<bool>,
     _task: Arc<JoinSet<()>>,
@@ -62,13 +68,17 @@ impl Control {
         let (admit, admission) = oneshot::channel();
         let (expel, expulsion) = watch::channel(None);
         let (touch, in_touch) = watch::channel(settings.backend == Backend::Embedded);
+        let (orders, mut ordered) = mpsc::channel(16);
         let mut link = Link { reports: reported, in_touch: touch, admit: Some(admit), maps: None };
         let mut task = JoinSet::new();
         task.spawn(async move {
             let Err(error) = match &settings.backend {
-                Backend::Embedded => embedded::run(&settings, memory, &mut link).await,
+                Backend::Embedded => {
+                    drop(ordered);
+                    embedded::run(&settings, memory, &mut link).await
+                }
                 Backend::Etcd { endpoints, prefix } => {
-                    etcd::run(&settings, endpoints, prefix, memory, &mut link).await
+                    etcd::run(&settings, endpoints, prefix, memory, &mut link, &mut ordered).await
                 }
             };
             match link.admit {
@@ -77,7 +87,7 @@ impl Control {
             }
         });
         let (id, maps) = admission.await.expect("the control plane's task does not panic")?;
-        Ok(Control { id, maps, reports, expulsion, in_touch, _task: Arc::new(task) })
+        Ok(Control { id, maps, reports, orders, expulsion, in_touch, _task: Arc::new(task) })
     }
 
     pub fn id(&self) -> NodeId {
@@ -105,7 +115,18 @@ impl Control {
         self.reports.send_if_modified(|last| std::mem::replace(last, report) != *last);
     }
 
-    /// Returns only if the node must stop: while it was out of touch, another process took its name.
+    /// Has these nodes give up all that they hold and leave the cluster, or calls that off.
+    pub async fn set_draining(&self, names: Vec<String>, draining: bool) -> Result<(), DrainError> {
+        let (answer, answered) = oneshot::channel();
+        let asking = async {
+            self.orders.send(Order { names, draining, answer }).await.map_err(|_| DrainError::Alone)?;
+            answered.await.unwrap_or(Err(DrainError::NoAnswer))
+        };
+        tokio::time::timeout(ORDER_TIMEOUT, asking).await.unwrap_or(Err(DrainError::NoAnswer))
+    }
+
+    /// Returns only if the node must stop: it has been drained, or while it was out of touch another process
+    /// took its name.
     pub async fn expelled(&self) -> Arc<ControlError> {
         let error = self.expulsion.clone().wait_for(Option::is_some).await.ok().and_then(|seen| seen.clone());
         match error {
@@ -113,6 +134,12 @@ impl Control {
             None => std::future::pending().await,
         }
     }
+}
+
+pub(crate) struct Order {
+    pub names: Vec<String>,
+    pub draining: bool,
+    pub answer: oneshot::Sender<Result<(), DrainError>>,
 }
 
 type Admission = Result<(NodeId, watch::Receiver<Arc<ClusterMap>>), ControlError>;

@@ -47,6 +47,11 @@ pub enum ControlError {
     #[error("this node may not join the cluster: {0}")]
     Unwelcome(String),
 
+    #[error(
+        "the node in {dir} has been drained, and has left its cluster. To add it again, empty that folder"
+    )]
+    Drained { dir: PathBuf },
+
     #[error("{0:?} is not an etcd address. Write it like https://10.0.0.1:2379")]
     EtcdAddress(String),
 
@@ -55,4 +60,26 @@ pub enum ControlError {
          `cluster up` or `dev`, or addresses like ws://host:7001/play,http://host:7002"
     )]
     NoCluster(String),
+}
+
+/// Why an order to drain nodes was not taken.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DrainError {
+    #[error("the cluster has no node named {0:?}. `status` lists them")]
+    NoSuchNode(String),
+
+    #[error(
+        "that would leave {left} live nodes with a share of the world, and each cell needs {replicas} replicas. \
+         Nothing has changed. Add a node first"
+    )]
+    TooFew { left: usize, replicas: usize },
+
+    #[error("the world has not opened yet. Try again when its nodes are ready")]
+    NotOpen,
+
+    #[error("this node is a whole cluster by itself, so there is nowhere for its world to go")]
+    Alone,
+
+    #[error("etcd did not answer in time, so the order may or may not have been taken. Give it again")]
+    NoAnswer,
 }

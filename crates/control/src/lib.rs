@@ -22,7 +22,7 @@ mod versions;
 
 pub use admission::{Credentials, Trust};
 pub use control::{Backend, Control, Owner, Settings};
-pub use error::ControlError;
+pub use error::{ControlError, DrainError};
 pub use map::{ClusterId, ClusterMap, Member, Profile};
 pub use memory::has_joined;
 pub use planner::{Planner, Policy};

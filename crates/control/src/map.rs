@@ -1,11 +1,16 @@
 //! The cluster map: the one document that the control plane keeps.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use unzoned_cell::{Layout, NodeId};
+use unzoned_api::SLOTS;
+use unzoned_cell::{CellId, Layout, Move, NodeId, SlotMap, Wish};
 
-use crate::{Build, FORMATS, Standing, Terms, Trust, Unknown};
+use crate::{Build, DrainError, FORMATS, Health, Standing, Terms, Trust, Unknown};
+
+/// Every cell needs slots of its own.
+pub(crate) const MAX_CELLS: usize = SLOTS as usize / 2;
 
 /// Tells one world from another, so that their nodes and folders never mix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -36,6 +41,8 @@ pub struct Profile {
     pub trust: Trust,
     #[serde(flatten)]
     pub unknown: Unknown,
+    /// How many cells it should lead. With none it is a spare, which only stands in for nodes that are lost.
+    pub share: u16,
 }
 
 /// A node that has registered. It stays in the map while it is away.
@@ -45,6 +52,15 @@ pub struct Member {
     pub profile: Profile,
     #[serde(flatten)]
     pub standing: Standing,
+    /// It is to give up all that it has, and leave the map.
+    pub draining: bool,
+}
+
+impl Member {
+    /// How many cells it should lead now.
+    pub fn share(&self) -> usize {
+        if self.draining { 0 } else { self.profile.share.into() }
+    }
 }
 
 /// The nodes, and the planner's wish for each cell.
@@ -59,8 +75,14 @@ pub struct ClusterMap {
     pub replicas: usize,
     /// In order of id.
     pub nodes: Vec<Member>,
-    /// For each cell, the nodes that should hold it, the wished leader first. Empty until the world is founded.
-    pub cells: Vec<Vec<NodeId>>,
+    /// The nodes that were last drained, which may come back only with an empty folder.
+    pub departed: Vec<String>,
+    /// Empty until the world is founded. This and the next four are as in [`Layout`].
+    pub cells: BTreeMap<CellId, Wish>,
+    pub founders: u32,
+    pub births: u32,
+    pub homes: SlotMap,
+    pub moves: Vec<Move>,
     /// Set, for good, once every cell has had a leader and all its replicas.
     pub opened: bool,
 }
@@ -69,14 +91,21 @@ impl ClusterMap {
     /// A cluster with no nodes and no world yet.
     pub fn new(cluster: ClusterId) -> ClusterMap {
         let terms = Terms::new(FORMATS.oldest);
+        let (version, replicas, nodes, departed, cells, founders, births, homes, moves, opened) =
+            Default::default();
         ClusterMap {
             cluster,
             terms,
-            version: 0,
-            replicas: 0,
-            nodes: Vec::new(),
-            cells: Vec::new(),
-            opened: false,
+            version,
+            replicas,
+            nodes,
+            departed,
+            cells,
+            founders,
+            births,
+            homes,
+            moves,
+            opened,
         }
     }
 
@@ -88,11 +117,17 @@ impl ClusterMap {
     /// What cells and gateways need of the map. It is of no use until the world is founded.
     pub fn layout(&self) -> Layout {
         let nodes = self.nodes.iter().map(|member| member.id).collect();
-        Layout { nodes, cells: self.cells.clone(), opened: self.opened }
+        let ClusterMap { cells, founders, births, homes, moves, opened, .. } = self.clone();
+        Layout { nodes, cells, founders, births, homes, moves, opened }
+    }
+
+    /// How many cells the world should have. A node that is only away keeps its share.
+    pub fn wanted_cells(&self) -> usize {
+        self.nodes.iter().map(Member::share).sum::<usize>().clamp(1, MAX_CELLS)
     }
 
     pub fn member(&self, id: NodeId) -> Option<&Member> {
-        self.nodes.iter().find(|member| member.id == id)
+        self.nodes.binary_search_by_key(&id, |member| member.id).ok().map(|at| &self.nodes[at])
     }
 
     pub fn named(&self, name: &str) -> Option<&Member> {
@@ -110,10 +145,42 @@ impl ClusterMap {
         }
         let id = self.new_id(&profile.name);
         let standing = Standing { saved_format: self.terms.format, ..Standing::default() };
-        self.nodes
-            .insert(self.nodes.partition_point(|member| member.id < id), Member { id, profile, standing });
+        self.departed.retain(|name| *name != profile.name);
+        self.nodes.insert(
+            self.nodes.partition_point(|member| member.id < id),
+            Member { id, profile, standing, draining: false },
+        );
         self.version += 1;
         id
+    }
+
+    /// Starts or stops draining these nodes, unless too few would be left. Then it changes nothing.
+    pub fn set_draining(
+        &mut self,
+        names: &[String],
+        draining: bool,
+        health: &Health,
+    ) -> Result<(), DrainError> {
+        let is_known =
+            |name: &&String| self.named(name).is_some() || draining && self.departed.contains(name);
+        if let Some(name) = names.iter().find(|name| !is_known(name)) {
+            return Err(DrainError::NoSuchNode(name.clone()));
+        } else if !self.opened {
+            return Err(DrainError::NotOpen);
+        }
+        let changes = |member: &Member| names.contains(&member.profile.name) && member.draining != draining;
+        if !self.nodes.iter().any(changes) {
+            return Ok(());
+        }
+        let stays =
+            |member: &&Member| health.contains_key(&member.id) && member.share() > 0 && !changes(member);
+        let left = self.nodes.iter().filter(stays).count();
+        if draining && left < self.replicas {
+            return Err(DrainError::TooFew { left, replicas: self.replicas });
+        }
+        self.nodes.iter_mut().filter(|member| changes(member)).for_each(|member| member.draining = draining);
+        self.version += 1;
+        Ok(())
     }
 
     /// Ids count from 1. They show up in logs, so `n7` gets 7 if it can, whoever registered first.

@@ -7,9 +7,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use unzoned_cell::NodeId;
+use unzoned_cell::{NodeId, Stage};
 
-use crate::Member;
+use crate::{ClusterMap, Member};
 
 /// Places a new world's cells: `rounds` led by each node, with `replicas` each.
 pub(crate) fn found(nodes: &[&Member], replicas: usize, rounds: usize) -> Vec<Vec<NodeId>> {
@@ -39,21 +39,59 @@ pub(crate) fn found(nodes: &[&Member], replicas: usize, rounds: usize) -> Vec<Ve
     cells
 }
 
-/// The best of `candidates` to join the replicas in `staying`: from the zone that has fewest of them, then
-/// the one that holds least, then one that already works with them.
-pub(crate) fn newcomer<'a>(
-    cells: &[Vec<NodeId>],
-    staying: &[&Member],
-    candidates: &[&'a Member],
-) -> Option<&'a Member> {
-    let stays = |id: &NodeId| staying.iter().any(|member| member.id == *id);
-    let peers: BTreeSet<&NodeId> = cells.iter().filter(|cell| cell.iter().any(stays)).flatten().collect();
-    let mut held: BTreeMap<NodeId, usize> = BTreeMap::new();
-    for &id in cells.iter().flatten() {
-        *held.entry(id).or_default() += 1;
+/// What each node has been given.
+#[derive(Default)]
+pub(crate) struct Burdens {
+    held: BTreeMap<NodeId, usize>,
+    led: BTreeMap<NodeId, usize>,
+    /// Pairs of nodes that share a cell.
+    peers: BTreeSet<(NodeId, NodeId)>,
+}
+
+impl Burdens {
+    /// Cells that are retiring do not count.
+    pub fn of(map: &ClusterMap) -> Burdens {
+        let mut burdens = Burdens::default();
+        map.cells.values().filter(|it| it.stage < Stage::Retiring).for_each(|wish| burdens.add(&wish.seats));
+        burdens
     }
-    let cost = |node: &&Member| (zone_mates(staying, node), held.get(&node.id), !peers.contains(&node.id));
-    candidates.iter().copied().filter(|node| !stays(&node.id)).min_by_key(cost)
+
+    pub fn add(&mut self, seats: &[NodeId]) {
+        seats.first().into_iter().for_each(|&id| *self.led.entry(id).or_default() += 1);
+        for &id in seats {
+            *self.held.entry(id).or_default() += 1;
+            self.peers.extend(seats.iter().map(|&peer| (id, peer)));
+        }
+    }
+
+    pub fn shift(&mut self, from: NodeId, to: NodeId) {
+        self.held.entry(from).and_modify(|held| *held = held.saturating_sub(1));
+        *self.held.entry(to).or_default() += 1;
+    }
+
+    pub fn held(&self, id: NodeId) -> usize {
+        self.held.get(&id).copied().unwrap_or(0)
+    }
+
+    pub fn led(&self, id: NodeId) -> usize {
+        self.led.get(&id).copied().unwrap_or(0)
+    }
+
+    /// In thousandths of a replica for each cell of its share, with `more` than it has. A spare with any is the fullest.
+    pub fn fullness(&self, node: &Member, more: usize) -> usize {
+        let held = 1000 * (self.held(node.id) + more);
+        held.checked_div(node.share()).unwrap_or(held.saturating_mul(1 << 20))
+    }
+
+    /// The best of `candidates` to join the replicas in `staying`: from the zone that has fewest of them, then
+    /// a spare, then the one that holds least for its size, then one that already works with them.
+    pub fn newcomer<'a>(&self, staying: &[&Member], candidates: &[&'a Member]) -> Option<&'a Member> {
+        let cost = |node: &&Member| {
+            let is_stranger = staying.iter().all(|member| !self.peers.contains(&(member.id, node.id)));
+            (zone_mates(staying, node), node.share() > 0, self.fullness(node, 0), is_stranger)
+        };
+        candidates.iter().copied().filter(|node| staying.iter().all(|it| it.id != node.id)).min_by_key(cost)
+    }
 }
 
 fn ring<'a>(nodes: &[&'a Member]) -> Vec<&'a Member> {
@@ -75,9 +113,11 @@ fn clashes(ring: &[&Member], steps: &[usize], step: usize) -> usize {
 /// matters more than even load, so followers that crowd a zone move out of it.
 fn mend_zones(cells: &mut [Vec<NodeId>], nodes: &[&Member]) {
     let by_id: BTreeMap<NodeId, &Member> = nodes.iter().map(|&node| (node.id, node)).collect();
-    for cell in 0..cells.len() {
-        for seat in 1..cells[cell].len() {
-            let mut staying: Vec<&Member> = cells[cell].iter().map(|id| by_id[id]).collect();
+    let mut burdens = Burdens::default();
+    cells.iter().for_each(|seats| burdens.add(seats));
+    for seats in cells {
+        for seat in 1..seats.len() {
+            let mut staying: Vec<&Member> = seats.iter().map(|id| by_id[id]).collect();
             let crowding = {
                 let seated = staying.remove(seat);
                 zone_mates(&staying, seated)
@@ -85,22 +125,23 @@ fn mend_zones(cells: &mut [Vec<NodeId>], nodes: &[&Member]) {
             let roomier: Vec<&Member> =
                 nodes.iter().copied().filter(|node| zone_mates(&staying, node) < crowding).collect();
             if !roomier.is_empty()
-                && let Some(better) = newcomer(cells, &staying, &roomier)
+                && let Some(better) = burdens.newcomer(&staying, &roomier)
             {
-                cells[cell][seat] = better.id;
+                burdens.shift(seats[seat], better.id);
+                seats[seat] = better.id;
             }
         }
     }
 }
 
-fn zone_mates(among: &[&Member], node: &Member) -> usize {
+pub(crate) fn zone_mates(among: &[&Member], node: &Member) -> usize {
     among.iter().filter(|other| other.profile.zone == node.profile.zone).count()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ClusterId, ClusterMap, Profile};
+    use crate::{ClusterId, Profile};
 
     #[test]
     fn the_cells_of_one_node_in_three_fall_evenly_on_the_other_two() {

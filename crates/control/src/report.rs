@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use unzoned_cell::{CellId, NodeId, Role, Status};
+use unzoned_cell::{CellId, Estate, NodeId, Role, Status};
 
 /// The latest report of each node that is alive. A node that is missing here is away.
 pub type Health = BTreeMap<NodeId, Report>;
@@ -24,6 +24,8 @@ pub struct LedCell {
     /// When two nodes claim a cell, the higher term is the newer news.
     pub term: u64,
     pub voters: Vec<NodeId>,
+    /// `None` until the leader is at work.
+    pub estate: Option<Estate>,
 }
 
 impl Report {
@@ -36,7 +38,12 @@ impl Report {
         let mut led: Vec<LedCell> = replicas
             .into_iter()
             .filter(|status| status.role == Role::Leader)
-            .map(|status| LedCell { cell: status.cell, term: status.term, voters: status.voters.clone() })
+            .map(|status| LedCell {
+                cell: status.cell,
+                term: status.term,
+                voters: status.voters.clone(),
+                estate: status.estate.clone(),
+            })
             .collect();
         led.sort_by_key(|led| led.cell);
         led.iter_mut().for_each(|led| led.voters.sort());

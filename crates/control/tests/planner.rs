@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use unzoned_cell::{CellId, NodeId, Time};
-use unzoned_control::{ClusterId, ClusterMap, Health, LedCell, Planner, Policy, Profile, Report};
+use unzoned_api::SLOTS;
+use unzoned_cell::{CellId, Estate, Move, NodeId, Run, SlotMap, Stage, Time};
+use unzoned_control::{ClusterId, ClusterMap, DrainError, Health, LedCell, Planner, Policy, Profile, Report};
 
 /// Long enough for the planner to give up on a node, and to act.
 const AGES_S: u64 = 200;
+const SPARE: u16 = 0;
 
 struct World {
     planner: Planner,
@@ -15,15 +17,19 @@ struct World {
     now: Time,
     live: BTreeSet<NodeId>,
     /// Who really votes in each cell. It follows the map only in `catch_up`.
-    voters: Vec<Vec<NodeId>>,
+    voters: BTreeMap<CellId, Vec<NodeId>>,
+    /// Who really holds each slot. Likewise.
+    homes: SlotMap,
+    extra_work: BTreeMap<CellId, u8>,
 }
 
 impl World {
     /// One node for each letter, which is its zone.
     fn registered(zones: &str, policy: Policy) -> World {
         let (planner, map) = (Planner::new(policy), ClusterMap::new(ClusterId(1)));
-        let mut world = World { planner, map, now: Time(0), live: BTreeSet::new(), voters: Vec::new() };
-        zones.chars().for_each(|zone| world.join(zone));
+        let (live, voters, homes, extra_work) = Default::default();
+        let mut world = World { planner, map, now: Time(0), live, voters, homes, extra_work };
+        zones.chars().for_each(|zone| world.join(zone, 4));
         world
     }
 
@@ -37,9 +43,9 @@ impl World {
         world
     }
 
-    fn join(&mut self, zone: char) {
-        let name = format!("n{}", self.map.nodes.len() + 1);
-        self.live.insert(self.map.register(Profile { name, zone: zone.into(), ..Profile::default() }));
+    fn join(&mut self, zone: char, share: u16) {
+        let name = format!("n{}", self.map.nodes.len() + self.map.departed.len() + 1);
+        self.live.insert(self.map.register(Profile { name, zone: zone.into(), share, ..Profile::default() }));
     }
 
     fn lose(&mut self, ids: &[u16]) {
@@ -47,17 +53,35 @@ impl World {
     }
 
     fn catch_up(&mut self) {
-        self.voters = self.map.cells.clone();
+        self.voters = self.map.cells.iter().map(|(&cell, wish)| (cell, wish.seats.clone())).collect();
+        if !self.map.opened {
+            self.homes = self.map.homes.clone();
+        }
+        for Move { slots, from, to } in self.map.moves.clone() {
+            for run in Vec::from_iter(self.homes.within(slots).filter(|run| run.holder == from)) {
+                self.homes.learn(Run { holder: to, version: run.version + 1, ..run });
+            }
+        }
     }
 
     /// Each cell is reported by its first live voter, even one without a majority, as a deposed leader might.
     fn health(&self) -> Health {
         let mut health: Health = self.live.iter().map(|&id| (id, Report::default())).collect();
-        for (cell, voters) in (0..).map(CellId).zip(&self.voters) {
+        for (&cell, voters) in &self.voters {
             let reports = health.iter_mut().filter(|(id, _)| voters.contains(id));
             reports.for_each(|(_, report)| report.voting.push(cell));
             if let Some(leader) = voters.iter().find(|id| self.live.contains(id)) {
-                health.get_mut(leader).unwrap().led.push(LedCell { cell, term: 1, voters: voters.clone() });
+                let (slots, stage) =
+                    (Vec::from_iter(self.homes.runs_of(cell)), self.map.cells.get(&cell).map(|it| it.stage));
+                let (is_empty, is_closed) = (slots.is_empty(), stage == Some(Stage::Closing));
+                let extra_work = self.extra_work.get(&cell).copied().unwrap_or(0);
+                let estate = Some(Estate { slots, is_empty, is_closed, extra_work });
+                health.get_mut(leader).unwrap().led.push(LedCell {
+                    cell,
+                    term: 1,
+                    voters: voters.clone(),
+                    estate,
+                });
             }
         }
         health
@@ -81,8 +105,49 @@ impl World {
         }
     }
 
+    /// Lets the cells do at once whatever is asked of them, until nothing more is.
+    fn reshape(&mut self) {
+        let mut quiet_s = 0;
+        for _ in 0..5000 {
+            quiet_s = if self.pass(1) == 0 { quiet_s + 1 } else { 0 };
+            self.catch_up();
+            if quiet_s > 10 {
+                return;
+            }
+        }
+        panic!("the planner never rests");
+    }
+
+    fn drain(&mut self, ids: impl IntoIterator<Item = u16>) -> Result<(), DrainError> {
+        let (names, health) = (Vec::from_iter(ids.into_iter().map(|id| format!("n{id}"))), self.health());
+        self.map.set_draining(&names, true, &health)
+    }
+
+    /// For each node: how many cells it leads, and how many it holds.
+    fn burdens(&self) -> Vec<(usize, usize)> {
+        let led = |id| self.cells_of(id).filter(|cell| cell[0] == id).count();
+        self.map.nodes.iter().map(|member| (led(member.id), self.cells_of(member.id).count())).collect()
+    }
+
+    /// Every cell is open, and none has much more or fewer than its share of the slots.
+    fn assert_even(&self) {
+        let fair = f64::from(SLOTS) / self.map.cells.len() as f64;
+        for (&cell, wish) in &self.map.cells {
+            let slots: usize = self.homes.runs_of(cell).map(|run| run.slots.len()).sum();
+            assert!(
+                wish.stage == Stage::Open && (0.7..1.7).contains(&(slots as f64 / fair)),
+                "{cell}: {slots}"
+            );
+        }
+        assert_eq!(self.map.homes, self.homes);
+    }
+
+    fn cells(&self) -> impl Iterator<Item = &Vec<NodeId>> {
+        self.map.cells.values().map(|wish| &wish.seats)
+    }
+
     fn cells_of(&self, id: NodeId) -> impl Iterator<Item = &Vec<NodeId>> {
-        self.map.cells.iter().filter(move |cell| cell.contains(&id))
+        self.cells().filter(move |cell| cell.contains(&id))
     }
 
     fn most_in_one_zone(&self) -> usize {
@@ -93,7 +158,7 @@ impl World {
             }
             zones.into_values().max()
         };
-        self.map.cells.iter().filter_map(crowd).max().unwrap()
+        self.cells().filter_map(crowd).max().unwrap()
     }
 }
 
@@ -102,7 +167,7 @@ fn the_world_is_founded_only_when_enough_nodes_are_alive() {
     let mut world = World::registered("aaa", Policy::default());
     world.lose(&[3]);
     assert_eq!(world.pass(AGES_S), 0);
-    world.join('a');
+    world.join('a', 4);
     assert_eq!(world.pass(AGES_S), 1);
     assert_eq!(world.map.cells.len(), 12);
     assert_eq!(world.cells_of(NodeId(3)).count(), 0);
@@ -113,7 +178,7 @@ fn the_world_opens_only_when_every_replica_of_every_cell_votes() {
     let mut world = World::registered("aaa", Policy::default());
     world.pass(1);
     world.catch_up();
-    world.voters[7].pop();
+    world.voters.get_mut(&CellId(7)).unwrap().pop();
     world.pass(AGES_S);
     assert!(!world.map.opened);
     world.catch_up();
@@ -128,7 +193,7 @@ fn nodes_share_leaders_and_replicas_evenly_and_have_few_peers() {
     {
         let world = World::opened(zones, replicas);
         let replicas = replicas.min(zones.len());
-        assert!(world.map.cells.iter().all(|cell| BTreeSet::from_iter(cell).len() == replicas));
+        assert!(world.cells().all(|cell| BTreeSet::from_iter(cell).len() == replicas));
         for &id in &world.live {
             assert_eq!(world.cells_of(id).count(), 4 * replicas);
             assert_eq!(world.cells_of(id).filter(|cell| cell[0] == id).count(), 4);
@@ -140,7 +205,7 @@ fn nodes_share_leaders_and_replicas_evenly_and_have_few_peers() {
 #[test]
 fn the_cells_that_a_node_leads_have_different_followers() {
     let world = World::opened(&"a".repeat(30), 3);
-    let led = world.map.cells.iter().filter(|cell| cell[0] == NodeId(1));
+    let led = world.cells().filter(|cell| cell[0] == NodeId(1));
     assert_eq!(BTreeSet::from_iter(led.flat_map(|cell| &cell[1..])).len(), 8);
 }
 
@@ -155,7 +220,7 @@ fn replicas_are_spread_over_zones_of_any_size() {
 #[test]
 fn a_spare_takes_over_all_the_work_of_a_node_that_stays_away() {
     let mut world = World::opened("aaa", 3);
-    world.join('a');
+    world.join('a', SPARE);
     assert_eq!(world.pass(AGES_S), 0);
     world.lose(&[2]);
     assert_eq!(world.pass(59), 0);
@@ -169,7 +234,7 @@ fn replacements_keep_the_zones_apart() {
     let mut world = World::opened("aaabbbccc", 3);
     world.lose(&[1, 2]);
     world.heal();
-    assert!(world.map.cells.iter().flatten().all(|id| world.live.contains(id)));
+    assert!(world.cells().flatten().all(|id| world.live.contains(id)));
     assert_eq!(world.most_in_one_zone(), 1);
 }
 
@@ -189,29 +254,29 @@ fn only_a_few_replicas_are_rebuilt_at_once_and_only_one_of_each_cell() {
     let mut world = World::opened("aaaaaaa", 5);
     world.lose(&[1, 2]);
     assert_eq!(world.pass(AGES_S), 4);
-    let changed = world.map.cells.iter().zip(&world.voters).filter(|(wish, fact)| wish != fact);
+    let changed = world.cells().zip(world.voters.values()).filter(|(wish, fact)| wish != fact);
     assert_eq!(changed.count(), 4);
 }
 
 #[test]
 fn a_newcomer_that_is_lost_before_it_votes_is_replaced_in_turn() {
     let mut world = World::opened("aaa", 3);
-    world.join('a');
+    world.join('a', SPARE);
     world.lose(&[1]);
     assert!(world.pass(AGES_S) > 0);
-    world.join('a');
+    world.join('a', SPARE);
     world.lose(&[4]);
     world.heal();
-    assert!(world.map.cells.iter().flatten().all(|id| world.live.contains(id)));
+    assert!(world.cells().flatten().all(|id| world.live.contains(id)));
 }
 
 #[test]
 fn a_cell_without_a_majority_is_left_for_its_replicas_to_return() {
     let mut world = World::opened("aaaaaaa", 3);
-    let stricken = world.map.cells[0].clone();
+    let stricken = world.map.cells[&CellId(0)].seats.clone();
     world.lose(&[stricken[0].0, stricken[1].0]);
     world.heal();
-    assert_eq!(world.map.cells[0], stricken);
+    assert_eq!(world.map.cells[&CellId(0)].seats, stricken);
 }
 
 #[test]
@@ -229,5 +294,82 @@ fn time_that_the_planner_did_not_see_counts_against_nobody() {
     world.lose(&[1]);
     world.pass(1);
     world.now = world.now + Duration::from_secs(AGES_S);
+    assert_eq!(world.pass(59), 0);
+}
+
+#[test]
+fn a_node_that_joins_takes_its_share_of_cells_slots_and_replicas() {
+    let mut world = World::opened("aaa", 3);
+    for nodes in 4..=9 {
+        world.join('a', 4);
+        world.reshape();
+        assert_eq!(world.burdens(), vec![(4, 12); nodes]);
+        world.assert_even();
+    }
+}
+
+#[test]
+fn a_world_grows_from_three_nodes_to_four_hundred_and_shrinks_back() {
+    let mut world = World::opened("abc", 3);
+    "abc".chars().cycle().take(399).for_each(|zone| world.join(zone, 2));
+    world.reshape();
+    assert!(world.burdens()[3..].iter().all(|&(led, held)| led == 2 && (5..=7).contains(&held)));
+    assert_eq!(world.most_in_one_zone(), 1);
+    world.assert_even();
+    world.drain(4..=402).unwrap();
+    world.reshape();
+    assert_eq!(world.burdens(), [(4, 12); 3]);
+    world.assert_even();
+}
+
+#[test]
+fn larger_machines_get_more() {
+    let mut world = World::opened("aaaaaa", 3);
+    [8, 8, 1].into_iter().for_each(|share| world.join('a', share));
+    world.reshape();
+    for (member, (led, held)) in world.map.nodes.iter().zip(world.burdens()) {
+        assert!(led == member.share() && held.abs_diff(3 * led) <= 1, "{member:?} leads {led} of {held}");
+    }
+}
+
+#[test]
+fn a_founder_can_be_drained_and_so_can_a_node_that_is_dead() {
+    let mut world = World::opened("aaaaa", 3);
+    world.lose(&[2]);
+    world.drain([1, 2]).unwrap();
+    world.heal();
+    world.reshape();
+    assert_eq!(world.burdens(), [(4, 12); 3]);
+    world.assert_even();
+}
+
+#[test]
+fn draining_below_the_number_of_replicas_is_refused() {
+    let mut world = World::opened("aaaaa", 3);
+    world.drain([5]).unwrap();
+    world.lose(&[4]);
+    let before = world.map.clone();
+    assert_eq!(world.drain([1]), Err(DrainError::TooFew { left: 2, replicas: 3 }));
+    assert_eq!(world.drain([9]), Err(DrainError::NoSuchNode("n9".into())));
+    assert_eq!(world.map, before);
+}
+
+#[test]
+fn the_node_of_a_hot_cell_leads_fewer_others_until_it_has_cooled() {
+    let mut world = World::opened("aaa", 3);
+    world.extra_work.insert(CellId(0), 3);
+    world.reshape();
+    assert_eq!(world.burdens(), [(2, 12), (5, 12), (5, 12)]);
+    assert_eq!(world.map.cells[&CellId(0)].seats[0], NodeId(1));
+    world.extra_work.clear();
+    world.reshape();
+    assert_eq!(world.burdens(), [(4, 12); 3]);
+}
+
+#[test]
+fn nothing_is_reshaped_while_a_node_with_a_seat_is_away() {
+    let mut world = World::opened("aaaa", 3);
+    world.lose(&[1]);
+    world.join('a', 4);
     assert_eq!(world.pass(59), 0);
 }

@@ -37,7 +37,7 @@ pub struct Rig {
 
 pub fn layout(nodes: u16, opened: bool) -> Arc<Layout> {
     let nodes: Vec<NodeId> = (1..=nodes).map(NodeId).collect();
-    Arc::new(Layout { cells: vec![nodes.clone(); CELLS as usize], nodes, opened })
+    Arc::new(Layout::founded(nodes.clone(), vec![nodes; CELLS as usize], opened))
 }
 
 impl Rig {
@@ -140,6 +140,7 @@ impl Disk {
     fn serve(&mut self, request: DiskRequest) -> Option<DiskReply> {
         let Recovered { checkpoint, state, entries } = &mut self.recovered;
         Some(match request {
+            DiskRequest::List { ticket, slots, .. } => DiskReply::Listed { ticket, slots, keys: Vec::new() },
             DiskRequest::Append(append) => {
                 let first = append.entries.first().map_or(u64::MAX, |entry| entry.index);
                 entries.retain(|entry| !append.reset && entry.index < first);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use unzoned_api::Key;
 use unzoned_cell::packet::{Body, CellMessage, LeaderNews, Packet};
 use unzoned_cell::request::{Request, Work};
 use unzoned_cell::{CellId, Layout, NodeId, Routes, Time};
@@ -62,7 +63,13 @@ impl Cells {
     }
 
     pub fn set_layout(&mut self, layout: Arc<Layout>) {
+        self.health.retain(|&cell, _| !layout.is_gone(cell));
         self.routes.set_layout(layout);
+    }
+
+    /// The cell that was last known to have a key, unless it is gone or there is no way to it yet.
+    pub fn or_home(&self, cell: CellId, key: &Key) -> CellId {
+        if self.routes.leader(cell).is_some() { cell } else { self.layout().home(key) }
     }
 
     /// True if the news is of a new term.
@@ -133,10 +140,10 @@ impl Cells {
     /// failure any other.
     pub fn for_new_session(&mut self, now: Time, failed: Option<CellId>) -> CellId {
         let sound = |cell: &CellId| Some(*cell) != failed && !self.is_unreachable(now, *cell);
-        let mut choice: Vec<CellId> = self.layout().cell_ids().filter(sound).collect();
+        let mut choice: Vec<CellId> = self.layout().open_cells().filter(sound).collect();
         let is_local = |cell: &CellId| self.routes.leader(*cell) == Some(self.node);
         if choice.is_empty() {
-            choice.extend(self.layout().cell_ids());
+            choice.extend(self.layout().open_cells());
         } else if failed.is_none() && choice.iter().any(is_local) {
             choice.retain(is_local);
         }

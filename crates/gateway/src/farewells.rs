@@ -58,7 +58,11 @@ impl Farewells {
         let Some((farewell, born_us, copies)) = self.pending.get_mut(&id) else { return };
         *copies += 1;
         // The session may have left a cell that has since died. Its home knows where it went.
-        let cell = if *copies % 3 == 0 { cells.layout().home(&farewell.session) } else { farewell.at };
+        let cell = if *copies % 3 == 0 {
+            cells.layout().home(&farewell.session)
+        } else {
+            cells.or_home(farewell.at, &farewell.session)
+        };
         let (ticket, work) =
             (farewell.last_ticket.wrapping_add(*copies), Work::Drop { session: farewell.session.clone() });
         cells.send(cell, Request { connection: farewell.connection, ticket, born_us: *born_us, work });

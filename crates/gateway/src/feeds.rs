@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use unzoned_api::Key;
 use unzoned_cell::feed::{Content, Lens, Order, Orders, Push, Round, SubscriptionId, Update};
 use unzoned_cell::request::{Connection, Request, Work};
-use unzoned_cell::{CellId, GatewayId, Now, Time};
+use unzoned_cell::{CellId, GatewayId, Layout, Now, Time};
 
 use crate::Event;
 use crate::context::Context;
@@ -147,8 +147,18 @@ impl Feeds {
         updates
     }
 
+    fn leave_gone_cells(&mut self, layout: &Layout) {
+        let gone = self.feeds.iter().filter(|(cell, _)| layout.is_gone(**cell));
+        for id in Vec::from_iter(gone.flat_map(|(_, feed)| &feed.members).copied()) {
+            let subscription = self.take(id).expect("a member is a subscription");
+            let cell = layout.home(&subscription.key);
+            self.place(id, Subscription { cell, since: self.round, ..subscription });
+        }
+    }
+
     /// Sends the orders that are due, and says when more may be.
     pub fn poll(&mut self, now: Now, context: &mut Context) -> Option<Time> {
+        self.leave_gone_cells(context.cells.layout());
         self.feeds.retain(|&cell, feed| {
             if now.time < feed.send_at && (feed.untaken.is_some() || feed.untold.is_empty()) {
                 return true;

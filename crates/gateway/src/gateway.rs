@@ -19,6 +19,7 @@ use crate::connection::Connection;
 use crate::context::{Context, Load};
 use crate::farewells::Farewells;
 use crate::feeds::Feeds;
+use crate::leaving::{self, Leaving};
 use crate::limiter::Limiter;
 use crate::listeners::Listeners;
 use crate::pause::Pause;
@@ -43,6 +44,7 @@ pub struct Gateway {
     /// Cells that have had a new leader since the last poll.
     new_terms: Vec<CellId>,
     is_cut_off: bool,
+    leaving: Option<Leaving>,
     farewells: Farewells,
     feeds: Feeds,
     watches: Watches,
@@ -90,6 +92,7 @@ impl Gateway {
             flying,
             new_terms,
             is_cut_off,
+            leaving: None,
             farewells: Farewells::default(),
             feeds: Feeds::new(id, rng.random()),
             watches: Watches::default(),
@@ -114,6 +117,11 @@ impl Gateway {
         }
     }
 
+    /// While its node is stopping or draining, a gateway takes no new players, and sends away those that it has.
+    pub fn set_leaving(&mut self, now: Now, is_leaving: bool) {
+        self.leaving = is_leaving.then(|| self.leaving.take().unwrap_or(Leaving::new(now.time)));
+    }
+
     pub fn handle_connected(&mut self, now: Now, id: ConnectionId) {
         self.context.counters.count(Event::Connections);
         let name = request::Connection { gateway: self.id, number: self.first_number.wrapping_add(id.0) };
@@ -121,10 +129,12 @@ impl Gateway {
             Scheduled { connection: Connection::new(now.time, id, name), alarm: None, is_due: false };
         assert!(self.connections.insert(id, scheduled).is_none(), "the driver gave two connections {id:?}");
         let is_full = self.connections.len() > self.context.config.max_connections;
-        let is_cut_off = self.is_cut_off;
+        let (is_cut_off, is_leaving) = (self.is_cut_off, self.leaving.is_some());
         self.with(now, id, |connection, context| {
             if is_cut_off {
                 connection.close(code::UNAVAILABLE, CUT_OFF, context);
+            } else if is_leaving {
+                connection.close(code::UNAVAILABLE, leaving::WORDS, context);
             } else if is_full {
                 connection.close(
                     code::UNAVAILABLE,
@@ -239,7 +249,8 @@ impl Gateway {
         } else {
             output.clients.append(&mut self.context.clients);
         }
-        let others = [self.farewells.wake_at(), self.push_at].into_iter().flatten();
+        let leaving = self.leaving.as_ref().filter(|_| !self.connections.is_empty()).map(|it| it.next_at);
+        let others = [self.farewells.wake_at(), self.push_at, leaving].into_iter().flatten();
         let alarm = others.chain(self.alarms.first().map(|&(at, _)| at)).min();
         if self.due.is_empty() { alarm } else { Some(now.time) }
     }
@@ -253,6 +264,12 @@ impl Gateway {
 
     fn run_due(&mut self, now: Now) {
         self.context.pause.adjust(now.time);
+        let going = self.leaving.as_mut().map_or(0, |leaving| leaving.poll(now.time, self.connections.len()));
+        for id in Vec::from_iter(self.connections.keys().copied().take(going)) {
+            self.with(now, id, |connection, context| {
+                connection.close(code::UNAVAILABLE, leaving::WORDS, context)
+            });
+        }
         self.farewells.poll(now.time, &mut self.context.cells);
         if !self.new_terms.is_empty() {
             let cells = std::mem::take(&mut self.new_terms);

@@ -14,6 +14,7 @@ mod farewells;
 mod feeds;
 mod flight;
 mod gateway;
+mod leaving;
 mod limiter;
 mod line;
 mod listener;

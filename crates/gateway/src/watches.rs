@@ -270,8 +270,11 @@ impl List {
         }
         for ask in asks.iter_mut().filter(|ask| ask.send_at <= now.time) {
             // An idle session's last known cell may have died since it left. Its home knows where it went.
-            let cell =
-                if ask.copies % 3 == 2 { context.cells.layout().home(asker.session) } else { asker.at };
+            let cell = if ask.copies % 3 == 2 {
+                context.cells.layout().home(asker.session)
+            } else {
+                context.cells.or_home(asker.at, asker.session)
+            };
             if let Some((cell, at)) = ask.last_copy.replace((cell, now.time)) {
                 context.cells.doubt(now.time, cell, at);
             }

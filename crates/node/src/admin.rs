@@ -2,6 +2,7 @@
 //! busy or stuck the replicas are.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use axum::extract::State;
@@ -10,14 +11,14 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use unzoned_cell::{NodeId, Role, Status};
+use unzoned_cell::{CellId, NodeId, Role, Stage, Status};
 use unzoned_control::{Build, Control};
 use unzoned_store::Store;
 
 use crate::board::Board;
 use crate::observe::{self, Observer};
 use crate::security::{AdminClient, Certificate, Renewed};
-use crate::{census, router, runaway};
+use crate::{census, leaving, router, runaway};
 
 /// What `/status` answers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,6 +59,8 @@ pub struct Admin {
     /// The port answers before there are these: founding a world can take a while.
     pub joined: OnceLock<(Control, Arc<Store>)>,
     pub router: OnceLock<Arc<router::Router>>,
+    /// Those that the node was to hold when it started.
+    pub first_cells: OnceLock<Vec<CellId>>,
     /// For asking the other nodes, at the admin addresses of the cluster map.
     pub client: AdminClient,
     pub build: Build,
@@ -72,6 +75,8 @@ pub fn routes(admin: Arc<Admin>) -> Router {
         .route("/readyz", get(readyz))
         .route("/status", get(async |State(admin): State<Arc<Admin>>| Json(admin.status())))
         .merge(observe::routes())
+        .route("/map", get(leaving::map))
+        .route("/drain", axum::routing::post(leaving::drain))
         .route("/census", get(census::serve))
         .route("/record", crate::recording::routes())
         .fallback(async || {
@@ -88,13 +93,20 @@ impl Admin {
         let Some(layout) = layout.filter(|layout| layout.opened) else {
             return Some("the world to open".into());
         };
+        if self.board.stopping.load(Relaxed) || control.map().member(id).is_none_or(|member| member.draining)
+        {
+            return Some("its work to be handed over, since it is leaving".into());
+        }
         let replicas = self.board.replicas.lock();
         let serves = |status: &Status| {
             matches!(status.role, Role::Leader | Role::Follower)
                 && status.voters.contains(&id)
                 && status.begun
         };
-        let mut wished = layout.cell_ids().filter(|&cell| layout.replicas(cell).contains(&id));
+        // A node that has caught up stays ready while it takes on more.
+        let first = self.first_cells.get_or_init(|| layout.cells_on(id).collect());
+        let is_due = |cell: &CellId| first.contains(cell) && layout.stage(*cell) >= Some(Stage::Open);
+        let mut wished = layout.cells_on(id).filter(is_due);
         let behind = wished.find(|cell| !replicas.get(cell).is_some_and(serves))?;
         Some(format!("the replica of cell {behind} to catch up"))
     }

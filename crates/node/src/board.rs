@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,6 +14,8 @@ pub const POST_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Board {
+    /// The node has been told to stop, and is handing over first.
+    pub stopping: AtomicBool,
     /// Totals since the process started.
     pub counters: Mutex<BTreeMap<&'static str, u64>>,
     /// The last one that the replicas and gateways were given.

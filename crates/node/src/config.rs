@@ -10,7 +10,6 @@ use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Args, Command, FromArgMatches, value_parser};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use unzoned_control::Policy;
 use unzoned_gateway::Rate;
 use unzoned_store::Identity;
 
@@ -74,6 +73,9 @@ pub struct NodeConfig {
     /// Accept `dev:` and `dev-operator:` tokens, with which anybody can log in as anybody. Implies all --insecure-ports
     #[arg(long, env = "UNZONED_INSECURE")]
     pub insecure: bool,
+    /// This node's share of the world: how many cells it leads. With 0 it is a spare [default: one for every 3 cores, up to 8]
+    #[arg(long, env = "UNZONED_CELLS_PER_NODE", value_name = "N")]
+    pub cells_per_node: Option<u16>,
     /// The memory for this node's caches and logs [default: half of the machine's, shared by its nodes]
     #[arg(long, env = "UNZONED_MEMORY", value_name = "SIZE")]
     pub memory: Option<ByteSize>,
@@ -155,9 +157,6 @@ pub struct NodeConfig {
     /// The world is made once this many nodes have joined [default: 3, or 1 without etcd]
     #[arg(long, env = "UNZONED_INITIAL_NODES", value_name = "N", help_heading = WORLD)]
     pub initial_nodes: Option<usize>,
-    /// How many cells the world has for each of those nodes
-    #[arg(long, env = "UNZONED_CELLS_PER_NODE", default_value_t = Policy::default().cells_per_node, value_name = "N", help_heading = WORLD)]
-    pub cells_per_node: usize,
     /// How many replicas each cell has, if there are that many nodes
     #[arg(long, env = "UNZONED_REPLICAS", default_value_t = 3, value_name = "N", help_heading = WORLD)]
     pub replicas: usize,
@@ -165,6 +164,12 @@ pub struct NodeConfig {
     /// A node that is away for this long has its replicas rebuilt elsewhere
     #[arg(long, env = "UNZONED_REPLACE_AFTER_MS", default_value_t = 60_000, value_name = "MS", help_heading = TUNING)]
     pub replace_after_ms: u64,
+    /// On SIGTERM, how long this node may take to hand over its cells' leads and its players
+    #[arg(long, env = "UNZONED_STOP_WITHIN_MS", default_value_t = 20_000, value_name = "MS", help_heading = TUNING)]
+    pub stop_within_ms: u64,
+    /// How many bytes a second a cell sends to others when the world grows or shrinks [default: 4MiB]
+    #[arg(long, env = "UNZONED_MOVE_RATE", value_name = "SIZE", help_heading = TUNING)]
+    pub move_rate: Option<ByteSize>,
     /// Threads that serve players [default: one for every 4 of this node's cores]
     #[arg(long, env = "UNZONED_GATEWAYS", value_name = "N", help_heading = TUNING)]
     pub gateways: Option<u16>,
@@ -255,11 +260,15 @@ impl NodeConfig {
             "TLS needs a certificate and its key: pass both --tls-cert-file and --tls-key-file"
         );
         security::check_exposure(self)?;
+        ensure!(
+            self.share() > 0 || !self.etcd.is_empty(),
+            "a node that is a whole cluster by itself cannot be a spare: make --cells-per-node at least 1"
+        );
         ensure!(self.gather_us <= 50_000, "--gather-us is too large: make it at most 50000");
         let bytes = |size: Option<ByteSize>| size.map(|size| size.0);
         for (flag, value, least) in [
             ("initial-nodes", self.initial_nodes.map(|n| n as u64), 1),
-            ("cells-per-node", Some(self.cells_per_node as u64), 1),
+            ("move-rate", bytes(self.move_rate), 1 << 10),
             ("replicas", Some(self.replicas as u64), 1),
             ("gateways", self.gateways.map(u64::from), 1),
             ("max-connections", Some(self.max_connections as u64), 1),
@@ -317,9 +326,14 @@ impl NodeConfig {
         std::thread::available_parallelism().map_or(1, usize::from).div_ceil(self.nodes_per_machine)
     }
 
+    /// A busy leader takes a core, and keeps about two more busy with its followers, gateways and disks.
+    pub(crate) fn share(&self) -> u16 {
+        self.cells_per_node.unwrap_or(self.cores().div_ceil(3).min(8) as u16)
+    }
+
     /// A node that holds few replicas so far leaves room for the usual number.
     fn planned_replicas(&self, replicas: usize) -> usize {
-        replicas.max(self.cells_per_node.saturating_mul(self.replicas))
+        replicas.max(usize::from(self.share().max(1)).saturating_mul(self.replicas))
     }
 
     /// The limits of the store, on a node that holds `replicas`.
@@ -360,6 +374,7 @@ impl NodeConfig {
             retained_log_bytes: size(self.retained_log, retained_bytes as usize),
             keeps_diary: !self.no_diary,
             snapshot_bytes_per_s: self.snapshot_rate.map_or(default.snapshot_bytes_per_s, |rate| rate.0),
+            move_bytes_per_s: self.move_rate.map_or(default.move_bytes_per_s, |rate| rate.0),
             ..default
         }
     }

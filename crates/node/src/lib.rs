@@ -18,6 +18,7 @@ mod config;
 mod folder;
 #[doc(hidden)]
 pub mod fuzzing;
+mod leaving;
 mod login;
 mod memory;
 mod node;
@@ -34,6 +35,7 @@ mod security;
 
 pub use admin::NodeStatus;
 pub use config::{NodeArgs, NodeConfig};
+pub use leaving::DrainOrder;
 pub use login::Signer;
 pub use node::run;
 pub use observe::{CellRow, Inspection, Migration, NodeRow, Overview, Point, Stored, Whereabouts};

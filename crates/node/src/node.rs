@@ -1,7 +1,7 @@
 //! A node's life: claim a folder and ports, join the cluster, start the threads, and wait for the end.
 //!
-//! There is no orderly shutdown. A node must survive a crash anyway, so stopping is the same thing, and
-//! the way back is tested at every restart.
+//! A node must survive a crash anyway, so it stops as if by one, and the way back is tested at every restart.
+//! On SIGTERM it first hands over what it can: see [`leaving`].
 
 use std::sync::{Arc, OnceLock};
 use std::thread;
@@ -13,11 +13,12 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::{error, info, warn};
 use unzoned_api::host::Logic;
 use unzoned_cell::GatewayId;
-use unzoned_control::{Backend, Control, Owner, Policy, Profile, Settings};
+use unzoned_control::{Backend, Control, ControlError, Owner, Policy, Profile, Settings};
 use unzoned_gateway::Gateway;
 use unzoned_store::{Identity, Store};
 
 use crate::admin::{self, Admin};
+use crate::board::Board;
 use crate::folder::Contents;
 use crate::login::{Checker, Login};
 use crate::observe::{self, Observer};
@@ -28,7 +29,7 @@ use crate::rollout::{self, Rollout};
 use crate::router::Router;
 use crate::runaway::{self, Bans};
 use crate::security::{self, AdminClient, AdminPort, Certificate};
-use crate::{NodeConfig, replicas};
+use crate::{NodeConfig, leaving, replicas};
 
 /// Runs a node until SIGTERM or SIGINT, or until it cannot go on. It takes over the process's logging,
 /// signals and panics, and leaves its threads running: call it once, from a plain `main`, and then exit.
@@ -54,12 +55,18 @@ fn live(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let (fatal, mut fatalities) = Fatal::channel();
+        let (board, within) = (Arc::<Board>::default(), Duration::from_millis(config.stop_within_ms));
+        let stop = async {
+            terminate.recv().await;
+            info!("stopping on SIGTERM");
+            leaving::hand_over(&board, within).await
+        };
         tokio::select! {
             biased;
             Some(error) = fatalities.recv() => return Err(error),
-            _ = terminate.recv() => info!("stopping on SIGTERM"),
+            () = stop => {}
             _ = interrupt.recv() => info!("stopping on SIGINT"),
-            ending = serve(config, logic, fatal) => return ending,
+            ending = serve(config, logic, board.clone(), fatal) => return ending,
         }
         Ok(())
     });
@@ -67,7 +74,12 @@ fn live(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
     ending
 }
 
-async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyhow::Result<()> {
+async fn serve(
+    config: NodeConfig,
+    logic: Arc<dyn Logic>,
+    board: Arc<Board>,
+    fatal: Fatal,
+) -> anyhow::Result<()> {
     let max_files = process::raise_open_file_limit();
     let login = Arc::new(Login::new(&config)?);
     let play_port = process::listen(config.listen, "--listen")?;
@@ -76,6 +88,7 @@ async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyho
     let profile = Profile {
         name: config.name.clone(),
         zone: config.zone.clone(),
+        share: config.share(),
         peer: advertised(&config.peer_advertise, &peer_port)?,
         play: advertised(&config.advertise, &play_port)?,
         admin: advertised(&config.admin_advertise, &admin_port)?,
@@ -95,7 +108,8 @@ async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyho
     let certificate = Certificate::load(&config)?;
     let admin = Arc::new(Admin {
         name: config.name.clone(),
-        board: Arc::default(),
+        board,
+        first_cells: OnceLock::new(),
         joined: OnceLock::new(),
         router: OnceLock::new(),
         client: AdminClient::of_node(&config)?,
@@ -167,7 +181,11 @@ async fn serve(config: NodeConfig, logic: Arc<dyn Logic>, fatal: Fatal) -> anyho
         }
         info!("node {} is ready: players connect to {url}", profile.name);
     });
-    Err(anyhow!(control.expelled().await))
+    match control.expelled().await {
+        drained if matches!(*drained, ControlError::Drained { .. }) => info!("{drained}"),
+        error => return Err(anyhow!(error)),
+    }
+    Ok(())
 }
 
 fn advertised(given: &Option<String>, port: &TcpListener) -> std::io::Result<String> {
@@ -185,7 +203,6 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
     let policy = Policy {
         nodes,
         replicas: config.replicas,
-        cells_per_node: config.cells_per_node,
         replace_after: Duration::from_millis(config.replace_after_ms),
         ..Policy::default()
     };
@@ -195,7 +212,7 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
 /// On another thread, so that signals and etcd are seen to while a long log is read.
 async fn open_store(config: &NodeConfig, control: &Control, fatal: Fatal) -> anyhow::Result<Store> {
     let map = control.map();
-    let replicas = map.layout().cells.iter().filter(|nodes| nodes.contains(&control.id())).count();
+    let replicas = map.layout().cells_on(control.id()).count();
     let options =
         config.store(Identity { cluster: map.cluster.to_string(), node: config.name.clone() }, replicas);
     Ok(tokio::task::spawn_blocking(|| Store::open(options, move |fault| fatal.raise(fault))).await??)

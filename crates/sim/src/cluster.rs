@@ -9,7 +9,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Logic;
 use unzoned_cell::finding::Finding;
 use unzoned_cell::page::Page;
-use unzoned_cell::{CellId, NodeId, Role, Status};
+use unzoned_cell::{CellId, NodeId, Role, Stage, Status};
 use unzoned_control::Report;
 
 use crate::clock::{Clock, TRUE_PACE};
@@ -40,7 +40,7 @@ impl Cluster {
         let (mut env, mut etcd) = (Env::new(setup.seed), Etcd::new(setup.policy.clone()));
         let mut nodes = Vec::new();
         for n in 0..setup.nodes {
-            let id = etcd.register(format!("n{}", n + 1), format!("zone{}", n % setup.zones));
+            let id = etcd.register(format!("n{}", n + 1), format!("zone{}", n % setup.zones), setup.share(n));
             nodes.push(Node::new(id, Clock::new(env.dice.within(0..=SKEW)), setup.disk));
             if n < setup.policy.nodes {
                 let delay = env.dice.within(0..=100 * MS);
@@ -104,12 +104,16 @@ impl Cluster {
         if !layout.opened {
             return Some("the world has not opened".into());
         }
+        if let Some(unshaped) = self.unshaped() {
+            return Some(unshaped);
+        }
         layout.cell_ids().find_map(|cell| {
             let seats = layout.replicas(cell);
             let Some((_, status)) = self.leader(cell) else {
                 return Some(format!("cell {cell} has no leader"));
             };
-            let has_spare = self.nodes.iter().any(|node| !node.retired && !seats.contains(&node.machine.id));
+            let has_spare =
+                self.nodes.iter().any(|node| self.is_taker(node) && !seats.contains(&node.machine.id));
             let is_well = |&id: &NodeId| match self.node(id) {
                 node if node.retired => !has_spare,
                 node => node.votes_in(cell) && status.voters.contains(&id),
@@ -144,7 +148,8 @@ impl Cluster {
             for status in statuses.iter().filter(|status| status.role == Role::Leader) {
                 let first = *self.leaders.entry((status.cell, status.term)).or_insert(id);
                 // Until a world opens, its cells may be founded again from nothing.
-                let founding = !node.machine.disk.map.as_ref().is_some_and(|map| map.opened);
+                let founding = !node.machine.disk.map.as_ref().is_some_and(|map| map.opened)
+                    || self.etcd.map.cells.get(&status.cell).is_none_or(|wish| wish.stage == Stage::Founding);
                 assert!(first == id || founding, "nodes {first} and {id} both led in one term: {status:?}");
             }
             if !node.vitals.is_running() || self.etcd.down || !self.network.connects(id, ETCD) {
@@ -161,7 +166,10 @@ impl Cluster {
         if !self.etcd.map.opened {
             self.leaders.clear();
         }
+        let cells = &self.etcd.map.cells;
+        self.leaders.retain(|(cell, _), _| cells.get(cell).is_some_and(|wish| wish.stage != Stage::Founding));
         self.note_recoveries();
+        self.release_drained();
         self.env.after(100 * MS, Happening::Control);
     }
 
@@ -191,6 +199,9 @@ impl Cluster {
             Fault::Crash(id) => self.on(id, Vitals::crash),
             Fault::Start(id) if self.node(id).retired => {}
             Fault::Start(id) => self.on(id, Vitals::start),
+            Fault::Stop(id) => self.deliver(id, Input::Stop),
+            Fault::Resize(id, share) => self.resize(id, share),
+            Fault::Drain(id, draining) => self.drain(id, draining),
             Fault::Pause(id) => self.node_mut(id).vitals.pause(),
             Fault::Resume(id) => self.on(id, Vitals::resume),
             Fault::BackUp(id) => {
@@ -228,6 +239,9 @@ impl Cluster {
             let behind = wall_us.saturating_sub(self.node(id).machine.clock.read(self.env.now).wall_us);
             let clock = [Fault::ClockPace(id, TRUE_PACE), Fault::ClockJump(id, behind as i64)];
             let machine = [Fault::DiskLatency(id, self.setup.disk), Fault::Load(id, USUAL_LAG, false)];
+            if self.node(id).vitals.process.as_ref().is_some_and(|process| process.stopping) {
+                self.apply(Fault::Crash(id));
+            }
             let process = [Fault::Resume(id), Fault::Start(id)];
             [clock, machine, process].into_iter().flatten().for_each(|fault| self.apply(fault));
         }

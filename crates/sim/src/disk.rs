@@ -117,7 +117,7 @@ impl Volume {
                 self.unsynced.push_back(LogWrite::Append(append));
                 None
             }
-            DiskRequest::Load { .. } | DiskRequest::Scan { .. } => Some(request),
+            DiskRequest::Load { .. } | DiskRequest::Scan { .. } | DiskRequest::List { .. } => Some(request),
             DiskRequest::Checkpoint(_) | DiskRequest::Stage { .. } | DiskRequest::Install(_) => {
                 assert!(!self.storing, "a replica has two writes to its store outstanding");
                 self.storing = true;
@@ -138,6 +138,14 @@ impl Volume {
             }
             DiskRequest::Scan { ticket, after, max_bytes } => {
                 DiskReply::Scanned { ticket, objects: self.scan(after, max_bytes) }
+            }
+            DiskRequest::List { ticket, mut slots, enough } => {
+                let mut found: Vec<_> =
+                    self.objects.keys().map(|key| key.slot().0).filter(|slot| slots.contains(slot)).collect();
+                found.sort_unstable();
+                slots.end = found.get(enough).map_or(slots.end, |last| last + 1);
+                let keys = self.objects.keys().filter(|key| slots.contains(&key.slot().0)).cloned().collect();
+                DiskReply::Listed { ticket, slots, keys }
             }
             DiskRequest::Checkpoint(work) => {
                 let left = work.keys().count() - job.merged;

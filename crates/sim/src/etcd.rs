@@ -15,7 +15,7 @@ pub struct Etcd {
     pub map: Arc<ClusterMap>,
     pub down: bool,
     policy: Policy,
-    reports: Health,
+    pub reports: Health,
     renewed: BTreeMap<NodeId, Micros>,
     elected: Option<(NodeId, Life, Planner)>,
 }
@@ -27,8 +27,8 @@ impl Etcd {
     }
 
     /// Registers a node ahead of time, so that ids do not depend on who starts first.
-    pub fn register(&mut self, name: String, zone: String) -> NodeId {
-        Arc::make_mut(&mut self.map).register(Profile { name, zone, ..Profile::default() })
+    pub fn register(&mut self, name: String, zone: String, share: u16) -> NodeId {
+        Arc::make_mut(&mut self.map).register(Profile { name, zone, share, ..Profile::default() })
     }
 
     /// A node in touch with etcd renews its lease and reports. If it is the elected one, it also plans.

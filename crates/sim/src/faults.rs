@@ -12,6 +12,12 @@ pub enum Fault {
     Crash(NodeId),
     /// Does nothing to a node that is running.
     Start(NodeId),
+    /// The node hands over its leads and sends its players away, as it does before a planned crash.
+    Stop(NodeId),
+    /// The node registers with this share. One that has been drained comes back with an empty disk.
+    Resize(NodeId, u16),
+    /// An operator orders the node drained, or calls that off. The order may be refused.
+    Drain(NodeId, bool),
     Pause(NodeId),
     Resume(NodeId),
     /// Copies the disk as a power cut would leave it.

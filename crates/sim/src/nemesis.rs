@@ -5,7 +5,7 @@
 //! node dies, since a cell that needs a muster then waits for an operator.
 
 use strum::IntoEnumIterator;
-use unzoned_cell::{CellId, NodeId};
+use unzoned_cell::NodeId;
 use unzoned_check::Split;
 
 use crate::clock::{FASTEST_PACE, TRUE_PACE};
@@ -49,12 +49,25 @@ pub enum Menace {
     SlowNotice,
     /// Amnesia, after which the leader is back for the muster, but is not heard in the election.
     Coup,
+    /// A node joins, or changes its size, or is drained.
+    Reshape,
+    /// A node hands over what it can, and is restarted.
+    Restart,
 }
 
 impl Menace {
     /// [`Setup`](crate::Setup) adds these one by one, after all else.
     fn is_extra(self) -> bool {
-        matches!(self, Menace::Amnesia | Menace::Censor | Menace::Slander | Menace::SlowNotice | Menace::Coup)
+        matches!(
+            self,
+            Menace::Amnesia
+                | Menace::Censor
+                | Menace::Slander
+                | Menace::SlowNotice
+                | Menace::Coup
+                | Menace::Reshape
+                | Menace::Restart
+        )
     }
 }
 
@@ -123,7 +136,9 @@ impl Nemesis {
         if cluster.env.dice.chance(temper.aim) {
             cluster.env.trap = Some(Trap::set(cluster, menace));
         } else {
-            let cell = CellId(cluster.env.dice.below(cluster.etcd.map.cells.len().max(1)) as u32);
+            let cells = &cluster.etcd.map.cells;
+            let cell =
+                cells.keys().nth(cluster.env.dice.below(cells.len().max(1))).copied().unwrap_or_default();
             let leader = cluster.leader(cell).filter(|_| cluster.env.dice.chance(0.5));
             self.strike(cluster, menace, leader.map_or(anybody, |(node, _)| node), None);
         }
@@ -188,6 +203,14 @@ impl Nemesis {
                 let by = dice.scale(10 * MS..=100_000 * SECOND) as i64 * dice.pick(&[-1, 1]);
                 (Fault::ClockJump(node, by), Fault::ClockJump(node, -by * dice.pick(&[0, 1, 1])))
             }
+            Menace::Reshape => return cluster.reshape(&mut dice),
+            Menace::Restart => {
+                let handing_over = dice.scale(10 * MS..=4 * SECOND);
+                cluster.apply(Fault::Stop(node));
+                cluster.env.after(handing_over, Happening::Strike(Menace::Crash, node, Some(lasts)));
+                self.busy_until = self.busy_until.max(cluster.env.now + handing_over);
+                return;
+            }
             Menace::Amnesia => return self.amnesia(cluster, &mut dice, node, lasts),
             Menace::Coup => {
                 let (gag, ungag) =
@@ -220,7 +243,9 @@ impl Nemesis {
 
     /// Leaves `leader` alone with the latest entries, and the rest a majority without it.
     fn amnesia(&mut self, cluster: &mut Cluster, dice: &mut Dice, leader: NodeId, lasts: Micros) {
-        let Some(mut behind) = cluster.layout().cells.into_iter().find(|seats| seats[0] == leader) else {
+        let Some(mut behind) =
+            cluster.layout().cells.into_values().map(|wish| wish.seats).find(|seats| seats[0] == leader)
+        else {
             return;
         };
         behind.remove(0);
@@ -298,8 +323,12 @@ fn is_fair(cluster: &Cluster, menace: Menace, node: NodeId) -> bool {
     match menace {
         Menace::Crash | Menace::ZoneLoss | Menace::PowerLoss => !awaits_rebuild,
         Menace::EmptyDisk | Menace::OldDisk | Menace::ShortLog => may_forget && !awaits_rebuild,
+        Menace::Reshape | Menace::Restart => !cluster.nodes.iter().any(|node| node.retired),
         Menace::Retirement => {
-            let is_whole = cluster.nodes.iter().all(|node| node.vitals.process.is_some() && !node.forgetful);
+            let is_whole = cluster
+                .nodes
+                .iter()
+                .all(|node| node.vitals.process.as_ref().is_some_and(|it| !it.stopping) && !node.forgetful);
             may_forget && is_whole && cluster.unhealthy().is_none()
         }
         _ => true,

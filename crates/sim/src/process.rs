@@ -34,6 +34,7 @@ pub enum Input {
     Map(Arc<ClusterMap>),
     /// The connection from that node has closed.
     Suspicion(NodeId),
+    Stop,
     Line(LineId, Up),
     Inspect(CellId, Key),
     PollReplica(CellId),
@@ -69,6 +70,7 @@ pub struct Around<'a> {
 #[derive(Default)]
 pub struct Process {
     pub map_version: u64,
+    pub stopping: bool,
     replicas: BTreeMap<CellId, Hosted>,
     /// `None` until the node has a map.
     gateway: Option<Gateway>,
@@ -177,6 +179,12 @@ impl Process {
                     Err(damaged) => self.start_afresh(around, cell, damaged),
                 }
             }
+            Input::Stop => {
+                self.stopping = true;
+                self.replicas.values_mut().for_each(|hosted| hosted.replica.set_stopping());
+                self.gateway.iter_mut().for_each(|gateway| gateway.set_leaving(around.now(), true));
+                self.gateway_due.soon(around, Input::PollGateway);
+            }
             Input::Map(map) => self.follow(around, map),
             Input::Suspicion(node) => {
                 for (&cell, hosted) in &mut self.replicas {
@@ -240,6 +248,7 @@ impl Process {
                     trace::enter_cell(cell);
                     hosted.receive(around, cell, packet.from, message);
                 } else if let Some(map) = around.machine.disk.map.clone()
+                    && map.cells.contains_key(&cell)
                     && message.summons(around.machine.id)
                 {
                     around.env.coverage.count("sim_replicas_summoned");
@@ -289,6 +298,7 @@ impl Process {
         }
         let layout = Arc::new(map.layout());
         self.map_version = map.version;
+        let is_draining = map.member(around.machine.id).is_none_or(|member| member.draining);
         around.machine.disk.map = Some(map);
         for (&cell, hosted) in &mut self.replicas {
             hosted.replica.handle_layout(layout.clone());
@@ -300,16 +310,18 @@ impl Process {
             Gateway::new(id, config, layout.clone(), Box::new(DevTokens), around.env.dice.seed())
         });
         gateway.set_layout(layout);
+        gateway.set_leaving(around.now(), self.stopping || is_draining);
         self.gateway_due.soon(around, Input::PollGateway);
         self.start_replicas(around);
     }
 
     fn start_replicas(&mut self, around: &mut Around<'_>) {
         let Some(map) = around.machine.disk.map.clone() else { return };
-        for (cell, seats) in (0..).map(CellId).zip(&map.cells) {
-            let wanted =
-                seats.contains(&around.machine.id) || around.machine.disk.volumes.contains_key(&cell);
-            if wanted && !self.replicas.contains_key(&cell) {
+        let wished = map.cells.iter().filter(|(_, wish)| wish.seats.contains(&around.machine.id));
+        let wanted: BTreeSet<_> =
+            wished.map(|(cell, _)| cell).chain(around.machine.disk.volumes.keys()).copied().collect();
+        for cell in wanted {
+            if !self.replicas.contains_key(&cell) {
                 self.start_replica(around, cell, Arc::new(map.layout()));
             }
         }

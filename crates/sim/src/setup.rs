@@ -16,6 +16,7 @@ use crate::hooks::{self, FIRST_SEED_WITH_HOOKS};
 use crate::nemesis::{Menace, Temper};
 use crate::network::Weather;
 use crate::player::Habits;
+use crate::reshaping;
 use crate::talk::{Chatter, FIRST_SEED_WITH_TALK};
 use crate::watching::FIRST_SEED_WITH_WATCHERS;
 use crate::workload::{Kind, Workload};
@@ -26,8 +27,10 @@ pub const SKEW: Micros = 20 * MS;
 #[derive(Clone, Debug)]
 pub struct Setup {
     pub seed: u64,
-    /// The first `policy.nodes` found the world. The rest join later, with no replicas.
+    /// The first `policy.nodes` found the world. The rest join later.
     pub nodes: usize,
+    /// How many cells each founder should lead.
+    pub shares: Vec<u16>,
     pub zones: usize,
     pub policy: Policy,
     pub cell: unzoned_cell::Config,
@@ -57,7 +60,8 @@ impl Setup {
             seed,
             nodes,
             zones: 1,
-            policy: Policy { nodes, replicas, cells_per_node: 1, ..Policy::default() },
+            policy: Policy { nodes, replicas, ..Policy::default() },
+            shares: vec![1; nodes],
             cell: unzoned_cell::Config::default(),
             gateway: unzoned_gateway::Config::default(),
             client: Timeouts::default(),
@@ -118,6 +122,9 @@ impl Setup {
                 chatter.add_sweeps(dice);
             }
         }
+        if reshaping::is_drawn(seed) {
+            reshaping::add_to(&mut setup, &mut Dice::new(seed.rotate_left(24)));
+        }
         if seed / FIRST_SEED_WITH_WATCHERS % 2 == 1 {
             let watches = dice.pick(&[0.02, 0.1, 0.5]);
             setup.players.iter_mut().for_each(|habits| habits.watches = watches);
@@ -167,16 +174,16 @@ impl Setup {
             seed,
             nodes: founders + dice.pick(&[0, 0, 0, 1]),
             zones: dice.pick(&[1, 2, 3, 3]),
+            shares: match founders {
+                ..=3 => vec![dice.pick(&[1, 1, 2]) + u16::from(founders == 1); founders],
+                _ => vec![1; founders],
+            },
             policy: Policy {
                 nodes: founders,
                 replicas,
-                cells_per_node: if founders <= 3 {
-                    dice.pick(&[1, 1, 2]) + usize::from(founders == 1)
-                } else {
-                    1
-                },
                 replace_after: millis(dice, 200, 6000, Policy::default().replace_after),
                 max_rebuilds: dice.pick(&[1, 4]),
+                ..Policy::default()
             },
             gateway: draw_gateway(dice, &cell),
             cell,
@@ -200,6 +207,11 @@ impl Setup {
     /// The least true time that has passed when the nodes' wall clocks say that `span` has.
     pub(crate) fn at_least(&self, span: Micros) -> Micros {
         if self.temper.has(Menace::Clock) { 0 } else { span.saturating_sub(SKEW + MS) }
+    }
+
+    /// That of the node in this place, at the start. One that joins later registers its share then.
+    pub(crate) fn share(&self, place: usize) -> u16 {
+        self.shares.get(place).copied().filter(|_| place < self.policy.nodes).unwrap_or(0)
     }
 
     /// Whether anything in this run could make a session expire.

@@ -38,6 +38,12 @@ fn the_first_seeds_that_delete_channels_pass() {
 }
 
 #[test]
+fn the_first_seeds_that_grow_and_shrink_pass() {
+    let first = unzoned_sim::FIRST_SEED_WITH_RESHAPING;
+    all_pass((0..8).flat_map(|stretch| (first + stretch * FIRST_SEED_WITH_TALK..).take(15)));
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number"));
@@ -70,6 +76,7 @@ fn every_planted_bug_is_caught() {
             Bug::PushBeforeCommit | Bug::ShowWhileLent => FIRST_SEED_WITH_WATCHERS,
             Bug::TrustInbox => FIRST_SEED_WITH_TALK,
             Bug::TaskAfterDrop => unzoned_sim::FIRST_SEED_WITH_HOOKS,
+            Bug::SlotsWithoutRecords | Bug::BelieveOldNews => unzoned_sim::FIRST_SEED_WITH_RESHAPING,
             _ => 0,
         };
         let mut caught = None;

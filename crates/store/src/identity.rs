@@ -14,7 +14,7 @@ use crate::record::{UNFINISHED, if_present, replace_file};
 
 /// Raise it with every change to what is stored: here, or in a cell's ops, books and sessions. Data that does not
 /// decode is taken for damage, and set aside.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const FILES: [&str; 2] = ["identity", "identity.copy"];
 
 /// Whose folder this is.

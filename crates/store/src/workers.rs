@@ -3,6 +3,7 @@
 //! The queues have no limit of their own: a replica has one write of each kind outstanding at most, and
 //! its loads are bounded by the tasks that it admits.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -27,6 +28,7 @@ const GROUP_BYTES: usize = 8 << 20;
 enum Read {
     Load { ticket: u64, key: Key },
     Scan { ticket: u64, after: Option<Key>, max_bytes: usize },
+    List { ticket: u64, slots: Range<u32>, enough: usize },
 }
 
 enum Write {
@@ -54,6 +56,9 @@ impl Queues {
             DiskRequest::Load { ticket, key } => send(&self.loads, caller, Read::Load { ticket, key }),
             DiskRequest::Scan { ticket, after, max_bytes } => {
                 send(&self.scans, caller, Read::Scan { ticket, after, max_bytes });
+            }
+            DiskRequest::List { ticket, slots, enough } => {
+                send(&self.scans, caller, Read::List { ticket, slots, enough })
             }
             DiskRequest::Checkpoint(job) => send(&self.writes, caller, Write::Checkpoint(Box::new(job))),
             DiskRequest::Stage { first, objects } => {
@@ -186,6 +191,9 @@ impl Worker {
             Read::Load { ticket, key } => {
                 Ok(DiskReply::Loaded { ticket, stored: objects.load(cell, &key)?, key })
             }
+            Read::List { ticket, slots, enough } => objects
+                .list(cell, slots, enough)
+                .map(|(slots, keys)| DiskReply::Listed { ticket, slots, keys }),
             Read::Scan { ticket, after, max_bytes } => {
                 Ok(DiskReply::Scanned { ticket, objects: objects.scan(cell, after.as_ref(), max_bytes)? })
             }

@@ -14,6 +14,10 @@ pub(crate) struct Channel {
     pub acknowledged: LetterNo,
     /// Our letters after that one.
     outbox: VecDeque<Letter>,
+    /// We have said farewell, and from now on only end their loans.
+    pub closed: bool,
+    /// They have.
+    pub closed_by_peer: bool,
 }
 
 impl Channel {

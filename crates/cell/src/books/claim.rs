@@ -12,7 +12,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{LetterNo, LoanId};
+use super::{LetterNo, LoanId, Stamp};
 use crate::CellId;
 use crate::overlay::Change;
 
@@ -40,8 +40,8 @@ pub(crate) enum Tenure {
 pub(super) struct Claim {
     pub loan: Option<Loan>,
     pub holders: Vec<Holder>,
-    /// Our letters about the last move that are not acknowledged yet. Until they are, the object may not
-    /// move again: it could come round to a cell that still thinks that it has lent it.
+    /// We have kept it, and the lender has not acknowledged that. Until it has, the object may not move again:
+    /// it could come round to a cell that still thinks that it has lent it.
     pub unsettled: u8,
 }
 
@@ -51,13 +51,13 @@ pub(super) enum Title {
     /// We own it, and are not its home.
     Guest,
     /// We are its home, and this cell owns it.
-    Away(CellId),
+    Away(CellId, Stamp),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Loan {
-    Out { to: CellId, id: LoanId },
-    In { from: CellId, id: LoanId, keepable: bool, changes: Vec<Change> },
+    Out { to: CellId, id: LoanId, stamp: Stamp },
+    In { from: CellId, id: LoanId, keepable: bool, stamp: Stamp, changes: Vec<Change> },
 }
 
 /// A cell that may have a read copy.
@@ -78,7 +78,7 @@ impl Claim {
     /// The tenure, if a loan decides it.
     pub fn tenure(&self) -> Option<Tenure> {
         self.loan.as_ref().map(|loan| match *loan {
-            Loan::Out { to, id } => Tenure::Lent { to, loan: id },
+            Loan::Out { to, id, .. } => Tenure::Lent { to, loan: id },
             Loan::In { from, id, keepable, .. } => Tenure::Borrowed { from, loan: id, keepable },
         })
     }

@@ -5,6 +5,7 @@
 
 mod channel;
 mod claim;
+mod homes;
 mod op;
 #[cfg(test)]
 mod tests;
@@ -20,15 +21,22 @@ use unzoned_api::Key;
 pub(crate) use self::channel::Channel;
 use self::claim::{Claim, Loan, Title};
 pub(crate) use self::claim::{CopyState, Holder, Tenure};
+pub(crate) use self::homes::{Handover, Stamp};
 pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Op};
-use crate::CellId;
 use crate::disk::Damaged;
-use crate::layout::Homes;
 use crate::overlay::Change;
 use crate::planted::{self, Bug};
+use crate::{CellId, Run, SlotMap};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Books {
+    here: CellId,
+    /// The truth about this cell's own slots. Of the rest, it names no cell that this one has said farewell to.
+    homes: SlotMap,
+    /// How many of them are this cell's.
+    slots: u32,
+    /// No keep that this cell knows of is later.
+    clock: Stamp,
     /// There may be millions, and to look one up is to wait for memory. Only a move changes one.
     titles: IndexMap<Key, Title, FxBuildHasher>,
     /// Few enough to stay in the processor's cache.
@@ -49,6 +57,25 @@ pub(crate) enum Effect<'a> {
 }
 
 impl Books {
+    /// Those of a cell whose log is empty, in a world that began with so many cells.
+    pub fn new(here: CellId, founders: u32) -> Books {
+        let homes = SlotMap::founded(founders);
+        let slots = homes.runs_of(here).map(|run| run.slots.len() as u32).sum();
+        Books { here, homes, slots, ..Books::default() }
+    }
+
+    pub fn here(&self) -> CellId {
+        self.here
+    }
+
+    pub fn slots(&self) -> u32 {
+        self.slots
+    }
+
+    pub fn homes(&self) -> &SlotMap {
+        &self.homes
+    }
+
     pub fn encode(&self) -> Bytes {
         postcard::to_stdvec(self).expect("the books are plain data").into()
     }
@@ -57,11 +84,11 @@ impl Books {
         postcard::from_bytes(bytes).map_err(|error| Damaged(format!("the checkpoint: {error}")))
     }
 
-    pub fn tenure(&self, homes: Homes, key: &Key) -> Tenure {
+    pub fn tenure(&self, key: &Key) -> Tenure {
         self.tenure_by_loan(key).unwrap_or_else(|| match self.titles.get(key) {
             Some(Title::Guest) => Tenure::Owned,
-            Some(&Title::Away(owner)) => Tenure::Elsewhere { owner: Some(owner) },
-            None if homes.is_here(key) => Tenure::Owned,
+            Some(&Title::Away(owner, _)) => Tenure::Elsewhere { owner: Some(owner) },
+            None if self.is_home(key) => Tenure::Owned,
             None => Tenure::Elsewhere { owner: None },
         })
     }
@@ -98,6 +125,25 @@ impl Books {
             .map(|(key, _)| key)
     }
 
+    /// The objects that this cell has granted another a copy of.
+    pub fn copied_to(&self, cell: CellId) -> impl Iterator<Item = &Key> {
+        let copied =
+            self.claims.iter().filter(move |(_, claim)| claim.holders.iter().any(|it| it.cell == cell));
+        copied.map(|(key, _)| key)
+    }
+
+    pub fn is_closed_to(&self, peer: CellId) -> bool {
+        self.channel(peer).is_some_and(|channel| channel.closed)
+    }
+
+    /// Whether nothing would be lost with the cell.
+    pub fn is_empty(&self) -> bool {
+        self.keys_on_record() == 0
+            && self.alarms.is_empty()
+            && self.slots == 0
+            && self.channels.values().all(|channel| channel.unacknowledged().next().is_none())
+    }
+
     pub fn channel(&self, peer: CellId) -> Option<&Channel> {
         self.channels.get(&peer)
     }
@@ -119,26 +165,30 @@ impl Books {
     }
 
     /// Whether this cell could be sent that letter now. If not, these books are not the cell's latest.
-    pub fn expects(&self, homes: Homes, from: CellId, letter: &Letter) -> bool {
-        let tenure = || self.tenure(homes, letter.key());
-        match *letter {
-            Letter::Loan { .. } | Letter::Copy { .. } => matches!(tenure(), Tenure::Elsewhere { .. }),
-            Letter::Return { loan, .. } | Letter::Kept { loan, .. } => {
-                tenure() == Tenure::Lent { to: from, loan }
+    pub fn expects(&self, from: CellId, letter: &Letter) -> bool {
+        match letter {
+            Letter::Loan { key, .. } | Letter::Copy { key } => {
+                matches!(self.tenure(key), Tenure::Elsewhere { .. })
             }
-            Letter::Moved { ref key } => matches!(self.titles.get(key), Some(Title::Away(_))),
-            Letter::Revoke { .. } => true,
+            Letter::Return { key, loan, .. } | Letter::Kept { key, loan } => {
+                self.tenure(key) == Tenure::Lent { to: from, loan: *loan }
+            }
+            Letter::Slots(handover) => {
+                let is_older = |run: Run| run.holder != self.here && run.version < handover.run.version;
+                self.homes.within(handover.run.slots.clone()).all(is_older)
+            }
+            Letter::Revoke { .. } | Letter::Moved { .. } | Letter::Alarms(_) | Letter::Farewell => true,
         }
     }
 
     /// Applies a committed op. The leader that made it has checked it against these same books, so only builds
     /// with debug assertions check it again.
-    pub fn replay(&mut self, homes: Homes, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
-        if cfg!(debug_assertions) { self.apply(homes, op, effects) } else { self.enter(homes, op, effects) }
+    pub fn replay(&mut self, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
+        if cfg!(debug_assertions) { self.apply(op, effects) } else { self.enter(op, effects) }
     }
 
-    pub fn apply(&mut self, homes: Homes, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
-        let is_owned = |key| self.tenure(homes, key) == Tenure::Owned;
+    pub fn apply(&mut self, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
+        let is_owned = |key| self.tenure(key) == Tenure::Owned;
         match &op {
             Op::Write { key, .. } => {
                 let is_alone = self.holders(key).is_empty() || planted::is(Bug::SkipRecall);
@@ -152,14 +202,18 @@ impl Books {
             }
             Op::Copy { key, .. } => assert!(is_owned(key), "copying {key}, which is not ours"),
             Op::Take { from, letter } => {
-                assert!(self.expects(homes, *from, letter), "taking {letter:?} from cell {from}")
+                assert!(self.expects(*from, letter), "taking {letter:?} from cell {from}")
+            }
+            Op::HandOver { slots, .. } => assert!(self.holds(slots.clone()), "handing over others' slots"),
+            Op::Farewell(to) => {
+                assert!(self.homes.runs_of(*to).next().is_none(), "news of keeps may still go to cell {to}")
             }
             _ => {}
         }
-        self.enter(homes, op, effects);
+        self.enter(op, effects);
     }
 
-    fn enter(&mut self, homes: Homes, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
+    fn enter(&mut self, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
         match op {
             Op::Write { key, change } => effects(Effect::Changed(key, change)),
             Op::WriteBorrowed { key, change } => {
@@ -175,8 +229,9 @@ impl Books {
             Op::Lend { key, to } => {
                 let claim = self.claims.entry(key.clone()).or_default();
                 let keepable = claim.unsettled == 0 || planted::is(Bug::KeepUnsettled);
-                let letter = Letter::Loan { key, keepable };
-                claim.loan = Some(Loan::Out { to, id: post(&mut self.channels, to, letter, effects) });
+                let stamp = Stamp(self.clock.0 + 1);
+                let id = post(&mut self.channels, to, Letter::Loan { key, keepable, stamp }, effects);
+                claim.loan = Some(Loan::Out { to, id, stamp });
             }
             Op::Copy { key, to } => {
                 let claim = self.claims.entry(key.clone()).or_default();
@@ -195,44 +250,61 @@ impl Books {
                 };
                 post(&mut self.channels, from, Letter::Return { key, loan: id, changes, uses }, effects);
             }
-            Op::Keep { key, value } => self.keep(homes, key, value, effects),
-            Op::Take { from, letter } => self.take(homes, from, letter, effects),
+            Op::Keep { key, value, home } => self.keep(key, value, home, effects),
+            Op::Take { from, letter } => self.take(from, letter, effects),
             Op::Acknowledged { by, through } => self.acknowledged(by, through, effects),
             Op::SetAlarm(alarm) => drop(self.alarms.insert(alarm)),
             Op::ClearAlarm(alarm) => drop(self.alarms.remove(&alarm)),
             Op::Begun => self.begun = true,
+            Op::HandOver { slots, to, keys } => {
+                let letter = self.hand_over(slots, to, keys);
+                post(&mut self.channels, to, letter, effects);
+            }
+            Op::HandOverAlarms { to, alarms } => {
+                alarms.iter().for_each(|alarm| _ = self.alarms.remove(alarm));
+                post(&mut self.channels, to, Letter::Alarms(alarms), effects);
+            }
+            Op::Learn(run) => self.homes.learn(run),
+            Op::Farewell(to) => {
+                post(&mut self.channels, to, Letter::Farewell, effects);
+                self.channels.entry(to).or_default().closed = true;
+            }
         }
     }
 
-    fn keep(&mut self, homes: Homes, key: Key, value: Option<Bytes>, effects: &mut impl FnMut(Effect<'_>)) {
+    fn keep(&mut self, key: Key, value: Option<Bytes>, home: CellId, effects: &mut impl FnMut(Effect<'_>)) {
         let claim = self.claims.get_mut(&key).expect("only a borrowed object is kept");
-        let Some(Loan::In { from, id, keepable: true, .. }) = claim.loan.take() else {
+        let Some(Loan::In { from, id, keepable: true, stamp, .. }) = claim.loan.take() else {
             panic!("keeping {key} without leave");
         };
-        let home = homes.of(&key);
-        match home == homes.here {
-            true => self.titles.swap_remove(&key),
-            false => self.titles.insert(key.clone(), Title::Guest),
-        };
         claim.unsettled += 1;
+        self.clock = self.clock.max(stamp);
         post(&mut self.channels, from, Letter::Kept { key: key.clone(), loan: id }, effects);
-        if home != homes.here && home != from {
-            claim.unsettled += 1;
-            post(&mut self.channels, home, Letter::Moved { key: key.clone() }, effects);
+        if self.is_home(&key) {
+            self.titles.swap_remove(&key);
+        } else {
+            self.titles.insert(key.clone(), Title::Guest);
+            post(
+                &mut self.channels,
+                home,
+                Letter::Moved { key: key.clone(), owner: self.here, stamp },
+                effects,
+            );
         }
         effects(Effect::Changed(key, value.map_or(Change::Delete, Change::Put)));
     }
 
-    fn take(&mut self, homes: Homes, from: CellId, letter: Letter, effects: &mut impl FnMut(Effect<'_>)) {
+    fn take(&mut self, from: CellId, letter: Letter, effects: &mut impl FnMut(Effect<'_>)) {
         let channel = self.channels.entry(from).or_default();
         channel.taken = channel.taken.next();
         let number = channel.taken;
-        let end_loan = |key: &Key, claim: &mut Claim, id| {
-            assert_eq!(claim.loan.take(), Some(Loan::Out { to: from, id }), "ending a loan of {key}");
+        let end_loan = |key: &Key, claim: &mut Claim, loan| match claim.loan.take() {
+            Some(Loan::Out { to, id, stamp }) if (to, id) == (from, loan) => stamp,
+            other => panic!("cell {from} ends a loan of {key}, but the books have {other:?}"),
         };
         match letter {
-            Letter::Loan { key, keepable } => self.edit(&key, |claim| {
-                claim.loan = Some(Loan::In { from, id: number, keepable, changes: Vec::new() });
+            Letter::Loan { key, keepable, stamp } => self.edit(&key, |claim| {
+                claim.loan = Some(Loan::In { from, id: number, keepable, stamp, changes: Vec::new() });
             }),
             // A copy lives only in its leader's memory, and goes with it.
             Letter::Copy { .. } | Letter::Revoke { .. } => {}
@@ -241,30 +313,34 @@ impl Books {
                 changes.into_iter().for_each(|change| effects(Effect::Changed(key.clone(), change)));
             }
             Letter::Kept { key, loan } => {
-                self.edit(&key, |claim| end_loan(&key, claim, loan));
-                match homes.is_here(&key) {
-                    true => self.titles.insert(key.clone(), Title::Away(from)),
+                let stamp = self.edit(&key, |claim| end_loan(&key, claim, loan));
+                match self.is_home(&key) {
+                    true => self.titles.insert(key.clone(), Title::Away(from, stamp)),
                     false => self.titles.swap_remove(&key),
                 };
                 effects(Effect::Changed(key, Change::Delete));
             }
-            Letter::Moved { key } => drop(self.titles.insert(key, Title::Away(from))),
+            Letter::Moved { key, owner, stamp } => match self.homes.holder(key.slot()) {
+                home if home == self.here => self.note_move(&key, owner, stamp),
+                home => _ = post(&mut self.channels, home, Letter::Moved { key, owner, stamp }, effects),
+            },
+            Letter::Slots(handover) => self.take_over(*handover),
+            Letter::Alarms(alarms) => self.alarms.extend(alarms),
+            Letter::Farewell => channel.closed_by_peer = true,
         }
     }
 
     fn acknowledged(&mut self, by: CellId, through: LetterNo, effects: &mut impl FnMut(Effect<'_>)) {
         while let Some((number, letter)) = self.channels.entry(by).or_default().pop_through(through) {
             match letter {
-                Letter::Kept { key, .. } | Letter::Moved { key } => {
-                    self.edit(&key, |claim| claim.unsettled -= 1)
-                }
+                Letter::Kept { key, .. } => self.edit(&key, |claim| claim.unsettled -= 1),
                 Letter::Revoke { key } => {
                     // The holder stays if it has been granted another copy since.
                     let gone = Holder { cell: by, copy: CopyState::Revoked(number) };
                     self.edit(&key, |claim| claim.holders.retain(|holder| *holder != gone));
                     effects(Effect::Revoked(key));
                 }
-                Letter::Loan { .. } | Letter::Copy { .. } | Letter::Return { .. } => {}
+                _ => {}
             }
         }
     }
@@ -290,6 +366,8 @@ fn post(
     effects: &mut impl FnMut(Effect<'_>),
 ) -> LetterNo {
     let channel = channels.entry(to).or_default();
+    let ends_loan = matches!(letter, Letter::Return { .. } | Letter::Kept { .. });
+    assert!(!channel.closed || ends_loan, "posting {letter:?} to cell {to} after the farewell");
     effects(Effect::Posted(to, channel.last_posted().next(), &letter));
     channel.post(letter)
 }

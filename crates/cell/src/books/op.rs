@@ -1,12 +1,15 @@
 //! What a cell writes in its log. An entry is a run of [`Op`]s, and never ends in the middle of a task.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
-use crate::CellId;
+use super::{Handover, Stamp};
 use crate::disk::Damaged;
 use crate::overlay::Change;
+use crate::{CellId, Run};
 
 /// A letter's place among those that one cell has sent to another, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,10 +53,11 @@ pub(crate) enum Op {
         key: Key,
         uses: u32,
     },
-    /// Ends a loan by becoming the owner.
+    /// Ends a loan by becoming the owner. `home` is told, and passes it on if it has handed the slot on.
     Keep {
         key: Key,
         value: Option<Bytes>,
+        home: CellId,
     },
     /// Takes in the next letter from a cell.
     Take {
@@ -69,6 +73,20 @@ pub(crate) enum Op {
     ClearAlarm(Alarm),
     /// The world's first handler has run, here or elsewhere.
     Begun,
+    /// `keys` has every object in these slots that the cell owns, and perhaps more.
+    HandOver {
+        slots: Range<u32>,
+        to: CellId,
+        keys: Vec<Key>,
+    },
+    HandOverAlarms {
+        to: CellId,
+        alarms: Vec<Alarm>,
+    },
+    /// Where other cells' slots have gone.
+    Learn(Run),
+    /// Promises a cell that is closing that it will be lent, copied, handed and told nothing more.
+    Farewell(CellId),
 }
 
 /// A message that grants, ends or gives back a right. Letters are taken exactly once, in order.
@@ -77,6 +95,8 @@ pub(crate) enum Letter {
     Loan {
         key: Key,
         keepable: bool,
+        /// That of the keep, if it comes to one.
+        stamp: Stamp,
     },
     Copy {
         key: Key,
@@ -95,25 +115,33 @@ pub(crate) enum Letter {
         key: Key,
         loan: LoanId,
     },
-    /// To the home, when it was not the lender: the sender owns the object now.
+    /// To the home: who owns the object now.
     Moved {
         key: Key,
+        owner: CellId,
+        stamp: Stamp,
     },
+    Slots(Box<Handover>),
+    Alarms(Vec<Alarm>),
+    Farewell,
 }
 
 impl Letter {
-    pub fn key(&self) -> &Key {
-        let (Letter::Loan { key, .. }
-        | Letter::Copy { key }
-        | Letter::Revoke { key }
-        | Letter::Return { key, .. }
-        | Letter::Kept { key, .. }
-        | Letter::Moved { key }) = self;
-        key
+    /// The one object that it is about.
+    pub fn key(&self) -> Option<&Key> {
+        match self {
+            Letter::Loan { key, .. }
+            | Letter::Copy { key }
+            | Letter::Revoke { key }
+            | Letter::Return { key, .. }
+            | Letter::Kept { key, .. }
+            | Letter::Moved { key, .. } => Some(key),
+            Letter::Slots(_) | Letter::Alarms(_) | Letter::Farewell => None,
+        }
     }
 }
 
-/// A reminder to look at a timer or a session. It rings at least once, in the cell that set it, wherever
+/// A reminder to look at a timer or a session. It rings at least once, in the cell that set it or its heir, wherever
 /// the object has gone since. The object decides whether anything happens.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Alarm {

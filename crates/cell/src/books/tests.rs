@@ -12,12 +12,12 @@ struct World {
 
 impl World {
     fn new() -> World {
-        World { books: Default::default(), x: Key::from("x/~0.1") }
+        World { books: [A, B, C].map(|cell| Books::new(cell, 3)), x: Key::from("x/~0.1") }
     }
 
     fn apply(&mut self, cell: CellId, op: Op) -> Vec<Change> {
         let mut changes = Vec::new();
-        self.books[cell.0 as usize].apply(Homes::new(cell, 3), op, &mut |effect| {
+        self.books[cell.0 as usize].apply(op, &mut |effect| {
             if let Effect::Changed(_, change) = effect {
                 changes.push(change);
             }
@@ -40,11 +40,11 @@ impl World {
     }
 
     fn keep(&mut self, cell: CellId) {
-        self.apply(cell, Op::Keep { key: self.x.clone(), value: None });
+        self.apply(cell, Op::Keep { key: self.x.clone(), value: None, home: A });
     }
 
     fn tenure(&self, cell: CellId) -> Tenure {
-        self.books[cell.0 as usize].tenure(Homes::new(cell, 3), &self.x)
+        self.books[cell.0 as usize].tenure(&self.x)
     }
 }
 
@@ -60,19 +60,56 @@ fn a_returned_loan_changes_the_owners_store_and_leaves_no_record() {
 }
 
 #[test]
-fn an_object_cannot_move_again_until_the_lender_and_the_home_know_of_its_last_move() {
+fn an_object_cannot_move_again_until_the_lender_knows_of_its_last_move() {
     let mut world = World::new();
     world.lend(A, B);
     world.keep(B);
-    world.deliver(B, A);
     world.lend(B, C);
-    world.keep(C);
-    world.deliver(C, B);
-    world.lend(C, B);
-    assert!(matches!(world.tenure(B), Tenure::Borrowed { keepable: false, .. }));
-    assert_eq!(world.tenure(A), Tenure::Elsewhere { owner: Some(B) });
+    assert!(matches!(world.tenure(C), Tenure::Borrowed { keepable: false, .. }));
+}
+
+#[test]
+fn a_home_believes_the_latest_move_in_whatever_order_it_hears_of_them() {
+    let mut world = World::new();
+    for (from, to) in [(A, B), (B, C), (C, B)] {
+        world.lend(from, to);
+        world.keep(to);
+        world.deliver(to, from);
+    }
+    world.deliver(B, A);
     world.deliver(C, A);
-    assert_eq!(world.tenure(A), Tenure::Elsewhere { owner: Some(C) });
+    assert_eq!(world.tenure(A), Tenure::Elsewhere { owner: Some(B) });
+}
+
+#[test]
+fn a_slots_objects_stay_with_its_old_home_and_its_absent_keys_go_to_the_new() {
+    let (mut world, absent) = (World::new(), Key::from("y/~0.1"));
+    world.apply(A, Op::HandOver { slots: 0..1, to: C, keys: vec![world.x.clone()] });
+    world.deliver(A, C);
+    assert_eq!([A, C].map(|cell| world.tenure(cell)), [Tenure::Owned, Tenure::Elsewhere { owner: Some(A) }]);
+    assert_eq!([0, 2].map(|at| world.books[at].tenure(&absent) == Tenure::Owned), [false, true]);
+}
+
+#[test]
+fn news_of_a_keep_follows_the_slot() {
+    let mut world = World::new();
+    world.lend(A, B);
+    world.keep(B);
+    world.apply(A, Op::HandOver { slots: 0..1, to: C, keys: Vec::new() });
+    world.deliver(B, A);
+    world.deliver(A, C);
+    assert_eq!(world.tenure(C), Tenure::Elsewhere { owner: Some(B) });
+    assert_eq!(world.books[0].keys_on_record(), 0);
+}
+
+#[test]
+#[should_panic(expected = "after the farewell")]
+fn lending_to_a_cell_after_the_farewell_is_a_broken_invariant() {
+    let mut world = World::new();
+    let slots = world.books[0].homes().runs_of(B).next().unwrap().slots;
+    world.apply(A, Op::Learn(Run { slots, holder: C, version: 1 }));
+    world.apply(A, Op::Farewell(B));
+    world.lend(A, B);
 }
 
 #[test]

@@ -77,7 +77,7 @@ pub(super) fn answer(serving: &mut Serving, alarm: &Alarm, set_by: CellId) -> Re
         }
     }
     let draft = &mut serving.desk.holdings.draft;
-    if set_by == draft.homes.here {
+    if set_by == draft.here() {
         clear(draft, alarm.clone());
     } else {
         draft.hint(set_by, Hint::AlarmDone(alarm.clone()));

@@ -1,10 +1,11 @@
 //! One attempt at a task: the cell as a handler sees it. It changes nothing, and only notes what is touched.
 
-use unzoned_api::Key;
 use unzoned_api::host::{Access, Host, Missing, Value};
+use unzoned_api::{Key, SLOTS, Slot};
 
 use super::Desk;
 use super::job::{Age, Need, Needs};
+use crate::Run;
 
 pub(super) struct Attempt<'a> {
     desk: &'a Desk,
@@ -23,20 +24,28 @@ pub(super) struct Mint {
     /// anything started there.
     era: u64,
     count: u64,
+    /// The cell's slots take turns, so that none grows too large to hand over.
+    slot: u32,
 }
 
 impl Mint {
     pub fn new(era: u64) -> Mint {
-        Mint { era, count: 0 }
+        Mint { era, count: 0, slot: 0 }
     }
 
+    /// The cell must hold a slot.
     pub fn key(&mut self, desk: &Desk, kind: &str) -> Key {
-        let (draft, era) = (&desk.holdings.draft, self.era);
+        let (books, era) = (desk.holdings.draft.books(), self.era);
         loop {
-            self.count += 1;
-            let key = Key::minted(kind, draft.homes.own_slot(), format_args!("{era:x}.{:x}", self.count));
+            let from = |slot| books.homes().within(slot..SLOTS);
+            let run = from(self.slot + 1).chain(from(0)).find(|run| run.holder == books.here());
+            let Run { slots, version, .. } = run.expect("a cell without slots runs nothing");
+            (self.slot, self.count) = (slots.start, self.count + 1);
+            // The version keeps these keys apart from those that the slot's earlier holders made.
+            let (slot, count) = (Slot(self.slot), self.count);
+            let key = Key::minted(kind, slot, format_args!("{version:x}.{era:x}.{count:x}"));
             // Somebody may have guessed the key, and be relying on its absence.
-            if !draft.books().has_record(&key) {
+            if !books.has_record(&key) {
                 return key;
             }
         }

@@ -184,7 +184,7 @@ impl Broker {
     fn serve(&mut self, cx: &mut Context, desk: &mut Desk, key: Key, demand: Option<Demand>) {
         let now = cx.now.time;
         let mut wants = self.wants.remove(&key).unwrap_or_default();
-        wants.retain(|queued| !desk.post.is_quiet(now, queued.want.by));
+        wants.retain(|Queued { want, .. }| desk.may_lend_to(now, want.by));
         let mut accesses =
             wants.iter().map(|queued| queued.want.access).chain(demand.map(|demand| demand.access));
         let writer_waits = accesses.any(|access| access == Access::Write);
@@ -271,6 +271,7 @@ impl Broker {
         demand: Option<Demand>,
         keepable: bool,
     ) {
+        let keepable = keepable && desk.may_keep();
         let loan = desk.holdings.loan(&key).expect("a loan without its value is returned at once");
         // Load is no reason to refuse: tasks that need two objects together run one at a time wherever they are.
         if keepable

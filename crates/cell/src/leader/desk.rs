@@ -12,7 +12,7 @@ use super::post::Post;
 use super::trail::Trails;
 use super::waiting::Waiting;
 use crate::request::Request;
-use crate::{CellId, Event};
+use crate::{CellId, Event, Time};
 
 #[derive(Debug)]
 pub(super) struct Desk {
@@ -29,7 +29,16 @@ pub(super) struct Desk {
 
 impl Desk {
     pub fn here(&self) -> CellId {
-        self.holdings.draft.homes.here
+        self.holdings.draft.here()
+    }
+
+    /// A cell that is retiring, or has no slots yet, gives back whatever it is lent.
+    pub fn may_keep(&self) -> bool {
+        self.holdings.draft.books().slots() > 0 && self.holdings.draft.may_settle(self.here())
+    }
+
+    pub fn may_lend_to(&self, now: Time, cell: CellId) -> bool {
+        !self.post.is_quiet(now, cell) && self.holdings.draft.may_send(cell)
     }
 
     /// The object, if a job of this age may use it so right now.

@@ -4,13 +4,15 @@
 //! [`Outputs`], and the only way to get it back is [`Draft::release`], once that entry has committed.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+
+use unzoned_api::Key;
 
 use super::mail::{Cargo, Hint, Parcel};
 use crate::books::{Alarm, Books, Effect, LetterNo, Op};
 use crate::finding::Finding;
-use crate::layout::Homes;
 use crate::request::Response;
-use crate::{CellId, GatewayId, Time};
+use crate::{CellId, GatewayId, Layout, Stage, Time};
 
 /// An entry is sealed between two tasks once it is this large.
 const FULL_ENTRY_BYTES: usize = 512 << 10;
@@ -20,7 +22,6 @@ const MAX_IN_FLIGHT: usize = 4;
 /// What waits for one entry to commit.
 #[derive(Debug, Default)]
 pub(super) struct Outputs {
-    pub proposed_at: Time,
     pub parcels: Vec<(CellId, Parcel)>,
     pub hints: Vec<(CellId, Hint)>,
     pub responses: Vec<(GatewayId, Response)>,
@@ -46,7 +47,7 @@ impl Outputs {
 
 #[derive(Debug)]
 pub(super) struct Draft {
-    pub homes: Homes,
+    pub layout: Arc<Layout>,
     books: Books,
     /// Where the open entry will go in the log.
     index: u64,
@@ -63,14 +64,15 @@ pub(super) struct Draft {
 struct InFlight {
     index: u64,
     bytes: usize,
+    proposed_at: Time,
     outputs: Outputs,
 }
 
 impl Draft {
     /// `books` must reflect the whole log, which ends at `last_index`.
-    pub fn new(homes: Homes, books: Books, last_index: u64) -> Draft {
+    pub fn new(layout: Arc<Layout>, books: Books, last_index: u64) -> Draft {
         Draft {
-            homes,
+            layout,
             books,
             index: last_index + 1,
             open: Vec::new(),
@@ -84,6 +86,28 @@ impl Draft {
 
     pub fn books(&self) -> &Books {
         &self.books
+    }
+
+    pub fn here(&self) -> CellId {
+        self.books.here()
+    }
+
+    /// The key's home, or a cell that has been, and knows the way.
+    pub fn home(&self, key: &Key) -> CellId {
+        let (logged, heard) = (self.books.homes().run(key.slot()), self.layout.homes.run(key.slot()));
+        let is_news = heard.version > logged.version && ![logged.holder, heard.holder].contains(&self.here());
+        if is_news { heard.holder } else { logged.holder }
+    }
+
+    /// Whether the cell may be lent or handed anything.
+    pub fn may_send(&self, to: CellId) -> bool {
+        let is_closing = self.layout.stage(to) == Some(Stage::Closing) || self.layout.is_gone(to);
+        !is_closing && !self.books.is_closed_to(to)
+    }
+
+    /// Whether the cell takes objects for good.
+    pub fn may_settle(&self, at: CellId) -> bool {
+        matches!(self.layout.stage(at), Some(Stage::Filling | Stage::Open)) && !self.books.is_closed_to(at)
     }
 
     pub fn index(&self) -> u64 {
@@ -100,7 +124,7 @@ impl Draft {
         if let Op::Take { from, .. } = op {
             self.outputs.taken.push((from, self.books.taken_from(from).next()));
         }
-        self.books.apply(self.homes, op, &mut |effect| match effect {
+        self.books.apply(op, &mut |effect| match effect {
             Effect::Posted(to, number, letter) => {
                 self.outputs.parcels.push((to, Parcel { number, letter: letter.clone(), cargo: None }));
             }
@@ -172,14 +196,19 @@ impl Draft {
         self.open.clear();
         self.in_flight_bytes += entry.len();
         let outputs = std::mem::take(&mut self.outputs);
-        self.in_flight.push_back(InFlight { index: self.index, bytes: entry.len(), outputs });
+        self.in_flight.push_back(InFlight {
+            index: self.index,
+            bytes: entry.len(),
+            proposed_at: Time(0),
+            outputs,
+        });
         self.unproposed.push_back((self.index, entry));
         self.index += 1;
     }
 
     pub fn poll_entry(&mut self, now: Time) -> Option<(u64, Vec<u8>)> {
         let position = self.in_flight.len() - self.unproposed.len();
-        self.in_flight.get_mut(position)?.outputs.proposed_at = now;
+        self.in_flight.get_mut(position)?.proposed_at = now;
         self.unproposed.pop_front()
     }
 
@@ -189,11 +218,11 @@ impl Draft {
         self.index += 1;
     }
 
-    /// The outputs of the oldest entry, if it has committed.
-    pub fn release(&mut self, committed: u64) -> Option<Outputs> {
+    /// The outputs of the oldest entry, if it has committed, and when it was proposed.
+    pub fn release(&mut self, committed: u64) -> Option<(Outputs, Time)> {
         let entry = self.in_flight.pop_front_if(|entry| entry.index <= committed)?;
         assert_eq!(entry.outputs.puzzle, None, "a leader in office got mail that its books cannot explain");
         self.in_flight_bytes -= entry.bytes;
-        Some(entry.outputs)
+        Some((entry.outputs, entry.proposed_at))
     }
 }

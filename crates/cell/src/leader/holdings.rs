@@ -74,7 +74,7 @@ impl Holdings {
         match books.tenure_by_loan(key) {
             Some(tenure) => tenure,
             None if self.cache.get(key).is_some() => Tenure::Owned,
-            None => books.tenure(self.draft.homes, key),
+            None => books.tenure(key),
         }
     }
 
@@ -129,7 +129,7 @@ impl Holdings {
                 heat.court(None, 1);
             }
             let draws = access == Access::Write || !heat.is_read_mostly();
-            return draws.then(|| (self.draft.homes.here, heat.weight(now)));
+            return draws.then(|| (self.draft.here(), heat.weight(now)));
         }
         if let Some(loan) = self.loans.get_mut(key) {
             loan.uses = loan.uses.saturating_add(1);
@@ -196,15 +196,16 @@ impl Holdings {
         cx.counters.count(Event::LoansKept);
         let loan = self.loans.remove(key).expect("only a loan with its value is kept");
         let value = loan.value.as_ref().map(|value| value.bytes().clone());
-        self.draft.record(Op::Keep { key: key.clone(), value });
+        self.draft.record(Op::Keep { key: key.clone(), value, home: self.draft.home(key) });
         let entry = self.cache.set(cx.now.time, key, self.draft.index(), loan.value);
         entry.heat = Heat::inherited(cx.now.time, loan.uses_per_s + loan.uses as f32);
         entry.heat.attended_at = loan.attended.then_some(cx.now.time);
     }
 
-    /// Takes in the next letter from a cell. Returns how often the copy was read, if it revokes one.
-    pub fn take(&mut self, cx: &mut Context, from: CellId, Parcel { letter, cargo, .. }: Parcel) -> u32 {
-        let (key, now, index) = (letter.key().clone(), cx.now.time, self.draft.index());
+    /// Takes in the next letter from a cell, which is about `key`. Returns how often the copy was read, if it
+    /// revokes one.
+    pub fn take(&mut self, cx: &mut Context, from: CellId, key: &Key, parcel: Parcel) -> u32 {
+        let (Parcel { letter, cargo, .. }, now, index) = (parcel, cx.now.time, self.draft.index());
         let mut reads = 0;
         let mut valueless_loan = false;
         match (&letter, cargo) {
@@ -217,19 +218,22 @@ impl Holdings {
             (Letter::Loan { .. }, None) => valueless_loan = true,
             (Letter::Copy { .. }, Some(cargo)) => self.hold_copy(key.clone(), cargo.value.map(Value::new)),
             (Letter::Revoke { .. }, _) => {
-                reads = self.drop_copy(&key);
+                reads = self.drop_copy(key);
                 self.draft.send_receipt(from);
             }
             (Letter::Return { changes, uses, .. }, _) => {
-                self.subjects.note_return(&key, !changes.is_empty());
-                if let Some(entry) = self.cache.get_mut(&key) {
+                self.subjects.note_return(key, !changes.is_empty());
+                if let Some(entry) = self.cache.get_mut(key) {
                     // The first use was counted when the loan was asked for.
                     let access = if changes.is_empty() { Access::Read } else { Access::Write };
                     entry.heat.note_uses(now, access, uses.saturating_sub(1));
                 }
             }
-            (Letter::Kept { .. }, _) => self.subjects.note_change(&key),
-            (Letter::Copy { .. } | Letter::Moved { .. }, _) => {}
+            (Letter::Kept { .. }, _) => self.subjects.note_change(key),
+            (Letter::Moved { .. }, _) => {
+                cx.counters.add(Event::NewsForwarded, (!self.draft.books().is_home(key)).into())
+            }
+            _ => {}
         }
         let leaves = matches!(letter, Letter::Kept { .. });
         self.draft.record_and(Op::Take { from, letter }, |effect| match effect {
@@ -239,7 +243,7 @@ impl Holdings {
         });
         if valueless_loan {
             cx.counters.count(Event::LoansWithoutValue);
-            self.give_back(&key);
+            self.give_back(key);
         }
         reads
     }
@@ -267,7 +271,7 @@ impl Holdings {
             }
             _ => false,
         };
-        self.pack(now, letter.key()).filter(|_| stands)
+        self.pack(now, letter.key()?).filter(|_| stands)
     }
 
     pub fn evict(&mut self, cx: &mut Context, applied: u64, needed: impl Fn(&Key) -> bool) {

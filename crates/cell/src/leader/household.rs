@@ -37,7 +37,9 @@ pub(super) fn vote(now: Time, desk: &mut Desk, session: &Key, (cell, weight): (C
     let needed = if entry.heat.was_kept_within(now, RECENTLY) { LEAD_TO_MOVE_AGAIN } else { LEAD_TO_MOVE };
     let leads = entry.heat.court(other, if weight >= SHARED { 2 } else { 1 }) >= needed;
     let is_devoted = entry.heat.unopposed >= DEVOTED;
-    leads && (is_devoted || desk.placement.has_room_at(&desk.post, cell))
+    leads
+        && desk.holdings.draft.may_settle(cell)
+        && (is_devoted || desk.placement.has_room_at(&desk.post, cell))
 }
 
 /// The player's objects that go along with the session.

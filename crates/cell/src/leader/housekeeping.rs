@@ -36,13 +36,16 @@ impl Housekeeping {
             if desk.holdings.tenure(&key) != Tenure::Owned {
                 continue;
             }
-            let (entry, home) = (desk.holdings.cache.get(&key), desk.holdings.draft.homes.of(&key));
+            let (entry, home) = (desk.holdings.cache.get(&key), desk.holdings.draft.home(&key));
             if !desk.holdings.holders(&key).is_empty() {
                 if now - entry.map_or(self.started, |entry| entry.copied_at) >= cx.config.copy_ttl {
                     desk.holdings.revoke(cx, &key, |_| true);
                     desk.holdings.cache.load(cx, &key).copied_at = now;
                 }
-            } else if home != desk.here() && !desk.post.is_quiet(now, home) {
+            } else if home != desk.here()
+                && desk.holdings.draft.may_settle(home)
+                && !desk.post.is_quiet(now, home)
+            {
                 let last_used = entry.and_then(|entry| entry.heat.last_used).unwrap_or(self.started);
                 if now - last_used >= cx.config.drift_after {
                     cx.counters.count(Event::ObjectsSentHome);

@@ -44,7 +44,7 @@ fn look(
     ticket: u64,
     key: &Key,
 ) -> Option<Finding> {
-    let home = holdings.draft.homes.of(key);
+    let home = holdings.draft.home(key);
     let (standing, value) = match holdings.tenure(key) {
         Tenure::Owned => (Standing::Owned, holdings.cache.load(cx, key).value()?),
         Tenure::Lent { to, .. } => (Standing::Lent { to }, holdings.cache.load(cx, key).value()?),

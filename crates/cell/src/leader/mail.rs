@@ -119,10 +119,12 @@ impl Parcel {
     pub fn size(&self) -> usize {
         let changes = match &self.letter {
             Letter::Return { changes, .. } => changes.iter().map(|change| change.len() + 4).sum(),
+            Letter::Slots(handover) => 64 * handover.titles.len(),
+            Letter::Alarms(alarms) => 64 * alarms.len(),
             _ => 0,
         };
         let value = self.cargo.as_ref().and_then(|cargo| cargo.value.as_ref());
-        self.letter.key().as_str().len() + 32 + changes + value.map_or(0, Bytes::len)
+        self.letter.key().map_or(0, |key| key.as_str().len()) + 32 + changes + value.map_or(0, Bytes::len)
     }
 }
 

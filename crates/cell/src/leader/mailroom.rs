@@ -2,13 +2,15 @@
 
 use std::cmp::Ordering;
 
+use unzoned_api::Key;
+
 use super::mail::{Hint, Mail, Parcel, Sighting};
 use super::scheduler::Scheduler;
 use super::{Context, Desk, alarms, heat};
-use crate::books::{Letter, Tenure};
+use crate::books::{Letter, LetterNo, Op, Tenure};
 use crate::packet::LeaderNews;
 use crate::planted::{self, Bug};
-use crate::{CellId, Event};
+use crate::{CellId, Event, Time};
 
 pub(super) struct Mailroom<'a> {
     pub desk: &'a mut Desk,
@@ -18,16 +20,14 @@ pub(super) struct Mailroom<'a> {
 impl Mailroom<'_> {
     pub fn handle_mail(&mut self, cx: &mut Context, mail: Mail) {
         let (now, from) = (cx.now.time, mail.from.cell);
+        if cx.layout.is_gone(from) {
+            return;
+        }
         if !self.desk.post.has_sent(from, mail.taken) {
             return self.puzzle(cx, format!("cell {from} has taken {:?}, which was never sent", mail.taken));
         }
         self.desk.post.note_mail(now, &mail);
-        for key in self.desk.holdings.acknowledged(from, mail.taken) {
-            if self.desk.holdings.holders(&key).is_empty() {
-                self.desk.waiting.wake_all(now, &key);
-            }
-            self.scheduler.broker.touch(key);
-        }
+        self.acknowledged(now, from, mail.taken);
         self.handle_news(cx, mail.from);
         for parcel in mail.parcels {
             match parcel.number.cmp(&self.desk.holdings.draft.books().taken_from(from).next()) {
@@ -51,11 +51,20 @@ impl Mailroom<'_> {
         mail.hints.into_iter().for_each(|hint| self.handle_hint(cx, from, hint));
     }
 
+    pub fn acknowledged(&mut self, now: Time, by: CellId, through: LetterNo) {
+        for key in self.desk.holdings.acknowledged(by, through) {
+            if self.desk.holdings.holders(&key).is_empty() {
+                self.desk.waiting.wake_all(now, &key);
+            }
+            self.scheduler.broker.touch(key);
+        }
+    }
+
     fn expects(&self, from: CellId, letter: &Letter) -> bool {
         let draft = &self.desk.holdings.draft;
         // A successor may have given the same number to another loan than the one that we ran ahead with.
         let ends_unsent_loan = matches!(*letter, Letter::Return { loan, .. } | Letter::Kept { loan, .. } if !self.desk.post.has_sent(from, loan));
-        draft.books().expects(draft.homes, from, letter) && !ends_unsent_loan
+        draft.books().expects(from, letter) && !ends_unsent_loan
     }
 
     fn puzzle(&mut self, cx: &mut Context, what: String) {
@@ -64,10 +73,13 @@ impl Mailroom<'_> {
     }
 
     fn take(&mut self, cx: &mut Context, from: CellId, parcel: Parcel) {
-        let (desk, key) = (&mut *self.desk, parcel.letter.key().clone());
+        let Some(key) = parcel.letter.key().cloned() else {
+            return self.inherit(cx.now.time, from, parcel.letter);
+        };
+        let desk = &mut *self.desk;
         let (keep, uses_per_s) =
             parcel.cargo.as_ref().map_or((false, 0.0), |cargo| (cargo.keep, cargo.uses_per_s));
-        let keep = keep && matches!(parcel.letter, Letter::Loan { keepable: true, .. });
+        let keep = keep && matches!(parcel.letter, Letter::Loan { keepable: true, .. }) && desk.may_keep();
         let sighting = |weight, read_mostly| Sighting { owner: from, weight, read_mostly };
         match parcel.letter {
             Letter::Loan { .. } if keep => desk.placement.forget(&key),
@@ -85,7 +97,7 @@ impl Mailroom<'_> {
             }
             _ => {}
         }
-        let count = desk.holdings.take(cx, from, parcel);
+        let count = desk.holdings.take(cx, from, &key, parcel);
         if count > 0 {
             desk.post.hint(from, Hint::Reads { key: key.clone(), count });
         }
@@ -94,6 +106,24 @@ impl Mailroom<'_> {
         }
         desk.waiting.wake_all(cx.now.time, &key);
         self.scheduler.broker.handle_letter(key);
+    }
+
+    /// Takes a letter that is about no one object.
+    fn inherit(&mut self, now: Time, from: CellId, letter: Letter) {
+        let Desk { holdings, waiting, .. } = &mut *self.desk;
+        match &letter {
+            // Keys that nobody has are ours now.
+            Letter::Slots(handover) => {
+                let has_come = |key: &&Key| handover.run.slots.contains(&key.slot().0);
+                for key in Vec::from_iter(waiting.pinned_keys().filter(has_come).cloned()) {
+                    waiting.wake_all(now, &key);
+                }
+            }
+            Letter::Alarms(alarms) => holdings.draft.new_alarms.extend_from_slice(alarms),
+            _ => {}
+        }
+        holdings.draft.record(Op::Take { from, letter });
+        holdings.draft.send_receipt(from);
     }
 
     fn handle_hint(&mut self, cx: &mut Context, from: CellId, hint: Hint) {

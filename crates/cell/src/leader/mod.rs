@@ -10,7 +10,7 @@
 //! | [`runner`]           | [`post`]            | [`habits`]                     |
 //!
 //! What watchers see goes through [`subjects`], [`publisher`] and [`views`]. What operators see goes through
-//! [`diary`] and [`inspector`].
+//! [`diary`] and [`inspector`]. [`mover`] and [`parting`] act when the world grows or shrinks.
 
 mod alarms;
 mod attempt;
@@ -28,6 +28,8 @@ mod inspector;
 mod job;
 mod mail;
 mod mailroom;
+mod mover;
+mod parting;
 mod placement;
 mod post;
 mod presence;
@@ -45,6 +47,7 @@ mod turnstile;
 mod views;
 mod waiting;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,6 +65,7 @@ use self::job::Errand;
 pub(crate) use self::mail::Mail;
 use self::mail::{Hint, Load};
 use self::mailroom::Mailroom;
+use self::mover::Mover;
 use self::post::Post;
 use self::publisher::Publisher;
 use self::pulse::Pulse;
@@ -71,7 +75,6 @@ pub(crate) use self::session::Session;
 pub(crate) use self::stopwatch::Stopwatch;
 use crate::books::Books;
 use crate::disk::{Damaged, Stored};
-use crate::layout::Homes;
 use crate::overlay::Overlay;
 use crate::packet::{Body, Input, LeaderNews, Packet};
 use crate::postmark::Seen;
@@ -110,6 +113,9 @@ pub(crate) struct Leader {
     publisher: Publisher,
     inspector: Inspector,
     housekeeping: Housekeeping,
+    mover: Mover,
+    /// The layout has not been looked through for cells that are closing or gone.
+    partings_due: bool,
     pulse: Pulse,
     /// The open entry is not sealed before this.
     seal_at: Time,
@@ -129,8 +135,7 @@ impl Leader {
         seed: u64,
     ) -> Leader {
         let now = cx.now.time;
-        let draft =
-            Draft::new(Homes::new(here.cell, cx.layout.cells.len()), cx.committed_books.clone(), last_index);
+        let draft = Draft::new(cx.layout.clone(), cx.committed_books.clone(), last_index);
         Leader {
             ringer: Ringer::new(&draft),
             publisher: Publisher::new(logic.clone(), seed),
@@ -146,6 +151,8 @@ impl Leader {
             },
             scheduler: Scheduler::new(cx, Runner::new(logic, last_index, seed)),
             housekeeping: Housekeeping::new(now),
+            mover: Mover::new(now, seed),
+            partings_due: true,
             pulse: Pulse::default(),
             seal_at: now,
             flush_due: false,
@@ -208,20 +215,28 @@ impl Leader {
         Ok(())
     }
 
+    pub fn handle_listed(&mut self, ticket: u64, slots: Range<u32>, keys: Vec<Key>) {
+        self.mover.handle_listed(ticket, slots, keys);
+    }
+
     pub fn handle_layout(&mut self, cx: &Context) {
-        self.desk.post.routes.set_layout(cx.layout.clone());
+        self.desk.post.set_layout(cx.layout.clone());
+        self.desk.holdings.draft.layout = cx.layout.clone();
+        self.partings_due = true;
     }
 
     /// Lets out what waited for entries that have committed, and evicts what the overlay has too.
     pub fn handle_progress(&mut self, cx: &mut Context, committed: u64, applied: u64) {
         let Desk { holdings, waiting, post, .. } = &mut self.desk;
-        while let Some(mut outputs) = holdings.draft.release(committed) {
-            cx.counters.add(Event::CommitMicros, (cx.now.time - outputs.proposed_at).as_micros() as u64);
-            cx.commit_latencies.record(cx.now.time - outputs.proposed_at);
+        while let Some((mut outputs, proposed_at)) = holdings.draft.release(committed) {
+            cx.counters.add(Event::CommitMicros, (cx.now.time - proposed_at).as_micros() as u64);
+            cx.commit_latencies.record(cx.now.time - proposed_at);
             cx.output.findings.append(&mut outputs.findings);
             post.release(cx.now.time, outputs);
         }
-        let is_wanted = |key: &Key| self.scheduler.broker.is_wanted(key) || self.inspector.wants(key);
+        let is_wanted = |key: &Key| {
+            self.scheduler.broker.is_wanted(key) || self.inspector.wants(key) || self.mover.wants(key)
+        };
         holdings.evict(cx, applied, |key| waiting.is_pinned(key) || is_wanted(key));
         holdings.trim_copies(cx, |key| waiting.is_pinned(key));
     }
@@ -271,7 +286,12 @@ impl Leader {
         scheduler.sweep(cx, desk);
         housekeeping.tidy(cx, desk);
         housekeeping.balance(cx, desk, scheduler.rng());
-        if cx.layout.opened && !desk.holdings.draft.books().begun() && now >= self.next_begin {
+        self.mover.sweep(cx, desk);
+        if self.partings_due {
+            self.partings_due = !parting::attend(cx, Mailroom { desk, scheduler });
+        }
+        let books = desk.holdings.draft.books();
+        if cx.layout.opened && !books.begun() && books.slots() > 0 && now >= self.next_begin {
             self.next_begin = now + BEGIN_AGAIN_AFTER;
             self.scheduler.enqueue(cx, &mut self.desk, Errand::Begin, cx.now.wall_us);
         }
@@ -323,6 +343,10 @@ impl Leader {
 
     pub fn tasks_per_s(&self) -> u64 {
         self.desk.placement.load.tasks_per_s as u64
+    }
+
+    pub fn extra_work(&self) -> u8 {
+        self.desk.placement.load.extra_work
     }
 
     pub fn waiting(&self) -> usize {

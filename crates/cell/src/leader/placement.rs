@@ -36,6 +36,8 @@ const ASKED_IN_A_ROW: u8 = 4;
 const ATTENDED_FOR: Duration = Duration::from_secs(5);
 /// Differences in load of fewer tasks a second than this are not worth acting on.
 const LOAD_NOISE: f32 = 500.0;
+/// A cell with less than this to do needs no room, however idle the others are.
+const CRAMPED_PER_S: f32 = 10_000.0;
 /// A heavy object brings about this many tasks with it for each of its own uses, as its users follow it.
 const FOLLOWING: f32 = 2.5;
 /// An object that has come is left in peace for this long, and a heavy one takes as long to show its weight.
@@ -85,6 +87,11 @@ impl Placement {
         self.older_sightings.remove(key);
     }
 
+    pub fn forget_cells(&mut self, is_void: impl Fn(CellId) -> bool) {
+        self.sightings.retain(|_, sighting| !is_void(sighting.owner));
+        self.older_sightings.retain(|_, sighting| !is_void(sighting.owner));
+    }
+
     pub fn note_heavy(&mut self, key: &Key) {
         if !self.heavy.contains(key) {
             self.heavy.insert(key.clone());
@@ -97,19 +104,21 @@ impl Placement {
 
     /// What this cell knows or believes of an object.
     pub fn sighting(&self, now: Time, holdings: &Holdings, key: &Key) -> Sighting {
-        let homes = holdings.draft.homes;
+        let (draft, here) = (&holdings.draft, holdings.draft.here());
         let unseen = |owner| Sighting { owner, weight: 1.0, read_mostly: false };
         let seen = || self.sightings.get(key).or_else(|| self.older_sightings.get(key)).copied();
         match holdings.tenure(key) {
             Tenure::Owned | Tenure::Lent { .. } => Sighting {
-                owner: homes.here,
+                owner: here,
                 weight: holdings.weight(now, key),
                 read_mostly: holdings.cache.get(key).is_some_and(|entry| entry.heat.is_read_mostly()),
             },
             Tenure::Borrowed { from, .. } => Sighting { weight: holdings.weight(now, key), ..unseen(from) },
-            Tenure::Elsewhere { owner: Some(owner) } => Sighting { owner, ..seen().unwrap_or(unseen(owner)) },
-            Tenure::Elsewhere { owner: None } => {
-                seen().filter(|seen| seen.owner != homes.here).unwrap_or_else(|| unseen(homes.of(key)))
+            Tenure::Elsewhere { owner: Some(owner) } if owner != here => {
+                Sighting { owner, ..seen().unwrap_or(unseen(owner)) }
+            }
+            Tenure::Elsewhere { .. } => {
+                seen().filter(|seen| seen.owner != here).unwrap_or_else(|| unseen(draft.home(key)))
             }
         }
     }
@@ -117,14 +126,14 @@ impl Placement {
     /// Whom to ask for an object that is not ours. Unless `by_sighting`, only what is certain to lead to it.
     pub fn whom_to_ask(&self, now: Time, holdings: &Holdings, key: &Key, by_sighting: bool) -> CellId {
         match holdings.tenure(key) {
-            Tenure::Elsewhere { owner: None } if !by_sighting => holdings.draft.homes.of(key),
+            Tenure::Elsewhere { owner: None } if !by_sighting => holdings.draft.home(key),
             _ => self.sighting(now, holdings, key).owner,
         }
     }
 
     /// Unless the task `has_travelled`, a session and its objects that an earlier task brought count at their home.
     pub fn reckon(&self, now: Time, holdings: &Holdings, needs: &[Need], has_travelled: bool) -> Reckoning {
-        let here = holdings.draft.homes.here;
+        let here = holdings.draft.here();
         let (mut weight_here, mut needs_other_cells) = (0.0, false);
         let mut others: SmallVec<[(CellId, f32, &Key, f32); 4]> = SmallVec::new();
         for Need { key, access, own, .. } in needs {
@@ -166,7 +175,7 @@ impl Placement {
     pub fn correction(&self, now: Time, holdings: &Holdings, key: &Key, believed: f32) -> Option<Sighting> {
         let sighting = self.sighting(now, holdings, key);
         let is_proven = holdings.cache.get(key).is_some_and(|entry| now - entry.since >= SETTLING);
-        let mistaken = sighting.owner != holdings.draft.homes.here
+        let mistaken = sighting.owner != holdings.draft.here()
             || sighting.read_mostly
             || sighting.weight > 1.5 * believed + MARGIN
             || is_proven && sighting.weight < believed / 1.5;
@@ -230,17 +239,19 @@ impl Placement {
         rng: &mut impl Rng,
     ) -> Vec<(Key, CellId)> {
         self.heavy.retain(|key| holdings.cache.get(key).is_some_and(|entry| entry.heat.weight(now) >= HEAVY));
-        let (homes, ours) = (holdings.draft.homes, self.load.demand_per_s());
+        let (draft, ours) = (&holdings.draft, self.load.demand_per_s());
         if self.heavy.is_empty() || ours < 4.0 * LOAD_NOISE {
+            self.load.compare(ours);
             return Vec::new();
         }
         // A cell that has not written lately is taken to be idle. If it is dead, it has our letters to answer.
         let others =
-            (0..homes.cells()).map(CellId).filter(|&cell| cell != homes.here && !post.is_quiet(now, cell));
+            draft.layout.open_cells().filter(|&cell| cell != draft.here() && !post.is_quiet(now, cell));
         let recent_load =
             |cell| post.heard(cell).filter(|(at, _)| now - *at < SETTLING).map(|(_, load)| load.tasks_per_s);
         let loads: Vec<_> = others.map(|cell| (cell, recent_load(cell).unwrap_or(0) as f32)).collect();
         let mean = (ours + loads.iter().map(|(_, load)| load).sum::<f32>()) / (loads.len() + 1) as f32;
+        self.load.compare(mean);
         let idler: Vec<_> = loads.into_iter().filter(|&(_, load)| load < mean).collect();
         let least = idler.iter().map(|&(_, load)| load).fold(mean, f32::min);
         let is_uneven =
@@ -295,6 +306,10 @@ fn has_room(taker: f32, giver: f32, uses_per_s: f32) -> bool {
 #[derive(Debug, Default)]
 pub(super) struct LoadMeter {
     pub tasks_per_s: f32,
+    /// How many usual cells' work this one has long been doing, beyond its own.
+    pub extra_work: u8,
+    /// The same, before it is rounded.
+    excess: f32,
     refusals_per_s: f32,
     tasks: u32,
     refusals: u32,
@@ -313,6 +328,15 @@ impl LoadMeter {
     /// What a full cell finishes says too little of its load, and what it refuses too much, since that comes again.
     fn demand_per_s(&self) -> f32 {
         self.tasks_per_s + self.refusals_per_s.min(self.tasks_per_s / 2.0)
+    }
+
+    /// Call it about once a second. Leaders are moved for the result, so it is slow to change.
+    fn compare(&mut self, mean: f32) {
+        let excess = if self.tasks_per_s >= CRAMPED_PER_S { self.tasks_per_s / mean - 1.0 } else { 0.0 };
+        self.excess += (excess - self.excess) / 20.0;
+        if (self.excess - f32::from(self.extra_work)).abs() >= 0.9 {
+            self.extra_work = self.excess.round() as u8;
+        }
     }
 
     pub fn update(&mut self, now: Time) {

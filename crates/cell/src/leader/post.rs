@@ -1,6 +1,7 @@
 //! The leader's dealings with other nodes: it packs mail, resends letters, and knows who is answering.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Context;
@@ -10,7 +11,7 @@ use super::mail::{Hint, Load, Mail, Parcel};
 use crate::books::LetterNo;
 use crate::packet::{Body, CellMessage, Input, LeaderNews, Packet};
 use crate::request::Response;
-use crate::{CellId, Event, GatewayId, Routes, Time};
+use crate::{CellId, Event, GatewayId, Layout, Routes, Time};
 
 const FIRST_RESEND: Duration = Duration::from_millis(150);
 const LAST_RESEND: Duration = Duration::from_millis(1200);
@@ -64,13 +65,20 @@ struct Bag {
 impl Post {
     pub fn new(cx: &Context, here: LeaderNews, seed: u64) -> Post {
         let now = cx.now.time;
-        let peers = cx.committed_books.channels().map(|(cell, channel)| {
-            let (sent, acknowledged) = (channel.last_posted(), channel.acknowledged);
-            let unanswered = (acknowledged < sent).then_some(Unanswered { since: now, resend_at: now });
-            (cell, Peer { sent, acknowledged, unanswered, taken: channel.taken, ..Peer::default() })
-        });
+        let peers = cx.committed_books.channels().filter(|&(cell, _)| !cx.layout.is_gone(cell)).map(
+            |(cell, channel)| {
+                let (sent, acknowledged) = (channel.last_posted(), channel.acknowledged);
+                let unanswered = (acknowledged < sent).then_some(Unanswered { since: now, resend_at: now });
+                (cell, Peer { sent, acknowledged, unanswered, taken: channel.taken, ..Peer::default() })
+            },
+        );
         let routes = cx.routes.fork(seed);
         Post { here, routes, peers: peers.collect(), bags: BTreeMap::new(), responses: BTreeMap::new() }
+    }
+
+    pub fn set_layout(&mut self, layout: Arc<Layout>) {
+        self.peers.retain(|&cell, _| !layout.is_gone(cell));
+        self.routes.set_layout(layout);
     }
 
     pub fn news(&self) -> LeaderNews {
@@ -83,7 +91,10 @@ impl Post {
 
     /// Sends a hint now. It must not tell anything of what the cell has run ahead.
     pub fn hint(&mut self, to: CellId, hint: Hint) {
-        self.bags.entry(to).or_default().hints.push(hint);
+        // A new home may have itself on record as an object's owner, until the news of the last keep has come.
+        if to != self.here.cell {
+            self.bags.entry(to).or_default().hints.push(hint);
+        }
     }
 
     /// Responds now. Only for a refusal, which tells nothing of the cell's state.
@@ -215,6 +226,10 @@ impl Post {
     pub fn send(&mut self, cx: &mut Context, load: Load) {
         let from = self.here.leader;
         while let Some((cell, Bag { mut parcels, mut hints })) = self.bags.pop_first() {
+            if cx.layout.is_gone(cell) {
+                self.peers.remove(&cell);
+                continue;
+            }
             let peer = self.peers.entry(cell).or_default();
             let taken = peer.taken;
             peer.receipt_sent = taken;

@@ -81,7 +81,7 @@ impl Serving<'_> {
 
     fn open(&mut self, request: &Request, identity: Identity) {
         let here = self.desk.here();
-        if !self.desk.holdings.draft.books().begun() {
+        if !self.desk.holdings.draft.books().begun() || !self.desk.may_keep() {
             return self.desk.refuse(request);
         }
         self.cx.counters.count(Event::SessionsOpened);

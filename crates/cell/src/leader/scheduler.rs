@@ -237,6 +237,10 @@ impl Scheduler {
     }
 
     fn attempt(&mut self, cx: &mut Context, desk: &mut Desk, mut job: Box<Job>) {
+        // It could mint no keys.
+        if desk.holdings.draft.books().slots() == 0 {
+            return refuse(cx, desk, &job.errand);
+        }
         let Job { errand, age, turn, .. } = &mut *job;
         let serving = &mut Serving { cx, desk, runner: &mut self.runner, age: *age, turn };
         let result = match errand {
@@ -290,7 +294,7 @@ impl Scheduler {
 
         let is_ready = is_ready(desk, &job);
         // What a job takes along is out of reach while its host is down, so the host must be seen to be up.
-        let is_up = |cell| desk.post.is_awake(now, cell) && !desk.post.is_quiet(now, cell);
+        let is_up = |cell| desk.post.is_awake(now, cell) && desk.may_lend_to(now, cell);
         match reckoning.better.filter(|(to, ..)| may_travel && !is_ready && is_up(*to)) {
             Some((to, ..)) if desk.post.is_congested(now, to) => refuse(cx, desk, &job.errand),
             Some((to, key, weight)) => {

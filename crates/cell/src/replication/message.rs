@@ -50,6 +50,10 @@ pub(crate) enum Message {
     },
     /// The last chunk is still on its way to the disk, or the rate limit holds the next one back.
     Staging,
+    /// The sender's node is about to stop, so it must not be handed the lead.
+    Stopping,
+    /// From a leader to a node that should have a seat, and may not know whom to say hello to.
+    Invitation,
 }
 
 impl Message {

@@ -43,6 +43,8 @@ pub(crate) struct Setting<'a> {
     /// This cell's place among those that the layout wants led by the same node.
     pub turn: u32,
     pub world_opened: bool,
+    /// The node is about to stop.
+    pub stopping: bool,
 }
 
 impl Setting<'_> {
@@ -140,6 +142,8 @@ impl Replication {
                 }
             }
             Message::Staging => self.uploads.note_activity(setting.now, from),
+            Message::Stopping => self.steward.note_stopping(setting.now, from),
+            Message::Invitation => recovery.invited_by = Some(from),
             Message::Chunk { ticket, objects } => {
                 let bytes_per_s = setting.config.snapshot_bytes_per_s;
                 self.disk.extend(self.download.handle_chunk(setting.now, ticket, objects, bytes_per_s));
@@ -260,16 +264,26 @@ impl Replication {
         }
         if !self.group.is_in_office() {
             self.steward = Steward::default();
+            self.group
+                .outbox
+                .extend(self.group.leader().filter(|_| setting.stopping).map(|to| (to, Message::Stopping)));
             return None;
         }
-        if self.group.is_changing_membership() {
+        // A layout that does not know the cell is no wish to be rid of its replicas.
+        if self.group.is_changing_membership() || wished.is_empty() {
             return None;
+        }
+        if !wished.contains(&self.group.id.node()) {
+            let absent = wished.iter().filter(|node| !self.group.membership().seats.contains(node));
+            let invitations: Vec<_> = absent.map(|&node| (node, Message::Invitation)).collect();
+            self.group.outbox.extend(invitations);
         }
         let heard = self.recovery.caller.heard(now, config.election_timeout / 2);
         let applicants: Vec<_> = heard.map(|report| report.id).collect();
         let survey = Survey { now, group: &self.group, wished, election_timeout: config.election_timeout };
         let change = self.steward.next_membership(&survey, &applicants).map(Chore::ChangeMembership);
-        change.or_else(|| self.steward.successor(&survey, setting.turn).map(Chore::HandOver))
+        change
+            .or_else(|| self.steward.successor(&survey, setting.turn, setting.stopping).map(Chore::HandOver))
     }
 
     fn retry_snapshots(&mut self, &Setting { now, config, .. }: &Setting) {
@@ -324,6 +338,11 @@ impl Replication {
     /// The term in which this replica leads and may propose, if it does.
     pub fn term_in_office(&self) -> Option<u64> {
         self.group.is_in_office().then(|| self.group.term())
+    }
+
+    /// Whether this replica leads, and has a successor in view.
+    pub fn is_handing_over(&self) -> bool {
+        self.group.is_leader() && (self.steward.has_successor() || !self.group.is_in_office())
     }
 
     pub fn term(&self) -> u64 {

@@ -14,6 +14,7 @@ use crate::{Counters, Event, NodeId, Time};
 #[derive(Debug, Default)]
 pub(super) struct Recovery {
     pub caller: Caller,
+    pub invited_by: Option<NodeId>,
     pledge: Option<Pledge>,
     next_hello: Time,
 }
@@ -65,7 +66,7 @@ impl Recovery {
                 .heard(now, timeouts.hello)
                 .flat_map(|heard| heard.nodes().chain([heard.id.node()]));
             let mut audience: BTreeSet<NodeId> =
-                own.nodes().chain(theirs).chain(wished.iter().copied()).collect();
+                own.nodes().chain(theirs).chain(wished.iter().copied()).chain(self.invited_by).collect();
             audience.remove(&group.id.node());
             group.outbox.extend(audience.into_iter().map(|node| (node, Message::Hello(own.clone()))));
         }

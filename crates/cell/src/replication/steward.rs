@@ -15,12 +15,16 @@ pub(super) const GONE_AFTER: u32 = 30;
 const STEADY_FOR: u32 = 5;
 /// In election timeouts. A new leader's cache is cold, so a node that returns takes its cells back one at a time.
 const TURN_LASTS: u32 = 4;
+/// A node with more cells than this moves several at a time.
+const TURNS: u32 = 8;
 
 /// Made afresh for each term of office.
 #[derive(Debug, Default)]
 pub(super) struct Steward {
     first_seen: BTreeMap<ReplicaId, Time>,
     successor: Option<(ReplicaId, Time)>,
+    /// When each node last said that it is about to stop.
+    stopping: BTreeMap<NodeId, Time>,
 }
 
 /// One look at the group.
@@ -41,19 +45,29 @@ impl Steward {
         membership.next(survey.group.id, survey.wished, applicants, |id| self.health(survey, id))
     }
 
-    /// The replica that the layout would rather see leading, once it has been fit for a while.
-    pub fn successor(&mut self, survey: &Survey, turn: u32) -> Option<ReplicaId> {
-        let Survey { now, group, wished, .. } = *survey;
+    pub fn note_stopping(&mut self, now: Time, node: NodeId) {
+        self.stopping.insert(node, now);
+    }
+
+    pub fn has_successor(&self) -> bool {
+        self.successor.is_some()
+    }
+
+    /// The replica that the layout would rather see leading, once it has been fit for a while. If our own node
+    /// is `stopping`, any that is fit will do.
+    pub fn successor(&mut self, survey: &Survey, turn: u32, stopping: bool) -> Option<ReplicaId> {
+        let Survey { now, group, wished, election_timeout } = *survey;
+        self.stopping.retain(|_, at| now - *at < STEADY_FOR * election_timeout);
         let fit_on = |node: NodeId| {
             let voter = group.membership().voters.iter().rfind(|id| id.node() == node).copied();
-            voter.filter(|&id| self.health(survey, id) == Health::CaughtUp)
+            let is_staying = |&id: &ReplicaId| id != group.id && !self.stopping.contains_key(&node);
+            voter.filter(is_staying).filter(|&id| self.health(survey, id) == Health::CaughtUp)
         };
-        let rivals = if wished.contains(&group.id.node()) { &wished[..1] } else { wished };
-        let best = rivals.iter().find_map(|&node| fit_on(node)).filter(|&id| id != group.id);
+        let rivals = if wished.contains(&group.id.node()) && !stopping { &wished[..1] } else { wished };
+        let best = rivals.iter().find_map(|&node| fit_on(node));
         self.successor = best.map(|best| self.successor.filter(|(id, _)| *id == best).unwrap_or((best, now)));
-        self.successor
-            .take_if(|(_, since)| now - *since >= (STEADY_FOR + TURN_LASTS * turn) * survey.election_timeout)
-            .map(|(id, _)| id)
+        let wait = if stopping { 1 } else { STEADY_FOR } + TURN_LASTS * (turn % TURNS);
+        self.successor.take_if(|(_, since)| now - *since >= wait * election_timeout).map(|(id, _)| id)
     }
 
     fn health(&self, &Survey { now, group, election_timeout, .. }: &Survey, id: ReplicaId) -> Health {

@@ -48,7 +48,7 @@ async fn conclude(rig: &Rig, mut round: Round) -> Result<History> {
 
 /// Names of lists whose home is `cell`.
 fn homed_in(rig: &Rig, cell: CellId) -> impl Iterator<Item = Key> {
-    let layout = Layout { nodes: Vec::new(), cells: vec![Vec::new(); rig.shape.cells()], opened: true };
+    let layout = Layout::founded(Vec::new(), vec![Vec::new(); rig.shape.cells()], true);
     (0u64..)
         .map(|number| Key::from(number.to_string()))
         .filter(move |key| layout.home(list(key).key()) == cell)

@@ -11,6 +11,7 @@
 
 pub(crate) mod client;
 mod doorstep;
+mod draining;
 mod planning;
 pub(crate) mod presence;
 mod registry;
@@ -18,9 +19,10 @@ mod registry;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use tokio::sync::mpsc;
 use tracing::{error, info, warn};
 
-use crate::control::Link;
+use crate::control::{Link, Order};
 use crate::memory::Memory;
 use crate::{ControlError, Settings};
 use client::{Client, Hiccup};
@@ -54,6 +56,7 @@ pub(crate) async fn run(
     prefix: &str,
     memory: Option<Memory>,
     link: &mut Link,
+    orders: &mut mpsc::Receiver<Order>,
 ) -> Result<Infallible, ControlError> {
     let prefix = prefix.trim_end_matches('/');
     let etcd = Etcd {
@@ -65,12 +68,14 @@ pub(crate) async fn run(
     let mut registry = Registry::new(&etcd, settings, memory);
     let mut failures = 0;
     loop {
-        let Err(setback) = attend(&etcd, settings, &mut registry, link, &mut failures).await;
+        let Err(setback) = attend(&etcd, settings, &mut registry, link, orders, &mut failures).await;
         link.in_touch.send_replace(false);
         let complain = failures % ATTEMPTS_PER_COMPLAINT == 0;
         failures += 1;
         match setback {
-            Setback::Refused(error @ ControlError::NameTaken { .. }) => return Err(error),
+            Setback::Refused(error @ (ControlError::NameTaken { .. } | ControlError::Drained { .. })) => {
+                return Err(error);
+            }
             Setback::Refused(error) if !link.is_admitted() => return Err(error),
             Setback::Refused(error) if complain => error!("ignoring etcd: {error}"),
             Setback::Hiccup(hiccup) if complain => {
@@ -93,6 +98,7 @@ async fn attend(
     settings: &Settings,
     registry: &mut Registry<'_>,
     link: &mut Link,
+    orders: &mut mpsc::Receiver<Order>,
     failures: &mut u64,
 ) -> Result<Infallible, Setback> {
     // A node from another cluster must leave no trace here, so this comes before any write.
@@ -108,6 +114,7 @@ async fn attend(
     };
     tokio::select! {
         ended = follow => ended,
+        ended = draining::run(etcd, orders) => Ok(ended?),
         ended = presence.keep() => Ok(ended?),
         ended = presence.report(reports) => Ok(ended?),
         ended = planning::run(etcd, settings, presence.lease) => Ok(ended?),

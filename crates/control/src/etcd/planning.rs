@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use tracing::info;
-use unzoned_cell::Time;
+use unzoned_cell::{Move, Time};
 
 use super::client::{Guard, Hiccup, Lease, Revision};
 use super::{Etcd, presence};
@@ -60,7 +60,22 @@ fn log_change(old: &ClusterMap, new: &ClusterMap) {
     } else if !old.opened {
         info!("opened the world");
     }
-    for (cell, (from, to)) in old.cells.iter().zip(&new.cells).enumerate().filter(|(_, (a, b))| a != b) {
-        info!(cell, ?from, ?to, "replacing a replica whose node has stayed away");
+    for (cell, wish) in new.cells.iter().filter(|_| old.is_founded()) {
+        match old.cells.get(cell) {
+            Some(before) if before == wish => {}
+            Some(before) if before.stage == wish.stage => {
+                info!(%cell, from = ?before.seats, to = ?wish.seats, "moving a cell's replica or its lead")
+            }
+            _ => info!(%cell, stage = ?wish.stage, seats = ?wish.seats, "a cell is in a new stage"),
+        }
+    }
+    for cell in old.cells.keys().filter(|cell| !new.cells.contains_key(cell)) {
+        info!(%cell, "a cell is gone");
+    }
+    for Move { slots, from, to } in new.moves.iter().filter(|order| !old.moves.contains(order)) {
+        info!(?slots, %from, %to, "moving slots between cells");
+    }
+    for member in old.nodes.iter().filter(|member| new.member(member.id).is_none()) {
+        info!(node = member.profile.name, "a node has been drained");
     }
 }

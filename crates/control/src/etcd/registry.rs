@@ -62,6 +62,7 @@ impl<'a> Registry<'a> {
         loop {
             let (stored, seen) = self.etcd.client.get::<ClusterMap>(&self.etcd.map_key).await?;
             let changed = stored.as_ref().map(|entry| entry.changed).unwrap_or_default();
+            stored.iter().try_for_each(|entry| self.check_not_drained(&entry.value))?;
             let Some(map) = stored.map(|entry| entry.value).filter(|map| self.is_sequel(map, id)) else {
                 return Err(Hiccup("the map in etcd was removed or replaced".into()).into());
             };
@@ -132,12 +133,24 @@ impl<'a> Registry<'a> {
             Some(memory) => self.better(&memory.map, stored)?,
             None => self.fetched(stored)?,
         };
+        self.check_not_drained(&map)?;
         doorstep::check(self.etcd, self.settings, &map).await?;
         let id = map.register(doorstep::profile(self.settings)?);
         if self.memory.as_ref().is_some_and(|memory| memory.id != id) {
             return Err(ControlError::OtherId { dir: self.settings.dir.clone() }.into());
         }
         Ok((map, id))
+    }
+
+    /// A drained node that is merely started again, as by its supervisor, must not take a share again.
+    fn check_not_drained(&self, map: &ClusterMap) -> Result<(), ControlError> {
+        let cluster = self.memory.as_ref().map(|memory| memory.map.cluster);
+        let was_member =
+            cluster.or(self.settings.owner.as_ref().map(|owner| owner.cluster)) == Some(map.cluster);
+        match was_member && map.departed.contains(&self.settings.profile.name) {
+            true => Err(ControlError::Drained { dir: self.settings.dir.clone() }),
+            false => Ok(()),
+        }
     }
 
     /// The map for a node that remembers none. One that has data only ever rejoins the data's cluster.

@@ -13,7 +13,7 @@ use tidefall::Size;
 use tidefall_load::traffic::{Generator, Plan, Scenario, trace};
 use unzoned::host::Timer;
 use unzoned_cell::packet::Packet;
-use unzoned_cell::{CellId, Config, NodeId, Time};
+use unzoned_cell::{Config, Estate, NodeId, Time, Wish};
 use unzoned_control::{ClusterId, ClusterMap, Health, LedCell, Planner, Policy, Profile, Report};
 use unzoned_fuzz::rig::{Disk, Disks, Rig};
 use unzoned_fuzz::{SEPARATOR, TARGETS, Target, game};
@@ -200,14 +200,16 @@ fn map() {
     let names = ["a", "b", "c", "d"].map(|name| Profile {
         name: name.into(),
         zone: name.into(),
+        share: 1,
         ..Profile::default()
     });
     let mut health: Health = names.into_iter().map(|it| (map.register(it), Report::default())).collect();
     save("map", &[json!(map).to_string(), json!(health).to_string()]);
-    let mut planner = Planner::new(Policy { cells_per_node: 1, ..Policy::default() });
+    let mut planner = Planner::new(Policy::default());
     let mut map = planner.plan(Time(0), &map, &health).unwrap();
-    for (cell, voters) in (0..).map(CellId).zip(map.cells.clone()) {
-        health.entry(voters[0]).or_default().led.push(LedCell { cell, term: 1, voters });
+    for (cell, Wish { seats: voters, .. }) in map.cells.clone() {
+        let estate = Some(Estate { slots: map.homes.runs_of(cell).collect(), ..Estate::default() });
+        health.entry(voters[0]).or_default().led.push(LedCell { cell, term: 1, voters, estate });
     }
     map.opened = true;
     health.pop_last();

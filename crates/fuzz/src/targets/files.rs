@@ -28,7 +28,11 @@ pub fn map(input: &[u8]) -> bool {
 }
 
 fn plan(mut map: ClusterMap, health: &Health) {
-    let mut planner = Planner::new(Policy { replace_after: Duration::from_secs(1), ..Policy::default() });
+    let mut planner = Planner::new(Policy {
+        replace_after: Duration::from_secs(1),
+        reshape_after: Duration::ZERO,
+        ..Policy::default()
+    });
     for second in 0..4 {
         map = planner.plan(Time(second * 1_000_000), &map, health).unwrap_or(map);
         map.layout().home(&"player/1".into());

@@ -300,7 +300,11 @@ impl Connection {
                 // The session may have left a cell that has since died. Its home knows where it went.
                 let asks_home = flight.timeouts > 0 && flight.timeouts % 3 == 0;
                 (
-                    if asks_home { context.cells.layout().home(&session.key) } else { session.at },
+                    if asks_home {
+                        context.cells.layout().home(&session.key)
+                    } else {
+                        context.cells.or_home(session.at, &session.key)
+                    },
                     session.work(),
                 )
             }

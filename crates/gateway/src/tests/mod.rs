@@ -15,7 +15,7 @@ use crate::{Config, DevTokens, Gateway};
 /// Three cells on three nodes. Each node leads the cell with its own number.
 fn layout(opened: bool) -> Arc<Layout> {
     let cells = (0..3).map(|cell| (0..3).map(|seat| NodeId((cell + seat) % 3)).collect()).collect();
-    Arc::new(Layout { nodes: (0..3).map(NodeId).collect(), cells, opened })
+    Arc::new(Layout::founded((0..3).map(NodeId).collect(), cells, opened))
 }
 
 fn gateway(config: Config) -> Gateway {

@@ -25,6 +25,7 @@ pub enum Mail {
     News(LeaderNews),
     Layout(Arc<Layout>),
     CutOff(bool),
+    Leaving(bool),
 }
 
 pub struct Mailbox {
@@ -71,6 +72,10 @@ impl Mailbox {
 
     pub fn push_cut_off(&self, is_cut_off: bool) {
         self.push(Mail::CutOff(is_cut_off), None);
+    }
+
+    pub fn push_leaving(&self, is_leaving: bool) {
+        self.push(Mail::Leaving(is_leaving), None);
     }
 
     /// Mail without `bytes` is never dropped.

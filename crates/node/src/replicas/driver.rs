@@ -1,6 +1,7 @@
 //! A replica's thread: take a batch of inputs, poll, send what comes out, and again.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -51,7 +52,7 @@ impl Driver {
         )?;
         let (disk, recovered) =
             shared.store.recover(cell, move |reply| inbox.push_certain(Input::Disk(reply)))?;
-        let config = shared.config.cell(self.layout.cells.iter().filter(|nodes| nodes.contains(&id)).count());
+        let config = shared.config.cell(self.layout.cells_on(id).count());
         let (seed, layout) = (rand::random(), self.layout.clone());
         let replica = Replica::new(clock::now(), id, cell, seed, config, layout, Arc::new(guard), recovered);
         match replica.and_then(|replica| self.drive(replica, &disk)) {
@@ -114,6 +115,9 @@ impl Driver {
                 tally.post(&self.shared.router.board, replica.counters().iter());
                 tally.post_latencies(&self.shared.router.board.commit_latencies, replica.commit_latencies());
                 replica.set_cache_bytes(self.cache_bytes());
+                if self.shared.router.board.stopping.load(Relaxed) {
+                    replica.set_stopping();
+                }
                 let status = replica.status();
                 if status.role == Role::Dismissed {
                     return Ok(());

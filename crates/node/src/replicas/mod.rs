@@ -8,6 +8,7 @@ mod questions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -71,11 +72,18 @@ pub fn supervise(shared: Shared, control: &Control) -> anyhow::Result<()> {
         supervisor.start(cell)?;
     }
     supervisor.start_wished()?;
+    let mut was_leaving = false;
     loop {
         thread::sleep(runaway::TICK);
         if control.map().version != map.version {
             map = control.map();
             supervisor.set_layout(Arc::new(map.layout()));
+        }
+        let Router { id, board, gateways, .. } = &*supervisor.shared.router;
+        let is_leaving =
+            board.stopping.load(Relaxed) || map.member(*id).is_some_and(|member| member.draining);
+        if std::mem::replace(&mut was_leaving, is_leaving) != is_leaving {
+            gateways.iter().for_each(|mailbox| mailbox.push_leaving(is_leaving));
         }
         supervisor.replace_runaways()?;
         supervisor.forget_finished();
@@ -124,9 +132,9 @@ impl Supervisor {
         let now = clock::time();
         self.not_before.retain(|_, time| *time > now);
         let summoned = std::mem::take(&mut *self.shared.router.summoned.lock());
-        for cell in self.layout.cell_ids() {
-            let wished =
-                self.layout.replicas(cell).contains(&self.shared.router.id) || summoned.contains(&cell);
+        let layout = self.layout.clone();
+        for cell in layout.cell_ids() {
+            let wished = layout.replicas(cell).contains(&self.shared.router.id) || summoned.contains(&cell);
             if wished && !self.running.contains_key(&cell) && !self.not_before.contains_key(&cell) {
                 self.start(cell)?;
             }

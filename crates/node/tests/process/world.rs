@@ -101,7 +101,7 @@ impl World {
             admin_listen: SocketAddr::from((ip, 22_002 + 10 * n)),
             peer_listen: SocketAddr::from((ip, 22_003 + 10 * n)),
             insecure: true,
-            cells_per_node: 1,
+            cells_per_node: Some(1),
             gateways: Some(1),
             ..NodeConfig::default()
         };

@@ -91,7 +91,9 @@ impl Stage {
     /// Waits until the planner has given all the node's seats to others.
     pub fn await_new_layout(&mut self, without: NodeId) {
         let holds_nothing = |seats: &Vec<NodeId>| !seats.contains(&without);
-        self.until("a new layout", |world| world.cluster.layout().cells.iter().all(holds_nothing));
+        self.until("a new layout", |world| {
+            world.cluster.layout().cells.values().map(|wish| &wish.seats).all(holds_nothing)
+        });
     }
 
     pub fn await_answer(&mut self, mark: Mark) -> Answer {

@@ -7,7 +7,7 @@ use crate::error::{Result, Trouble};
 
 /// The engine's limit, less what we add.
 pub(super) const MAX_KEY_BYTES: usize = u16::MAX as usize - PREFIX_BYTES - 1;
-const PREFIX_BYTES: usize = 9;
+const PREFIX_BYTES: usize = 11;
 /// Ends the key of an object's bulk, which so lies near its head. No name has this byte, since UTF-8 does not.
 const BULK: u8 = 0xff;
 
@@ -15,7 +15,7 @@ const BULK: u8 = 0xff;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Generation(pub(super) u64);
 
-/// A key is one of these, then a number, and for an object its name.
+/// A key is one of these, then a number, and for an object its slot and its name.
 #[derive(Clone, Copy)]
 pub(super) enum Section {
     /// Written by the first batch, and never again.
@@ -30,7 +30,7 @@ pub(super) enum Section {
     Erasing = 5,
     /// By generation: no cell uses it, because it is still being staged or has been replaced.
     Loose = 6,
-    /// By generation, then name.
+    /// By generation, then slot, then name.
     Object = 7,
 }
 
@@ -46,11 +46,19 @@ impl Section {
 
 impl Generation {
     pub(super) fn head(self, key: &Key) -> Vec<u8> {
-        [&Section::Object.prefix()[..], &self.0.to_be_bytes(), key.as_str().as_bytes()].concat()
+        [&self.slot(key.slot().0)[..], key.as_str().as_bytes()].concat()
     }
 
     pub(super) fn bulk(self, key: &Key) -> Vec<u8> {
-        [&Section::Object.prefix()[..], &self.0.to_be_bytes(), key.as_str().as_bytes(), &[BULK]].concat()
+        [&self.slot(key.slot().0)[..], key.as_str().as_bytes(), &[BULK]].concat()
+    }
+
+    /// Where the slot's objects begin.
+    pub(super) fn slot(self, slot: u32) -> [u8; PREFIX_BYTES] {
+        let mut prefix = [Section::Object as u8; PREFIX_BYTES];
+        prefix[1..9].copy_from_slice(&self.0.to_be_bytes());
+        prefix[9..].copy_from_slice(&(slot as u16).to_be_bytes());
+        prefix
     }
 
     pub(super) fn start(self) -> Vec<u8> {
@@ -92,7 +100,7 @@ mod tests {
             let (generation, a, b) = (Generation(generation.into()), Key::from(&*a), Key::from(&*b));
             prop_assert_eq!(number::<u64>(&generation.start()).unwrap(), generation.0);
             prop_assert_eq!(&name(&generation.head(&a)).unwrap(), &a);
-            prop_assert_eq!(generation.head(&a).cmp(&generation.head(&b)), a.cmp(&b));
+            prop_assert_eq!(generation.head(&a).cmp(&generation.head(&b)), (a.slot(), &a).cmp(&(b.slot(), &b)));
             prop_assert!((generation.start()..generation.end()).contains(&generation.head(&a)));
         }
 

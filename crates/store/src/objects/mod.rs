@@ -9,7 +9,7 @@ pub(crate) mod shelf;
 pub(crate) mod tree;
 
 use std::collections::{HashMap, VecDeque};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -102,6 +102,28 @@ impl Objects {
         })
     }
 
+    /// See [`DiskRequest::List`](unzoned_cell::disk::DiskRequest::List).
+    pub(crate) fn list(
+        &self,
+        cell: CellId,
+        slots: Range<u32>,
+        enough: usize,
+    ) -> Result<(Range<u32>, Vec<Key>)> {
+        let (end, names) = self.read(cell, |generation, view| {
+            let mut names: Vec<Key> = Vec::new();
+            for key in view.keys(generation.slot(slots.start).to_vec()..generation.slot(slots.end).to_vec()) {
+                let Some(key) = Some(key?).filter(|key| !keys::is_bulk(key)) else { continue };
+                let name = keys::name(&key)?;
+                if names.len() >= enough && names.last().is_some_and(|last| last.slot() != name.slot()) {
+                    return Ok((Some(name.slot().0), names));
+                }
+                names.push(name);
+            }
+            Ok((None, names))
+        })?;
+        Ok((slots.start..end.unwrap_or(slots.end), names))
+    }
+
     /// A view may show half of a batch, such as a new head with its old bulk. That is damage only if a view
     /// that has waited for the batch shows it too.
     fn read<T: Default>(&self, cell: CellId, read: impl Fn(Generation, &View<'_>) -> Result<T>) -> Result<T> {
@@ -123,7 +145,7 @@ impl Objects {
 
         // In key order, neighbours' heads come from the same block.
         let mut changed: Vec<_> = job.keys().collect();
-        changed.sort_unstable();
+        changed.sort_unstable_by_key(|&key| (key.slot(), key));
         // A view holds on to memtables, so none is kept for long.
         for keys in changed.chunks(KEYS_PER_VIEW) {
             let view = self.tree.view();
@@ -248,7 +270,23 @@ mod tests {
         while objects.sweep().unwrap() {}
         assert_eq!(objects.half_erased().unwrap(), [erased]);
         assert_eq!(objects.tree.view().range(Section::Loose.key(0u64)..).count(), 2);
-        assert_eq!(objects.scan(replaced, None, usize::MAX).unwrap(), many[..2]);
+        let mut left = objects.scan(replaced, None, usize::MAX).unwrap();
+        left.sort_by(|a, b| a.0.cmp(&b.0));
+        assert_eq!(left, many[..2]);
+    }
+
+    #[test]
+    fn a_listing_names_all_objects_of_the_slots_that_it_gets_through() {
+        let dir = tempfile::tempdir().unwrap();
+        let options = Options::new(dir.path(), Identity { cluster: "c".into(), node: "n".into() });
+        let objects =
+            Objects::open(dir.path(), &options, Start::New(Pairing::default()), Arc::default()).unwrap();
+        let keys = ["a/~1.1", "a/~2.1", "b/~2.2", "a/~5.1", "a/~3fff.1"].map(Key::from);
+        let bulky = keys.iter().map(|key| (key.clone(), Some(vec![7; 600].into())));
+        objects.checkpoint(CellId(1), &CheckpointJob::for_tests(1, 1, bulky.collect())).unwrap();
+        assert_eq!(objects.list(CellId(1), 2..9, 1).unwrap(), (2..5, keys[1..3].to_vec()));
+        assert_eq!(objects.list(CellId(1), 3..0x4000, 9).unwrap(), (3..0x4000, keys[3..].to_vec()));
+        assert_eq!(objects.list(CellId(2), 0..9, 9).unwrap(), (0..9, Vec::new()));
     }
 
     #[test]

@@ -7,6 +7,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tokio::runtime::{Builder, Runtime};
+use unzoned_control::ClusterMap;
 use unzoned_control::local::{Addresses, SecretsFolder};
 use unzoned_node::{AdminAccess, AdminClient, AdminError, NodeStatus};
 
@@ -63,6 +64,10 @@ impl Admin {
             }
             Err(failure)
         })
+    }
+
+    pub fn map(&self, address: &str) -> Result<ClusterMap, AdminError> {
+        self.runtime.block_on(self.client.fetch(address, "map", TIMEOUT))
     }
 
     /// For each address, its node's `/status`.

@@ -5,6 +5,7 @@ mod call;
 mod certs;
 mod cluster;
 mod dev;
+mod drain;
 mod folder;
 mod inspect;
 mod login;
@@ -44,6 +45,8 @@ enum Command {
     Cluster(cluster::Command),
     /// Show how a cluster's nodes and cells are doing
     Status(status::Status),
+    /// Take nodes out of a cluster for good. Returns when they hold nothing
+    Drain(drain::Drain),
     /// Record what players send, as one trace from all nodes
     Record(record::Record),
     /// Show what the console shows: load, latency, migrations, and the objects and tasks that stand out
@@ -69,6 +72,7 @@ pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
         Command::Node(node) => unzoned_node::run(node.0, logic),
         Command::Cluster(command) => command.run(),
         Command::Status(status) => status.run(),
+        Command::Drain(drain) => drain.run(),
         Command::Record(record) => record.run(),
         Command::Top(top) => top.run(),
         Command::Inspect(inspect) => inspect.run(),

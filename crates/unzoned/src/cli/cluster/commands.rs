@@ -97,15 +97,45 @@ pub(super) fn assign_ports(file: &mut ClusterFile, ports: &mut Ports) -> anyhow:
     set_flag(&mut etcd.command, "--initial-advertise-peer-urls", &peer);
     set_flag(&mut etcd.command, "--initial-cluster", format!("default={peer}"));
     etcd.url = client;
-    for node in &mut file.nodes {
-        let [play, admin, peer] = [ports.any()?, ports.any()?, ports.any()?];
-        for (name, address) in NODE_PORTS.into_iter().zip([play, admin, peer]) {
-            set_flag(&mut node.command, name, address);
-        }
-        set_flag(&mut node.command, "--etcd", &etcd.url);
-        let scheme = if node.url.starts_with("wss:") { "wss" } else { "ws" };
-        (node.url, node.admin) = (format!("{scheme}://{play}/play"), format!("http://{admin}"));
+    file.nodes.iter_mut().try_for_each(|node| connect(node, &etcd.url, ports))
+}
+
+fn connect(node: &mut NodeEntry, etcd: &str, ports: &mut Ports) -> anyhow::Result<()> {
+    let [play, admin, peer] = [ports.any()?, ports.any()?, ports.any()?];
+    for (name, address) in NODE_PORTS.into_iter().zip([play, admin, peer]) {
+        set_flag(&mut node.command, name, address);
     }
+    set_flag(&mut node.command, "--etcd", etcd);
+    let scheme = if node.url.starts_with("wss:") { "wss" } else { "ws" };
+    (node.url, node.admin) = (format!("{scheme}://{play}/play"), format!("http://{admin}"));
+    Ok(())
+}
+
+/// Adds a node like the first, under a name that the cluster has not had.
+pub(super) fn add_node(
+    file: &mut ClusterFile,
+    dir: &Path,
+    share: Option<u16>,
+    ports: &mut Ports,
+) -> anyhow::Result<()> {
+    let mut node = file.nodes.first().context("cluster.json has no nodes")?.clone();
+    let is_used = |name: &str| {
+        file.nodes.iter().any(|node| node.name == name)
+            || dir.join(name).exists()
+            || dir.join(name).with_extension("log").exists()
+    };
+    let number =
+        (1..=u16::MAX).find(|number| !is_used(&format!("n{number}"))).context("all names are used")?;
+    (node.name, node.pid) = (format!("n{number}"), 0);
+    set_flag(&mut node.command, "--name", &node.name);
+    set_flag(&mut node.command, "--nodes-per-machine", file.nodes.len() + 1);
+    share.into_iter().for_each(|share| set_flag(&mut node.command, "--cells-per-node", share));
+    if let Some(zone) = (number - 1).checked_rem(Shape::of(file).zones) {
+        set_flag(&mut node.command, "--zone", format!("z{}", zone + 1));
+    }
+    connect(&mut node, &file.etcd.as_ref().context("cluster.json has no etcd")?.url, ports)?;
+    file.nodes.push(node);
+    relocate(file, dir);
     Ok(())
 }
 

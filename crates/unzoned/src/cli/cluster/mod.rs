@@ -4,6 +4,7 @@
 
 mod commands;
 mod process;
+mod reshape;
 mod secure;
 mod up;
 
@@ -19,6 +20,12 @@ use process::Service;
 pub(super) enum Command {
     /// Start a new cluster, or whatever is not running of an old one. Returns when all nodes serve
     Up(up::Up),
+    /// Add nodes to a cluster that is serving. Returns when they serve too
+    Add(reshape::Add),
+    /// Take nodes out of a cluster for good. Returns when they hold nothing and have stopped
+    Drain(reshape::Drain),
+    /// Restart the nodes one by one on this program, while the cluster serves
+    Restart(reshape::Restart),
     /// Stop a cluster. Its world stays in its folder
     Down {
         /// The cluster's folder
@@ -31,16 +38,35 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Command::Up(up) => up.run(),
+            Command::Add(add) => add.run(),
+            Command::Drain(drain) => drain.run(),
+            Command::Restart(restart) => restart.run(),
             Command::Down { dir } => down(&dir),
         }
     }
 }
 
-fn down(dir: &Path) -> anyhow::Result<()> {
+fn open(dir: &Path) -> anyhow::Result<(Folder, ClusterFile)> {
     let no_cluster = format!("{} holds no cluster: give the --dir of `cluster up`", dir.display());
     ensure!(ClusterFile::path(dir).exists(), no_cluster);
     let folder = Folder::lock(dir)?;
-    let Some(mut file) = load(&folder)? else { bail!(no_cluster) };
+    let Some(file) = load(&folder)? else { bail!(no_cluster) };
+    Ok((folder, file))
+}
+
+/// The same, for a command that acts on the running cluster.
+fn open_in_place(dir: &Path) -> anyhow::Result<(Folder, ClusterFile)> {
+    let (folder, mut file) = open(dir)?;
+    ensure!(
+        !commands::relocate(&mut file, &folder.path),
+        "{} has been moved or copied, and names another cluster's nodes: run `cluster up` on it first",
+        folder.path.display()
+    );
+    Ok((folder, file))
+}
+
+fn down(dir: &Path) -> anyhow::Result<()> {
+    let (folder, mut file) = open(dir)?;
     // The file of a copied folder names the original's processes, which are not ours to stop.
     commands::relocate(&mut file, &folder.path);
     // etcd goes last, because it waits for its clients to hang up.

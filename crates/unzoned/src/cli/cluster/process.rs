@@ -17,8 +17,8 @@ use unzoned_control::local::ClusterFile;
 use super::commands;
 use crate::cli::ports;
 
-/// How long a process gets to obey each signal.
-const GRACE: Duration = Duration::from_secs(10);
+/// How long a process gets to obey each signal. A node hands over its work first.
+const GRACE: Duration = Duration::from_secs(25);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LOG_LINES_SHOWN: usize = 8;
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use clap::value_parser;
 use unzoned_control::Policy;
-use unzoned_control::local::{ClusterFile, SecretsFolder};
+use unzoned_control::local::{ClusterFile, NodeEntry, SecretsFolder};
 
 use super::commands::{self, Shape};
 use super::process::{Census, Service, Started};
@@ -66,13 +66,11 @@ impl Up {
         commands::set_programs(&mut file, &self.node_flags)?;
 
         let mut started = Vec::new();
-        if let Err(error) = self.launch(&mut file, &folder, &mut started) {
+        if let Err(error) = launch(&mut file, &folder, |_| true, self.timeout_s, &mut started) {
             undo(&folder, started, is_new);
             return Err(error);
         }
-        for node in &file.nodes {
-            println!("{:<4} {}  {}  pid {}", node.name, node.url, node.admin, node.pid);
-        }
+        file.nodes.iter().for_each(print);
         println!("The cluster is serving. Stop it with `cluster down --dir {}`", self.dir.display());
         Ok(())
     }
@@ -82,7 +80,7 @@ impl Up {
         let nodes = self.nodes.unwrap_or(usual.nodes as u16);
         // A busy leader takes a core, and keeps about two more busy with its followers, gateways and disks.
         let cores = std::thread::available_parallelism().map_or(1, usize::from) / usize::from(nodes);
-        let cells_per_node = cores.div_ceil(3).clamp(1, usual.cells_per_node) as u16;
+        let cells_per_node = cores.div_ceil(3).clamp(1, 4) as u16;
         Shape {
             nodes,
             replicas: self.replicas.unwrap_or(usual.replicas as u16),
@@ -117,44 +115,53 @@ impl Up {
         }
         Ok(file)
     }
+}
 
-    fn launch(
-        &self,
-        file: &mut ClusterFile,
-        folder: &Folder,
-        started: &mut Vec<Started>,
-    ) -> anyhow::Result<()> {
-        let admin = Admin::of_folder(&folder.path)?;
-        let give_up = Instant::now() + Duration::from_secs(self.timeout_s.into());
-        let mut saved = None;
-        loop {
-            // Every time round, since a process that seemed to be running may have been on its way out.
-            start_missing(file, started)?;
-            if saved.replace(file.clone()).as_ref() != Some(file) {
-                file.save(&folder.path)?;
-            }
-            let ready = admin.readiness(file.nodes.iter().map(|node| &node.admin));
-            started.iter_mut().try_for_each(Started::check)?;
-            let Some((late, _)) = file.nodes.iter().zip(ready).find(|(_, ready)| !ready) else {
-                return Ok(());
-            };
-            if Instant::now() >= give_up {
-                let ours = started.iter().find(|process| process.service.name == late.name);
-                let hint = ours.map_or("It was running already: is it paused?".into(), Started::last_words);
-                bail!("{} does not serve after {} s (see --timeout-s). {hint}", late.name, self.timeout_s);
-            }
-            std::thread::sleep(POLL_INTERVAL);
+pub(super) fn print(node: &NodeEntry) {
+    println!("{:<4} {}  {}  pid {}", node.name, node.url, node.admin, node.pid);
+}
+
+/// Starts those of the `chosen` processes that are not running, and waits until the nodes among them serve.
+pub(super) fn launch(
+    file: &mut ClusterFile,
+    folder: &Folder,
+    chosen: impl Fn(&str) -> bool,
+    timeout_s: u32,
+    started: &mut Vec<Started>,
+) -> anyhow::Result<()> {
+    let admin = Admin::of_folder(&folder.path)?;
+    let give_up = Instant::now() + Duration::from_secs(timeout_s.into());
+    let mut saved = None;
+    loop {
+        // Every time round, since a process that seemed to be running may have been on its way out.
+        start_missing(file, &chosen, started)?;
+        if saved.replace(file.clone()).as_ref() != Some(file) {
+            file.save(&folder.path)?;
         }
+        let nodes = || file.nodes.iter().filter(|node| chosen(&node.name));
+        let ready = admin.readiness(nodes().map(|node| &node.admin));
+        started.iter_mut().try_for_each(Started::check)?;
+        let Some((late, _)) = nodes().zip(ready).find(|(_, ready)| !ready) else { return Ok(()) };
+        if Instant::now() >= give_up {
+            let ours = started.iter().find(|process| process.service.name == late.name);
+            let hint = ours.map_or("It was running already: is it paused?".into(), Started::last_words);
+            bail!("{} does not serve after {timeout_s} s. {hint}", late.name);
+        }
+        std::thread::sleep(POLL_INTERVAL);
     }
 }
 
 /// Brings the pids in `file` up to date.
-fn start_missing(file: &mut ClusterFile, started: &mut Vec<Started>) -> anyhow::Result<()> {
+fn start_missing(
+    file: &mut ClusterFile,
+    chosen: impl Fn(&str) -> bool,
+    started: &mut Vec<Started>,
+) -> anyhow::Result<()> {
     let (services, census) = (Service::all(file), Census::take());
     let etcd_pid = file.etcd.iter_mut().map(|etcd| &mut etcd.pid);
     for (service, pid) in services.iter().zip(etcd_pid.chain(file.nodes.iter_mut().map(|node| &mut node.pid)))
     {
-        if started.iter().any(|process| process.service.name == service.name) {
+        if !chosen(&service.name) || started.iter().any(|process| process.service.name == service.name) {
             continue;
         }
         if let Some(running) = census.pid(service) {

@@ -1,0 +1,195 @@
+//! Hands slots to the cells that the layout names, and sends their idle objects after them. In a cell that is
+//! retiring, it sends every object home, and the alarms last.
+//!
+//! ```text
+//!   list some slots' objects ──> hand the slots over ──> send the idle ones home, at a bounded rate ──┐
+//!              ^──────────────────────────────────────────────────────────────────────────────────────┘
+//! ```
+//!
+//! Only the handover is logged. A new leader starts from the top, and what the last had yet to send drifts home.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use unzoned_api::Key;
+
+use super::{Context, Desk};
+use crate::books::{Alarm, Op, Tenure};
+use crate::disk::DiskRequest;
+use crate::{CellId, Event, Move, Stage, Time};
+
+/// To find a batch's keys, the leader looks through all that it has in memory. So it rests this long for each.
+const REST_PER_KEY: Duration = Duration::from_micros(2);
+/// An object that has been used this lately is better off where it is.
+const IN_USE_FOR: Duration = Duration::from_secs(10);
+/// How many objects are read from disk before their turn.
+const READ_AHEAD: usize = 64;
+/// What a move costs beyond the object's bytes.
+const MOVE_BYTES: f32 = 1024.0;
+const ALARMS_AT_A_TIME: usize = 1024;
+
+#[derive(Debug)]
+pub(super) struct Mover {
+    listing: Option<Listing>,
+    /// Starts at random, as the cache's does.
+    ticket: u64,
+    rests_until: Time,
+    /// Guests that should go home.
+    leaving: VecDeque<Key>,
+    /// How many bytes may be sent now.
+    allowance: f32,
+    allowed_at: Time,
+    /// Where in the books a retiring cell looks for more guests.
+    position: usize,
+}
+
+#[derive(Debug)]
+struct Listing {
+    to: CellId,
+    /// The overlay's count when the store was asked.
+    thaws: u64,
+    answer: Option<(Range<u32>, Vec<Key>)>,
+}
+
+impl Mover {
+    pub fn new(now: Time, ticket: u64) -> Mover {
+        let (listing, leaving) = Default::default();
+        Mover { listing, ticket, rests_until: now, leaving, allowance: 0.0, allowed_at: now, position: 0 }
+    }
+
+    pub fn handle_listed(&mut self, ticket: u64, slots: Range<u32>, keys: Vec<Key>) {
+        if let Some(listing) = self.listing.as_mut().filter(|_| ticket == self.ticket) {
+            listing.answer = Some((slots, keys));
+        }
+    }
+
+    /// Whether the object should stay in memory until its turn.
+    pub fn wants(&self, key: &Key) -> bool {
+        self.leaving.iter().take(READ_AHEAD).any(|next| next == key)
+    }
+
+    fn rest(&mut self, now: Time, keys: usize) {
+        self.rests_until = now + REST_PER_KEY * keys as u32;
+    }
+
+    pub fn sweep(&mut self, cx: &mut Context, desk: &mut Desk) {
+        let is_retiring = cx.layout.stage(desk.here()) >= Some(Stage::Retiring);
+        self.send_home(cx, desk, is_retiring);
+        if let Some(listing) = self.listing.take_if(|listing| listing.answer.is_some()) {
+            self.hand_over(cx, desk, listing);
+        } else if self.listing.is_none() && self.leaving.is_empty() && cx.now.time >= self.rests_until {
+            // Objects that are still here when the last slot goes could not be used, so the guests go before it.
+            let order = next_move(cx, desk);
+            let is_last = |order: &Move| order.slots.len() as u32 == desk.holdings.draft.books().slots();
+            if is_retiring && order.as_ref().is_none_or(is_last) {
+                self.find_guests(cx, desk);
+                self.rest(cx.now.time, desk.holdings.draft.books().keys_on_record());
+            }
+            if let Some(Move { mut slots, to, .. }) = order.filter(|_| self.leaving.is_empty()) {
+                slots.end -=
+                    u32::from(slots.len() > 1 && slots.len() as u32 == desk.holdings.draft.books().slots());
+                self.ticket = self.ticket.wrapping_add(1);
+                self.listing = Some(Listing { to, thaws: cx.overlay.thaws(), answer: None });
+                let enough = cx.config.handover_keys;
+                cx.output.disk.push(DiskRequest::List { ticket: self.ticket, slots, enough });
+            }
+        }
+        if is_retiring && desk.holdings.draft.books().slots() == 0 {
+            hand_over_alarms(cx, desk);
+        }
+    }
+
+    /// An object is in the store, or in the overlay, or else in the cache. One that a checkpoint has taken from the
+    /// overlay since the store was read would be missed.
+    fn hand_over(&mut self, cx: &mut Context, desk: &mut Desk, Listing { to, thaws, answer }: Listing) {
+        let Some((mut slots, mut keys)) = answer else { return };
+        if thaws != cx.overlay.thaws() || !desk.may_lend_to(cx.now.time, to) {
+            return;
+        }
+        let holdings = &mut desk.holdings;
+        // What is cached or watched is taken to be ours, even if it does not exist.
+        let in_memory = cx.overlay.keys().chain(holdings.cache.keys()).chain(holdings.subjects.all.keys());
+        let mut seen = holdings.draft.books().keys_on_record();
+        keys.extend(in_memory.inspect(|_| seen += 1).filter(|key| slots.contains(&key.slot().0)).cloned());
+        keys.sort_unstable_by(|a, b| (a.slot(), a).cmp(&(b.slot(), b)));
+        keys.dedup();
+        if let Some(last) = keys.get(cx.config.handover_keys) {
+            slots.end = last.slot().0 + 1;
+            keys.retain(|key| slots.contains(&key.slot().0));
+        }
+        cx.counters.add(Event::SlotsHandedOver, slots.len() as u64);
+        self.rest(cx.now.time, seen);
+        self.leaving.extend(keys.iter().cloned());
+        holdings.draft.record(Op::HandOver { slots, to, keys });
+        desk.seal_if_full();
+    }
+
+    /// Goes on through the books, and queues the guests whose homes would take them.
+    fn find_guests(&mut self, cx: &Context, desk: &Desk) {
+        let books = desk.holdings.draft.books();
+        for _ in 0..books.keys_on_record() {
+            self.position = (self.position + 1) % books.keys_on_record();
+            let key = books.key_on_record(self.position).expect("the position is in range");
+            self.leaving.extend(home_for(cx.now.time, desk, key).map(|_| key.clone()));
+            if self.leaving.len() >= cx.config.handover_keys {
+                return;
+            }
+        }
+    }
+
+    fn send_home(&mut self, cx: &mut Context, desk: &mut Desk, is_retiring: bool) {
+        let (now, rate) = (cx.now.time, cx.config.move_bytes_per_s as f32);
+        let elapsed = now - std::mem::replace(&mut self.allowed_at, now);
+        self.allowance = self.allowance.min(0.0) + rate * elapsed.as_secs_f32().min(0.05);
+        let mut position = 0;
+        while let Some(key) = self.leaving.get(position).filter(|_| position < READ_AHEAD) {
+            let last_used = desk.holdings.cache.get(key).and_then(|entry| entry.heat.last_used);
+            let stays = !is_retiring && last_used.is_some_and(|at| now - at < IN_USE_FOR);
+            let Some(home) = home_for(now, desk, key).filter(|_| !stays) else {
+                self.leaving.remove(position);
+                continue;
+            };
+            desk.holdings.cache.load(cx, key);
+            match desk.holdings.size(key) {
+                Some(bytes) if self.allowance > 0.0 && !desk.post.is_congested(now, home) => {
+                    self.allowance -= MOVE_BYTES + bytes as f32;
+                    cx.counters.count(Event::ObjectsResettled);
+                    desk.gifts.extend(self.leaving.remove(position).map(|key| (key, home)));
+                }
+                _ => position += 1,
+            }
+        }
+    }
+}
+
+/// The home of one of our guests, if it may go there now.
+fn home_for(now: Time, desk: &Desk, key: &Key) -> Option<CellId> {
+    let (draft, home) = (&desk.holdings.draft, desk.holdings.draft.home(key));
+    let is_ours = matches!(desk.holdings.tenure(key), Tenure::Owned);
+    (is_ours && home != desk.here() && draft.may_settle(home) && !desk.post.is_quiet(now, home))
+        .then_some(home)
+}
+
+/// The first slots that the cell should hand over, and still has.
+fn next_move(cx: &Context, desk: &Desk) -> Option<Move> {
+    let draft = &desk.holdings.draft;
+    let is_due =
+        |order: &&Move| order.from == draft.here() && order.to != order.from && draft.may_settle(order.to);
+    let order = cx.layout.moves.iter().find(is_due).filter(|_| draft.books().begun())?;
+    let run = draft.books().homes().within(order.slots.clone()).find(|run| run.holder == draft.here())?;
+    Some(Move { slots: run.slots, ..*order })
+}
+
+fn hand_over_alarms(cx: &mut Context, desk: &mut Desk) {
+    let (draft, mut heirs) = (&mut desk.holdings.draft, BTreeMap::<CellId, Vec<Alarm>>::new());
+    for alarm in draft.books().alarms().iter().take(ALARMS_AT_A_TIME) {
+        heirs.entry(draft.home(&alarm.key)).or_default().push(alarm.clone());
+    }
+    for (to, alarms) in heirs {
+        if draft.may_settle(to) && !desk.post.is_quiet(cx.now.time, to) {
+            cx.counters.add(Event::AlarmsHandedOver, alarms.len() as u64);
+            draft.record(Op::HandOverAlarms { to, alarms });
+        }
+    }
+}

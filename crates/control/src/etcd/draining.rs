@@ -1,0 +1,35 @@
+//! Carries out operators' orders to drain nodes, which any node takes.
+
+use std::convert::Infallible;
+
+use tokio::sync::mpsc;
+
+use super::client::{Guard, Hiccup};
+use super::{Etcd, presence};
+use crate::control::Order;
+use crate::{ClusterMap, DrainError};
+
+pub(super) async fn run(etcd: &Etcd, orders: &mut mpsc::Receiver<Order>) -> Result<Infallible, Hiccup> {
+    while let Some(Order { names, draining, answer }) = orders.recv().await {
+        // Its sender has been told that etcd did not answer.
+        if !answer.is_closed() {
+            let _ = answer.send(carry_out(etcd, &names, draining).await?);
+        }
+    }
+    Err(Hiccup("the node is stopping".into()))
+}
+
+async fn carry_out(etcd: &Etcd, names: &[String], draining: bool) -> Result<Result<(), DrainError>, Hiccup> {
+    loop {
+        let (Some(stored), _) = etcd.client.get::<ClusterMap>(&etcd.map_key).await? else {
+            return Err(Hiccup("the map in etcd was removed".into()));
+        };
+        let (health, _) = presence::health(etcd, &stored.value).await?;
+        let mut map = stored.value.clone();
+        let result = map.set_draining(names, draining, &health);
+        let unchanged = Guard::LastChanged(&etcd.map_key, stored.changed);
+        if map == stored.value || etcd.client.put_if(&[unchanged], &etcd.map_key, &map, None).await? {
+            return Ok(result);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Moves replicas and leaders that are well where they are, so that each node has its share and no more.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use unzoned_cell::{CellId, NodeId, Stage, Wish};
+
+use super::Survey;
+use crate::placement::{Burdens, zone_mates};
+use crate::{ClusterMap, Member};
+
+/// Moves replicas off draining nodes, and then from the fullest nodes to the emptiest. A node takes one at a time.
+pub(super) fn move_replicas(survey: &Survey, next: &mut ClusterMap) {
+    let map = survey.map;
+    let votes = |cell, id| survey.led.get(cell).is_some_and(|led| led.voters.contains(id));
+    let seats = map.cells.iter().flat_map(|(cell, wish)| wish.seats.iter().map(move |id| (cell, id)));
+    let mut taking: BTreeSet<NodeId> =
+        seats.filter(|&(cell, id)| !votes(cell, id)).map(|(_, &id)| id).collect();
+    let (takers, surplus) = (survey.takers(), survey.surplus());
+    // While cells come and go, it is too early to say who has too much.
+    let is_steady =
+        map.cells.values().all(|wish| wish.stage == Stage::Open) && map.cells.len() == map.wanted_cells();
+    let mut burdens = Burdens::of(map);
+    for (cell, wish) in &map.cells {
+        if wish.stage != Stage::Open || surplus.contains(cell) || !survey.is_whole(*cell) {
+            continue;
+        }
+        let seated: Vec<&Member> = wish.seats.iter().filter_map(|&id| map.member(id)).collect();
+        let draining = seated.iter().position(|member| member.draining);
+        // A leader stays where it is, unless it must go.
+        let fullest =
+            (1..seated.len()).max_by_key(|&seat| burdens.fullness(seated[seat], 0)).filter(|_| is_steady);
+        let Some(seat) = draining.or(fullest) else { continue };
+        let mut staying = seated.clone();
+        let leaving = staying.remove(seat);
+        let is_better = |taker: &&Member| {
+            leaving.draining
+                || taker.share() > 0
+                    && burdens.fullness(taker, 1) < burdens.fullness(leaving, 0)
+                    && burdens.held(taker.id) < taker.share() * map.replicas
+                    && zone_mates(&staying, taker) <= zone_mates(&staying, leaving)
+        };
+        let others: Vec<&Member> =
+            takers.iter().copied().filter(|it| it.id != leaving.id).filter(is_better).collect();
+        let Some(newcomer) = burdens.newcomer(&staying, &others) else { continue };
+        if taking.insert(newcomer.id) {
+            super::reseat(next, survey, *cell, seat, newcomer.id);
+            burdens.shift(leaving.id, newcomer.id);
+        }
+    }
+}
+
+/// Has a follower lead one cell, if that evens out the leaders' work. A hot cell counts as several, and stays
+/// where it is, so its node is left with fewer others. Returns whether it did.
+pub(super) fn move_leader(survey: &Survey, next: &mut ClusterMap) -> bool {
+    let map = survey.map;
+    let extra = |cell| survey.led.get(cell).and_then(|led| led.estate.as_ref()).map_or(0, |it| it.extra_work);
+    let is_steady = |(cell, wish): (&CellId, &Wish)| wish.stage == Stage::Open && survey.is_whole(*cell);
+    if next != map || map.cells.len() != map.wanted_cells() || !map.cells.iter().all(is_steady) {
+        return false;
+    }
+    let mut work: BTreeMap<NodeId, usize> = BTreeMap::new();
+    for (cell, wish) in &map.cells {
+        wish.seats
+            .first()
+            .into_iter()
+            .for_each(|&id| *work.entry(id).or_default() += 1 + usize::from(extra(cell)));
+    }
+    let load = |id: NodeId, more: usize| {
+        let share = map.member(id).map_or(0, Member::share);
+        (1000 * (work.get(&id).unwrap_or(&0) + more)).checked_div(share).unwrap_or(usize::MAX)
+    };
+    let options = map.cells.iter().filter(|(cell, _)| extra(cell) == 0).flat_map(|(&cell, wish)| {
+        (1..wish.seats.len()).map(move |seat| (load(wish.seats[0], 0), load(wish.seats[seat], 1), cell, seat))
+    });
+    // A spare keeps what it has inherited, until a node is short of its share.
+    let best = options
+        .filter(|&(from, to, ..)| to < from && (from < usize::MAX || to <= 1000))
+        .max_by_key(|&(from, to, ..)| (from, from - to));
+    let Some((.., cell, seat)) = best else { return false };
+    next.cells.entry(cell).and_modify(|wish| wish.seats.swap(0, seat));
+    true
+}

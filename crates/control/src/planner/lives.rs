@@ -1,0 +1,90 @@
+//! Cells are born and retired until there are as many as the nodes' shares add up to. See [`Stage`].
+
+use std::collections::BTreeSet;
+
+use unzoned_cell::{CellId, NodeId, Stage, Wish};
+
+use super::Survey;
+use crate::placement::Burdens;
+use crate::{ClusterMap, Member};
+
+/// So many names of drained nodes are remembered.
+const DEPARTED: usize = 1000;
+
+/// Moves each cell on to the stage that it has reached.
+pub(super) fn advance(survey: &Survey, next: &mut ClusterMap) {
+    let holders: BTreeSet<CellId> = next.homes.runs().map(|run| run.holder).collect();
+    let moving = survey.moving();
+    next.cells.retain(|cell, Wish { stage, .. }| {
+        let estate = survey.led.get(cell).and_then(|led| led.estate.as_ref());
+        let has_no_slots = !holders.contains(cell) && !moving.contains(cell);
+        match *stage {
+            Stage::Founding if survey.is_whole(*cell) => *stage = Stage::Filling,
+            Stage::Filling if holders.contains(cell) => *stage = Stage::Open,
+            Stage::Retiring if has_no_slots && estate.is_some_and(|it| it.is_empty) => {
+                *stage = Stage::Closing
+            }
+            Stage::Closing => return !estate.is_some_and(|it| it.is_closed),
+            _ => {}
+        }
+        true
+    });
+}
+
+/// Takes out of the map the draining nodes that no cell needs.
+pub(super) fn release(survey: &Survey, next: &mut ClusterMap) {
+    if !next.nodes.iter().any(|member| member.draining) {
+        return;
+    }
+    let mut needed = BTreeSet::<NodeId>::new();
+    for (cell, Wish { seats, .. }) in &next.cells {
+        // A cell that has not caught up with the map may still have a seat anywhere.
+        let Some(led) = survey.led.get(cell).filter(|led| seats.iter().all(|id| led.voters.contains(id)))
+        else {
+            return;
+        };
+        needed.extend(&led.voters);
+    }
+    let released = next.nodes.extract_if(.., |member| member.draining && !needed.contains(&member.id));
+    next.departed.extend(released.map(|member| member.profile.name));
+    next.departed.drain(..next.departed.len().saturating_sub(DEPARTED));
+}
+
+/// Gives new cells to the nodes that lead fewer than their share. The world at most doubles at a time.
+pub(super) fn bear(survey: &Survey, next: &mut ClusterMap) {
+    let count = |stages: &[Stage]| next.cells.values().filter(|wish| stages.contains(&wish.stage)).count();
+    let (open, young) = (count(&[Stage::Open]), count(&[Stage::Founding, Stage::Filling]));
+    let takers: Vec<&Member> = survey.takers().into_iter().filter(|member| member.share() > 0).collect();
+    let births = next.wanted_cells().min(2 * open).saturating_sub(open + young);
+    if births == 0 || takers.len() < next.replicas {
+        return;
+    }
+    let mut burdens = Burdens::of(next);
+    for _ in 0..births {
+        let wanting = takers.iter().filter(|member| burdens.led(member.id) < member.share());
+        let Some(&leader) = wanting.min_by_key(|member| 1000 * burdens.led(member.id) / member.share())
+        else {
+            return;
+        };
+        let mut seated = vec![leader];
+        while seated.len() < next.replicas {
+            seated.extend(burdens.newcomer(&seated, &takers));
+        }
+        let seats: Vec<NodeId> = seated.iter().map(|member| member.id).collect();
+        burdens.add(&seats);
+        next.cells.insert(CellId(next.births), Wish { seats, stage: Stage::Founding });
+        next.births = next.births.saturating_add(1);
+    }
+}
+
+/// Retires the cells that are too many, a quarter of the world at a time.
+pub(super) fn retire(survey: &Survey, next: &mut ClusterMap) {
+    let retiring = next.cells.values().filter(|wish| wish.stage == Stage::Retiring).count();
+    let room = next.cells.len().div_ceil(4).saturating_sub(retiring);
+    let is_taking = |cell: &CellId| survey.map.moves.iter().any(|order| order.to == *cell);
+    for cell in survey.surplus().into_iter().filter(|cell| !is_taking(cell)).take(room) {
+        if let Some(wish) = next.cells.get_mut(&cell).filter(|wish| wish.stage != Stage::Founding) {
+            wish.stage = Stage::Retiring;
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Decides every change to the map: founding the world, replacing lost replicas, and growing and shrinking.
+//!
+//! ```text
+//! registering ──enough nodes──> founded ──every cell whole──> opened
+//! ```
+//!
+//! From then on, a lost node's replicas come first. While no node is missing, cells are born and retired
+//! ([`lives`]), [`slots`] follow, and replicas and leaders are evened out ([`balance`]).
+//!
+//! It has no I/O, clock or randomness, and remembers nothing that matters: a new planner can take over
+//! at any moment, and is only slower to conclude that a node is lost.
+
+mod balance;
+mod lives;
+mod slots;
+mod survey;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use unzoned_cell::{CellId, Layout, NodeId, Stage, Time};
+
+use self::survey::Survey;
+use crate::map::MAX_CELLS;
+use crate::placement::{self, Burdens};
+use crate::{ClusterMap, Health, LedCell, Member};
+
+/// A planner that was not called for this long was paused or cut off, and cannot say who else was.
+const LONGEST_BLINK: Duration = Duration::from_secs(5);
+
+/// What the planner aims for. The first two matter only until the world is founded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Policy {
+    /// The world is founded once this many nodes are alive.
+    pub nodes: usize,
+    /// Replicas of each cell, if there are that many nodes.
+    pub replicas: usize,
+    /// How long a node may stay away before its replicas are rebuilt elsewhere.
+    pub replace_after: Duration,
+    /// The most replicas that are rebuilt at once.
+    pub max_rebuilds: usize,
+    /// Nodes often come and go in groups, so the world is reshaped only this long after the last. It is also the
+    /// pause between two moves of a leader.
+    pub reshape_after: Duration,
+}
+
+impl Default for Policy {
+    fn default() -> Policy {
+        let replace_after = Duration::from_secs(60);
+        Policy {
+            nodes: 3,
+            replicas: 3,
+            replace_after,
+            max_rebuilds: 4,
+            reshape_after: Duration::from_secs(5),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct Planner {
+    policy: Policy,
+    away_since: BTreeMap<NodeId, Time>,
+    last_called: Time,
+    /// The live nodes' shares, and since when they have been these.
+    shares: (Vec<(NodeId, usize)>, Time),
+    leader_moved_at: Time,
+}
+
+impl Planner {
+    pub fn new(policy: Policy) -> Planner {
+        Planner {
+            policy,
+            away_since: BTreeMap::new(),
+            last_called: Time(0),
+            shares: Default::default(),
+            leader_moved_at: Time(0),
+        }
+    }
+
+    /// The next version of the map, if it should change. Store it only if `map` is still the latest.
+    ///
+    /// Call this when either input changes and at least once a second, but only with fresh `health`.
+    pub fn plan(&mut self, now: Time, map: &ClusterMap, health: &Health) -> Option<ClusterMap> {
+        self.take_attendance(now, map, health);
+        let (survey, mut next) = (Survey::new(map, health), map.clone());
+        if !map.is_founded() {
+            self.found(&survey, &mut next);
+        } else if !map.opened {
+            // Until a world opens, its cells may be founded on empty disks. So it opens only when none needs that.
+            next.opened = map.cells.keys().all(|&cell| survey.is_whole(cell));
+        } else {
+            self.tend(now, &survey, &mut next);
+        }
+        (next != *map).then(|| ClusterMap { version: map.version.saturating_add(1), ..next })
+    }
+
+    /// Takes the first kind of step that is due, so that each kind sees the map as it is.
+    fn tend(&mut self, now: Time, survey: &Survey, next: &mut ClusterMap) {
+        self.replace(now, survey, next);
+        let mut steps: Vec<fn(&Survey, &mut ClusterMap)> = vec![slots::learn, lives::advance, lives::release];
+        let may_reshape = survey.is_calm() && now - self.shares.1 >= self.policy.reshape_after;
+        if may_reshape {
+            steps.extend([lives::bear, lives::retire, slots::plan, balance::move_replicas]);
+        }
+        for step in steps {
+            if next == survey.map {
+                step(survey, next);
+            }
+        }
+        let is_rested = now - self.leader_moved_at >= self.policy.reshape_after;
+        if may_reshape && is_rested && balance::move_leader(survey, next) {
+            self.leader_moved_at = now;
+        }
+    }
+
+    fn take_attendance(&mut self, now: Time, map: &ClusterMap, health: &Health) {
+        let away: BTreeSet<NodeId> = map
+            .cells
+            .values()
+            .flat_map(|wish| &wish.seats)
+            .copied()
+            .filter(|id| !health.contains_key(id))
+            .collect();
+        // When most nodes seem gone the fault is more likely in what we see, and they will all be back.
+        if now - self.last_called > LONGEST_BLINK || away.len() >= health.len() {
+            self.away_since.clear();
+        }
+        self.last_called = now;
+        let live = map.nodes.iter().filter(|member| health.contains_key(&member.id));
+        let shares = live.map(|member| (member.id, member.share())).collect();
+        if self.shares.0 != shares {
+            self.shares = (shares, now);
+        }
+        self.away_since.retain(|id, _| away.contains(id));
+        if away.len() < health.len() {
+            for id in away {
+                self.away_since.entry(id).or_insert(now);
+            }
+        }
+    }
+
+    /// Every founder gets as many cells as the smallest has a share for. The larger ones' are born later.
+    fn found(&self, survey: &Survey, next: &mut ClusterMap) {
+        let founders: Vec<&Member> =
+            survey.takers().into_iter().filter(|member| member.share() > 0).collect();
+        let share = founders.iter().map(|member| member.share()).min();
+        let Some(share) = share.filter(|_| founders.len() >= self.policy.nodes) else { return };
+        next.replicas = self.policy.replicas.clamp(1, founders.len());
+        let seats = placement::found(&founders, next.replicas, share.min(MAX_CELLS / founders.len()).max(1));
+        let Layout { cells, founders, births, homes, .. } = Layout::founded(Vec::new(), seats, false);
+        (next.cells, next.founders, next.births, next.homes) = (cells, founders, births, homes);
+    }
+
+    /// Gives one replica of a lost node to another node.
+    fn replace(&self, now: Time, survey: &Survey, next: &mut ClusterMap) {
+        let Survey { map, health, .. } = *survey;
+        let is_lost =
+            |id| self.away_since.get(id).is_some_and(|&since| now - since >= self.policy.replace_after);
+        // It has nothing yet, and may never have a leader.
+        next.cells
+            .retain(|cell, wish| wish.stage != Stage::Founding || !survey.seats(*cell).iter().any(is_lost));
+        let (rebuilding, settled): (Vec<&LedCell>, Vec<&LedCell>) = survey.led.values().partition(|led| {
+            survey.seats(led.cell).iter().any(|id| health.contains_key(id) && !led.voters.contains(id))
+        });
+        if rebuilding.len() >= self.policy.max_rebuilds || self.away_since.is_empty() || next != map {
+            return;
+        }
+        let (takers, burdens) = (survey.takers(), Burdens::of(map));
+        let choice = settled.into_iter().filter(|led| has_majority(led, health)).find_map(|led| {
+            let seats = survey.seats(led.cell);
+            let seat = seats.iter().position(is_lost)?;
+            let staying: Vec<&Member> =
+                seats.iter().filter(|&&id| id != seats[seat]).filter_map(|&id| map.member(id)).collect();
+            Some((led.cell, seat, burdens.newcomer(&staying, &takers)?.id))
+        });
+        choice.into_iter().for_each(|(cell, seat, newcomer)| reseat(next, survey, cell, seat, newcomer));
+    }
+}
+
+/// Puts `newcomer` in a seat. If that was the leader's, the live replica that leads least is to lead.
+fn reseat(next: &mut ClusterMap, survey: &Survey, cell: CellId, seat: usize, newcomer: NodeId) {
+    let burdens = Burdens::of(next);
+    let Some(seats) = next.cells.get_mut(&cell).map(|wish| &mut wish.seats) else { return };
+    seats[seat] = newcomer;
+    if seat == 0 {
+        let takers = survey.takers();
+        let is_unfit = |id: NodeId| takers.iter().all(|member| member.id != id);
+        let idlest = (0..seats.len()).min_by_key(|&at| (is_unfit(seats[at]), burdens.led(seats[at])));
+        seats.swap(0, idlest.unwrap_or(0));
+    }
+}
+
+fn has_majority(led: &LedCell, health: &Health) -> bool {
+    2 * led.voters.iter().filter(|id| health.contains_key(id)).count() > led.voters.len()
+}

@@ -1,0 +1,68 @@
+//! One look at the cluster: the map, beside what the nodes report.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use unzoned_cell::{CellId, NodeId, Stage};
+
+use crate::report::led_cells;
+use crate::{ClusterMap, Health, LedCell, Member};
+
+pub(super) struct Survey<'a> {
+    pub map: &'a ClusterMap,
+    pub health: &'a Health,
+    pub led: BTreeMap<CellId, &'a LedCell>,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(map: &'a ClusterMap, health: &'a Health) -> Survey<'a> {
+        Survey { map, health, led: led_cells(health) }
+    }
+
+    pub fn seats(&self, cell: CellId) -> &'a [NodeId] {
+        self.map.cells.get(&cell).map_or(&[], |wish| &wish.seats)
+    }
+
+    /// The nodes that may be given replicas.
+    pub fn takers(&self) -> Vec<&'a Member> {
+        self.map.nodes.iter().filter(|it| self.health.contains_key(&it.id) && !it.draining).collect()
+    }
+
+    /// Whether the cell's voters are those that the map wants, and all have its data.
+    pub fn is_whole(&self, cell: CellId) -> bool {
+        // A founder is a voter before it has a single entry, and until then its disk looks like a lost one.
+        let has_data = |id: &NodeId| self.health.get(id).is_some_and(|report| report.voting.contains(&cell));
+        let seats = self.seats(cell);
+        self.led.get(&cell).is_some_and(|led| {
+            led.voters.len() == seats.len() && seats.iter().all(|id| led.voters.contains(id) && has_data(id))
+        })
+    }
+
+    /// Whether every node with a seat is alive. Each has then given etcd its own map, if that was newer, so
+    /// nothing that is planned now can clash with a plan that etcd has forgotten.
+    pub fn is_calm(&self) -> bool {
+        self.map.cells.values().flat_map(|wish| &wish.seats).all(|id| self.health.contains_key(id))
+    }
+
+    /// The cells that the nodes have no share for, and that are not retiring yet. Those of draining nodes are first.
+    pub fn surplus(&self) -> Vec<CellId> {
+        let staying = || self.map.cells.iter().filter(|(_, wish)| wish.stage < Stage::Retiring);
+        let mut led: BTreeMap<Option<NodeId>, usize> = BTreeMap::new();
+        let mut ranked: Vec<_> = staying()
+            .map(|(&cell, wish)| {
+                let leader = wish.seats.first().copied();
+                let share = leader.and_then(|id| self.map.member(id)).map_or(0, Member::share);
+                let place = led.entry(leader).or_default();
+                *place += 1;
+                (share == 0, *place as isize - share as isize, cell)
+            })
+            .collect();
+        ranked.sort_by(|a, b| b.cmp(a));
+        ranked.truncate(ranked.len().saturating_sub(self.map.wanted_cells()));
+        ranked.into_iter().map(|(.., cell)| cell).collect()
+    }
+
+    /// The cells that are giving or taking slots.
+    pub fn moving(&self) -> BTreeSet<CellId> {
+        self.map.moves.iter().flat_map(|order| [order.from, order.to]).collect()
+    }
+}

@@ -1,0 +1,95 @@
+//! Worlds that grow and shrink while all the other faults strike.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use unzoned_cell::{NodeId, Stage};
+
+use crate::Setup;
+use crate::cluster::Cluster;
+use crate::dice::Dice;
+use crate::disk::Disk;
+use crate::env::{MS, SECOND};
+use crate::faults::Fault;
+use crate::nemesis::Menace;
+use crate::node::Node;
+
+pub const FIRST_SEED_WITH_RESHAPING: u64 = 2_000_000_000;
+
+/// The later of the two stretches has backups too.
+pub(crate) fn is_drawn(seed: u64) -> bool {
+    matches!(seed, FIRST_SEED_WITH_RESHAPING..4_000_000_000 | 6_000_000_000..7_000_000_000)
+}
+
+pub(crate) fn add_to(setup: &mut Setup, dice: &mut Dice) {
+    setup.hooks.take_if(|_| dice.chance(0.6));
+    setup.nodes += dice.within(1..=3) as usize;
+    setup.storm = setup.storm.max(dice.scale(4 * SECOND..=16 * SECOND));
+    setup.temper.gap = setup.temper.gap.min(setup.storm / 8);
+    setup.policy.reshape_after = Duration::from_micros(dice.scale(MS..=500 * MS));
+    setup.cell.handover_keys = dice.scale(1..=256) as usize;
+    setup.cell.move_bytes_per_s = dice.scale(200_000..=8_000_000);
+    let others: u64 = setup.temper.menaces.iter().map(|(_, weight)| weight).sum();
+    setup.temper.menaces.push((Menace::Reshape, 1 + others * dice.within(1..=4) / 3));
+    if dice.chance(0.4) {
+        setup.temper.menaces.push((Menace::Restart, 1 + others / 4));
+    }
+}
+
+impl Cluster {
+    pub(crate) fn reshape(&mut self, dice: &mut Dice) {
+        let id = dice.pick(&self.node_ids());
+        let fault = match self.etcd.map.member(id) {
+            Some(member) if member.draining => Fault::Drain(id, dice.chance(0.7)),
+            Some(member) if member.share() > 0 && dice.chance(0.7) => Fault::Drain(id, true),
+            _ => Fault::Resize(id, dice.pick(&[1, 1, 2])),
+        };
+        self.apply(fault);
+    }
+
+    pub(crate) fn resize(&mut self, id: NodeId, share: u16) {
+        if !self.etcd.down && self.etcd.map.opened {
+            let zone = (usize::from(id.0) - 1) % self.setup.zones;
+            assert_eq!(self.etcd.register(format!("n{id}"), format!("zone{zone}"), share), id);
+        }
+    }
+
+    pub(crate) fn drain(&mut self, id: NodeId, draining: bool) {
+        let etcd = &mut self.etcd;
+        if !etcd.down {
+            let answer =
+                Arc::make_mut(&mut etcd.map).set_draining(&[format!("n{id}")], draining, &etcd.reports);
+            self.env.coverage.count(if answer.is_ok() { "sim_drains_ordered" } else { "sim_drains_refused" });
+        }
+    }
+
+    /// A node that has left the map is thrown away, disk and all, and an empty spare takes its name.
+    pub(crate) fn release_drained(&mut self) {
+        for id in self.node_ids() {
+            if self.etcd.map.member(id).is_none() && !self.etcd.down {
+                self.env.coverage.count("sim_nodes_drained");
+                self.apply(Fault::Crash(id));
+                let node = self.node_mut(id);
+                (node.machine.disk, node.backups) = (Disk::default(), Vec::new());
+                self.resize(id, 0);
+                self.apply(Fault::Start(id));
+            }
+        }
+    }
+
+    pub(crate) fn is_taker(&self, node: &Node) -> bool {
+        !node.retired && self.etcd.map.member(node.machine.id).is_some_and(|member| !member.draining)
+    }
+
+    /// What the planner has yet to finish. It waits for as long as a node is gone for good and still has a seat.
+    pub(crate) fn unshaped(&self) -> Option<String> {
+        let map = &self.etcd.map;
+        let is_done = map.cells.len() == map.wanted_cells()
+            && map.cells.values().all(|wish| wish.stage == Stage::Open)
+            && map.moves.is_empty()
+            && map.nodes.iter().all(|member| !member.draining);
+        let is_excused = self.nodes.iter().any(|node| node.retired);
+        let shares = || Vec::from_iter(map.nodes.iter().map(|it| (it.id.0, it.profile.share, it.draining)));
+        (!is_done && !is_excused).then(|| format!("not in shape for {:?}: {:?}", shares(), map.layout()))
+    }
+}
