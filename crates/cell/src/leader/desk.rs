@@ -9,6 +9,7 @@ use super::holdings::Holdings;
 use super::job::{Age, Need, Needs};
 use super::placement::{Lending, Placement};
 use super::post::Post;
+use super::shedding::Shedding;
 use super::trail::Trails;
 use super::waiting::Waiting;
 use crate::request::Request;
@@ -20,6 +21,7 @@ pub(super) struct Desk {
     pub waiting: Waiting,
     pub placement: Placement,
     pub post: Post,
+    pub shedding: Shedding,
     pub trails: Trails,
     /// Objects that should go to another cell for good, until the broker takes them.
     pub gifts: Vec<(Key, CellId)>,

@@ -145,13 +145,13 @@ impl Diary {
     }
 
     /// Notes which of the leader's objects are the hottest now.
-    pub(super) fn note_heat(&mut self, now: Time, Desk { holdings, placement, .. }: &Desk) {
+    pub(super) fn note_heat(&mut self, now: Time, Desk { holdings, shedding, .. }: &Desk) {
         if !self.is_kept {
             return;
         }
         self.sampled.sort_unstable();
         self.sampled.dedup();
-        let heavy = placement.heavy();
+        let heavy = shedding.heavy();
         let candidates = heavy.iter().chain(self.sampled.iter().filter(|&key| !heavy.contains(key)));
         let owned =
             candidates.filter(|key| matches!(holdings.tenure(key), Tenure::Owned | Tenure::Lent { .. }));

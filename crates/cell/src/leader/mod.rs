@@ -26,6 +26,7 @@ mod household;
 mod housekeeping;
 mod inspector;
 mod job;
+mod load;
 mod mail;
 mod mailroom;
 mod mover;
@@ -39,6 +40,7 @@ mod requests;
 mod runner;
 mod scheduler;
 mod session;
+mod shedding;
 mod stopwatch;
 mod subjects;
 mod trail;
@@ -145,6 +147,7 @@ impl Leader {
                 waiting: Default::default(),
                 placement: Default::default(),
                 post: Post::new(cx, here, seed),
+                shedding: Default::default(),
                 trails: Default::default(),
                 gifts: Vec::new(),
                 moves: Default::default(),

@@ -5,10 +5,7 @@
 
 use std::time::Duration;
 
-use indexmap::IndexSet;
-use rand::Rng;
-use rand::seq::IndexedRandom;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
@@ -17,6 +14,7 @@ use super::heat::{self, HEAVY, HOT};
 use super::holdings::Holdings;
 use super::household::PORTABLE_BYTES;
 use super::job::Need;
+use super::load::LoadMeter;
 use super::mail::Sighting;
 use super::post::Post;
 use crate::books::Tenure;
@@ -36,20 +34,13 @@ const ASKED_IN_A_ROW: u8 = 4;
 const ATTENDED_FOR: Duration = Duration::from_secs(5);
 /// Differences in load of fewer tasks a second than this are not worth acting on.
 const LOAD_NOISE: f32 = 500.0;
-/// A cell with less than this to do needs no room, however idle the others are.
-const CRAMPED_PER_S: f32 = 10_000.0;
-/// A heavy object brings about this many tasks with it for each of its own uses, as its users follow it.
-const FOLLOWING: f32 = 2.5;
 /// An object that has come is left in peace for this long, and a heavy one takes as long to show its weight.
-const SETTLING: Duration = Duration::from_secs(3);
+pub(super) const SETTLING: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(super) struct Placement {
     sightings: FxHashMap<Key, Sighting>,
     older_sightings: FxHashMap<Key, Sighting>,
-    /// Our own objects that have been heavy of late.
-    heavy: IndexSet<Key, FxBuildHasher>,
-    shed_at: Time,
     pub load: LoadMeter,
 }
 
@@ -90,16 +81,6 @@ impl Placement {
     pub fn forget_cells(&mut self, is_void: impl Fn(CellId) -> bool) {
         self.sightings.retain(|_, sighting| !is_void(sighting.owner));
         self.older_sightings.retain(|_, sighting| !is_void(sighting.owner));
-    }
-
-    pub fn note_heavy(&mut self, key: &Key) {
-        if !self.heavy.contains(key) {
-            self.heavy.insert(key.clone());
-        }
-    }
-
-    pub fn heavy(&self) -> &IndexSet<Key, FxBuildHasher> {
-        &self.heavy
     }
 
     /// What this cell knows or believes of an object.
@@ -229,64 +210,6 @@ impl Placement {
     pub fn has_room_at(&self, post: &Post, cell: CellId) -> bool {
         has_room(load_of(post, cell), self.load.tasks_per_s, 0.0)
     }
-
-    /// If this cell is overloaded, picks heavy objects to hand to an idler one. Call it about once a second.
-    pub fn shed(
-        &mut self,
-        now: Time,
-        holdings: &Holdings,
-        post: &Post,
-        rng: &mut impl Rng,
-    ) -> Vec<(Key, CellId)> {
-        self.heavy.retain(|key| holdings.cache.get(key).is_some_and(|entry| entry.heat.weight(now) >= HEAVY));
-        let (draft, ours) = (&holdings.draft, self.load.demand_per_s());
-        if self.heavy.is_empty() || ours < 4.0 * LOAD_NOISE {
-            self.load.compare(ours);
-            return Vec::new();
-        }
-        // A cell that has not written lately is taken to be idle. If it is dead, it has our letters to answer.
-        let others =
-            draft.layout.open_cells().filter(|&cell| cell != draft.here() && !post.is_quiet(now, cell));
-        let recent_load =
-            |cell| post.heard(cell).filter(|(at, _)| now - *at < SETTLING).map(|(_, load)| load.tasks_per_s);
-        let loads: Vec<_> = others.map(|cell| (cell, recent_load(cell).unwrap_or(0) as f32)).collect();
-        let mean = (ours + loads.iter().map(|(_, load)| load).sum::<f32>()) / (loads.len() + 1) as f32;
-        self.load.compare(mean);
-        let idler: Vec<_> = loads.into_iter().filter(|&(_, load)| load < mean).collect();
-        let least = idler.iter().map(|&(_, load)| load).fold(mean, f32::min);
-        let is_uneven =
-            ours > 1.1 * mean + LOAD_NOISE / 2.0 || ours > mean && least < 0.8 * mean - LOAD_NOISE;
-        // Each move drags its users after it, so a mild excess waits until the last move has had its effect.
-        let is_due = ours > 1.3 * mean + LOAD_NOISE || is_uneven && now - self.shed_at >= SETTLING;
-        let taker = idler.choose_weighted(rng, |(_, load)| (mean - load).powi(2));
-        let Some(&(to, theirs)) = taker.ok().filter(|_| is_due) else { return Vec::new() };
-        self.shed_at = now;
-        // Others may pick the same cell, and users follow only slowly: go part of the way.
-        let mut room = (ours - mean).min(2.0 * (mean - theirs)) / 2.0;
-        let mut candidates: Vec<_> = (self.heavy.iter().filter(|key| holdings.tenure(key) == Tenure::Owned))
-            .filter_map(|key| Some((key, holdings.cache.get(key)?)))
-            .filter(|(_, entry)| {
-                now - entry.since >= SETTLING
-                    && !entry.heat.is_read_mostly()
-                    && !entry.heat.is_often(now, 2.0 * entry.heat.joint_per_s)
-            })
-            .map(|(key, entry)| (key, entry.heat.uses_per_s(now)))
-            .collect();
-        candidates.sort_by(|a, b| b.1.total_cmp(&a.1));
-        let (mut shed, smallest) = (Vec::new(), candidates.last().copied());
-        for (key, uses_per_s) in candidates {
-            let brings = FOLLOWING * uses_per_s;
-            if brings <= room {
-                room -= brings;
-                shed.push((key.clone(), to));
-            }
-        }
-        // If all are too large for that, the smallest will do, as long as it does not just move the problem.
-        let smallest = smallest
-            .filter(|(_, uses_per_s)| shed.is_empty() && FOLLOWING * uses_per_s < (ours - theirs) / 2.0);
-        shed.extend(smallest.map(|(key, _)| (key.clone(), to)));
-        shed
-    }
 }
 
 fn load_of(post: &Post, cell: CellId) -> f32 {
@@ -299,53 +222,5 @@ fn has_room(taker: f32, giver: f32, uses_per_s: f32) -> bool {
         taker + uses_per_s < giver + LOAD_NOISE / 2.0
     } else {
         taker < 2.0 * giver + 8.0 * LOAD_NOISE
-    }
-}
-
-/// Tasks a second, over about the last half second.
-#[derive(Debug, Default)]
-pub(super) struct LoadMeter {
-    pub tasks_per_s: f32,
-    /// How many usual cells' work this one has long been doing, beyond its own.
-    pub extra_work: u8,
-    /// The same, before it is rounded.
-    excess: f32,
-    refusals_per_s: f32,
-    tasks: u32,
-    refusals: u32,
-    since: Time,
-}
-
-impl LoadMeter {
-    pub fn count_task(&mut self) {
-        self.tasks += 1;
-    }
-
-    pub fn count_refusal(&mut self) {
-        self.refusals += 1;
-    }
-
-    /// What a full cell finishes says too little of its load, and what it refuses too much, since that comes again.
-    fn demand_per_s(&self) -> f32 {
-        self.tasks_per_s + self.refusals_per_s.min(self.tasks_per_s / 2.0)
-    }
-
-    /// Call it about once a second. Leaders are moved for the result, so it is slow to change.
-    fn compare(&mut self, mean: f32) {
-        let excess = if self.tasks_per_s >= CRAMPED_PER_S { self.tasks_per_s / mean - 1.0 } else { 0.0 };
-        self.excess += (excess - self.excess) / 20.0;
-        if (self.excess - f32::from(self.extra_work)).abs() >= 0.9 {
-            self.extra_work = self.excess.round() as u8;
-        }
-    }
-
-    pub fn update(&mut self, now: Time) {
-        let seconds = (now - self.since).as_secs_f32();
-        if seconds > 0.0 {
-            let share = 1.0 - (-2.0 * seconds).exp();
-            self.tasks_per_s += share * (self.tasks as f32 / seconds - self.tasks_per_s);
-            self.refusals_per_s += share * (self.refusals as f32 / seconds - self.refusals_per_s);
-            (self.tasks, self.refusals, self.since) = (0, 0, now);
-        }
     }
 }

@@ -16,7 +16,7 @@ use super::job::{Age, Need, Needs};
 use super::trail::LEAVES_TRAIL;
 use super::{Context, Desk, household};
 use crate::books::Alarm;
-use crate::request::Answer;
+use crate::request::{Answer, SESSION_KIND};
 use crate::{CellId, Event};
 
 pub(super) struct Runner {
@@ -131,7 +131,7 @@ impl Runner {
                 continue;
             };
             if owner == here && weight >= HEAVY {
-                desk.placement.note_heavy(key);
+                desk.shedding.note_heavy(key);
                 heavy.extend((!own).then_some(key));
             }
             if owner == here && weight >= hottest.map_or(LEAVES_TRAIL, |(_, most)| most) {
@@ -152,7 +152,12 @@ impl Runner {
         for key in heavy.iter().filter(|_| heavy.len() > 1) {
             desk.holdings.cache.get_mut(key).expect("it is ours").heat.joint_per_s += 1.0;
         }
-        if let Some((to, _)) = heaviest.filter(|&heaviest| household::vote(now, desk, anchor, heaviest)) {
+        let drawn_to =
+            heaviest.filter(|&heaviest| household::vote(now, desk, anchor, heaviest)).map(|(to, _)| to);
+        let is_loose =
+            lives_here && anchor.kind() == SESSION_KIND && heaviest.is_none_or(|(_, weight)| weight < HEAVY);
+        let rate = || desk.holdings.cache.get(anchor).map_or(0.0, |entry| entry.heat.uses_per_s(now));
+        if let Some(to) = drawn_to.or_else(|| is_loose.then(|| desk.shedding.evict(rate)).flatten()) {
             cx.counters.count(Event::HouseholdsMoved);
             let belongings: Vec<_> =
                 household::belongings(now, desk, &self.habits.own_kinds, call.caller).collect();
