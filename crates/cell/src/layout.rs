@@ -25,6 +25,8 @@ pub struct Layout {
     /// False only while the world is being made. Until then a cell may be founded on empty disks,
     /// and no session can be opened.
     pub opened: bool,
+    /// The world is made from a backup. It begins when that is loaded, and not with its first handler.
+    pub restored: bool,
 }
 
 /// What the planner wants of one cell.
@@ -64,7 +66,7 @@ impl Layout {
         let founders = seats.len() as u32;
         let wishes = seats.into_iter().map(|seats| Wish { seats, stage: Stage::Open });
         let (cells, homes) = ((0..).map(CellId).zip(wishes).collect(), SlotMap::founded(founders));
-        Layout { nodes, cells, founders, births: founders, homes, moves: Vec::new(), opened }
+        Layout { nodes, cells, founders, births: founders, homes, moves: Vec::new(), opened, restored: false }
     }
 
     pub fn cell_ids(&self) -> impl Iterator<Item = CellId> {

@@ -33,6 +33,8 @@ pub enum Bug {
     SlotsWithoutRecords,
     /// A home believes news of a keep that has been overtaken.
     BelieveOldNews,
+    /// A cell is cut for a backup only when it is told to, and not by the mail of one that has been.
+    KeepCutToItself,
 }
 
 #[cfg(debug_assertions)]

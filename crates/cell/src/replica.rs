@@ -12,6 +12,7 @@ use rand::{Rng, SeedableRng};
 use unzoned_api::Key;
 use unzoned_api::host::Logic;
 
+use self::queries::Queries;
 use crate::books::Books;
 use crate::disk::{Damaged, DiskReply, DiskRequest, Recovered};
 use crate::finding::Finding;
@@ -19,11 +20,12 @@ use crate::leader::{Context, Diary, Leader, Stopwatch};
 use crate::overlay::Overlay;
 use crate::packet::{Body, CellMessage, Input, LeaderNews, Message, Packet};
 use crate::page::Page;
+use crate::query::Reply;
 use crate::replay::Replay;
 use crate::replication::{self, Chore, Committed, ReplicaId, Replication, Setting};
 use crate::{
-    CellId, Census, Config, Counters, Estate, Event, Latencies, Layout, NodeId, Now, Role, Routes, Stage,
-    Status, Time,
+    CellId, Census, Config, Counters, Era, Estate, Event, Latencies, Layout, NodeId, Now, Role, Routes,
+    Stage, Status, Time,
 };
 
 /// How many inputs are kept for a leader that is about to start, here or on another node.
@@ -37,6 +39,8 @@ pub struct Output {
     pub disk: Vec<DiskRequest>,
     /// The answers to [`Replica::inspect`].
     pub findings: Vec<Finding>,
+    /// By the tickets of their queries.
+    pub replies: Vec<(u64, Reply)>,
 }
 
 pub struct Replica {
@@ -52,6 +56,7 @@ pub struct Replica {
     /// The replica that takes over as soon as the leader's last entry has committed.
     successor: Option<ReplicaId>,
     held: VecDeque<Input>,
+    queries: Queries,
     /// How much log has been applied since the last checkpoint began, and how much makes the next one due.
     unmerged_bytes: usize,
     checkpoint_at_bytes: usize,
@@ -74,9 +79,12 @@ macro_rules! setting {
             stopping: $replica.stopping,
             world_opened: $replica.cx.layout.opened
                 && $replica.cx.layout.stage($replica.cell) != Some(Stage::Founding),
+            released: $replica.cx.committed_books.notes().released,
         }
     };
 }
+
+mod queries;
 
 impl Replica {
     /// Starts a new incarnation on what the disk held. `seed` must differ at every start.
@@ -125,6 +133,7 @@ impl Replica {
             leader: None,
             successor: None,
             held: VecDeque::new(),
+            queries: Queries::default(),
             damage: None,
             census: None,
         })
@@ -167,6 +176,10 @@ impl Replica {
     pub fn handle_news(&mut self, now: Now, news: LeaderNews) {
         self.cx.now = now;
         self.cx.routes.learn(news);
+        if news.cell == self.cell {
+            self.replication.handle_successor(Era::of(news.term));
+            self.depose_if_due();
+        }
         if let Some(leader) = &mut self.leader {
             leader.handle_news(&mut self.cx, news);
         }
@@ -189,6 +202,9 @@ impl Replica {
                 self.cx.counters.count(Event::Checkpoints);
                 self.cx.output.disk.push(DiskRequest::Free(self.cx.overlay.thaw()));
                 self.replication.handle_checkpointed(setting!(self), checkpoint);
+            }
+            DiskReply::Scanned { ticket, objects } if self.queries.scanning.remove(&ticket) => {
+                self.cx.output.replies.push((ticket, Reply::Objects(objects)))
             }
             DiskReply::Scanned { ticket, objects } => self.replication.handle_scanned(ticket, objects),
             DiskReply::Listed { ticket, slots, keys } => {
@@ -283,6 +299,7 @@ impl Replica {
         output.packets.append(&mut self.cx.output.packets);
         output.disk.append(&mut self.cx.output.disk);
         output.findings.append(&mut self.cx.output.findings);
+        output.replies.append(&mut self.cx.output.replies);
         let working = self.leader.as_ref().filter(|_| self.successor.is_none());
         let leader_wakes_at = working.map_or(Time(u64::MAX), |leader| leader.wake_at(&self.cx));
         self.replication.wake_at().min(leader_wakes_at).max(now.time)
@@ -301,6 +318,7 @@ impl Replica {
         self.checkpoint_if_due()?;
         self.update_congestion();
         self.forward_held();
+        self.answer_orders();
         Ok(())
     }
 
@@ -345,6 +363,9 @@ impl Replica {
         let applied = self.replication.applied().index;
         if applied == self.replication.last_index() {
             self.enter_committed()?;
+            if self.is_held() {
+                return Ok(());
+            }
             tracing::info!(term, "leading");
             self.cx.counters.count(Event::LeadersStarted);
             let news = LeaderNews { cell: self.cell, leader: self.node, term };
@@ -380,7 +401,7 @@ impl Replica {
             Some(Chore::HandOver(successor)) => self.successor = Some(successor),
             None => {}
         }
-        leader.send(&mut self.cx);
+        leader.send(&mut self.cx, replication.committed());
         if let Some(successor) = self.successor.take_if(|_| leader.has_nothing_in_flight()) {
             tracing::info!(to = %successor.node(), "handing over the lead");
             self.cx.counters.count(Event::LeadershipsHandedOver);
@@ -390,7 +411,10 @@ impl Replica {
     }
 
     fn checkpoint_if_due(&mut self) -> Result<(), Damaged> {
-        if self.backlog_bytes() >= self.checkpoint_at_bytes && self.replication.begin_checkpoint() {
+        if self.backlog_bytes() >= self.checkpoint_at_bytes
+            && !self.is_held()
+            && self.replication.begin_checkpoint()
+        {
             self.enter_committed()?;
             (self.unmerged_bytes, self.checkpoint_at_bytes) = (0, self.cx.config.checkpoint_bytes);
             let applied = self.replication.applied();
@@ -424,11 +448,11 @@ impl Replica {
             term: self.replication.term(),
             voters: self.replication.voters(),
             applied: self.replication.applied().index,
-            begun: self.cx.committed_books.begun(),
             is_handing_over: self.successor.is_some() || self.replication.is_handing_over(),
             estate: leader
                 .map(|leader| Estate::of(&self.cx.committed_books, &self.cx.layout, leader.extra_work())),
-            trouble: self.replication.trouble(),
+            begun: self.cx.committed_books.begun() && !self.is_held(),
+            trouble: self.replication.trouble().or_else(|| self.hold_up()),
             tasks_per_s: leader.map_or(0, Leader::tasks_per_s),
             waiting: leader.map_or(0, Leader::waiting),
             cached_bytes: leader.map_or(0, Leader::cached_bytes),

@@ -64,6 +64,11 @@ pub enum Event {
     /// A hook panicked, or one that cannot refuse was rejected.
     HooksFailed,
 
+    /// A backup's cut reached this cell by mail, before the order did.
+    CutsPassedOn,
+    /// Mail came from replicas that an operator has given up for lost.
+    MailFenced,
+
     /// An object was lent to another cell.
     LoansGranted,
     /// A borrower was asked to give an object back.

@@ -4,6 +4,7 @@
 //! Each module is one concern, with one function, `check`. [`check`] runs all that need only a history.
 
 pub mod busy;
+pub mod cut;
 pub mod durability;
 mod graph;
 mod history;
@@ -30,6 +31,7 @@ pub enum Concern {
     Hooks,
     Watching,
     Messages,
+    Backup,
 }
 
 /// A promise that the history breaks.

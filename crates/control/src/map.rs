@@ -85,6 +85,9 @@ pub struct ClusterMap {
     pub moves: Vec<Move>,
     /// Set, for good, once every cell has had a leader and all its replicas.
     pub opened: bool,
+    /// The world was founded to be filled from a backup.
+    #[serde(default)]
+    pub restored: bool,
 }
 
 impl ClusterMap {
@@ -106,6 +109,7 @@ impl ClusterMap {
             homes,
             moves,
             opened,
+            restored: false,
         }
     }
 
@@ -117,8 +121,8 @@ impl ClusterMap {
     /// What cells and gateways need of the map. It is of no use until the world is founded.
     pub fn layout(&self) -> Layout {
         let nodes = self.nodes.iter().map(|member| member.id).collect();
-        let ClusterMap { cells, founders, births, homes, moves, opened, .. } = self.clone();
-        Layout { nodes, cells, founders, births, homes, moves, opened }
+        let ClusterMap { cells, founders, births, homes, moves, opened, restored, .. } = self.clone();
+        Layout { nodes, cells, founders, births, homes, moves, opened, restored }
     }
 
     /// How many cells the world should have. A node that is only away keeps its share.

@@ -41,6 +41,7 @@ pub const TARGETS: &[Target] = &[
     target("records", store::records),
     // `fjall` reserves up to twice 4 GiB for a damaged item in its journal. It touches only what it can read.
     Target { memory_mib: 9 << 10, mutations: 30, ..target("folder", store::folder) },
+    target("backup", targets::backup::backup),
     target("map", files::map),
     Target { mutations: 2000, ..target("settings", files::settings) },
     // zstd's own buffers are not counted, and it limits them itself.

@@ -79,6 +79,7 @@ pub fn routes(admin: Arc<Admin>) -> Router {
         .route("/drain", axum::routing::post(leaving::drain))
         .route("/census", get(census::serve))
         .route("/record", crate::recording::routes())
+        .merge(crate::queries::routes())
         .fallback(async || {
             (StatusCode::NOT_FOUND, "Try /, /healthz, /readyz, /status, /metrics or /census.\n")
         })
@@ -108,6 +109,9 @@ impl Admin {
         let is_due = |cell: &CellId| first.contains(cell) && layout.stage(*cell) >= Some(Stage::Open);
         let mut wished = layout.cells_on(id).filter(is_due);
         let behind = wished.find(|cell| !replicas.get(cell).is_some_and(serves))?;
+        if layout.restored && replicas.values().all(|status| !status.begun) {
+            return Some("`restore` to fill the world".into());
+        }
         Some(format!("the replica of cell {behind} to catch up"))
     }
 

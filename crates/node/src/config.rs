@@ -160,6 +160,9 @@ pub struct NodeConfig {
     /// How many replicas each cell has, if there are that many nodes
     #[arg(long, env = "UNZONED_REPLICAS", default_value_t = 3, value_name = "N", help_heading = WORLD)]
     pub replicas: usize,
+    /// Make the world empty and shut, until `restore` has filled it from a backup
+    #[arg(long, env = "UNZONED_AWAIT_RESTORE", help_heading = WORLD)]
+    pub await_restore: bool,
 
     /// A node that is away for this long has its replicas rebuilt elsewhere
     #[arg(long, env = "UNZONED_REPLACE_AFTER_MS", default_value_t = 60_000, value_name = "MS", help_heading = TUNING)]

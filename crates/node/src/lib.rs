@@ -26,6 +26,7 @@ mod observe;
 mod peers;
 mod players;
 mod process;
+mod queries;
 mod recording;
 mod replicas;
 mod rollout;
@@ -40,6 +41,7 @@ pub use login::Signer;
 pub use node::run;
 pub use observe::{CellRow, Inspection, Migration, NodeRow, Overview, Point, Stored, Whereabouts};
 pub use process::LogFormat;
+pub use queries::WorldView;
 pub use recording::Roster;
 pub use security::{AdminAccess, AdminClient, AdminError, Port, cluster_host};
 /// The allocator that a game's binary should install with `#[global_allocator]`.

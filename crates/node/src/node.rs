@@ -203,6 +203,7 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
     let policy = Policy {
         nodes,
         replicas: config.replicas,
+        restored: config.await_restore,
         replace_after: Duration::from_millis(config.replace_after_ms),
         ..Policy::default()
     };

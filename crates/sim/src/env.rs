@@ -7,6 +7,7 @@ use std::hash::{Hash, Hasher};
 use rustc_hash::FxHasher;
 use unzoned_cell::finding::Finding;
 use unzoned_cell::page::Page;
+use unzoned_cell::query::Reply;
 use unzoned_cell::{CellId, NodeId};
 pub use unzoned_check::Micros;
 
@@ -42,6 +43,10 @@ pub enum Happening {
     Strike(Menace, NodeId, Option<Micros>),
     /// Leases, reports and the planner.
     Control,
+    /// An operator starts a backup.
+    BackUp,
+    /// A reply reaches an operator's tool, or with `None` its wait is over.
+    Tool(u64, Option<Reply>),
 }
 
 pub struct Env {

@@ -5,11 +5,13 @@
 //! [`run`] plays a whole seed. A [`World`] can also be driven by hand, to stage one particular execution.
 //! `docs/simulator.md` is the guide.
 
+mod backups;
 mod clock;
 mod cluster;
 mod collections;
 mod coverage;
 mod dice;
+mod disaster;
 mod disk;
 mod env;
 mod etcd;
@@ -29,6 +31,7 @@ mod reshaping;
 mod setup;
 mod sweep;
 mod talk;
+mod tools;
 pub mod trace;
 mod trap;
 mod trial;
@@ -36,6 +39,7 @@ mod watching;
 mod workload;
 mod world;
 
+pub use backups::{Chores, FIRST_SEED_WITH_BACKUPS};
 pub use cluster::Cluster;
 pub use coverage::Coverage;
 pub use disk::Latency;

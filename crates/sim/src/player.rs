@@ -77,6 +77,8 @@ pub struct Player {
     wake_at: Option<Micros>,
     /// It opens no more sessions.
     is_retired: bool,
+    /// It says and hears no more.
+    pub has_vanished: bool,
 }
 
 impl Player {
@@ -98,6 +100,7 @@ impl Player {
             ids: 0,
             wake_at: None,
             is_retired: false,
+            has_vanished: false,
         }
     }
 
@@ -153,6 +156,11 @@ impl Player {
         self.is_retired = true;
         self.client.log_out();
         self.poll(reach);
+    }
+
+    pub fn vanish(&mut self) {
+        self.has_vanished = true;
+        self.unanswered.clear();
     }
 
     pub fn is_logging_out(&self) -> bool {

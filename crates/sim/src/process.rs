@@ -8,6 +8,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Logic;
 use unzoned_cell::disk::{Damaged, DiskReply};
 use unzoned_cell::packet::{Body, CellMessage, Packet};
+use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Status};
 use unzoned_control::ClusterMap;
 use unzoned_gateway::{ConnectionId, DevTokens, Gateway, ToClient};
@@ -19,7 +20,7 @@ use crate::env::{Env, Happening, Life, Micros};
 use crate::lines::{Down, LineId, Lines, Up};
 use crate::network::Network;
 use crate::trap::Moment;
-use crate::{Setup, trace};
+use crate::{Setup, tools, trace};
 
 /// Polling takes time, so a replica that always has more to do cannot stop the clock.
 const LEAST_POLL: Micros = 10;
@@ -37,6 +38,11 @@ pub enum Input {
     Stop,
     Line(LineId, Up),
     Inspect(CellId, Key),
+    Query {
+        cell: CellId,
+        ticket: u64,
+        query: Query,
+    },
     PollReplica(CellId),
     PollGateway,
 }
@@ -135,9 +141,14 @@ impl Around<'_> {
         assert_eq!(packet.from, self.machine.id, "a packet names another sender");
         if packet.to == packet.from {
             self.env.after(0, Happening::Input(packet.to, self.machine.life, Input::Packet(packet)));
-        } else {
+        } else if usize::from(packet.to.0) <= self.setup.nodes || !self.setup.policy.restored {
+            // A restored session may name a gateway of the world that it came from.
             self.network.send(self.env, &packet);
         }
+    }
+
+    fn reply(&mut self, ticket: u64, reply: Reply) {
+        tools::carry(self.env, self.network.weather, Happening::Tool(ticket, Some(reply)));
     }
 
     fn after_disk(&mut self, happening: Happening) {
@@ -199,6 +210,13 @@ impl Process {
                 hosted.replica.inspect(0, key);
                 hosted.due.soon(around, Input::PollReplica(cell));
             }
+            Input::Query { cell, ticket, query } => match self.replicas.get_mut(&cell) {
+                Some(hosted) => {
+                    hosted.replica.handle_query(around.now(), ticket, query);
+                    hosted.due.soon(around, Input::PollReplica(cell));
+                }
+                None => around.reply(ticket, Reply::Later { leader: None }),
+            },
             Input::PollReplica(cell) => self.poll_replica(around, cell),
             Input::PollGateway => self.poll_gateway(around),
         }
@@ -389,6 +407,7 @@ impl Process {
             around.send(packet);
         }
         around.env.findings.extend(output.findings);
+        output.replies.into_iter().for_each(|(ticket, reply)| around.reply(ticket, reply));
         for request in output.disk {
             trace!(target: "sim::disk", "{request:?}");
             if let Some(job) =

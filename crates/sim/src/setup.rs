@@ -9,6 +9,7 @@ use unzoned_api::host::Patience;
 use unzoned_client::Timeouts;
 use unzoned_control::Policy;
 
+use crate::backups::{Chores, FIRST_SEED_WITH_BACKUPS};
 use crate::dice::Dice;
 use crate::disk::Latency;
 use crate::env::{MS, Micros, SECOND};
@@ -51,6 +52,8 @@ pub struct Setup {
     pub hooks: Option<Patience>,
     /// Whether players talk and listen.
     pub chatter: Option<Chatter>,
+    /// Whether an operator takes backups.
+    pub chores: Option<Chores>,
 }
 
 impl Setup {
@@ -75,6 +78,7 @@ impl Setup {
             storm: 0,
             hooks: None,
             chatter: None,
+            chores: None,
         }
     }
 
@@ -130,6 +134,9 @@ impl Setup {
             setup.players.iter_mut().for_each(|habits| habits.watches = watches);
             setup.gateway.watch_recheck = millis(dice, 50, 1000, setup.gateway.watch_recheck);
             setup.gateway.connection_watches = shrunk(dice, 4, 64, setup.gateway.connection_watches);
+        }
+        if seed >= FIRST_SEED_WITH_BACKUPS {
+            setup.chores = Some(Chores::draw(&mut Dice::new(seed.rotate_left(40)), &mut setup));
         }
         setup
     }
@@ -201,6 +208,7 @@ impl Setup {
             storm,
             hooks: None,
             chatter: None,
+            chores: None,
         }
     }
 

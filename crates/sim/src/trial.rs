@@ -38,6 +38,10 @@ pub fn run(setup: Setup) -> Outcome {
     let failure = trace::catch(|| {
         world.storm();
         world.finish();
+        world.judge_backups();
+        if world.cluster.setup.chores.as_ref().is_some_and(|chores| chores.disaster) {
+            world.lose_majority();
+        }
     });
     // A wrong answer says more than the panic or the stall that it led to.
     let failure = failure.err().map(|words| match unzoned_check::check(&world.history()) {
@@ -60,9 +64,7 @@ impl World {
     pub fn finish(&mut self) {
         self.check();
         info!("calm");
-        let nodes = self.cluster.nodes.iter();
-        let latest = nodes.map(|node| node.machine.clock.latest_wall_us(self.now())).max().unwrap_or(0);
-        self.cluster.mend(latest);
+        self.cluster.mend(self.latest_wall_us());
         for player in &mut self.players {
             (player.habits, player.node) = (None, None);
         }
@@ -84,6 +86,19 @@ impl World {
         self.settle();
         self.check();
         self.check_recording();
+    }
+
+    pub(crate) fn latest_wall_us(&self) -> u64 {
+        let nodes = self.cluster.nodes.iter();
+        nodes.map(|node| node.machine.clock.latest_wall_us(self.now())).max().unwrap_or(0)
+    }
+
+    /// Lets the faults that have struck run their course.
+    pub(crate) fn outlast_faults(&mut self) {
+        self.run_for(self.nemesis.busy_until.saturating_sub(self.now()) + MS);
+        // A slow disk is not over until it has finished what it began while it was slow.
+        let disks = self.cluster.nodes.iter().map(|node| node.machine.disk_busy_until);
+        self.run_for(disks.max().unwrap_or(0).saturating_sub(self.now()));
     }
 
     fn storm(&mut self) {
@@ -109,17 +124,16 @@ impl World {
         self.nemesis.until = self.now() + setup.storm;
         let delay = self.cluster.env.dice.within(0..=setup.temper.gap);
         self.cluster.env.after(delay, Happening::Nemesis);
+        self.start_backups();
         self.run_for(setup.storm);
+        self.count_backups_in_storm();
 
         // Long faults run their course, with the players slowed so that the run stays short.
         let left = self.nemesis.busy_until.saturating_sub(self.now());
         for habits in self.players.iter_mut().flat_map(|player| &mut player.habits) {
             habits.pause *= 2 + 4 * left / setup.storm.max(1);
         }
-        self.run_for(left + MS);
-        // A slow disk is not over until it has finished what it began while it was slow.
-        let disks = self.cluster.nodes.iter().map(|node| node.machine.disk_busy_until);
-        self.run_for(disks.max().unwrap_or(0).saturating_sub(self.now()));
+        self.outlast_faults();
 
         let unavailable = |task: &unzoned_check::Task| matches!(task.outcome().map(|heard| &heard.answer), Some(Answer::Rejected { code, .. }) if code == "unavailable");
         let is_patient = setup.cell.task_deadline >= unzoned_cell::Config::default().task_deadline;
@@ -145,7 +159,7 @@ impl World {
         });
     }
 
-    fn audit(&mut self) {
+    pub(crate) fn audit(&mut self) {
         let tasks = self.record.history.tasks.iter();
         let used =
             tasks.flat_map(|task| task.intends.iter().chain(task.reads().iter().map(|read| &read.key)));

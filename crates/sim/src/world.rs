@@ -4,6 +4,7 @@ use unzoned_api::Ref;
 use unzoned_cell::NodeId;
 use unzoned_check::{Answer, History, Mark};
 
+use crate::backups::Backup;
 use crate::cluster::Cluster;
 use crate::env::{Happening, Micros, SECOND};
 use crate::game::Ending;
@@ -12,6 +13,7 @@ use crate::player::{Player, Reach};
 use crate::process::Input;
 use crate::record::Record;
 use crate::recording::Recording;
+use crate::tools::Tools;
 use crate::trap::Trap;
 use crate::workload::Order;
 use crate::{Coverage, Setup, trace};
@@ -28,6 +30,8 @@ pub struct World {
     pub(crate) record: Record,
     pub(crate) recording: Recording,
     pub(crate) nemesis: Nemesis,
+    pub(crate) tools: Tools,
+    pub(crate) backups: Vec<Backup>,
     pub(crate) steps: u64,
 }
 
@@ -42,6 +46,8 @@ impl World {
             players: Vec::new(),
             record,
             nemesis: Nemesis::default(),
+            tools: Tools::default(),
+            backups: Vec::new(),
             steps: 0,
         }
     }
@@ -135,7 +141,9 @@ impl World {
 
     pub(crate) fn with_player(&mut self, number: usize, act: impl FnOnce(&mut Player, &mut Reach<'_>)) {
         let Cluster { env, lines, setup, .. } = &mut self.cluster;
-        act(&mut self.players[number], &mut Reach { env, lines, setup, record: &mut self.record });
+        if !self.players[number].has_vanished {
+            act(&mut self.players[number], &mut Reach { env, lines, setup, record: &mut self.record });
+        }
     }
 
     fn step(&mut self) {
@@ -171,6 +179,8 @@ impl World {
             Happening::Nemesis => self.nemesis.act(cluster),
             Happening::Strike(menace, node, lasts) => self.nemesis.strike(cluster, menace, node, lasts),
             Happening::Control => cluster.control(),
+            Happening::BackUp => self.start_backup(),
+            Happening::Tool(ticket, reply) => self.tools.wake(cluster, ticket, reply),
         }
         self.recording.keep_up(&mut self.cluster);
         Trap::check(&mut self.cluster.env);

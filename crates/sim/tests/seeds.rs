@@ -44,6 +44,16 @@ fn the_first_seeds_that_grow_and_shrink_pass() {
 }
 
 #[test]
+fn the_first_seeds_with_backups_pass() {
+    // Alone, and while the world grows and shrinks.
+    all_pass(
+        [unzoned_sim::FIRST_SEED_WITH_BACKUPS, 6_000_000_000]
+            .into_iter()
+            .flat_map(|first| (first..).take(60)),
+    );
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number"));
@@ -77,6 +87,7 @@ fn every_planted_bug_is_caught() {
             Bug::TrustInbox => FIRST_SEED_WITH_TALK,
             Bug::TaskAfterDrop => unzoned_sim::FIRST_SEED_WITH_HOOKS,
             Bug::SlotsWithoutRecords | Bug::BelieveOldNews => unzoned_sim::FIRST_SEED_WITH_RESHAPING,
+            Bug::KeepCutToItself => unzoned_sim::FIRST_SEED_WITH_BACKUPS,
             _ => 0,
         };
         let mut caught = None;

@@ -1,7 +1,7 @@
 //! `tidefall-load` against real node processes.
 //!
 //! Cargo gives a test only its own package's binaries, so this program is also the game's server: with
-//! `cluster`, `node` or `status` as its first argument, it does what `tidefall` does.
+//! a command such as `node` as its first argument, it does what `tidefall` does.
 
 use std::process::ExitCode;
 
@@ -10,7 +10,7 @@ use serde_json::Value;
 use unzoned_e2e::{Cluster, Program, until, within};
 
 fn main() -> ExitCode {
-    if let Some("cluster" | "node" | "status") = std::env::args().nth(1).as_deref() {
+    if let Some("cluster" | "node" | "status" | "backup") = std::env::args().nth(1).as_deref() {
         return tidefall::game().main();
     }
     let trial =
@@ -18,7 +18,12 @@ fn main() -> ExitCode {
             tokio::runtime::Runtime::new()?.block_on(kill_a_node_and_run_again());
             Ok(())
         });
-    libtest_mimic::run(&Arguments::from_args(), vec![trial]).exit_code()
+    let backup =
+        Trial::test("a_backup_under_load_outlives_a_node_and_passes_the_audit_on_other_nodes", || {
+            tokio::runtime::Runtime::new()?.block_on(back_up_and_restore());
+            Ok(())
+        });
+    libtest_mimic::run(&Arguments::from_args(), vec![backup, trial]).exit_code()
 }
 
 async fn kill_a_node_and_run_again() {
@@ -64,6 +69,36 @@ async fn kill_a_node_and_run_again() {
     }
     on_cluster("audit").succeeds().await;
     on_cluster("seed --players 61").fails_saying(&["60 players", "61 players"]).await;
+}
+
+async fn back_up_and_restore() {
+    let program = std::env::current_exe().unwrap();
+    let [old, new] = [(); 2].map(|()| Cluster::new(program.to_str().unwrap()));
+    let load = |cluster: &Cluster, words: &str| {
+        let words = [env!("CARGO_BIN_EXE_tidefall-load")].into_iter().chain(words.split(' '));
+        Program::new(words).args(&["--cluster", cluster.dir().to_str().unwrap()])
+    };
+    let printed = |name| std::fs::read_to_string(old.log(name)).unwrap();
+    old.up(&["--nodes", "3", "--cells-per-node", "2", "--", "--checkpoint-after", "256KiB"]).await;
+    let run =
+        "run --scenario peak --players 300 --accounts 1500 --seed 1 --warm-up 0 --seconds 20 --processes 1";
+    let mut run = load(&old, run).start(&old.log("load"));
+    until("the players to connect", async || printed("load").contains("connecting")).await;
+
+    let backup = old.command(&["backup", "--cluster", "DIR", "--to", "DIR/backup", "--mib-per-s", "1"]);
+    let mut backup = backup.start(&old.log("backup"));
+    until("the backup to be under way", async || printed("backup").contains("copied")).await;
+    old.kill(1).await;
+    assert!(within("the backup", backup.wait()).await.unwrap().success(), "{}", printed("backup"));
+    assert!(within("the run", run.wait()).await.unwrap().success(), "{}", printed("load"));
+    println!("{}\n{}", printed("backup"), printed("load"));
+    old.down().await;
+
+    new.up(&["--nodes", "4", "--restore", old.dir().join("backup").to_str().unwrap()]).await;
+    load(&new, "audit").succeeds().await;
+    load(&new, "run --scenario peak --players 300 --seed 2 --warm-up 0 --seconds 2 --processes 1")
+        .succeeds()
+        .await;
 }
 
 async fn commits(cluster: &Cluster) -> u64 {

@@ -6,6 +6,7 @@
 mod channel;
 mod claim;
 mod homes;
+mod notes;
 mod op;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ pub(crate) use self::channel::Channel;
 use self::claim::{Claim, Loan, Title};
 pub(crate) use self::claim::{CopyState, Holder, Tenure};
 pub(crate) use self::homes::{Handover, Stamp};
+pub(crate) use self::notes::{Note, Notes};
 pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Op};
 use crate::disk::Damaged;
 use crate::overlay::Change;
@@ -44,6 +46,7 @@ pub(crate) struct Books {
     channels: BTreeMap<CellId, Channel>,
     alarms: BTreeSet<Alarm>,
     begun: bool,
+    notes: Box<Notes>,
 }
 
 /// What an op means beyond the books.
@@ -164,6 +167,10 @@ impl Books {
         self.begun
     }
 
+    pub fn notes(&self) -> &Notes {
+        &self.notes
+    }
+
     /// Whether this cell could be sent that letter now. If not, these books are not the cell's latest.
     pub fn expects(&self, from: CellId, letter: &Letter) -> bool {
         match letter {
@@ -269,6 +276,7 @@ impl Books {
                 post(&mut self.channels, to, Letter::Farewell, effects);
                 self.channels.entry(to).or_default().closed = true;
             }
+            Op::Note(note) => self.note(note),
         }
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
-use super::{Handover, Stamp};
+use super::{Handover, Note, Stamp};
 use crate::disk::Damaged;
 use crate::overlay::Change;
 use crate::{CellId, Run};
@@ -87,6 +87,7 @@ pub(crate) enum Op {
     Learn(Run),
     /// Promises a cell that is closing that it will be lent, copied, handed and told nothing more.
     Farewell(CellId),
+    Note(Note),
 }
 
 /// A message that grants, ends or gives back a right. Letters are taken exactly once, in order.

@@ -18,12 +18,13 @@ use super::requests::Serving;
 use super::runner::Order;
 use super::session::Session;
 use crate::books::{Alarm, Op};
+use crate::query::Step;
 use crate::request::SESSION_KIND;
 use crate::{CellId, Event, Now, Time};
 
 const RING_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Exists once the world's first handler has run.
-const WORLD: &str = "$world";
+pub(super) const WORLD: &str = "$world";
 /// An empty MessagePack map.
 const NO_ARGS: &[u8] = &[0x80];
 
@@ -121,7 +122,15 @@ fn rewind(serving: &mut Serving, key: &Key, next: Option<(u64, Value)>) {
 /// Each cell does this once. The first to hold [`WORLD`] runs the handler, and the others find it done.
 pub(super) fn begin(Serving { cx, desk, runner, age, turn }: &mut Serving) -> Result<(), Needs> {
     let key = Key::from(WORLD);
-    if desk.require(&key, Access::Read, *age)?.is_none() {
+    let is_new = desk.require(&key, Access::Read, *age)?.is_none();
+    if is_new && cx.layout.restored {
+        // The handler ran in the world that was backed up. This one write opens all of the restored one.
+        if desk.holdings.draft.books().notes().restore.is_none_or(|restore| restore.step < Step::Open) {
+            return Ok(());
+        }
+        desk.require(&key, Access::Write, *age)?;
+        desk.holdings.write(cx.now.time, key, Some(Value::new(Bytes::new())));
+    } else if is_new {
         desk.require(&key, Access::Write, *age)?;
         let (origin, now_ms) = (Origin::NewWorld, cx.now.wall_ms());
         let order = Order {

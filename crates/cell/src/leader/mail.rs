@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
+use super::dateline::Dateline;
 use super::job::{Age, Errand, Needs};
 use crate::CellId;
 use crate::books::{Alarm, Letter, LetterNo, LoanId};
@@ -14,6 +15,7 @@ use crate::packet::LeaderNews;
 pub(crate) struct Mail {
     pub(crate) from: LeaderNews,
     pub(super) load: Load,
+    pub(super) dateline: Dateline,
     /// The last of the receiver's letters that the sender has committed.
     pub(super) taken: LetterNo,
     /// Taken before the hints, so that a task arrives after the loans that it brings.

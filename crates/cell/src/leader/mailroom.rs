@@ -6,7 +6,7 @@ use unzoned_api::Key;
 
 use super::mail::{Hint, Mail, Parcel, Sighting};
 use super::scheduler::Scheduler;
-use super::{Context, Desk, alarms, heat};
+use super::{Context, Desk, alarms, dateline, heat};
 use crate::books::{Letter, LetterNo, Op, Tenure};
 use crate::packet::LeaderNews;
 use crate::planted::{self, Bug};
@@ -20,7 +20,7 @@ pub(super) struct Mailroom<'a> {
 impl Mailroom<'_> {
     pub fn handle_mail(&mut self, cx: &mut Context, mail: Mail) {
         let (now, from) = (cx.now.time, mail.from.cell);
-        if cx.layout.is_gone(from) {
+        if cx.layout.is_gone(from) || !dateline::heed(cx, self.desk, &mail) {
             return;
         }
         if !self.desk.post.has_sent(from, mail.taken) {

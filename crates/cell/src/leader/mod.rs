@@ -16,6 +16,7 @@ mod alarms;
 mod attempt;
 mod broker;
 mod cache;
+mod dateline;
 mod desk;
 mod diary;
 mod draft;
@@ -30,6 +31,7 @@ mod load;
 mod mail;
 mod mailroom;
 mod mover;
+pub(crate) mod orders;
 mod parting;
 mod placement;
 mod post;
@@ -57,6 +59,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Logic;
 
 use self::alarms::Ringer;
+use self::dateline::Dateline;
 use self::desk::Desk;
 pub(crate) use self::diary::Diary;
 use self::draft::Draft;
@@ -80,6 +83,7 @@ use crate::disk::{Damaged, Stored};
 use crate::overlay::Overlay;
 use crate::packet::{Body, Input, LeaderNews, Packet};
 use crate::postmark::Seen;
+use crate::query::{Order, Reply};
 use crate::request::Work;
 use crate::{Config, Counters, Event, Latencies, Layout, Now, Output, Routes, Time};
 
@@ -137,7 +141,8 @@ impl Leader {
         seed: u64,
     ) -> Leader {
         let now = cx.now.time;
-        let draft = Draft::new(cx.layout.clone(), cx.committed_books.clone(), last_index);
+        let mut draft = Draft::new(cx.layout.clone(), cx.committed_books.clone(), last_index);
+        orders::note_birth(cx, &mut draft);
         Leader {
             ringer: Ringer::new(&draft),
             publisher: Publisher::new(logic.clone(), seed),
@@ -176,6 +181,9 @@ impl Leader {
         }
         match input {
             Input::Requests(..) if !is_first => {}
+            Input::Requests(_, requests) if orders::awaits_restore(cx, &self.desk.holdings.draft) => {
+                requests.iter().for_each(|request| self.desk.refuse(request))
+            }
             Input::Requests(_, requests) => {
                 for request in requests {
                     if let Work::Orders(orders) = request.work {
@@ -194,6 +202,14 @@ impl Leader {
                 self.mailroom().handle_mail(cx, mail);
             }
         }
+    }
+
+    /// Returns the index of the entry that does what an operator has ordered. A refusal of `None` means later.
+    pub fn carry_out(&mut self, cx: &Context, order: Order) -> Result<u64, Option<Reply>> {
+        let (term, draft) = (self.term(), &mut self.desk.holdings.draft);
+        orders::record(cx, draft, term, order)?;
+        draft.seal();
+        Ok(draft.index() - 1)
     }
 
     pub fn handle_news(&mut self, cx: &mut Context, news: LeaderNews) {
@@ -253,9 +269,7 @@ impl Leader {
         }
         for _ in 0..ALARMS_AT_A_TIME {
             // Alarms go on at a trickle under overload, as long as there is room for them.
-            if !self.scheduler.has_room(cx, &self.desk)
-                || !sweeps && self.scheduler.is_congested(cx, &self.desk)
-            {
+            if !self.may_ring(cx) || !sweeps && self.scheduler.is_congested(cx, &self.desk) {
                 break;
             }
             let Some(alarm) = self.ringer.poll(cx.now, &mut self.desk.holdings.draft) else { break };
@@ -275,6 +289,10 @@ impl Leader {
             cx.counters.add(Event::Beats, (!self.pulse.period().is_zero()).into());
             (self.seal_at, self.flush_due) = (self.pulse.next(cx.now), false);
         }
+    }
+
+    fn may_ring(&self, cx: &Context) -> bool {
+        self.scheduler.has_room(cx, &self.desk) && !orders::awaits_restore(cx, &self.desk.holdings.draft)
     }
 
     fn sweep(&mut self, cx: &mut Context) {
@@ -313,16 +331,22 @@ impl Leader {
         self.desk.holdings.draft.skip_index();
     }
 
-    pub fn send(&mut self, cx: &mut Context) {
+    pub fn send(&mut self, cx: &mut Context, committed: u64) {
+        let dateline = Dateline { cut: self.desk.holdings.draft.books().notes().cut, committed };
         let congested = self.scheduler.is_congested(cx, &self.desk) || self.scheduler.has_crowd(&self.desk);
-        self.desk.post.send(cx, Load { tasks_per_s: self.desk.placement.load.tasks_per_s as u32, congested });
+        self.desk.post.send(
+            cx,
+            Load { tasks_per_s: self.desk.placement.load.tasks_per_s as u32, congested },
+            dateline,
+        );
     }
 
     pub fn wake_at(&self, cx: &Context) -> Time {
         let draft = &self.desk.holdings.draft;
-        let alarm = self.ringer.wake_at(cx.now, draft).filter(|_| {
-            self.scheduler.has_room(cx, &self.desk) && !self.scheduler.is_congested(cx, &self.desk)
-        });
+        let alarm = self
+            .ringer
+            .wake_at(cx.now, draft)
+            .filter(|_| self.may_ring(cx) && !self.scheduler.is_congested(cx, &self.desk));
         let jobs = self.scheduler.has_work(&self.desk).then_some(cx.now.time);
         let loans = self.scheduler.broker.wake_at().map(|at| at.max(self.listens_from(cx.now)));
         let pass = self.publisher.wake_at(&self.desk).map(|at| at.max(self.listens_from(cx.now)));

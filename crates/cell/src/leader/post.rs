@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Context;
+use super::dateline::Dateline;
 use super::draft::Outputs;
 use super::holdings::Holdings;
 use super::mail::{Hint, Load, Mail, Parcel};
@@ -223,7 +224,7 @@ impl Post {
         self.bags.entry(to).or_default().parcels = again.chain(fresh).collect();
     }
 
-    pub fn send(&mut self, cx: &mut Context, load: Load) {
+    pub fn send(&mut self, cx: &mut Context, load: Load, dateline: Dateline) {
         let from = self.here.leader;
         while let Some((cell, Bag { mut parcels, mut hints })) = self.bags.pop_first() {
             if cx.layout.is_gone(cell) {
@@ -237,7 +238,8 @@ impl Post {
                 let some_parcels = take_packetful(&mut parcels, Parcel::size);
                 let some_hints =
                     if parcels.is_empty() { take_packetful(&mut hints, Hint::size) } else { Vec::new() };
-                let mail = Mail { from: self.here, load, taken, parcels: some_parcels, hints: some_hints };
+                let mail =
+                    Mail { from: self.here, load, dateline, taken, parcels: some_parcels, hints: some_hints };
                 let message = CellMessage::for_leader(Input::Mail(postmark, mail));
                 cx.output.packets.push(Packet { from, to, body: Body::Cell { cell, message } });
                 if parcels.is_empty() && hints.is_empty() {

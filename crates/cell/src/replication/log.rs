@@ -15,13 +15,13 @@ const MAX_TERM_OR_INDEX: u64 = u64::MAX / 2;
 
 /// A place in a log. The greater of two logs' ends marks the better log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Position {
+pub struct Position {
     pub term: u64,
     pub index: u64,
 }
 
 impl Position {
-    pub fn of(entry: &Entry) -> Position {
+    pub(crate) fn of(entry: &Entry) -> Position {
         Position { term: entry.term, index: entry.index }
     }
 }
@@ -113,6 +113,11 @@ impl Log {
 
     pub fn last(&self) -> Position {
         self.entries.back().map_or(self.base, Position::of)
+    }
+
+    /// The entries after this one, which must not be before the base.
+    pub fn after(&self, index: u64) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.entries.range(self.entries.len().min((index - self.base.index) as usize)..)
     }
 
     /// The memberships in the log that have not taken effect, oldest first.

@@ -8,6 +8,7 @@ use unzoned_api::Key;
 use super::log::Position;
 use super::membership::ReplicaId;
 use super::muster::{Founding, Report};
+use crate::Era;
 use crate::disk::Stored;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +55,8 @@ pub(crate) enum Message {
     Stopping,
     /// From a leader to a node that should have a seat, and may not know whom to say hello to.
     Invitation,
+    /// The cell has gone on from its survivors, in this era.
+    Succeeded(Era),
 }
 
 impl Message {

@@ -8,10 +8,12 @@ mod log;
 mod membership;
 mod message;
 mod muster;
+mod reading;
 mod recovery;
 mod retention;
 mod snapshot;
 mod steward;
+mod survivors;
 mod writer;
 
 use raft::eraftpb::{self, MessageType};
@@ -20,18 +22,20 @@ use unzoned_api::Key;
 
 pub(crate) use self::group::Committed;
 use self::group::{ELECTION_TICKS, Group};
+pub use self::log::Position;
 use self::log::{Log, State};
-pub(crate) use self::log::{Position, decode_snapshot, size_of};
+pub(crate) use self::log::{decode_snapshot, size_of};
 use self::membership::Membership;
 pub(crate) use self::membership::ReplicaId;
 pub(crate) use self::message::Message;
 use self::muster::Report;
+use self::reading::Bookmarks;
 use self::recovery::{Recovery, is_leaderless};
 use self::retention::Retention;
 use self::snapshot::{Download, Uploads};
 use self::steward::{GONE_AFTER, Steward, Survey};
 use crate::disk::{Checkpoint, Damaged, DiskRequest, Garbage, Recovered, Stored};
-use crate::{Config, Counters, Event, NodeId, Role, Time};
+use crate::{Config, Counters, Era, Event, NodeId, Role, Time};
 
 /// The circumstances of one call.
 #[derive(Clone, Copy)]
@@ -45,6 +49,8 @@ pub(crate) struct Setting<'a> {
     pub world_opened: bool,
     /// The node is about to stop.
     pub stopping: bool,
+    /// The latest era that the cell is known to have been released in.
+    pub released: Era,
 }
 
 impl Setting<'_> {
@@ -69,6 +75,7 @@ pub(crate) struct Replication {
     download: Download,
     uploads: Uploads,
     retention: Retention,
+    bookmarks: Bookmarks,
     disk: Vec<DiskRequest>,
     next_tick: Time,
     /// The store is writing a checkpoint, and cannot take a snapshot meanwhile.
@@ -94,6 +101,7 @@ impl Replication {
             download: Download::default(),
             uploads: Uploads::default(),
             retention: Retention::default(),
+            bookmarks: Bookmarks::default(),
             disk: Vec::new(),
             next_tick: Time(0),
             checkpointing: false,
@@ -141,6 +149,7 @@ impl Replication {
                     });
                 }
             }
+            Message::Succeeded(era) => self.handle_successor(era),
             Message::Staging => self.uploads.note_activity(setting.now, from),
             Message::Stopping => self.steward.note_stopping(setting.now, from),
             Message::Invitation => recovery.invited_by = Some(from),
@@ -154,7 +163,7 @@ impl Replication {
     fn handle_raft(&mut self, setting: &Setting, message: eraftpb::Message, counters: &mut Counters) {
         let now = setting.now;
         if message.to != self.group.id.0 {
-            return;
+            return self.note_term(setting, ReplicaId(message.from).node(), message.term);
         }
         // Only a group that has been founded knows a pledged identity, so this is as good as a lost `Found`.
         if let Some(nonce) = self.recovery.pledged_to() {
@@ -175,6 +184,7 @@ impl Replication {
     }
 
     fn handle_hello(&mut self, setting: &Setting, report: Report) {
+        self.note_term(setting, report.id.node(), report.term);
         let (id, membership) = (report.id, self.group.membership());
         let has_a_place = setting.wished.contains(&id.node()) || membership.names(id.node());
         if self.group.is_in_office() && !has_a_place {
@@ -221,7 +231,8 @@ impl Replication {
         let (config, through) = (setting.config, checkpoint.index);
         self.checkpointing = false;
         let (behind, reached): (Vec<_>, Vec<_>) = self.lagging(setting, through).unzip();
-        let unneeded = reached.into_iter().min().unwrap_or(through);
+        let unneeded =
+            reached.into_iter().chain(self.bookmarks.earliest(setting.now)).fold(through, u64::min);
         let (log, mut dropped) = (self.group.log_mut(), Vec::new());
         log.checkpoint = Some(checkpoint);
         log.truncate(through, self.retention.allowance_bytes(config, &behind), &mut dropped);
@@ -278,8 +289,10 @@ impl Replication {
             let invitations: Vec<_> = absent.map(|&node| (node, Message::Invitation)).collect();
             self.group.outbox.extend(invitations);
         }
+        let era = Era::of(self.group.term());
         let heard = self.recovery.caller.heard(now, config.election_timeout / 2);
-        let applicants: Vec<_> = heard.map(|report| report.id).collect();
+        let applicants: Vec<_> =
+            heard.filter(|report| !report.is_before(era)).map(|report| report.id).collect();
         let survey = Survey { now, group: &self.group, wished, election_timeout: config.election_timeout };
         let change = self.steward.next_membership(&survey, &applicants).map(Chore::ChangeMembership);
         change
@@ -337,7 +350,7 @@ impl Replication {
 
     /// The term in which this replica leads and may propose, if it does.
     pub fn term_in_office(&self) -> Option<u64> {
-        self.group.is_in_office().then(|| self.group.term())
+        (self.group.is_in_office() && !self.dismissed).then(|| self.group.term())
     }
 
     /// Whether this replica leads, and has a successor in view.

@@ -21,13 +21,14 @@ use super::log::{Log, Position};
 use super::membership::{Membership, ReplicaId};
 use super::{Message, Setting};
 use crate::planted::{self, Bug};
-use crate::{NodeId, Time};
+use crate::query::Decree;
+use crate::{Era, NodeId, Time};
 
 /// What one replica has.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub id: ReplicaId,
-    term: u64,
+    pub term: u64,
     last: Position,
     membership: Membership,
     /// The memberships in its log that have not taken effect.
@@ -52,6 +53,11 @@ impl Report {
         }
     }
 
+    /// Whether its data is of an earlier era, and so of no use in this one.
+    pub fn is_before(&self, era: Era) -> bool {
+        self.last.index > 0 && Era::of(self.term) < era
+    }
+
     /// Every node that it has reason to think is part of the cell.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         self.pending.iter().chain([&self.membership]).flat_map(nodes_of)
@@ -71,6 +77,10 @@ pub(crate) struct Founding {
 }
 
 type Reports = BTreeMap<NodeId, Report>;
+
+fn newest_era(reports: &Reports) -> Era {
+    Era::of(reports.values().map(|report| report.term).max().unwrap_or(0))
+}
 
 /// The seats that the cell should have, and the nodes that may hold something committed.
 fn who_counts(reports: &Reports, wished: &[NodeId]) -> (Vec<NodeId>, BTreeSet<NodeId>) {
@@ -100,7 +110,7 @@ fn found(reports: &Reports, wished: &[NodeId]) -> Result<Founding, String> {
     let excused = if planted::is(Bug::VoteFromOldDisk) { (required.len() - 1) / 2 } else { 0 };
     if missing.len() > excused {
         return Err(format!(
-            "it has lost its majority, and waits for the nodes with ids {missing:?}: start them"
+            "it has lost its majority, and waits for the nodes with ids {missing:?}: start them, or see `recover`"
         ));
     }
     let heard = || required.iter().filter_map(|node| reports.get(node));
@@ -132,6 +142,24 @@ fn found(reports: &Reports, wished: &[NodeId]) -> Result<Founding, String> {
     Ok(Founding { floor, membership })
 }
 
+/// As [`found`], on an operator's word that there are no other reports to be had.
+fn found_by_decree(reports: &Reports, Decree { survivors, era }: &Decree) -> Result<Founding, String> {
+    let heard: Option<Vec<&Report>> = survivors.iter().map(|node| reports.get(node)).collect();
+    let heard = heard.ok_or("it is to go on from its survivors, and has not heard them all")?;
+    let floor = heard.iter().map(|report| report.last).max().unwrap_or_default();
+    if floor.index == 0 || Era::of(floor.term) >= *era {
+        return Err("its survivors are not as they were when `recover` looked at them".into());
+    }
+    let term = heard.iter().map(|report| report.term).fold(era.first_term(), u64::max) + 1;
+    let membership = Membership {
+        version: Position { term, index: 0 },
+        seats: reports.keys().copied().collect(),
+        voters: reports.values().map(|report| report.id).collect(),
+        ..Membership::default()
+    };
+    Ok(Founding { floor, membership })
+}
+
 /// A seat may be blank because the cell dismissed it, and then the others are leftovers that would found a
 /// second cell. If so, its layout is newer than theirs, and names nodes that can tell them.
 fn check_not_moved(hellos: &Reports, founding: &Founding) -> Result<(), String> {
@@ -156,6 +184,8 @@ pub(crate) struct Caller {
     all_present_since: Option<Time>,
     round: Option<Round>,
     pub trouble: Option<String>,
+    /// With the time at which it lapses.
+    pub decree: Option<(Decree, Time)>,
 }
 
 #[derive(Debug)]
@@ -165,6 +195,7 @@ struct Round {
     /// What each node has yet to answer.
     unanswered: BTreeMap<NodeId, Message>,
     reports: Reports,
+    decree: Option<Decree>,
 }
 
 impl Caller {
@@ -212,8 +243,23 @@ impl Caller {
         let here = own.id.node();
         let mut hellos: Reports = self.heard(now, timeouts.hello).map(|r| (r.id.node(), r.clone())).collect();
         hellos.insert(here, own);
-        self.trouble = found(&hellos, wished).and_then(|founding| check_not_moved(&hellos, &founding)).err();
-        let (_, mut required) = who_counts(&hellos, wished);
+        self.decree.take_if(|(_, until)| now >= *until);
+        let decree = self.decree.as_ref().map(|(decree, _)| decree.clone());
+        let era = newest_era(&hellos);
+        hellos.retain(|node, report| {
+            decree.as_ref().map_or(!report.is_before(era), |decree| decree.survivors.contains(node))
+        });
+        let mut required: BTreeSet<NodeId>;
+        (self.trouble, required) = match &decree {
+            _ if !hellos.contains_key(&here) => {
+                (Some("`recover` has begun to found it again without this replica".into()), BTreeSet::new())
+            }
+            Some(decree) => (found_by_decree(&hellos, decree).err(), hellos.keys().copied().collect()),
+            None => {
+                let founding = found(&hellos, wished).and_then(|it| check_not_moved(&hellos, &it));
+                (founding.err(), who_counts(&hellos, wished).1)
+            }
+        };
         required.retain(|node| hellos.contains_key(node));
         if self.trouble.is_some() || required.first() != Some(&here) {
             self.all_present_since = None;
@@ -235,6 +281,7 @@ impl Caller {
             deadline: now + timeouts.round,
             unanswered: unanswered.collect(),
             reports: Reports::new(),
+            decree,
         })
     }
 
@@ -247,7 +294,14 @@ impl Caller {
         if !round.unanswered.is_empty() {
             return Vec::new();
         }
-        let Ok(founding) = found(&round.reports, wished) else { return Vec::new() };
+        let founding = match &round.decree {
+            Some(decree) => found_by_decree(&round.reports, decree),
+            None if round.reports.values().any(|it| it.is_before(newest_era(&round.reports))) => {
+                return Vec::new();
+            }
+            None => found(&round.reports, wished),
+        };
+        let Ok(founding) = founding else { return Vec::new() };
         let roster = Message::Roster { nonce, founding };
         round.unanswered = round.reports.keys().map(|&node| (node, roster.clone())).collect();
         round.unanswered.clone().into_iter().collect()
@@ -263,7 +317,7 @@ impl Caller {
 
     /// The cell has a leader.
     pub fn stand_down(&mut self) {
-        (self.round, self.trouble, self.all_present_since) = (None, None, None);
+        (self.round, self.trouble, self.all_present_since, self.decree) = (None, None, None, None);
     }
 
     fn answered(

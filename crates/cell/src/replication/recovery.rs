@@ -119,7 +119,7 @@ impl Recovery {
             return;
         };
         counters.count(Event::MustersFounded);
-        tracing::info!(seats = ?group.membership().seats, term = group.term(), "founded the cell from all its replicas");
+        tracing::info!(seats = ?group.membership().seats, term = group.term(), "founded the cell in a muster");
         group.leader_heard_at = Some(setting.now);
         if pledge.floor <= Some(group.log().last()) {
             group.hasten_election(setting.rank(group));

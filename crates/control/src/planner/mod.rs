@@ -28,13 +28,15 @@ use crate::{ClusterMap, Health, LedCell, Member};
 /// A planner that was not called for this long was paused or cut off, and cannot say who else was.
 const LONGEST_BLINK: Duration = Duration::from_secs(5);
 
-/// What the planner aims for. The first two matter only until the world is founded.
+/// What the planner aims for. The first three matter only until the world is founded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Policy {
     /// The world is founded once this many nodes are alive.
     pub nodes: usize,
     /// Replicas of each cell, if there are that many nodes.
     pub replicas: usize,
+    /// Whether the world is to be filled from a backup.
+    pub restored: bool,
     /// How long a node may stay away before its replicas are rebuilt elsewhere.
     pub replace_after: Duration,
     /// The most replicas that are rebuilt at once.
@@ -50,6 +52,7 @@ impl Default for Policy {
         Policy {
             nodes: 3,
             replicas: 3,
+            restored: false,
             replace_after,
             max_rebuilds: 4,
             reshape_after: Duration::from_secs(5),
@@ -150,6 +153,7 @@ impl Planner {
         let seats = placement::found(&founders, next.replicas, share.min(MAX_CELLS / founders.len()).max(1));
         let Layout { cells, founders, births, homes, .. } = Layout::founded(Vec::new(), seats, false);
         (next.cells, next.founders, next.births, next.homes) = (cells, founders, births, homes);
+        next.restored = self.policy.restored;
     }
 
     /// Gives one replica of a lost node to another node.

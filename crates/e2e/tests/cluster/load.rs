@@ -13,7 +13,7 @@ use unzoned_e2e::{Cluster, until, within};
 
 use crate::{call, is_unavailable};
 
-const PLAYERS: usize = 24;
+pub const PLAYERS: usize = 24;
 const PIPELINED: usize = 4;
 const PAYMENTS_PER_ROUND: u64 = 25;
 

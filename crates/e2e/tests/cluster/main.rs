@@ -1,5 +1,6 @@
 //! Real clusters, playing the `testbed` and `archive` games. Each test has a cluster of its own.
 
+mod backups;
 mod bad_input;
 mod changing_types;
 mod collections;
@@ -11,6 +12,7 @@ mod faults;
 mod load;
 mod observing;
 mod overload;
+mod recovery;
 mod security;
 mod sessions;
 mod timers;

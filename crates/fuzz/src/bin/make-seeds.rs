@@ -48,6 +48,7 @@ fn main() {
     map();
     files();
     save("recording", &unzoned_fuzz::targets::recording::seed());
+    backup();
 }
 
 fn save(target: &str, parts: &[impl AsRef<[u8]>]) {
@@ -219,6 +220,21 @@ fn map() {
     save("map", &[json!({"header": {"revision": "9"}, "kvs": [entry]}).to_string()]);
     let node = json!({"name": "n1", "pid": 7, "url": "ws://a:1/play", "admin": "a:2", "data": "n1", "command": ["game"]});
     save("map", &[json!({"nodes": [node]}).to_string()]);
+}
+
+fn backup() {
+    use unzoned_backup::{InMemory, Manifest};
+    use unzoned_cell::query::{Order, Query, Reply};
+
+    let objects = vec![("ship/7".into(), "a ship".into())];
+    let folder = InMemory::default();
+    Manifest::for_tests(&folder, std::slice::from_ref(&objects));
+    save(
+        "backup",
+        &folder.0.take().into_iter().flat_map(|(name, file)| [name.into(), file]).collect::<Vec<_>>(),
+    );
+    save("backup", &[Query::Order(Order::Load { backup: 1, objects }).encode()]);
+    save("backup", &[Reply::Entries(vec!["an entry".into()]).encode()]);
 }
 
 fn files() {

@@ -1,5 +1,6 @@
 //! The targets, by where their bytes come from.
 
+pub mod backup;
 pub mod cell;
 pub mod files;
 pub mod handlers;

@@ -16,6 +16,7 @@ use super::inbox::{Inbox, Input};
 use super::questions::Questions;
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
+use crate::queries::Askers;
 use crate::runaway::{Guard, Probe};
 
 /// A thread that wakes this late was paused, and the threads that read its sockets with it.
@@ -73,6 +74,7 @@ impl Driver {
         let (mut congestion, mut tally) = (Congestion::default(), Tally::default());
         let mut complaint = Complaint::default();
         let (mut questions, mut turn_at) = (Questions::default(), clock::time());
+        let mut askers = Askers::default();
         replica.set_stopwatch(clock::time);
         let mut post_at = clock::time();
         let (mut wake_at, mut listens_from) = (post_at, post_at);
@@ -94,6 +96,7 @@ impl Driver {
                     Input::Suspicion(node) => replica.handle_suspicion(node),
                     Input::Disk(reply) => replica.handle_disk(now, reply)?,
                     Input::Inspect(key, asker) => questions.ask(&mut replica, key, asker),
+                    Input::Query(asked) => askers.ask(now, &mut replica, asked),
                     Input::Layout(layout) => {
                         self.layout = layout.clone();
                         replica.handle_layout(layout);
@@ -104,6 +107,7 @@ impl Driver {
             output.disk.drain(..).for_each(|request| disk.submit(request));
             self.shared.router.send(&mut output.packets);
             output.findings.drain(..).for_each(|finding| questions.answer(finding));
+            askers.answer(&mut output.replies);
 
             if now.time >= turn_at {
                 turn_at = now.time + PAGE_INTERVAL;

@@ -13,6 +13,7 @@ use unzoned_cell::packet::{CellMessage, LeaderNews};
 use unzoned_cell::{Layout, NodeId, Time};
 
 use crate::clock;
+use crate::queries::Asked;
 
 /// A lane that holds this much drops messages. So one message always fits in an empty lane.
 const URGENT_BYTES: usize = 128 << 20;
@@ -29,6 +30,7 @@ pub enum Input {
     Disk(DiskReply),
     Layout(Arc<Layout>),
     Inspect(Key, oneshot::Sender<Finding>),
+    Query(Asked),
 }
 
 #[derive(Default)]
@@ -80,6 +82,10 @@ impl Inbox {
 
     pub fn push_news(&self, news: LeaderNews) {
         self.push_urgent(Input::News(news), 0);
+    }
+
+    pub fn push_query(&self, asked: Asked, bytes: usize) {
+        self.push_urgent(Input::Query(asked), bytes);
     }
 
     pub fn push_suspicion(&self, node: NodeId) {

@@ -36,7 +36,12 @@ impl Admin {
 
     /// For each address, whether its node is ready.
     pub fn readiness<'a>(&self, addresses: impl Iterator<Item = &'a String>) -> Vec<bool> {
-        let ask = |admin: &String| self.client.send(self.client.get(admin, "readyz").timeout(TIMEOUT));
+        self.serving("readyz", addresses)
+    }
+
+    /// For each address, whether its node serves this page.
+    pub fn serving<'a>(&self, page: &str, addresses: impl Iterator<Item = &'a String>) -> Vec<bool> {
+        let ask = |admin: &String| self.client.send(self.client.get(admin, page).timeout(TIMEOUT));
         self.runtime.block_on(join_all(addresses.map(async |admin| ask(admin).await.is_ok())))
     }
 

@@ -5,6 +5,7 @@ mod call;
 mod certs;
 mod cluster;
 mod dev;
+mod disaster;
 mod drain;
 mod folder;
 mod inspect;
@@ -53,6 +54,12 @@ enum Command {
     Top(top::Top),
     /// Show one object's committed value, and where it is
     Inspect(inspect::Inspect),
+    /// Back up a running world
+    Backup(disaster::Backup),
+    /// Fill a new cluster from a backup, or check a backup
+    Restore(disaster::Restore),
+    /// Go on after cells have lost their majority for good. THIS MAY LOSE ACKNOWLEDGED TASKS
+    Recover(disaster::Recover),
     /// Send one task as a player, and print its reply
     Call(call::Call),
     /// Watch an object as a player, and print it whenever it changes
@@ -70,12 +77,15 @@ pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Dev(dev) => dev.run(logic),
         Command::Node(node) => unzoned_node::run(node.0, logic),
-        Command::Cluster(command) => command.run(),
+        Command::Cluster(command) => command.run(&*logic),
         Command::Status(status) => status.run(),
         Command::Drain(drain) => drain.run(),
         Command::Record(record) => record.run(),
         Command::Top(top) => top.run(),
         Command::Inspect(inspect) => inspect.run(),
+        Command::Backup(backup) => backup.run(),
+        Command::Restore(restore) => restore.run(),
+        Command::Recover(recover) => recover.run(),
         Command::Call(call) => call.run(),
         Command::Watch(watch) => watch.run(),
         Command::Token(token) => token.run(),

@@ -73,6 +73,11 @@ pub(super) fn new_cluster(dir: &Path, shape: Shape, ports: &mut Ports) -> anyhow
     Ok(file)
 }
 
+/// Has the nodes of a new cluster make a world that waits for a backup.
+pub(super) fn await_restore(file: &mut ClusterFile) {
+    file.nodes.iter_mut().for_each(|node| node.command.insert(2, "--await-restore".into()));
+}
+
 /// Points every process at its data in `dir`. True if any pointed elsewhere: the folder was moved or copied.
 pub(super) fn relocate(file: &mut ClusterFile, dir: &Path) -> bool {
     let before = file.clone();

@@ -11,6 +11,7 @@ mod up;
 use std::path::{Path, PathBuf};
 
 use anyhow::{bail, ensure};
+use unzoned_api::host::Logic;
 use unzoned_control::local::ClusterFile;
 
 use super::folder::Folder;
@@ -35,9 +36,9 @@ pub(super) enum Command {
 }
 
 impl Command {
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run(self, game: &dyn Logic) -> anyhow::Result<()> {
         match self {
-            Command::Up(up) => up.run(),
+            Command::Up(up) => up.run(game),
             Command::Add(add) => add.run(),
             Command::Drain(drain) => drain.run(),
             Command::Restart(restart) => restart.run(),

@@ -6,12 +6,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use clap::value_parser;
+use unzoned_api::host::Logic;
+use unzoned_backup::Archive;
 use unzoned_control::Policy;
 use unzoned_control::local::{ClusterFile, NodeEntry, SecretsFolder};
 
 use super::commands::{self, Shape};
 use super::process::{Census, Service, Started};
 use crate::cli::admin::Admin;
+use crate::cli::disaster::Restoring;
 use crate::cli::folder::Folder;
 use crate::cli::ports::Ports;
 
@@ -37,6 +40,8 @@ pub(in crate::cli) struct Up {
     /// Use TLS and tokens everywhere, as a real cluster does. They are made in DIR/secrets
     #[arg(long)]
     secure: bool,
+    #[command(flatten)]
+    restoring: Restoring,
     /// How long to wait for the nodes to serve
     #[arg(long, default_value_t = 180, value_name = "SECONDS")]
     timeout_s: u32,
@@ -46,7 +51,7 @@ pub(in crate::cli) struct Up {
 }
 
 impl Up {
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run(self, game: &dyn Logic) -> anyhow::Result<()> {
         let folder = Folder::lock(&self.dir)?;
         let mut ports = Ports::default();
         let existing = super::load(&folder)?;
@@ -64,15 +69,36 @@ impl Up {
             folder.path.display()
         );
         commands::set_programs(&mut file, &self.node_flags)?;
+        let renamed = file.nodes.first().and_then(|node| crate::cli::node_config(&node.command).ok()?.game);
+        let backup =
+            self.restoring.prepare(&folder.path, is_new, renamed.as_deref().unwrap_or(game.game()))?;
+        if is_new && backup.is_some() {
+            commands::await_restore(&mut file);
+        }
 
         let mut started = Vec::new();
-        if let Err(error) = launch(&mut file, &folder, |_| true, self.timeout_s, &mut started) {
+        if let Err(error) = self.launch(&mut file, &folder, backup.as_ref(), &mut started) {
             undo(&folder, started, is_new);
             return Err(error);
         }
         file.nodes.iter().for_each(print);
         println!("The cluster is serving. Stop it with `cluster down --dir {}`", self.dir.display());
         Ok(())
+    }
+
+    fn launch(
+        &self,
+        file: &mut ClusterFile,
+        folder: &Folder,
+        backup: Option<&Archive<'_>>,
+        started: &mut Vec<Started>,
+    ) -> anyhow::Result<()> {
+        if let Some(backup) = backup {
+            launch_until("world", file, folder, |_| true, self.timeout_s, started)?;
+            let nodes: Vec<String> = file.nodes.iter().map(|node| node.admin.clone()).collect();
+            Restoring::finish(&folder.path, &nodes, backup, Duration::from_secs(self.timeout_s.into()))?;
+        }
+        launch(file, folder, |_| true, self.timeout_s, started)
     }
 
     fn shape(&self) -> Shape {
@@ -129,6 +155,18 @@ pub(super) fn launch(
     timeout_s: u32,
     started: &mut Vec<Started>,
 ) -> anyhow::Result<()> {
+    launch_until("readyz", file, folder, chosen, timeout_s, started)
+}
+
+/// The same, but it is enough that they serve this page.
+fn launch_until(
+    page: &str,
+    file: &mut ClusterFile,
+    folder: &Folder,
+    chosen: impl Fn(&str) -> bool,
+    timeout_s: u32,
+    started: &mut Vec<Started>,
+) -> anyhow::Result<()> {
     let admin = Admin::of_folder(&folder.path)?;
     let give_up = Instant::now() + Duration::from_secs(timeout_s.into());
     let mut saved = None;
@@ -139,7 +177,7 @@ pub(super) fn launch(
             file.save(&folder.path)?;
         }
         let nodes = || file.nodes.iter().filter(|node| chosen(&node.name));
-        let ready = admin.readiness(nodes().map(|node| &node.admin));
+        let ready = admin.serving(page, nodes().map(|node| &node.admin));
         started.iter_mut().try_for_each(Started::check)?;
         let Some((late, _)) = nodes().zip(ready).find(|(_, ready)| !ready) else { return Ok(()) };
         if Instant::now() >= give_up {

@@ -1,0 +1,65 @@
+//! Where a backup's files are: on a disk, or in memory for tests and the simulator.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Cursor, ErrorKind, Read, Write};
+use std::path::PathBuf;
+
+/// Files that only grow.
+pub trait Folder {
+    /// Makes the file if there is none.
+    fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()>;
+    fn open(&self, name: &str) -> io::Result<Box<dyn Read>>;
+    /// Does nothing if there is no such file.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes the file, and its name, outlast a loss of power.
+    fn sync(&self, name: &str) -> io::Result<()>;
+}
+
+#[derive(Clone, Debug)]
+pub struct OnDisk(pub PathBuf);
+
+impl Folder for OnDisk {
+    fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        File::options().create(true).append(true).open(self.0.join(name))?.write_all(bytes)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn Read>> {
+        Ok(Box::new(BufReader::new(File::open(self.0.join(name))?)))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        match fs::remove_file(self.0.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    fn sync(&self, name: &str) -> io::Result<()> {
+        File::open(self.0.join(name))?.sync_all()?;
+        File::open(&self.0)?.sync_all()
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct InMemory(pub RefCell<BTreeMap<String, Vec<u8>>>);
+
+impl Folder for InMemory {
+    fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.0.borrow_mut().entry(name.into()).or_default().write_all(bytes)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn Read>> {
+        Ok(Box::new(Cursor::new(self.0.borrow().get(name).ok_or(ErrorKind::NotFound)?.clone())))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.borrow_mut().remove(name);
+        Ok(())
+    }
+
+    fn sync(&self, _: &str) -> io::Result<()> {
+        Ok(())
+    }
+}

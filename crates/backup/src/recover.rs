@@ -1,0 +1,191 @@
+//! Goes on after cells have lost their majority for good.
+//!
+//! 1. [`survey`] finds those cells and their survivors, and changes nothing.
+//! 2. The survivors found each cell again. It is then *held*: it commits notes, and runs nothing.
+//! 3. Every cell is asked how far it has come with every held one. If any has acted on something that the
+//!    survivors lack, the world cannot go on as it is, and the cells stay held, for a salvage.
+//! 4. Every cell stops taking mail from the lost replicas. That is checked once more, and the cells are released.
+//!
+//! No step is ever undone, so the cure for a crash anywhere is to run it again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, future, stream};
+use unzoned_cell::query::{Decree, Looks, Order, Query, Reply};
+use unzoned_cell::{CellId, Era, NodeId};
+
+use crate::Reach;
+use crate::reach::{AT_ONCE, Cluster, RETRY};
+use crate::tears::tears;
+
+/// A leader that has just lost its majority needs a moment to notice.
+const STEP_DOWN: Duration = Duration::from_secs(2);
+/// How long a cell must have had no leader. That is ample for an election, or for a muster that has all its seats.
+const LEADERLESS_FOR: Duration = Duration::from_secs(6);
+
+/// A cell that cannot go on by itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Wreck {
+    pub cell: CellId,
+    /// The nodes that answer and have data of it. With none, only a salvage or a backup helps.
+    pub survivors: Vec<NodeId>,
+    /// Whether the survivors are most of its seats. Then they have every commit, unless a disk is an old copy.
+    pub is_whole: bool,
+    era: Era,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// These cells go on in the same world. None do, if there was nothing to recover.
+    InPlace(Vec<CellId>),
+    /// The world cannot go on, for these reasons. Salvage it, or restore a backup.
+    Torn(Vec<String>),
+}
+
+/// Fails if a cell may yet recover by itself, or waits for a node that is not among the `lost`.
+pub async fn survey(reach: &impl Reach, lost: &[NodeId], patience: Duration) -> Result<Vec<Wreck>> {
+    let cluster = Cluster::find(reach, patience).await?;
+    reach.sleep(STEP_DOWN).await;
+    let (layout, until) = (cluster.layout(), reach.now() + LEADERLESS_FOR);
+    let mut suspects = cluster.cells();
+    while !suspects.is_empty() && reach.now() < until {
+        let look = async |&cell: &CellId| {
+            let looks = look(&cluster, cell, &cluster.replicas(cell)).await;
+            (!has_leader(&looks)).then_some(cell)
+        };
+        suspects =
+            stream::iter(&suspects).map(look).buffered(AT_ONCE).filter_map(future::ready).collect().await;
+        reach.sleep(RETRY).await;
+    }
+    let judge = async |&cell: &CellId| {
+        let began = reach.now();
+        loop {
+            let looked = look(&cluster, cell, &layout.nodes).await;
+            match looked.values().flatten().find_map(|looks| looks.leader).filter(|_| !has_leader(&looked)) {
+                None => return judge(reach, cell, &looked, lost, layout.replicas(cell)),
+                Some(_) if reach.now() < began + LEADERLESS_FOR => reach.sleep(RETRY).await,
+                Some(node) => {
+                    bail!("cell {cell} has a leader, {}, whose admin port does not answer", reach.name(node))
+                }
+            }
+        }
+    };
+    stream::iter(&suspects).map(judge).buffered(AT_ONCE).try_filter_map(async |it| Ok(it)).try_collect().await
+}
+
+/// What each node that answers has of the cell.
+type Looked = BTreeMap<NodeId, Option<Looks>>;
+
+async fn look<R: Reach>(cluster: &Cluster<'_, R>, cell: CellId, nodes: &[NodeId]) -> Looked {
+    let one = async |&node: &NodeId| match cluster.ask(node, cell, &Query::Look).await? {
+        Reply::Looks(looks) => Some((node, Some(looks))),
+        _ => Some((node, None)),
+    };
+    future::join_all(nodes.iter().map(one)).await.into_iter().flatten().collect()
+}
+
+/// Only a leader's own word counts. A follower may have heard a packet that outlived its sender.
+fn has_leader(looked: &Looked) -> bool {
+    looked.iter().any(|(&node, looks)| looks.as_ref().is_some_and(|looks| looks.leader == Some(node)))
+}
+
+fn judge(
+    reach: &impl Reach,
+    cell: CellId,
+    looked: &Looked,
+    lost: &[NodeId],
+    wished: &[NodeId],
+) -> Result<Option<Wreck>> {
+    if has_leader(looked) {
+        return Ok(None);
+    }
+    let replicas = looked.iter().filter_map(|(&node, looks)| Some((node, looks.as_ref()?)));
+    let best = replicas.clone().map(|(_, looks)| looks).max_by_key(|looks| looks.last);
+    // What is left of the replicas that an earlier recovery gave up does not count.
+    let era = best.map_or(Era(0), |best| Era::of(best.last.term));
+    let survivors: BTreeMap<NodeId, &Looks> =
+        replicas.filter(|(_, looks)| looks.last.index > 0 && Era::of(looks.term) >= era).collect();
+    if let Some(node) = lost.iter().find(|node| survivors.contains_key(node)) {
+        bail!("{} is not lost: it answers, and has data of cell {cell}", reach.name(*node));
+    }
+    let seats: BTreeSet<NodeId> = match best.filter(|best| best.last.index > 0) {
+        Some(best) => best.seats.iter().copied().collect(),
+        None => wished.iter().copied().collect(),
+    };
+    let missing: Vec<NodeId> = seats.iter().copied().filter(|node| !survivors.contains_key(node)).collect();
+    if let Some(node) =
+        missing.iter().chain(wished).find(|node| !looked.contains_key(node) && !lost.contains(node))
+    {
+        bail!(
+            "cell {cell} could still recover: it waits for {}. Start that, or name it in --lost",
+            reach.name(*node)
+        );
+    }
+    let is_whole = 2 * missing.len() < seats.len();
+    let is_half_done = survivors.values().any(|looks| Era::of(looks.term) > era);
+    let waits_for_none =
+        survivors.values().flat_map(|looks| &looks.seats).chain(wished).all(|node| looked.contains_key(node));
+    ensure!(
+        !(is_whole && waits_for_none) || is_half_done,
+        "cell {cell} has all the nodes that it needs, and should recover by itself. Can they reach each other?"
+    );
+    let newest = survivors.values().map(|looks| Era::of(looks.term)).fold(era, Era::max);
+    Ok(Some(Wreck { cell, survivors: survivors.into_keys().collect(), is_whole, era: newest.next() }))
+}
+
+/// Gives up the other replicas of these cells for good. It also finishes what an earlier run began.
+pub async fn recover(reach: &impl Reach, wrecks: &[Wreck], patience: Duration) -> Result<Verdict> {
+    let cluster = Cluster::find(reach, patience).await?;
+    let (gone, wrecks): (Vec<&Wreck>, Vec<&Wreck>) =
+        wrecks.iter().partition(|wreck| wreck.survivors.is_empty());
+    future::try_join_all(wrecks.iter().map(|wreck| refound(&cluster, wreck))).await?;
+    if !gone.is_empty() {
+        return Ok(Verdict::Torn(
+            gone.iter().map(|it| format!("no replica of cell {} is left", it.cell)).collect(),
+        ));
+    }
+
+    // The first round fences nothing, so that if it fails the lost replicas could still be of use, should they return.
+    let mut held = Vec::new();
+    for _ in 0..2 {
+        let fences = Order::Fence(held.clone());
+        let (layout, summaries) = loop {
+            let (layout, cells) = (cluster.layout(), cluster.cells());
+            let summaries = cluster.order_all(&cells, fences.clone()).await?;
+            if cluster.refresh().await && cluster.cells() == cells {
+                break (layout, summaries);
+            }
+        };
+        let tears = tears(&layout, &summaries);
+        if !tears.is_empty() {
+            return Ok(Verdict::Torn(tears));
+        }
+        let found = summaries.iter().filter(|(_, it)| it.held_at.is_some()).map(|(&cell, it)| (cell, it.era));
+        let fenced = std::mem::replace(&mut held, found.collect());
+        ensure!(
+            fenced.is_empty() || fenced == held,
+            "another `recover` is at work: let it finish, and run this again"
+        );
+        if held.is_empty() {
+            break;
+        }
+    }
+    future::try_join_all(held.iter().map(|&(cell, era)| cluster.order(cell, Order::Release(era)))).await?;
+    Ok(Verdict::InPlace(held.into_iter().map(|(cell, _)| cell).collect()))
+}
+
+/// Returns when the cell has a leader, even if that is because its majority has come back.
+async fn refound<R: Reach>(cluster: &Cluster<'_, R>, wreck: &Wreck) -> Result<()> {
+    let query = Query::Refound(Decree { survivors: wreck.survivors.clone(), era: wreck.era });
+    let began = cluster.reach.now();
+    loop {
+        future::join_all(wreck.survivors.iter().map(|&node| cluster.ask(node, wreck.cell, &query))).await;
+        let nodes = [wreck.survivors.clone(), cluster.replicas(wreck.cell)].concat();
+        if has_leader(&look(cluster, wreck.cell, &nodes).await) {
+            return Ok(());
+        }
+        cluster.wait_for(wreck.cell, began).await?;
+    }
+}

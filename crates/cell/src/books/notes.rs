@@ -1,0 +1,89 @@
+//! The part of the books that backups, restores and recoveries leave behind. No task reads it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Books;
+use crate::query::Restore;
+use crate::{CellId, Era, Position, Run};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Note {
+    /// Every backup with this number or a lower one, that has not been cut here yet, is cut here.
+    Cut(u64),
+    /// What follows depends on another cell's log up to this place, in a way that no letter shows.
+    Heard {
+        from: CellId,
+        at: Position,
+    },
+    /// No more mail is taken from that cell's earlier eras.
+    Fence(CellId, Era),
+    /// This cell's survivors agree with the rest of the world, and may go on in this era.
+    Release(Era),
+    Restore(Restore),
+    /// The first op of a cell that is born into a running world: the older cells that there are.
+    Born(Vec<CellId>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    pub cut: u64,
+    /// While the cell's term is of a later era than this, it is *held*: it runs nothing, and has no mail.
+    pub released: Era,
+    pub restore: Option<Restore>,
+    /// It has never dealt with any other cell that is older than itself.
+    pub elders: Option<Vec<CellId>>,
+    peers: BTreeMap<CellId, Acquaintance>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Acquaintance {
+    pub heard: Position,
+    pub era: Era,
+}
+
+impl Books {
+    pub(super) fn note(&mut self, note: Note) {
+        // A minted key has its slot's version in it, so from here on none is like any of the backup's.
+        if let (Note::Restore(Restore { slot_version, .. }), None) = (&note, self.notes.restore) {
+            for run in Vec::from_iter(self.homes.runs_of(self.here)) {
+                self.homes.learn(Run { version: *slot_version, ..run });
+            }
+        }
+        self.notes.enter(note);
+    }
+}
+
+impl Notes {
+    pub fn of(&self, peer: CellId) -> Acquaintance {
+        self.peers.get(&peer).copied().unwrap_or_default()
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = CellId> {
+        self.peers.keys().copied()
+    }
+
+    /// Nothing here ever goes back, so an order that comes twice, or late, does no harm.
+    fn enter(&mut self, note: Note) {
+        match note {
+            Note::Cut(number) => self.cut = self.cut.max(number),
+            Note::Heard { from, at } => {
+                let peer = self.peers.entry(from).or_default();
+                *peer = Acquaintance { heard: peer.heard.max(at), era: peer.era.max(Era::of(at.term)) };
+            }
+            Note::Fence(cell, era) => {
+                let peer = self.peers.entry(cell).or_default();
+                peer.era = peer.era.max(era);
+            }
+            Note::Release(era) => self.released = self.released.max(era),
+            Note::Born(elders) => self.elders = Some(elders),
+            Note::Restore(next) => {
+                let restore = self.restore.get_or_insert(next);
+                if restore.backup == next.backup {
+                    restore.step = restore.step.max(next.step);
+                }
+            }
+        }
+    }
+}

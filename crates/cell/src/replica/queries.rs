@@ -1,0 +1,133 @@
+//! How a replica answers an operator's tool. It hands out what it has in memory already, and leaves the reading
+//! of objects to the disk's threads, so no query holds up the cell.
+
+use std::collections::BTreeSet;
+
+use super::Replica;
+use crate::books::Op;
+use crate::disk::DiskRequest;
+use crate::leader::orders;
+use crate::query::{Order, Query, Reply, Summary, Tallies};
+use crate::replication::Setting;
+use crate::{Era, Now, Stage};
+
+/// More tools than this at once are told to come back later.
+const MAX_UNDER_WAY: usize = 16;
+
+/// The queries that could not be answered at once.
+#[derive(Debug, Default)]
+pub(super) struct Queries {
+    /// A snapshot's scans have random tickets, so those do not meet ours.
+    pub scanning: BTreeSet<u64>,
+    committing: Vec<Committing>,
+}
+
+#[derive(Debug)]
+struct Committing {
+    ticket: u64,
+    term: u64,
+    index: u64,
+}
+
+impl Replica {
+    /// The reply comes with a later poll. `ticket` must differ from that of every query that is unanswered.
+    pub fn handle_query(&mut self, now: Now, ticket: u64, query: Query) {
+        self.cx.now = now;
+        let is_crowded = self.queries.scanning.len() + self.queries.committing.len() >= MAX_UNDER_WAY;
+        let reply = if is_crowded { Some(self.later()) } else { self.answer(ticket, query) };
+        self.cx.output.replies.extend(reply.map(|reply| (ticket, reply)));
+    }
+
+    fn answer(&mut self, ticket: u64, query: Query) -> Option<Reply> {
+        let (here, max_bytes) = (Era::of(self.replication.term()), self.cx.config.snapshot_chunk_bytes / 2);
+        let reply = match query {
+            Query::Look => Some(Reply::Looks(self.replication.looks(setting!(self)))),
+            Query::Refound(decree) => {
+                self.replication.handle_decree(setting!(self), decree);
+                Some(Reply::Looks(self.replication.looks(setting!(self))))
+            }
+            Query::Scan { era, .. } | Query::Tail { era, .. } if era < here => Some(Reply::Gone),
+            Query::Scan { era, .. } | Query::Tail { era, .. } if era > here => None,
+            Query::Checkpoint { reader } => self.replication.read_checkpoint(setting!(self), reader),
+            Query::Tail { reader, after, .. } => {
+                self.replication.read_log(setting!(self), reader, after, max_bytes)
+            }
+            Query::Scan { since, after, .. } => match self.replication.stored_index() {
+                Some(stored) if stored >= since => {
+                    self.queries.scanning.insert(ticket);
+                    self.cx.output.disk.push(DiskRequest::Scan { ticket, after, max_bytes });
+                    return None;
+                }
+                stored => stored.map(|_| Reply::Gone),
+            },
+            Query::Order(order) => match self.propose(order) {
+                Ok(index) => {
+                    self.queries.committing.push(Committing { ticket, term: self.replication.term(), index });
+                    return None;
+                }
+                Err(refusal) => refusal,
+            },
+        };
+        Some(reply.unwrap_or_else(|| self.later()))
+    }
+
+    /// Returns the index of the entry that carries the order out.
+    fn propose(&mut self, order: Order) -> Result<u64, Option<Reply>> {
+        let is_held_here = self.is_held() && self.replication.term_in_office().is_some();
+        match &mut self.leader {
+            Some(leader) if self.successor.is_none() => leader.carry_out(&self.cx, order),
+            None if is_held_here => {
+                let (notes, mut entry) = (orders::notes(&order, self.replication.term()), Vec::new());
+                notes.ok_or(None)?.into_iter().for_each(|note| Op::Note(note).encode(&mut entry));
+                Ok(self.replication.propose(entry))
+            }
+            _ => Err(None),
+        }
+    }
+
+    /// Answers the orders that are in the books and the overlay, and those that may never be.
+    pub(super) fn answer_orders(&mut self) {
+        let (entered, in_office) =
+            (self.replay.entered(self.replication.applied().index), self.replication.term_in_office());
+        let is_over = |it: &Committing| Some(it.term) != in_office || it.index <= entered;
+        while let Some(at) = self.queries.committing.iter().position(is_over) {
+            let Committing { ticket, term, .. } = self.queries.committing.swap_remove(at);
+            let reply = if Some(term) == in_office {
+                Reply::Done(Box::new(self.summary(entered)))
+            } else {
+                self.later()
+            };
+            self.cx.output.replies.push((ticket, reply));
+        }
+    }
+
+    /// Whether the cell has been founded again from survivors that have not been shown to fit the world.
+    pub(super) fn is_held(&self) -> bool {
+        Era::of(self.replication.term()) > self.cx.committed_books.notes().released
+    }
+
+    /// What a held cell's leader has to tell an operator.
+    pub(super) fn hold_up(&self) -> Option<String> {
+        let words = "it was founded again from survivors, and runs nothing until `recover` has finished";
+        (self.is_held() && self.replication.term_in_office().is_some()).then(|| words.into())
+    }
+
+    fn summary(&self, index: u64) -> Summary {
+        let books = &self.cx.committed_books;
+        Summary {
+            index,
+            era: Era::of(self.replication.term()),
+            cut: books.notes().cut,
+            begun: books.begun(),
+            restore: books.notes().restore,
+            held_at: self.is_held().then(|| self.replication.end_of(books.notes().released)),
+            tallies: Tallies::of(books),
+            homes: books.homes().clone(),
+            elders: books.notes().elders.clone(),
+        }
+    }
+
+    fn later(&self) -> Reply {
+        Reply::Later { leader: self.replication.leader() }
+    }
+}

@@ -1,0 +1,61 @@
+//! Going on without a majority: an operator's decree, and the end of the replicas that it gave up.
+//!
+//! ```text
+//!   no leader ── decree: a muster of the survivors alone ──> held ── Release ──> an ordinary cell
+//! ```
+//!
+//! A held cell has a leader in a new [`Era`], which commits notes and nothing else. The other cells must
+//! first be shown to have acted on nothing that it has lost. From the release on, a replica of an earlier era
+//! that turns up is told to erase itself. Its log may differ from ours in entries that both call committed.
+
+use super::muster::Report;
+use super::recovery::is_leaderless;
+use super::{Message, Position, Replication, Setting};
+use crate::query::{Decree, Looks};
+use crate::{Era, NodeId};
+
+/// In election timeouts. The operator's tool repeats its decree for as long as it means it.
+const DECREE_LASTS: u32 = 20;
+
+impl Replication {
+    pub fn looks(&self, setting: &Setting) -> Looks {
+        let (group, log) = (&self.group, self.group.log());
+        let mut seats: Vec<NodeId> = Report::new(group.id, log, setting).nodes().collect();
+        seats.sort();
+        seats.dedup();
+        let leader = group.leader().filter(|_| !is_leaderless(setting, group));
+        Looks { leader, term: log.state.term, last: log.last(), seats }
+    }
+
+    pub fn handle_decree(&mut self, setting: &Setting, decree: Decree) {
+        if is_leaderless(setting, &self.group) && decree.survivors.contains(&self.group.id.node()) {
+            let until = setting.now + DECREE_LASTS * setting.config.election_timeout;
+            if self.recovery.caller.decree.is_none() {
+                tracing::warn!(survivors = ?decree.survivors, "an operator has given up the other replicas");
+            }
+            self.recovery.caller.decree = Some((decree, until));
+        }
+    }
+
+    /// The cell has been released in this era.
+    pub fn handle_successor(&mut self, era: Era) {
+        if Era::of(self.term()) < era && self.last_index() > 0 && !self.dismissed {
+            tracing::warn!("an operator has let the cell go on without this replica");
+            self.dismissed = true;
+        }
+    }
+
+    /// A replica has spoken, in this term.
+    pub(super) fn note_term(&mut self, setting: &Setting, from: NodeId, term: u64) {
+        if Era::of(term) < setting.released {
+            self.group.outbox.push((from, Message::Succeeded(setting.released)));
+        }
+    }
+
+    /// Where the log ended when this era did. Only for a held cell, which writes no checkpoints.
+    pub fn end_of(&self, era: Era) -> Position {
+        let log = self.group.log();
+        let mut positions = log.after(log.base().index).map(Position::of);
+        positions.rfind(|position| Era::of(position.term) <= era).unwrap_or(log.base())
+    }
+}

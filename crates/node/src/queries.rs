@@ -1,0 +1,90 @@
+//! `/world` and `/query`: how `backup`, `restore` and `recover` get at this node's replicas.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use unzoned_cell::query::{Query, Reply};
+use unzoned_cell::{CellId, NodeId, Now, Replica};
+use unzoned_control::ClusterMap;
+
+use crate::admin::Admin;
+
+/// A load of a restore, with the largest object at its end, fits several times.
+const MAX_QUERY_BYTES: usize = 8 << 20;
+
+type Refusal = (StatusCode, &'static str);
+
+const NOT_JOINED: Refusal = (StatusCode::SERVICE_UNAVAILABLE, "This node has not joined its cluster yet.\n");
+
+/// What `/world` answers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WorldView {
+    pub node: NodeId,
+    pub map: Arc<ClusterMap>,
+}
+
+pub fn routes() -> axum::Router<Arc<Admin>> {
+    axum::Router::new()
+        .route("/world", get(world))
+        .route("/query/{cluster}/{node}/{cell}", post(query).layer(DefaultBodyLimit::max(MAX_QUERY_BYTES)))
+}
+
+async fn world(State(admin): State<Arc<Admin>>) -> Result<Json<WorldView>, Refusal> {
+    let (control, _) = admin.joined.get().ok_or(NOT_JOINED)?;
+    Ok(Json(WorldView { node: control.id(), map: control.map() }))
+}
+
+/// The path names the node, since the address of one that is dead may have gone to another.
+async fn query(
+    State(admin): State<Arc<Admin>>,
+    Path((cluster, node, cell)): Path<(u64, u16, u32)>,
+    body: Bytes,
+) -> Result<Vec<u8>, Refusal> {
+    let ((control, _), router) = admin.joined.get().zip(admin.router.get()).ok_or(NOT_JOINED)?;
+    if (control.map().cluster.0, control.id()) != (cluster, NodeId(node)) {
+        return Err((StatusCode::NOT_FOUND, "This is another node, or one of another cluster.\n"));
+    }
+    let query = Query::decode(&body)
+        .ok_or((StatusCode::BAD_REQUEST, "That is no query: use the same build as the nodes.\n"))?;
+    let (asker, reply) = oneshot::channel();
+    let inbox = router.replicas.read().get(&CellId(cell)).cloned();
+    inbox
+        .into_iter()
+        .zip([Asked(query, asker)])
+        .for_each(|(inbox, asked)| inbox.push_query(asked, body.len()));
+    let reply = reply.await.unwrap_or(Reply::Later { leader: None });
+    let encoded = tokio::task::spawn_blocking(move || reply.encode()).await;
+    encoded.map_err(|_| (StatusCode::SERVICE_UNAVAILABLE, "The node is stopping.\n"))
+}
+
+/// A query on its way to a replica's thread.
+pub struct Asked(Query, oneshot::Sender<Reply>);
+
+/// Who waits for one replica's replies.
+#[derive(Default)]
+pub struct Askers {
+    last_ticket: u64,
+    waiting: FxHashMap<u64, oneshot::Sender<Reply>>,
+}
+
+impl Askers {
+    pub fn ask(&mut self, now: Now, replica: &mut Replica, Asked(query, asker): Asked) {
+        self.last_ticket += 1;
+        self.waiting.insert(self.last_ticket, asker);
+        replica.handle_query(now, self.last_ticket, query);
+    }
+
+    pub fn answer(&mut self, replies: &mut Vec<(u64, Reply)>) {
+        for (ticket, reply) in replies.drain(..) {
+            // The asker may have given up.
+            _ = self.waiting.remove(&ticket).map(|asker| asker.send(reply));
+        }
+    }
+}

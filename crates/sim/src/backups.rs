@@ -1,0 +1,224 @@
+//! Backups that are taken in the storm, judged against the history, and restored into another storm.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::Deserialize;
+use tracing::info;
+use unzoned_api::Ref;
+use unzoned_backup::{Archive, InMemory, Origin, Plan, Reach, back_up, restore};
+use unzoned_cell::CellId;
+use unzoned_check::cut::Cut;
+use unzoned_check::{Answer, History, Key, Mark, Task};
+
+use crate::dice::Dice;
+use crate::env::{Happening, MS, Micros, SECOND};
+use crate::game::{self, MARK_STEP};
+use crate::tools::Run;
+use crate::workload::{Order, account_of};
+use crate::{Fault, Setup, World};
+
+/// Seeds from here on take backups, restore one, and may end with a lost majority.
+pub const FIRST_SEED_WITH_BACKUPS: u64 = 4_000_000_000;
+/// No fault lasts this long, so a tool that gives up has failed.
+pub const ENDLESS: Duration = Duration::from_secs(3600);
+
+/// What an operator does in one run.
+#[derive(Clone, Debug)]
+pub struct Chores {
+    /// How long into the storm each backup starts. They may overlap.
+    backups: Vec<Micros>,
+    poll: Micros,
+    bytes_per_s: u64,
+    memory_bytes: usize,
+    /// Whether the run goes on to lose a majority for good.
+    pub disaster: bool,
+}
+
+impl Chores {
+    pub(crate) fn draw(dice: &mut Dice, setup: &mut Setup) -> Chores {
+        // With only a few entries of log kept, no backup would be cut until the players had gone.
+        setup.cell.retained_log_bytes =
+            setup.cell.retained_log_bytes.max(dice.scale(1000..=1 << 20) as usize);
+        Chores {
+            backups: (0..dice.within(1..=6)).map(|_| dice.within(0..=setup.storm)).collect(),
+            poll: dice.scale(5 * MS..=100 * MS),
+            bytes_per_s: dice.scale(200_000..=20_000_000),
+            memory_bytes: dice.scale(2000..=1 << 22) as usize,
+            disaster: dice.chance(0.4),
+        }
+    }
+}
+
+/// A backup that is under way, and when it began.
+pub(crate) type Backup = (Run<anyhow::Result<InMemory>>, Micros);
+
+impl World {
+    /// The world must have begun, or be about to.
+    pub(crate) fn start_backups(&mut self) {
+        let delays = self.cluster.setup.chores.clone().map_or(Vec::new(), |chores| chores.backups);
+        delays.into_iter().for_each(|delay| self.cluster.env.after(delay, Happening::BackUp));
+    }
+
+    pub(crate) fn start_backup(&mut self) {
+        if !self.cluster.statuses().any(|(_, status)| status.begun) {
+            return self.cluster.env.after(100 * MS, Happening::BackUp);
+        }
+        if self.cluster.env.dice.chance(0.2) && self.backups.pop_if(|(run, _)| !run.is_over()).is_some() {
+            self.cluster.env.coverage.count("sim_backups_killed");
+        }
+        let backup = (self.back_up(None), self.now());
+        self.backups.push(backup);
+    }
+
+    /// With `salvage`, the cells that are left out.
+    pub(crate) fn back_up(&mut self, salvage: Option<Vec<CellId>>) -> Run<anyhow::Result<InMemory>> {
+        let Chores { poll, bytes_per_s, memory_bytes, .. } =
+            self.cluster.setup.chores.clone().expect("it has chores");
+        let plan = Plan {
+            salvage: salvage.is_some(),
+            without: salvage.unwrap_or_default(),
+            bytes_per_s,
+            patience: ENDLESS,
+            max_restarts: u32::MAX,
+            poll: Duration::from_micros(poll),
+            large_tail_bytes: self.cluster.setup.cell.snapshot_chunk_bytes as u64 / 32,
+            memory_bytes,
+            ..Plan::new(Origin { id: self.cluster.env.dice.seed(), ..Origin::default() })
+        };
+        self.start_tool(async move |terminal| {
+            let folder = InMemory::default();
+            back_up(&terminal, &folder, &plan).await.map(|_| folder)
+        })
+    }
+
+    pub(crate) fn count_backups_in_storm(&mut self) {
+        let done = self.backups.iter().filter(|(run, _)| run.is_over()).count() as u64;
+        self.cluster.env.coverage.add([("sim_backups_cut_in_storm", done)]);
+    }
+
+    /// Checks every backup, and restores one.
+    pub(crate) fn judge_backups(&mut self) {
+        let (history, mut judged) = (self.history(), Vec::new());
+        for (run, began) in std::mem::take(&mut self.backups) {
+            let folder = self.await_tool("backup", run);
+            let cut = Cut { began, ..lists_in(&folder, &history) };
+            unzoned_check::cut::check(&history, &cut).unwrap_or_else(|anomaly| panic!("{anomaly}"));
+            judged.push((folder, cut));
+        }
+        if !judged.is_empty() {
+            let (folder, cut) = judged.swap_remove(self.cluster.env.dice.below(judged.len()));
+            let mut restored = self.restore(folder, |world| world.ask_early(&cut));
+            restored.check_restored(&history, &cut);
+            self.cluster.env.coverage.count("sim_backups_restored");
+        }
+    }
+
+    /// A world of another shape, which was filled from the backup during faults, by a tool that may have died.
+    pub(crate) fn restore(&mut self, folder: InMemory, meanwhile: impl FnOnce(&mut World)) -> World {
+        info!("restore");
+        let (mut setup, wall_us) = (self.cluster.setup.clone(), self.latest_wall_us());
+        let dice = &mut Dice::new(self.cluster.env.dice.seed());
+        setup.seed = dice.seed();
+        setup.policy.nodes = setup.policy.replicas + dice.below(3);
+        setup.shares = vec![dice.pick(&[1, 1, 2]); setup.policy.nodes];
+        (setup.nodes, setup.policy.restored) = (setup.policy.nodes, true);
+        let mut world = World::new(setup);
+        for node in world.cluster.node_ids() {
+            let behind = wall_us - world.cluster.node(node).machine.clock.read(0).wall_us.min(wall_us);
+            world.cluster.apply(Fault::ClockJump(node, behind as i64));
+        }
+        world.run_while(MS, |world| (!world.cluster.etcd.map.opened).then(|| "no opening".into()));
+        meanwhile(&mut world);
+        world.nemesis.until = world.now() + SECOND;
+        world.cluster.env.after(0, Happening::Nemesis);
+        let start = |world: &mut World, delay| {
+            let folder = folder.clone();
+            world.start_tool(async move |terminal| {
+                terminal.sleep(Duration::from_micros(delay)).await;
+                restore(&terminal, &Archive::open(&folder)?, ENDLESS).await
+            })
+        };
+        let delay = dice.within(0..=500 * MS);
+        let first = start(&mut world, delay);
+        world.run_for(delay + dice.scale(10 * MS..=SECOND));
+        self.cluster.env.coverage.add([("sim_restores_killed", u64::from(!first.is_over()))]);
+        drop(first);
+        let second = start(&mut world, dice.within(0..=SECOND));
+        world.run_for(SECOND);
+        world.outlast_faults();
+        world.cluster.mend(world.latest_wall_us());
+        world.await_tool("restore", second);
+        world.settle();
+        world
+    }
+
+    /// A player who does not wait for the restore. Whenever it gets in, it must find the world whole.
+    fn ask_early(&mut self, cut: &Cut) {
+        let player = self.add_player(None);
+        for key in cut.lists.keys().take(50) {
+            self.submit(player, |mark| read(mark, key));
+        }
+    }
+
+    fn check_restored(&mut self, before: &History, cut: &Cut) {
+        self.await_answers();
+        let players: Vec<usize> = (0..4).map(|_| self.add_player(None)).collect();
+        // These mint keys, which must be new. An alarm's list is read only once its timer is done.
+        let shelf = Key::from("restored");
+        self.commit_all(&players, &[&shelf; 8], |mark, key| {
+            Order::new(mark, game::shelve(mark, Ref::named(key)), &[])
+        });
+        self.commit_all(&players, &cut.lists.keys().collect::<Vec<_>>(), read);
+        for read in self.record.history.tasks.iter().flat_map(Task::reads) {
+            let Some(held) = cut.lists.get(&read.key) else { continue };
+            let is_timers = |mark: &Mark| (1..MARK_STEP - 1).contains(&(mark % MARK_STEP));
+            let is_whole = read.marks.strip_prefix(&held[..]).is_some_and(|new| new.iter().all(is_timers));
+            let is_once = read.marks.iter().collect::<BTreeSet<_>>().len() == read.marks.len();
+            assert!(is_whole && is_once, "the backup has {held:?}, and the restored world {read:?}");
+        }
+
+        let marks: BTreeSet<&Mark> = cut.lists.values().flatten().collect();
+        for player in players {
+            let prefix = format!("{}/", account_of(player));
+            let mut held = before.tasks.iter().filter(|task| marks.contains(&task.mark));
+            let first = held.find_map(|task| Some((task.mark, task.id.as_ref()?.strip_prefix(&prefix)?)));
+            let Some((first, id)) = first else { continue };
+            let repeat = self.send(player, &[], &[], Some(id));
+            self.await_answers();
+            if let Some(Answer::Committed(reply)) = self.answer(repeat) {
+                assert_eq!(reply.mark, first, "the restored world has forgotten the id {prefix}{id}");
+            }
+        }
+    }
+}
+
+fn read(mark: Mark, key: &Key) -> Order {
+    Order::new(mark, game::audit(mark, Ref::named(key)), &[])
+}
+
+/// The backup's lists. Those with minted names get deleted, so their absence says nothing.
+fn lists_in(folder: &InMemory, history: &History) -> Cut {
+    #[derive(Deserialize)]
+    struct List {
+        marks: Vec<Mark>,
+        children: Vec<String>,
+    }
+
+    let tasks = history.tasks.iter();
+    let used = tasks.flat_map(|task| task.intends.iter().chain(task.reads().iter().map(|read| &read.key)));
+    let lists = used.filter(|key| !key.starts_with('~')).map(|key| (key.clone(), Vec::new())).collect();
+    let (mut cut, mut keys, mut children) = (Cut { began: 0, lists }, BTreeSet::new(), Vec::new());
+    let archive = Archive::open(folder).expect("a finished backup is whole");
+    for (key, bytes) in archive.batches().flat_map(|batch| batch.expect("it has been checked")) {
+        assert!(keys.insert(key.clone()), "the backup has {key} twice");
+        if key.kind() == "list" {
+            let list: List = rmp_serde::from_slice(&bytes).expect("a list is stored as a map");
+            cut.lists.insert(key.name().into(), list.marks);
+            children.extend(list.children);
+        }
+    }
+    let is_held = |child: &&String| cut.lists.contains_key(child.trim_start_matches("list/"));
+    assert_eq!(children.iter().find(|child| !is_held(child)), None, "the backup lacks a child of a shelf");
+    cut
+}

@@ -1,0 +1,117 @@
+//! The end of some runs: nodes are lost for good under load, and an operator recovers what is left.
+//!
+//! If the cells go on in place, the lost nodes then come back, with their old disks or even their old memory. The
+//! world must pass its audit all the same, and if each cell had a majority of survivors, its whole history must hold.
+
+use tracing::info;
+use unzoned_backup::{Verdict, Wreck, recover, survey};
+use unzoned_cell::NodeId;
+
+use crate::backups::ENDLESS;
+use crate::dice::Dice;
+use crate::env::{Happening, MS, SECOND};
+use crate::{Cut, Damage, Fault, Menace, World};
+
+impl World {
+    pub(crate) fn lose_majority(&mut self) {
+        info!("disaster");
+        let dice = &mut Dice::new(self.cluster.env.dice.seed());
+        let (mut nodes, retired): (Vec<NodeId>, Vec<NodeId>) =
+            self.cluster.node_ids().into_iter().partition(|&node| !self.cluster.node(node).retired);
+        if nodes.len() < 2 {
+            return;
+        }
+        self.dismiss_players();
+        for habits in self.cluster.setup.players.clone() {
+            let player = self.add_player(None);
+            self.players[player].habits = Some(habits);
+            self.cluster.env.after(0, Happening::Play(player));
+        }
+        if self.cluster.setup.temper.has(Menace::Reshape) {
+            self.cluster.reshape(dice);
+        }
+        self.run_for(dice.scale(200 * MS..=2 * SECOND));
+
+        dice.shuffle(&mut nodes);
+        let count = dice.pick(&[1, self.cluster.setup.policy.replicas / 2 + 1]).min(nodes.len() - 1);
+        let (victims, survivors) = nodes.split_at(count);
+        self.strike_down(dice, victims, survivors);
+        self.run_for(dice.scale(MS..=2 * SECOND));
+        self.dismiss_players();
+
+        let lost = [victims, &retired].concat();
+        let is_whole = |wrecks: &[Wreck]| wrecks.iter().all(|wreck| wreck.is_whole);
+        let first = self.start_tool({
+            let lost = lost.clone();
+            async move |terminal| survey(&terminal, &lost, ENDLESS).await
+        });
+        let mut wrecks = self.await_tool("survey", first);
+        let mut lost_nothing = is_whole(&wrecks);
+        if dice.chance(0.5) {
+            // The tool dies, and perhaps a survivor with it.
+            let doomed = self.start_tool(async move |terminal| recover(&terminal, &wrecks, ENDLESS).await);
+            self.run_for(dice.scale(10 * MS..=SECOND));
+            drop(doomed);
+            if dice.chance(0.5) {
+                let node = dice.pick(survivors);
+                [Fault::Crash(node), Fault::Start(node)].into_iter().for_each(|it| self.cluster.apply(it));
+            }
+            let second = self.start_tool(async move |terminal| survey(&terminal, &lost, ENDLESS).await);
+            wrecks = self.await_tool("second survey", second);
+            lost_nothing &= is_whole(&wrecks);
+        }
+        let gone = wrecks.iter().filter(|wreck| wreck.survivors.is_empty()).map(|wreck| wreck.cell).collect();
+        let run = self.start_tool(async move |terminal| recover(&terminal, &wrecks, ENDLESS).await);
+        match self.await_tool("recovery", run) {
+            Verdict::InPlace(cells) => {
+                let path =
+                    if lost_nothing { "sim_recovered_from_majority" } else { "sim_recovered_from_minority" };
+                self.cluster.env.coverage.add([(path, cells.len() as u64)]);
+                self.run_for(dice.scale(MS..=SECOND));
+                self.go_on(lost_nothing);
+            }
+            Verdict::Torn(tears) => {
+                assert!(!lost_nothing, "a majority of survivors was found wanting: {tears:?}");
+                self.cluster.env.coverage.count("sim_worlds_salvaged");
+                let run = self.back_up(Some(gone));
+                let folder = self.await_tool("salvage", run);
+                self.restore(folder, |_| {});
+            }
+        }
+    }
+
+    fn strike_down(&mut self, dice: &mut Dice, victims: &[NodeId], survivors: &[NodeId]) {
+        // The survivors may have fallen behind, or even have led on in vain.
+        if dice.chance(0.5) {
+            self.cluster.apply(Fault::Cut(u64::MAX, Cut::between(victims, survivors)));
+            self.run_for(dice.scale(MS..=2 * SECOND));
+        }
+        for &node in victims {
+            let fault =
+                dice.pick(&[Fault::Crash(node), Fault::Pause(node), Fault::Damage(node, Damage::Empty)]);
+            self.cluster.apply(fault);
+        }
+        self.cluster.apply(Fault::Heal(u64::MAX));
+        if victims.len() == 1 || dice.chance(0.3) {
+            let restart = survivors.iter().flat_map(|&node| [Fault::Crash(node), Fault::Start(node)]);
+            restart.for_each(|fault| self.cluster.apply(fault));
+        }
+    }
+
+    fn go_on(&mut self, lost_nothing: bool) {
+        self.cluster.mend(self.latest_wall_us());
+        self.settle();
+        self.audit();
+        if lost_nothing {
+            unzoned_check::check(&self.history()).unwrap_or_else(|anomaly| panic!("{anomaly}"));
+        }
+        // A backup fails unless all cells agree about their letters, and each key has one owner.
+        let run = self.back_up(None);
+        self.await_tool("backup after a recovery", run);
+    }
+
+    /// Their clients would rightly be appalled at what follows.
+    fn dismiss_players(&mut self) {
+        self.players.iter_mut().for_each(|player| player.vanish());
+    }
+}

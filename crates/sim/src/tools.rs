@@ -1,0 +1,171 @@
+//! An operator's tools, as the simulator runs them: the production procedures, over a network that loses
+//! and delays their queries as it does packets.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_channel::oneshot;
+use futures_executor::LocalPool;
+use futures_util::future::{AbortHandle, abortable};
+use futures_util::task::LocalSpawnExt;
+use tracing::info;
+use unzoned_backup::Reach;
+use unzoned_cell::query::{Query, Reply};
+use unzoned_cell::{CellId, Layout, NodeId};
+use unzoned_control::ClusterMap;
+
+use crate::env::{Env, Happening, MS, Micros, SECOND};
+use crate::network::Weather;
+use crate::process::Input;
+use crate::{Cluster, World};
+
+const TIMEOUT: Micros = SECOND;
+
+#[derive(Default)]
+pub struct Tools {
+    pool: LocalPool,
+    terminal: Terminal,
+}
+
+/// What the tools see of the simulation, and what they want of it.
+#[derive(Clone, Default)]
+pub struct Terminal(Rc<RefCell<Wires>>);
+
+#[derive(Default)]
+struct Wires {
+    now: Micros,
+    map: Option<Arc<ClusterMap>>,
+    last_ticket: u64,
+    waiting: BTreeMap<u64, oneshot::Sender<Option<Reply>>>,
+    wishes: Vec<Wish>,
+}
+
+/// To be woken after some time, unless a query is answered first.
+struct Wish {
+    ticket: u64,
+    time: Micros,
+    query: Option<(NodeId, CellId, Query)>,
+}
+
+/// One run of a tool. Dropping this kills it.
+pub struct Run<T> {
+    outcome: Rc<RefCell<Option<T>>>,
+    kill: AbortHandle,
+}
+
+impl<T> Run<T> {
+    pub fn is_over(&self) -> bool {
+        self.outcome.borrow().is_some()
+    }
+}
+
+impl<T> Drop for Run<T> {
+    fn drop(&mut self) {
+        self.kill.abort();
+    }
+}
+
+impl Terminal {
+    async fn wait(&self, time: Micros, query: Option<(NodeId, CellId, Query)>) -> Option<Reply> {
+        let (wake, woken) = oneshot::channel();
+        {
+            let wires = &mut *self.0.borrow_mut();
+            wires.last_ticket += 1;
+            wires.waiting.insert(wires.last_ticket, wake);
+            wires.wishes.push(Wish { ticket: wires.last_ticket, time, query });
+        }
+        woken.await.ok().flatten()
+    }
+}
+
+impl Reach for Terminal {
+    async fn layout(&self) -> Option<Layout> {
+        self.wait(MS, None).await;
+        self.0.borrow().map.as_ref().map(|map| map.layout())
+    }
+
+    async fn ask(&self, node: NodeId, cell: CellId, query: &Query) -> Option<Reply> {
+        self.wait(TIMEOUT, Some((node, cell, query.clone()))).await
+    }
+
+    async fn sleep(&self, time: Duration) {
+        self.wait(time.as_micros() as Micros, None).await;
+    }
+
+    fn now(&self) -> Duration {
+        Duration::from_micros(self.0.borrow().now)
+    }
+
+    fn name(&self, node: NodeId) -> String {
+        format!("n{node}")
+    }
+
+    fn tell(&self, news: &str) {
+        info!("{news}");
+    }
+}
+
+impl Tools {
+    /// A reply has come, or with `None` a time.
+    pub fn wake(&mut self, cluster: &mut Cluster, ticket: u64, reply: Option<Reply>) {
+        let waiter = self.terminal.0.borrow_mut().waiting.remove(&ticket);
+        if waiter.is_some_and(|waiter| waiter.send(reply).is_ok()) {
+            self.work(cluster);
+        }
+    }
+
+    fn work(&mut self, cluster: &mut Cluster) {
+        {
+            let wires = &mut *self.terminal.0.borrow_mut();
+            let running = cluster.nodes.iter().filter(|node| node.vitals.is_running());
+            let maps = running.filter_map(|node| node.machine.disk.map.clone());
+            wires.map = maps.chain(wires.map.take()).max_by_key(|map| map.version);
+            wires.now = cluster.env.now;
+        }
+        self.pool.run_until_stalled();
+        for Wish { ticket, time, query } in std::mem::take(&mut self.terminal.0.borrow_mut().wishes) {
+            cluster.env.after(time, Happening::Tool(ticket, None));
+            if let Some((node, cell, query)) = query {
+                let input = Input::Query { cell, ticket, query };
+                let arrival = Happening::Input(node, cluster.node(node).machine.life, input);
+                carry(&mut cluster.env, cluster.network.weather, arrival);
+            }
+        }
+    }
+}
+
+/// Takes a query or a reply on its way.
+pub fn carry(env: &mut Env, weather: Weather, arrival: Happening) {
+    let late = if env.dice.chance(weather.late) { env.dice.scale(10 * MS..=20 * SECOND) } else { 0 };
+    let delay = weather.delay + env.dice.within(0..=weather.jitter) + late;
+    if !env.dice.chance(weather.loss) {
+        env.after(delay, arrival);
+    }
+}
+
+impl World {
+    pub(crate) fn start_tool<T: 'static>(
+        &mut self,
+        tool: impl AsyncFnOnce(Terminal) -> T + 'static,
+    ) -> Run<T> {
+        let (outcome, terminal) = (Rc::new(RefCell::new(None)), self.tools.terminal.clone());
+        let (work, kill) = abortable(tool(terminal));
+        let run = Run { outcome: outcome.clone(), kill };
+        self.tools
+            .pool
+            .spawner()
+            .spawn_local(async move { _ = outcome.replace(work.await.ok()) })
+            .expect("the pool lasts");
+        self.tools.work(&mut self.cluster);
+        run
+    }
+
+    pub(crate) fn await_tool<T>(&mut self, name: &str, run: Run<anyhow::Result<T>>) -> T {
+        self.run_while(10 * MS, |_| (!run.is_over()).then(|| format!("the {name} does not finish")));
+        let outcome = run.outcome.take().expect("it is over");
+        outcome.unwrap_or_else(|error| panic!("the {name} failed: {error:#}{}", self.describe()))
+    }
+}
