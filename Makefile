@@ -1,6 +1,6 @@
 # Each target first installs what it needs. See scripts/.
 
-.PHONY: chaos demo demo-check play test test-web fuzz
+.PHONY: chaos demo demo-check play rehearse test test-deploy test-web fuzz
 
 # The next two, one after the other.
 demo: demo-check
@@ -22,6 +22,17 @@ test:
 	RUSTDOCFLAGS="-D warnings" cargo doc --no-deps --locked -p unzoned -p unzoned-api -p unzoned-client
 	scripts/tools.sh cargo test --workspace --locked --no-fail-fast
 	@$(MAKE) --no-print-directory test-web
+	@$(MAKE) --no-print-directory test-deploy
+
+# The alert rules, the manifests, the Dockerfile and the unit. It builds what `cargo test` did, and no more.
+test-deploy:
+	cargo build --workspace --bins --tests --locked
+	BINARIES=$${CARGO_TARGET_DIR:-target}/debug scripts/tools.sh --deploy python3 deploy/checks/validate.py
+
+# Runs the manifests' pods without Kubernetes, beside a real Prometheus. It needs root and kubectl.
+rehearse:
+	cargo build --release --locked -p tidefall -p tidefall-load
+	BINARIES=$${CARGO_TARGET_DIR:-target}/release scripts/tools.sh --deploy python3 deploy/checks/rehearse.py
 
 # The TypeScript client on a real cluster, and Tidefall and the console in a real browser.
 test-web:

@@ -54,6 +54,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [27](27-relays-and-lost-maps.md) Relays round a cut link, and lost maps
 - [54](54-hooks.md) Hooks are steps of the session
 - [77](77-the-recorder-pulls.md) The recorder pulls, and nodes write nothing
+- [78](78-deploying-without-a-cluster.md) Testing deployment files with no Kubernetes at hand
 - [55](55-login.md) Strangers' arithmetic stays off the gateway's thread
 - [75](75-a-closed-door.md) A certificate names a cluster, and the map knows who signs
 - [76](76-versions.md) Versions for builds that do not exist yet

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use unzoned_cell::NodeId;
-use unzoned_recording::{Hole, Recorder, Sent};
+use unzoned_recording::{Recorder, Sent};
 
 use crate::World;
 use crate::cluster::Cluster;
@@ -61,7 +61,7 @@ impl Recording {
 
 impl World {
     /// The trace is sorted, and holds only what was sent, once, in each session's order. It holds every task
-    /// that was answered, unless a hole is reported at that node and time.
+    /// that was answered, unless a hole is reported at a node and time at which it was sent.
     pub(crate) fn check_recording(&mut self) {
         let (now, Recording { recorder, trace, .. }) = (self.now(), &mut self.recording);
         trace.extend(std::iter::from_fn(|| recorder.drain()));
@@ -78,20 +78,27 @@ impl World {
         }
 
         let losses = recorder.losses(0..now);
-        let mut lost = 0;
+        let (mut lost, mut overtaken) = (0, 0);
         for task in &self.record.history.tasks {
             let (Some(turn), Some(heard)) = (task.turn, task.outcome()) else { continue };
-            if !recorded.contains(&(turn.session as usize, turn.seq)) {
-                let excuses = |Hole { node, during_us }: &Hole| {
-                    *node == NodeId(heard.node).to_string()
-                        && during_us.start <= heard.at + SLACK
-                        && task.sent[0] <= during_us.end + SLACK
-                };
-                assert!(
-                    losses.holes.iter().any(excuses),
-                    "the recording lacks {task}, and admits to {losses:?}"
-                );
-                lost += 1;
+            let place = (turn.session as usize, turn.seq);
+            if recorded.contains(&place) {
+                continue;
+            }
+            let has_hole = |node: NodeId, sent_at: Micros| {
+                let mut holes = losses.holes.iter().filter(|hole| hole.node == node.to_string());
+                holes.any(|it| it.during_us.start <= heard.at + SLACK && sent_at <= it.during_us.end + SLACK)
+            };
+            lost += 1;
+            if !has_hole(NodeId(heard.node), task.sent[0]) {
+                // An earlier copy fell in a hole, and the one that was answered came after its successors.
+                let is_overtaken = recorded.range(place..(place.0 + 1, 0)).next().is_some();
+                let lines = (0..self.cluster.lines.count()).rev().map(|line| self.cluster.lines.get(line));
+                let line_at = |at| lines.clone().find(|it| it.session == place.0 && it.dialled_at <= at);
+                let fell = task.sent.iter().any(|&at| line_at(at).is_some_and(|it| has_hole(it.node, at)));
+                overtaken += 1;
+                let is_reported = is_overtaken && fell && overtaken <= losses.missing;
+                assert!(is_reported, "the recording lacks {task}, and admits to {losses:?}");
             }
         }
         let counts =

@@ -1,0 +1,32 @@
+# ../README.md says how to fill secrets/ and apply this.
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+namespace: unzoned
+resources:
+  - etcd.yaml
+  - nodes.yaml
+  - services.yaml
+  - network-policies.yaml
+images:
+  - name: game
+    newName: registry.example.com/tidefall
+    newTag: "1"
+
+# The authority's own key is in none of these.
+secretGenerator:
+  - name: cluster
+    files:
+      - secrets/ca.pem
+      - secrets/node.pem
+      - secrets/node.key
+      - secrets/admin.token
+      - secrets/metrics.token
+      - secrets/login.secret
+  - name: etcd
+    files: [secrets/ca.pem, secrets/etcd.pem, secrets/etcd.key]
+  - name: players
+    type: kubernetes.io/tls
+    files: [tls.crt=secrets/players.pem, tls.key=secrets/players.key]
+# A changed secret then restarts nothing. The nodes follow their files.
+generatorOptions:
+  disableNameSuffixHash: true
