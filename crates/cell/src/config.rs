@@ -63,7 +63,7 @@ impl Default for Config {
             drift_after: Duration::from_secs(300),
             copy_ttl: Duration::from_secs(60),
             linger: Duration::from_millis(20),
-            busy_tasks_per_s: 1600.0,
+            busy_tasks_per_s: 600.0,
             keeps_diary: true,
         }
     }

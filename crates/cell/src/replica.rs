@@ -449,8 +449,7 @@ impl Replica {
             voters: self.replication.voters(),
             applied: self.replication.applied().index,
             is_handing_over: self.successor.is_some() || self.replication.is_handing_over(),
-            estate: leader
-                .map(|leader| Estate::of(&self.cx.committed_books, &self.cx.layout, leader.extra_work())),
+            estate: leader.map(|_| Estate::of(&self.cx.committed_books, &self.cx.layout)),
             begun: self.cx.committed_books.begun() && !self.is_held(),
             trouble: self.replication.trouble().or_else(|| self.hold_up()),
             tasks_per_s: leader.map_or(0, Leader::tasks_per_s),

@@ -47,7 +47,7 @@ pub struct Status {
     pub census: Option<Arc<Census>>,
 }
 
-/// What the planner must know of a cell to move slots, leaders and cells. It seldom changes.
+/// What the planner must know of a cell to move slots and retire cells. It seldom changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Estate {
     pub slots: Vec<Run>,
@@ -55,18 +55,16 @@ pub struct Estate {
     pub is_empty: bool,
     /// It is closing, has nothing, and has had every other cell's farewell. This is final.
     pub is_closed: bool,
-    /// How many usual cells' work it has long been doing, beyond its own.
-    pub extra_work: u8,
 }
 
 impl Estate {
     /// `books` must be committed.
-    pub(crate) fn of(books: &Books, layout: &Layout, extra_work: u8) -> Estate {
+    pub(crate) fn of(books: &Books, layout: &Layout) -> Estate {
         let (here, stage) = (books.here(), layout.stage(books.here()));
         let is_empty = stage >= Some(Stage::Retiring) && books.is_empty();
         let has_left =
             |cell| cell == here || books.channel(cell).is_some_and(|channel| channel.closed_by_peer);
         let is_closed = is_empty && stage == Some(Stage::Closing) && layout.cell_ids().all(has_left);
-        Estate { slots: books.homes().runs_of(here).collect(), is_empty, is_closed, extra_work }
+        Estate { slots: books.homes().runs_of(here).collect(), is_empty, is_closed }
     }
 }

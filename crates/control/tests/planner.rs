@@ -20,15 +20,14 @@ struct World {
     voters: BTreeMap<CellId, Vec<NodeId>>,
     /// Who really holds each slot. Likewise.
     homes: SlotMap,
-    extra_work: BTreeMap<CellId, u8>,
 }
 
 impl World {
     /// One node for each letter, which is its zone.
     fn registered(zones: &str, policy: Policy) -> World {
         let (planner, map) = (Planner::new(policy), ClusterMap::new(ClusterId(1)));
-        let (live, voters, homes, extra_work) = Default::default();
-        let mut world = World { planner, map, now: Time(0), live, voters, homes, extra_work };
+        let (live, voters, homes) = Default::default();
+        let mut world = World { planner, map, now: Time(0), live, voters, homes };
         zones.chars().for_each(|zone| world.join(zone, 4));
         world
     }
@@ -74,8 +73,7 @@ impl World {
                 let (slots, stage) =
                     (Vec::from_iter(self.homes.runs_of(cell)), self.map.cells.get(&cell).map(|it| it.stage));
                 let (is_empty, is_closed) = (slots.is_empty(), stage == Some(Stage::Closing));
-                let extra_work = self.extra_work.get(&cell).copied().unwrap_or(0);
-                let estate = Some(Estate { slots, is_empty, is_closed, extra_work });
+                let estate = Some(Estate { slots, is_empty, is_closed });
                 health.get_mut(leader).unwrap().led.push(LedCell {
                     cell,
                     term: 1,
@@ -355,15 +353,13 @@ fn draining_below_the_number_of_replicas_is_refused() {
 }
 
 #[test]
-fn the_node_of_a_hot_cell_leads_fewer_others_until_it_has_cooled() {
-    let mut world = World::opened("aaa", 3);
-    world.extra_work.insert(CellId(0), 3);
+fn a_node_that_returns_after_it_was_replaced_gets_its_share_back() {
+    let mut world = World::opened("aaaa", 3);
+    world.lose(&[1]);
+    world.heal();
+    world.live.insert(NodeId(1));
     world.reshape();
-    assert_eq!(world.burdens(), [(2, 12), (5, 12), (5, 12)]);
-    assert_eq!(world.map.cells[&CellId(0)].seats[0], NodeId(1));
-    world.extra_work.clear();
-    world.reshape();
-    assert_eq!(world.burdens(), [(4, 12); 3]);
+    assert_eq!(world.burdens(), [(4, 12); 4]);
 }
 
 #[test]

@@ -372,10 +372,6 @@ impl Leader {
         self.desk.placement.load.tasks_per_s as u64
     }
 
-    pub fn extra_work(&self) -> u8 {
-        self.desk.placement.load.extra_work
-    }
-
     pub fn waiting(&self) -> usize {
         self.desk.waiting.len()
     }

@@ -40,6 +40,8 @@ pub(super) struct Mover {
     /// How many bytes may be sent now.
     allowance: f32,
     allowed_at: Time,
+    /// The cell is retiring, and has come to its last slot. Until then, what is in use leaves by shedding.
+    is_clearing_out: bool,
     /// Where in the books a retiring cell looks for more guests.
     position: usize,
 }
@@ -55,7 +57,16 @@ struct Listing {
 impl Mover {
     pub fn new(now: Time, ticket: u64) -> Mover {
         let (listing, leaving) = Default::default();
-        Mover { listing, ticket, rests_until: now, leaving, allowance: 0.0, allowed_at: now, position: 0 }
+        Mover {
+            listing,
+            ticket,
+            rests_until: now,
+            leaving,
+            allowance: 0.0,
+            allowed_at: now,
+            is_clearing_out: false,
+            position: 0,
+        }
     }
 
     pub fn handle_listed(&mut self, ticket: u64, slots: Range<u32>, keys: Vec<Key>) {
@@ -75,20 +86,20 @@ impl Mover {
 
     pub fn sweep(&mut self, cx: &mut Context, desk: &mut Desk) {
         let is_retiring = cx.layout.stage(desk.here()) >= Some(Stage::Retiring);
-        self.send_home(cx, desk, is_retiring);
+        self.send_home(cx, desk);
         if let Some(listing) = self.listing.take_if(|listing| listing.answer.is_some()) {
             self.hand_over(cx, desk, listing);
         } else if self.listing.is_none() && self.leaving.is_empty() && cx.now.time >= self.rests_until {
             // Objects that are still here when the last slot goes could not be used, so the guests go before it.
             let order = next_move(cx, desk);
-            let is_last = |order: &Move| order.slots.len() as u32 == desk.holdings.draft.books().slots();
-            if is_retiring && order.as_ref().is_none_or(is_last) {
+            let held = desk.holdings.draft.books().slots();
+            self.is_clearing_out = is_retiring && held <= 1;
+            if self.is_clearing_out {
                 self.find_guests(cx, desk);
                 self.rest(cx.now.time, desk.holdings.draft.books().keys_on_record());
             }
             if let Some(Move { mut slots, to, .. }) = order.filter(|_| self.leaving.is_empty()) {
-                slots.end -=
-                    u32::from(slots.len() > 1 && slots.len() as u32 == desk.holdings.draft.books().slots());
+                slots.end -= u32::from(held > 1 && slots.len() as u32 == held);
                 self.ticket = self.ticket.wrapping_add(1);
                 self.listing = Some(Listing { to, thaws: cx.overlay.thaws(), answer: None });
                 let enough = cx.config.handover_keys;
@@ -138,14 +149,14 @@ impl Mover {
         }
     }
 
-    fn send_home(&mut self, cx: &mut Context, desk: &mut Desk, is_retiring: bool) {
+    fn send_home(&mut self, cx: &mut Context, desk: &mut Desk) {
         let (now, rate) = (cx.now.time, cx.config.move_bytes_per_s as f32);
         let elapsed = now - std::mem::replace(&mut self.allowed_at, now);
         self.allowance = self.allowance.min(0.0) + rate * elapsed.as_secs_f32().min(0.05);
         let mut position = 0;
         while let Some(key) = self.leaving.get(position).filter(|_| position < READ_AHEAD) {
             let last_used = desk.holdings.cache.get(key).and_then(|entry| entry.heat.last_used);
-            let stays = !is_retiring && last_used.is_some_and(|at| now - at < IN_USE_FOR);
+            let stays = !self.is_clearing_out && last_used.is_some_and(|at| now - at < IN_USE_FOR);
             let Some(home) = home_for(now, desk, key).filter(|_| !stays) else {
                 self.leaving.remove(position);
                 continue;

@@ -1,5 +1,10 @@
 //! A cell that has more than its share of the load hands some to idler ones. It gives heavy objects, whose users
 //! follow. If the load is not about heavy objects, it gives households.
+//!
+//! A cell counts as busier if the cells that its node leads are, and as idler if they are not. So nodes come out
+//! even though some objects are too heavy to share, and the neighbours of a hot cell leave it the machine.
+
+use std::collections::BTreeMap;
 
 use indexmap::IndexSet;
 use rand::Rng;
@@ -7,13 +12,14 @@ use rand::seq::IndexedRandom;
 use rustc_hash::FxBuildHasher;
 use unzoned_api::Key;
 
+use super::draft::Draft;
 use super::heat::HEAVY;
 use super::holdings::Holdings;
 use super::load::LoadMeter;
 use super::placement::SETTLING;
 use super::post::Post;
 use crate::books::Tenure;
-use crate::{CellId, Time};
+use crate::{CellId, NodeId, Stage, Time};
 
 /// A cell with fewer tasks a second than this is no burden to its node.
 const LEAST_LOAD: f32 = 500.0;
@@ -59,50 +65,49 @@ impl Shedding {
         Some(exodus.to)
     }
 
-    /// If this cell is overloaded, picks heavy objects to hand to an idler one. Call it about once a second.
+    /// If this cell is overloaded or retiring, picks heavy objects to hand to an idler one. Call it about once a second.
     pub fn shed(
         &mut self,
         now: Time,
-        (holdings, post, load): (&Holdings, &Post, &mut LoadMeter),
+        (holdings, post, load): (&Holdings, &Post, &LoadMeter),
         rng: &mut impl Rng,
     ) -> Vec<(Key, CellId)> {
         self.heavy.retain(|key| holdings.cache.get(key).is_some_and(|entry| entry.heat.weight(now) >= HEAVY));
         self.exodus = None;
-        let (draft, ours) = (&holdings.draft, load.demand_per_s());
-        if ours < LEAST_LOAD {
-            load.compare(ours);
+        let is_retiring = holdings.draft.layout.stage(holdings.draft.here()) >= Some(Stage::Retiring);
+        let real = load.demand_per_s();
+        if real < LEAST_LOAD && !is_retiring {
             return Vec::new();
         }
-        // A cell that has not written lately is taken to be idle. If it is dead, it has our letters to answer.
-        let others =
-            draft.layout.open_cells().filter(|&cell| cell != draft.here() && !post.is_quiet(now, cell));
-        let recent_load =
-            |cell| post.heard(cell).filter(|(at, _)| now - *at < SETTLING).map(|(_, load)| load.tasks_per_s);
-        let loads: Vec<_> = others.map(|cell| (cell, recent_load(cell).unwrap_or(0) as f32)).collect();
-        let mean = (ours + loads.iter().map(|(_, load)| load).sum::<f32>()) / (loads.len() + 1) as f32;
-        load.compare(mean);
+        let Loads { ours, others, mean } = Loads::of(now, &holdings.draft, post, real);
         let noise = (mean / 8.0).clamp(NOISE.0, NOISE.1);
-        let idler: Vec<_> = loads.into_iter().filter(|&(_, load)| load < mean).collect();
+        let idler: Vec<_> = others
+            .into_iter()
+            .filter(|&(_, load)| load < mean + if is_retiring { noise } else { 0.0 })
+            .collect();
         let least = idler.iter().map(|&(_, load)| load).fold(mean, f32::min);
         let is_uneven = ours > 1.1 * mean + noise / 2.0 || ours > mean && least < 0.8 * mean - noise;
         // Each move drags its users after it, so a mild excess waits until the last move has had its effect.
         let is_due = ours > 1.3 * mean + noise || is_uneven && now - self.shed_at >= SETTLING;
-        let taker = idler.choose_weighted(rng, |(_, load)| (mean - load).powi(2));
-        let Some(&(to, theirs)) = taker.ok().filter(|_| is_due) else { return Vec::new() };
+        let taker = idler.choose_weighted(rng, |(_, load)| (mean - load).powi(2) + 1.0);
+        let Some(&(to, theirs)) = taker.ok().filter(|_| is_due || is_retiring) else { return Vec::new() };
         self.shed_at = now;
         // Others may pick the same cell, and users follow only slowly: go part of the way.
-        let room = (ours - mean).min(2.0 * (mean - theirs)) / 2.0;
+        let (room, gap) = match is_retiring {
+            true => (real / 4.0, f32::MAX),
+            false => ((ours - mean).min(2.0 * (mean - theirs)).min(real) / 2.0, ours - theirs),
+        };
         let heavy_uses: f32 = self
             .heavy
             .iter()
             .filter_map(|key| holdings.cache.get(key))
             .map(|it| it.heat.uses_per_s(now))
             .sum();
-        if FOLLOWING * heavy_uses < ours / 4.0 {
+        if FOLLOWING * heavy_uses < real / 4.0 {
             self.exodus = Some(Exodus { to, room, least: room / HOUSEHOLDS });
             return Vec::new();
         }
-        self.pick(now, holdings, room, ours - theirs).into_iter().map(|key| (key, to)).collect()
+        self.pick(now, holdings, room, gap).into_iter().map(|key| (key, to)).collect()
     }
 
     /// Heavy objects that would take about `room` tasks a second to a cell that has `gap` fewer than this one.
@@ -128,5 +133,38 @@ impl Shedding {
         let smallest = smallest.filter(|&(_, brings)| picked.is_empty() && brings < gap / 2.0);
         picked.extend(smallest.map(|(key, _)| key.clone()));
         picked
+    }
+}
+
+/// The loads of the open cells, each with its node's excess added.
+struct Loads {
+    ours: f32,
+    others: Vec<(CellId, f32)>,
+    mean: f32,
+}
+
+impl Loads {
+    fn of(now: Time, draft: &Draft, post: &Post, ours: f32) -> Loads {
+        // A cell that has not written lately is taken to be idle. If it is dead, it has our letters to answer.
+        let others =
+            draft.layout.open_cells().filter(|&cell| cell != draft.here() && !post.is_quiet(now, cell));
+        let recent =
+            |cell| post.heard(cell).filter(|(at, _)| now - *at < SETTLING).map(|(_, load)| load.tasks_per_s);
+        let mut loads: Vec<_> = others.map(|cell| (cell, recent(cell).unwrap_or(0) as f32)).collect();
+        loads.push((draft.here(), ours));
+        let mean = loads.iter().map(|(_, load)| load).sum::<f32>() / loads.len() as f32;
+
+        let node = |cell| draft.layout.replicas(cell).first().copied();
+        let mut nodes: BTreeMap<Option<NodeId>, (f32, f32)> = BTreeMap::new();
+        for &(cell, load) in &loads {
+            let (excess, cells) = nodes.entry(node(cell)).or_default();
+            (*excess, *cells) = (*excess + load - mean, *cells + 1.0);
+        }
+        for (cell, load) in &mut loads {
+            let (excess, cells) = nodes[&node(*cell)];
+            *load += if cells > 1.0 { excess / cells } else { 0.0 };
+        }
+        let (_, ours) = loads.pop().expect("ours is the last");
+        Loads { ours, others: loads, mean }
     }
 }

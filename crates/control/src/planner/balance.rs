@@ -1,6 +1,6 @@
 //! Moves replicas and leaders that are well where they are, so that each node has its share and no more.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use unzoned_cell::{CellId, NodeId, Stage, Wish};
 
@@ -49,27 +49,19 @@ pub(super) fn move_replicas(survey: &Survey, next: &mut ClusterMap) {
     }
 }
 
-/// Has a follower lead one cell, if that evens out the leaders' work. A hot cell counts as several, and stays
-/// where it is, so its node is left with fewer others. Returns whether it did.
+/// Has a follower lead one cell, if that evens out the nodes' leads. Returns whether it did.
 pub(super) fn move_leader(survey: &Survey, next: &mut ClusterMap) -> bool {
     let map = survey.map;
-    let extra = |cell| survey.led.get(cell).and_then(|led| led.estate.as_ref()).map_or(0, |it| it.extra_work);
     let is_steady = |(cell, wish): (&CellId, &Wish)| wish.stage == Stage::Open && survey.is_whole(*cell);
     if next != map || map.cells.len() != map.wanted_cells() || !map.cells.iter().all(is_steady) {
         return false;
     }
-    let mut work: BTreeMap<NodeId, usize> = BTreeMap::new();
-    for (cell, wish) in &map.cells {
-        wish.seats
-            .first()
-            .into_iter()
-            .for_each(|&id| *work.entry(id).or_default() += 1 + usize::from(extra(cell)));
-    }
+    let burdens = Burdens::of(map);
     let load = |id: NodeId, more: usize| {
         let share = map.member(id).map_or(0, Member::share);
-        (1000 * (work.get(&id).unwrap_or(&0) + more)).checked_div(share).unwrap_or(usize::MAX)
+        (1000 * (burdens.led(id) + more)).checked_div(share).unwrap_or(usize::MAX)
     };
-    let options = map.cells.iter().filter(|(cell, _)| extra(cell) == 0).flat_map(|(&cell, wish)| {
+    let options = map.cells.iter().flat_map(|(&cell, wish)| {
         (1..wish.seats.len()).map(move |seat| (load(wish.seats[0], 0), load(wish.seats[seat], 1), cell, seat))
     });
     // A spare keeps what it has inherited, until a node is short of its share.
