@@ -2,10 +2,11 @@
 
 import { ask } from "./api.js";
 import { html } from "./dom.js";
-import { bytes, some, tenths, time } from "./format.js";
+import { bytes, count, some, tenths, time } from "./format.js";
 
 /** A value may be a megabyte. Beyond this many characters it is not coloured. */
 const COLOURED = 100_000;
+const FOLDED = 160;
 const TOKEN = /("(?:[^"\\]|\\.)*":?|[-\w.+]+)/;
 
 const panel = document.getElementById("inspector");
@@ -78,5 +79,15 @@ function exactValue(text) {
 function coloured(json) {
   if (json.length > COLOURED) return json;
   const kind = (token) => (token.endsWith(":") ? "field" : token.startsWith('"') ? "string" : "literal");
-  return json.split(TOKEN).map((part, at) => (at % 2 ? html("span", { class: kind(part) }, part) : part));
+  return json
+    .split(TOKEN)
+    .map((part, at) => (at % 2 ? html("span", { class: kind(part) }, folded(part)) : part));
+}
+
+/** One long string must not push all other fields out of sight. */
+function folded(text) {
+  if (text.length <= FOLDED) return text;
+  const more = html("button", { class: "quiet" }, `… ${count(text.length - FOLDED / 4)} more`);
+  more.onclick = () => more.replaceWith(text.slice(FOLDED / 4));
+  return [text.slice(0, FOLDED / 4), more];
 }

@@ -11,6 +11,8 @@ import { Cluster } from "./cluster.js";
 import { SILENT, enlarge } from "./large.js";
 
 const HOSTILE = `<img src=x onerror="document.title='owned'">`;
+/** An account that is seeded, but not among those who play. */
+const IDLE = "399";
 
 const cluster = new Cluster();
 const errors = [];
@@ -102,19 +104,16 @@ test("an object opens from a table, and a session from its task", async () => {
 });
 
 test("the command line shows the value that the page shows", async () => {
-  await inspect("recipe/1");
-  const { stored } = await cluster.ask("inspect", "recipe/1");
-  assert.deepEqual(
-    Object.keys(JSON.parse(await page.textContent("#inspector pre"))),
-    Object.keys(stored.value),
-  );
+  await inspect(`ship/${IDLE}`);
+  const { stored } = await cluster.ask("inspect", `ship/${IDLE}`);
+  for (const more of await page.locator("#inspector pre button").elementHandles()) await more.click();
+  assert.deepEqual(JSON.parse(await page.textContent("#inspector pre")), stored.value);
   await page.keyboard.press("Escape");
 });
 
 test("what a player wrote is shown as text", async () => {
-  // This account is seeded, but not among those who play.
   const call = (...words) =>
-    cluster.run("tidefall", "call", ...words, "--as", "399", "--cluster", cluster.world);
+    cluster.run("tidefall", "call", ...words, "--as", IDLE, "--cluster", cluster.world);
   await call("sail", "sector=0", "x=1", "y=1", "chat=true");
   await call("say", `text=${HOSTILE}`);
   await inspect("@channel/sector/0");
@@ -163,7 +162,7 @@ test("the page goes on while a node is paused, and then dead", async () => {
   process.kill(cluster.nodes[2].pid, "SIGSTOP");
   await shows("#troubles li", "node n3 not answering");
   await shows("#figures div", /cells with a leader\s*(\d+) of \1/);
-  await inspect("ship/399");
+  await inspect(`ship/${IDLE}`);
   await page.keyboard.press("Escape");
   process.kill(cluster.nodes[2].pid, "SIGKILL");
   await shows("#troubles li", "node n3 down");

@@ -114,17 +114,21 @@ impl Page {
         self.trim();
     }
 
-    /// Puts each list in order, with an object at most once, and cuts it to length.
+    /// Puts each list in order, with an object or a session at most once, and cuts it to length.
     pub(crate) fn trim(&mut self) {
         self.slowest.sort_by_key(|tale| Reverse(tale.took_us));
         self.most_retried.sort_by_key(|tale| Reverse((tale.retries, tale.took_us)));
-        keep_first(&mut self.slowest, Page::TALES_PER_NAME, |a, b| a.task == b.task);
-        keep_first(&mut self.most_retried, Page::TALES_PER_NAME, |a, b| a.task == b.task);
+        let is_news = |kept: &[Tale], tale: &Tale| {
+            let namesakes = kept.iter().filter(|other| other.task == tale.task).count();
+            namesakes < Page::TALES_PER_NAME && kept.iter().all(|other| other.anchor != tale.anchor)
+        };
+        keep_first(&mut self.slowest, is_news);
+        keep_first(&mut self.most_retried, is_news);
 
         self.hottest.sort_by(|a, b| b.uses_per_s.total_cmp(&a.uses_per_s));
-        keep_first(&mut self.hottest, 1, |a, b| a.key == b.key);
+        keep_first(&mut self.hottest, |kept, object| kept.iter().all(|other| other.key != object.key));
         self.gifts.sort_by(|a, b| b.weight.total_cmp(&a.weight));
-        keep_first(&mut self.gifts, 1, |a, b| a.key == b.key);
+        keep_first(&mut self.gifts, |kept, gift| kept.iter().all(|other| other.key != gift.key));
 
         self.most_moved.sort_by(|a, b| a.key.cmp(&b.key));
         self.most_moved.dedup_by(|later, first| {
@@ -136,10 +140,10 @@ impl Page {
     }
 }
 
-/// Keeps the first [`Page::TOP`], of which at most `most` are alike.
-fn keep_first<T>(list: &mut Vec<T>, most: usize, alike: impl Fn(&T, &T) -> bool) {
+/// Keeps the first [`Page::TOP`] that add something to those before them.
+fn keep_first<T>(list: &mut Vec<T>, is_news: impl Fn(&[T], &T) -> bool) {
     for item in std::mem::take(list) {
-        if list.len() < Page::TOP && list.iter().filter(|kept| alike(kept, &item)).count() < most {
+        if list.len() < Page::TOP && is_news(list, &item) {
             list.push(item);
         }
     }

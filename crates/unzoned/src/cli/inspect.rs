@@ -7,6 +7,8 @@ use unzoned_node::{AdminAccess, Inspection, Whereabouts};
 use super::admin::Admin;
 use super::output;
 
+const MAX_LINE: usize = 200;
+
 #[derive(clap::Args)]
 pub(super) struct Inspect {
     /// The object's kind and name, such as ship/7. Sessions are '$s/NAME', and timers '$timer/NAME'
@@ -14,7 +16,7 @@ pub(super) struct Inspect {
     /// The folder of `cluster up` or `dev`, or the admin addresses of some nodes with commas between them
     #[arg(long, value_name = "DIR|ADDRESSES")]
     cluster: String,
-    /// Print JSON
+    /// Print JSON, with long strings whole
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -59,6 +61,15 @@ fn describe(inspection: &Inspection) -> String {
     parts.extend(
         may_lag.then(|| "The borrower did not answer. This is the committed value that it was lent.".into()),
     );
-    parts.extend(stored.iter().map(|stored| output::pretty(stored.value.get())));
+    parts.extend(stored.iter().map(|stored| abridged(&output::pretty(stored.value.get()))));
     parts.join("\n\n")
+}
+
+/// One long string must not push all other fields off the screen.
+fn abridged(json: &str) -> String {
+    let line = |line: &str| match line.chars().count() {
+        ..=MAX_LINE => line.into(),
+        length => format!("{line:.60}… ({} more with --json)", length - 60),
+    };
+    Vec::from_iter(json.lines().map(line)).join("\n")
 }

@@ -53,6 +53,11 @@ export class Cluster {
     return Promise.all((await this.#entries()).map(state));
   }
 
+  /** The last node's, since a player starts at the first and is likely to kill it. */
+  async console(): Promise<string> {
+    return (await this.#entries()).at(-1)!.admin;
+  }
+
   /** With SIGKILL, so the node has no chance to hand anything over. */
   async kill(name: string): Promise<void> {
     // A node that is being started has its new pid on file only afterwards.

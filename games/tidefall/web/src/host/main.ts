@@ -26,6 +26,7 @@ console.log(
   `Your turn. ${BOTS.length} simulated players are at sea on three new nodes. Sail among them, and kill a node:`,
 );
 console.log(`\n    ${site.address}\n`);
+console.log(`See the inside of the cluster meanwhile at ${await cluster.console()}`);
 console.log(`Ctrl-C ends it, and so do ${IDLE_MINUTES} minutes with no page open.`);
 while (site.idleMs() < IDLE_MINUTES * 60_000) await sleep(1_000);
 process.exit(0);
