@@ -13,10 +13,10 @@ export class Tiles {
 
   constructor(section, pick) {
     section.append(this.#grid);
-    this.#grid.onclick = ({ target }) => target.dataset.word && pick(target.dataset.word);
+    this.#grid.onclick = ({ target }) => target.dataset.name && pick(target.dataset.name);
   }
 
-  /** Each has a `name`, a `word` to pick it by, a `load`, a `title`, and a `kind` if it is unwell. */
+  /** Each has a `name`, a `load`, a `title`, and a `kind` if it is unwell or passing. */
   show(items) {
     const grid = this.#grid;
     const isNamed = items.length <= NAMED;
@@ -25,14 +25,14 @@ export class Tiles {
     grid.classList.toggle("named", isNamed);
     grid.style.setProperty("--side", `${side}px`);
     while (grid.children.length > items.length) grid.lastElementChild.remove();
-    items.forEach(({ name, word, load, title, kind = "" }, at) => {
+    items.forEach(({ name, load, title, kind = "" }, at) => {
       const tile = grid.children[at] ?? grid.appendChild(html("span", {}));
       // In steps, so that most tiles need no repainting most of the time.
       tile.style.setProperty("--load", `${Math.round((100 / SHADES) * Math.round((SHADES * load) / most))}%`);
       tile.className = kind || (load > most / 2 ? "bright" : "");
       tile.textContent = isNamed ? name : "";
       tile.title = title;
-      tile.dataset.word = word;
+      tile.dataset.name = name;
     });
   }
 }

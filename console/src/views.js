@@ -16,13 +16,15 @@ const object = { title: "object", value: (it) => it.key, show: (key) => objectLi
 const health = {
   title: "health",
   value: (it) => it.troubles.join("; "),
-  show: (it) => it || "ok",
+  show: (troubles, row) => [passage(row), troubles].filter(Boolean).join("; ") || "ok",
   grows: true,
 };
 const rate = (name, colour) => ({ name, colour, value: (point) => point.per_s[name] ?? 0 });
 
 const nodeKind = (node) => (node.state === "silent" ? "bad" : node.troubles.length > 0 ? "warn" : undefined);
-const cellKind = (cell) => (cell.leader === null ? "bad" : cell.troubles.length > 0 ? "warn" : undefined);
+const cellKind = (cell) => (cell.troubles.length === 0 ? undefined : cell.leader === null ? "bad" : "warn");
+/** What is well, but on its way in or out. */
+const passage = ({ state, stage = "open" }) => (state === "draining" ? state : stage === "open" ? "" : stage);
 
 const charts = [
   new Chart(section("rate"), {
@@ -76,7 +78,7 @@ const nodes = new Table(section("nodes"), {
 const cellTiles = new Tiles(section("cells"), (word) => cells.pick(word));
 const cells = new Table(section("cells"), {
   kind: cellKind,
-  words: (cell) => [`${cell.cell}`, ...cell.voters],
+  words: (cell) => [`${cell.cell}`, cell.stage, ...cell.voters],
   columns: [
     { title: "cell", value: (it) => it.cell },
     bar("tasks/s", (it) => it.tasks_per_s),
@@ -181,14 +183,10 @@ export function show(overview) {
   tasks.show(named.sort((a, b) => runs(b) - runs(a)));
 }
 
-function tile({ tasks_per_s: load, troubles }, name, label, kind) {
-  return {
-    name,
-    word: name,
-    load,
-    kind,
-    title: [`${label}: ${count(load)} tasks/s`, ...troubles].join("\n"),
-  };
+function tile(row, name, label, kind) {
+  const lines = [`${label}: ${count(row.tasks_per_s)} tasks/s`, passage(row), ...row.troubles];
+  const title = lines.filter(Boolean).join("\n");
+  return { name, load: row.tasks_per_s, kind: kind ?? (passage(row) ? "passing" : undefined), title };
 }
 
 /** The few that are out of action, and then the busiest. */
@@ -200,6 +198,7 @@ function showSummary({ history, nodes, cells, migrations, cluster, served_by }) 
   const last = history.at(-1);
   const ready = nodes.filter((node) => node.state === "ready").length;
   const led = cells.filter((cell) => cell.leader !== null).length;
+  const isHurt = cells.some((cell) => cellKind(cell) === "bad");
   const p99 = last?.task_ms?.[1];
   const figure = (label, value, kind) =>
     html("div", { class: kind }, html("dt", {}, label), html("dd", {}, value));
@@ -209,7 +208,7 @@ function showSummary({ history, nodes, cells, migrations, cluster, served_by }) 
     figure("99% answered within", ms(p99), p99 > TICK_MS ? "warn" : undefined),
     figure("sessions", count(nodes.reduce((sum, node) => sum + node.sessions, 0))),
     figure("nodes ready", of(ready, nodes.length), ready < nodes.length ? "warn" : undefined),
-    figure("cells with a leader", of(led, cells.length), led < cells.length ? "bad" : undefined),
+    figure("cells with a leader", of(led, cells.length), isHurt ? "bad" : undefined),
     figure("migrations", count(migrations.length)),
   ]);
 
@@ -218,8 +217,11 @@ function showSummary({ history, nodes, cells, migrations, cluster, served_by }) 
   patch(section("troubles"), [...lines.slice(0, MAX_TROUBLES), ...more]);
   section("troubles").hidden = lines.length === 0;
 
-  const [kind, word] =
-    led < cells.length ? ["bad", "in trouble"] : lines.length ? ["warn", "degraded"] : ["good", "healthy"];
+  const [kind, word] = isHurt
+    ? ["bad", "in trouble"]
+    : lines.length
+      ? ["warn", "degraded"]
+      : ["good", "healthy"];
   Object.assign(section("health"), { className: `badge ${kind}`, textContent: word });
   const builds = [...new Set(nodes.map((node) => node.build).filter(Boolean))].sort();
   section("source").textContent = `cluster ${cluster} · build ${some(builds)} · seen from ${served_by}`;

@@ -19,7 +19,7 @@ pub const SPAN_S: u64 = 600;
 const RECENT_STEPS: usize = 30;
 
 /// What is charted, and the counters that each is the sum of.
-const SERIES: [(&str, &[&str]); 10] = [
+const SERIES: [(&str, &[&str]); 11] = [
     ("committed", &["tasks_committed"]),
     ("rejected", &["tasks_rejected"]),
     (
@@ -37,6 +37,7 @@ const SERIES: [(&str, &[&str]); 10] = [
     ("loans", &["loans_granted"]),
     ("keeps", &["loans_kept"]),
     ("copies", &["copies_granted"]),
+    ("slots", &["slots_handed_over"]),
     ("elections", &["leaders_started"]),
 ];
 pub const CPU_US: &str = "cpu_us";

@@ -101,7 +101,11 @@ fn process(registry: &mut Registry, admin: &Admin, status: &NodeStatus) {
     }
     if let Some(map) = admin.joined.get().map(|(control, _)| control.map()) {
         gauge("cluster_nodes", "Nodes in the cluster map, dead or alive", map.nodes.len() as u64);
-        gauge("cluster_cells", "Cells in the cluster map", map.layout().cell_ids().count() as u64);
+        gauge("cluster_cells", "Cells in the cluster map", map.cells.len() as u64);
+        let moving: usize = map.moves.iter().map(|order| order.slots.len()).sum();
+        gauge("cluster_moving_slots", "Slots that the planner has told cells to hand over", moving as u64);
+        let is_draining = map.member(status.id).is_some_and(|member| member.draining);
+        gauge("draining", "1 if this node is giving up all that it has", is_draining.into());
         gauge("cluster_replicas", "How many replicas each cell should have", map.replicas as u64);
     }
 }

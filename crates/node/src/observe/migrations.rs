@@ -1,7 +1,7 @@
 //! What is on the move between nodes and cells: wherever the map's wish differs from what the cells report.
 
 use serde::{Deserialize, Serialize};
-use unzoned_cell::{CellId, NodeId, Status};
+use unzoned_cell::{CellId, Move, NodeId, Stage, Status, Wish};
 use unzoned_control::ClusterMap;
 
 use super::overview::Names;
@@ -9,7 +9,7 @@ use super::overview::Names;
 /// Something that is under way, or that waits for its turn.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Migration {
-    /// `replica` or `leader`.
+    /// `drain`, `slots`, `replica`, `leader`, `birth` or `retiring`.
     pub kind: String,
     /// Such as `cell 7` or `n3`.
     pub subject: String,
@@ -29,9 +29,37 @@ pub fn under_way<'a>(
     names: &Names,
     status: impl Fn(CellId) -> Option<&'a Status>,
 ) -> Vec<Migration> {
-    let layout = map.layout();
-    let of_cell = |cell| of_seats(layout.replicas(cell), status(cell)?, names);
-    layout.cell_ids().filter_map(of_cell).collect()
+    let drains = map.nodes.iter().filter(|member| member.draining).map(|member| {
+        let holds = |cell: &&CellId| {
+            map.cells[cell].seats.contains(&member.id)
+                || status(**cell).is_some_and(|it| it.voters.contains(&member.id))
+        };
+        let detail = format!("replicas left: {}", map.cells.keys().filter(holds).count());
+        Migration::new("drain", member.profile.name.clone(), detail)
+    });
+    let slots = map.moves.iter().map(|order| of_slots(order, status(order.to)));
+    let lives = map.cells.iter().filter_map(|(&cell, wish)| of_life(cell, wish, names));
+    let settled = map.cells.iter().filter(|(_, wish)| wish.stage != Stage::Founding);
+    let seats = settled.filter_map(|(&cell, wish)| of_seats(&wish.seats, status(cell)?, names));
+    drains.chain(slots).chain(seats).chain(lives).collect()
+}
+
+fn of_slots(Move { slots, from, to }: &Move, taker: Option<&Status>) -> Migration {
+    let held = taker.iter().flat_map(|status| &status.estate).flat_map(|estate| &estate.slots);
+    let done: usize =
+        held.map(|run| (run.slots.start.max(slots.start)..run.slots.end.min(slots.end)).len()).sum();
+    Migration::new("slots", format!("cell {from}"), format!("→ {to}, {done} of {}", slots.len()))
+}
+
+fn of_life(cell: CellId, wish: &Wish, names: &Names) -> Option<Migration> {
+    let (kind, detail) = match wish.stage {
+        Stage::Founding => ("birth", format!("founding at {}", names.of(*wish.seats.first()?))),
+        Stage::Filling => ("birth", "awaits its slots".into()),
+        Stage::Open => return None,
+        Stage::Retiring => ("retiring", "giving all away".into()),
+        Stage::Closing => ("retiring", "awaits farewells".into()),
+    };
+    Some(Migration::new(kind, format!("cell {cell}"), detail))
 }
 
 fn of_seats(wished: &[NodeId], status: &Status, names: &Names) -> Option<Migration> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use unzoned_cell::page::Page;
-use unzoned_cell::{CellId, Latencies, NodeId, Now, Role, Status, Time};
+use unzoned_cell::{CellId, Latencies, NodeId, Now, Role, Stage, Status, Time};
 use unzoned_control::{ClusterMap, Member};
 
 use super::asking;
@@ -54,7 +54,7 @@ pub struct NodeRow {
     pub name: String,
     pub zone: String,
     pub admin: String,
-    /// `ready`, `catching up`, or `silent`. The figures of a silent node are 0.
+    /// `ready`, `catching up`, `draining` or `silent`. The figures of a silent node are 0.
     pub state: String,
     pub build: String,
     pub leads: usize,
@@ -73,6 +73,7 @@ pub struct NodeRow {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CellRow {
     pub cell: CellId,
+    pub stage: Stage,
     pub leader: Option<String>,
     pub voters: Vec<String>,
     pub tasks_per_s: u64,
@@ -139,7 +140,6 @@ impl Gathered {
                 accounts.entry(status.cell).or_default().push((&member.profile.name, status));
             }
         }
-        let layout = map.layout();
         let accounts_of = |cell| accounts.get(&cell).map_or(&[][..], Vec::as_slice);
 
         let mut history: Vec<_> =
@@ -155,7 +155,11 @@ impl Gathered {
             at_ms: now.wall_ms(),
             history,
             nodes: words.iter().map(|&(member, word)| node_row(member, word)).collect(),
-            cells: layout.cell_ids().map(|cell| cell_row(cell, accounts_of(cell), &names)).collect(),
+            cells: map
+                .cells
+                .iter()
+                .map(|(&cell, wish)| cell_row(cell, wish.stage, accounts_of(cell), &names))
+                .collect(),
             migrations: migrations::under_way(map, &names, |cell| newest(accounts_of(cell))),
             recent,
         }
@@ -224,8 +228,13 @@ fn node_row(member: &Member, word: Result<&Digest, &str>) -> NodeRow {
         }
     };
     let led = || status.replicas.iter().filter(|replica| replica.role == Role::Leader);
+    let state = match (member.draining, status.ready) {
+        (true, _) => "draining",
+        (false, true) => "ready",
+        (false, false) => "catching up",
+    };
     let troubles = [
-        status.waiting_for.as_ref().map(|what| format!("waiting for {what}")),
+        status.waiting_for.as_ref().filter(|_| !member.draining).map(|what| format!("waiting for {what}")),
         (!vitals.etcd_reachable).then(|| "cannot reach etcd".into()),
         vitals
             .disk_bytes
@@ -236,7 +245,7 @@ fn node_row(member: &Member, word: Result<&Digest, &str>) -> NodeRow {
         name,
         zone,
         admin,
-        state: if status.ready { "ready" } else { "catching up" }.into(),
+        state: state.into(),
         build: status.build.id.clone(),
         leads: led().count(),
         replicas: status.replicas.len(),
@@ -251,11 +260,12 @@ fn node_row(member: &Member, word: Result<&Digest, &str>) -> NodeRow {
     }
 }
 
-fn cell_row(cell: CellId, accounts: &[Account], names: &Names) -> CellRow {
+fn cell_row(cell: CellId, stage: Stage, accounts: &[Account], names: &Names) -> CellRow {
     let best = newest(accounts);
     let (leader, voters) = (best.and_then(|best| best.leader), best.map_or(&[][..], |best| &best.voters));
     let missing = if best.is_none() { "no word from any replica" } else { "no leader" };
-    let mut troubles = Vec::from_iter(leader.is_none().then(|| missing.to_string()));
+    let is_missed = leader.is_none() && stage != Stage::Founding;
+    let mut troubles = Vec::from_iter(is_missed.then(|| missing.to_string()));
     let unheard = voters.iter().filter(|&&node| !names.is_heard(node));
     troubles.extend(unheard.map(|&node| format!("no word from {}", names.of(node))));
     troubles.extend(
@@ -265,5 +275,5 @@ fn cell_row(cell: CellId, accounts: &[Account], names: &Names) -> CellRow {
         best.map(|best| (best.tasks_per_s, best.waiting, best.cached_bytes)).unwrap_or_default();
     let (leader, voters) =
         (leader.map(|node| names.of(node)), voters.iter().map(|&node| names.of(node)).collect());
-    CellRow { cell, leader, voters, tasks_per_s, waiting, cached_bytes, troubles }
+    CellRow { cell, stage, leader, voters, tasks_per_s, waiting, cached_bytes, troubles }
 }

@@ -2,7 +2,7 @@
 
 use unzoned_api::Key;
 use unzoned_cell::page::{HotObject, Page};
-use unzoned_cell::{CellId, NodeId, Now, Role, Status, Time};
+use unzoned_cell::{CellId, Move, NodeId, Now, Role, Stage, Status, Time, Wish};
 use unzoned_control::{ClusterId, ClusterMap, Planner, Policy, Profile};
 
 use super::digest::{Digest, Vitals};
@@ -23,7 +23,7 @@ struct Cluster {
 impl Cluster {
     fn new(nodes: usize) -> Cluster {
         let mut map = ClusterMap::new(ClusterId(1));
-        let register = |n| map.register(Profile { name: format!("n{n}"), ..Profile::default() });
+        let register = |n| map.register(Profile { name: format!("n{n}"), share: 4, ..Profile::default() });
         let health = (1..=nodes).map(register).map(|id| (id, Default::default())).collect();
         let map = Planner::new(Policy { nodes, ..Policy::default() }).plan(Time(0), &map, &health).unwrap();
         Cluster { map, gathered: Gathered::default(), now_s: 1000 }
@@ -41,7 +41,7 @@ impl Cluster {
             let role = if voters[0] == node { Role::Leader } else { Role::Follower };
             let status = serde_json::json!({
                 "cell": cell, "role": role, "leader": voters[0], "term": 1, "voters": voters, "applied": 1,
-                "begun": true, "tasks_per_s": 1000 + cell.0, "waiting": 0, "cached_bytes": 1 << 20,
+                "begun": true, "is_handing_over": false, "tasks_per_s": 1000 + cell.0, "waiting": 0, "cached_bytes": 1 << 20,
             });
             serde_json::from_value(status).unwrap()
         };
@@ -90,6 +90,26 @@ fn a_node_that_falls_silent_is_named_keeps_its_past_and_is_asked_only_once() {
     assert!(overview.cells.iter().all(|cell| cell.troubles == ["no word from n2"]));
     assert_eq!([overview.history[0].nodes, overview.history.last().unwrap().nodes], [3, 2]);
     assert!(cluster.gathered.ask(NodeId(2)).is_none());
+}
+
+#[test]
+fn whatever_the_planner_has_begun_is_a_migration() {
+    let mut cluster = Cluster::new(4);
+    cluster.round(&[]);
+    let Cluster { map, .. } = &mut cluster;
+    map.nodes[3].draining = true;
+    map.moves.push(Move { slots: 0..64, from: CellId(0), to: CellId(1) });
+    map.cells.insert(CellId(99), Wish { seats: vec![NodeId(1)], stage: Stage::Founding });
+    map.cells.get_mut(&CellId(0)).unwrap().stage = Stage::Retiring;
+    map.cells.get_mut(&CellId(1)).unwrap().seats.swap(0, 1);
+    let seats = &mut map.cells.get_mut(&CellId(2)).unwrap().seats;
+    seats[2] = (1..=4).map(NodeId).find(|node| !seats.contains(node)).unwrap();
+
+    let overview = cluster.gathered.overview(cluster.now(), &cluster.map, "n1");
+    let seen = Vec::from_iter(overview.migrations.iter().map(|it| format!("{} of {}", it.kind, it.subject)));
+    let expected = "drain of n4, slots of cell 0, leader of cell 1, replica of cell 2, retiring of cell 0, birth of cell 99";
+    assert_eq!(seen.join(", "), expected);
+    assert!(overview.cells.iter().all(|cell| cell.troubles.is_empty()));
 }
 
 #[test]

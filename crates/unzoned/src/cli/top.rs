@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use bytesize::ByteSize;
 use serde_json::Value;
+use unzoned_cell::Stage;
 use unzoned_cell::page::{Page, Tale};
 use unzoned_node::{AdminAccess, Overview, Point};
 
@@ -155,7 +156,7 @@ impl Top {
                 format!("{:.1} of {}", node.cores_used, node.cores),
                 ByteSize(node.rss_bytes).to_string(),
                 node.disk_free_bytes.map_or("-".into(), |bytes| ByteSize(bytes).to_string()),
-                health(&node.troubles),
+                health(&node.troubles, if node.state == "draining" { "draining" } else { "ok" }),
             ]
         })
     }
@@ -170,7 +171,13 @@ impl Top {
                 ByteSize(cell.cached_bytes as u64).to_string(),
                 cell.leader.clone().unwrap_or("-".into()),
                 cell.voters.join(" "),
-                health(&cell.troubles),
+                health(
+                    &cell.troubles,
+                    &match cell.stage {
+                        Stage::Open => "ok".into(),
+                        stage => format!("{stage:?}").to_lowercase(),
+                    },
+                ),
             ]
         })
     }
@@ -253,6 +260,6 @@ fn ago(all: &Overview, at_ms: u64) -> String {
     format!("{} s ago", all.at_ms.saturating_sub(at_ms) / 1000)
 }
 
-fn health(troubles: &[String]) -> String {
-    if troubles.is_empty() { "ok".into() } else { troubles.join("; ") }
+fn health(troubles: &[String], otherwise: &str) -> String {
+    if troubles.is_empty() { otherwise.into() } else { troubles.join("; ") }
 }
