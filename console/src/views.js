@@ -50,7 +50,7 @@ const charts = [
   }),
   new Chart(section("moves"), {
     format: short,
-    series: [rate("loans", "blue"), rate("keeps", "amber"), rate("copies", "violet")],
+    series: [rate("loans", "blue"), rate("keeps", "amber"), rate("copies", "violet"), rate("slots", "teal")],
   }),
 ];
 

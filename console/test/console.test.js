@@ -27,6 +27,7 @@ before(async () => {
   const httpCredentials = { username: "anybody", password: cluster.token };
   operator = await browser.newContext({
     httpCredentials,
+    ignoreHTTPSErrors: true,
     viewport: { width: 1500, height: 900 },
     colorScheme: "dark",
   });
@@ -68,8 +69,9 @@ async function photograph(name, on = page) {
 }
 
 test("neither the page nor its answers can be had without the token", async () => {
+  const stranger = (await browser.newContext({ ignoreHTTPSErrors: true })).request;
   for (const path of ["", "api/overview", "api/object?key=ship/1", "api/digest"]) {
-    assert.equal((await fetch(`${cluster.nodes[0].admin}/${path}`)).status, 401, path);
+    assert.equal((await stranger.get(`${cluster.nodes[0].admin}/${path}`)).status(), 401, path);
   }
 });
 

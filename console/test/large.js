@@ -25,7 +25,17 @@ export function enlarge(real) {
     const led = cells.filter((cell) => cell.leader === name);
     const tasks_per_s = led.reduce((sum, cell) => sum + cell.tasks_per_s, 0);
     const node = { ...real.nodes[0], name, tasks_per_s, leads: led.length, replicas: 12, sessions: 1400 };
-    const silent = { state: "silent", troubles: ["down"], sessions: 0, rss_bytes: 0, cores: 0, p99_ms: null };
+    if (n >= NODES - 6) return { ...node, state: "draining", troubles: [] };
+    const silent = {
+      state: "silent",
+      troubles: ["down"],
+      sessions: 0,
+      rss_bytes: 0,
+      cores: 0,
+      p99_ms: null,
+      replicas: 0,
+      disk_free_bytes: null,
+    };
     return SILENT.includes(name) ? { ...node, ...silent } : { ...node, state: "ready", troubles: [] };
   });
   const history = range(STEPS, (n) => {
