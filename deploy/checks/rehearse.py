@@ -1,6 +1,6 @@
 """Runs what the manifests say, as an operator would, with real nodes, etcd, players and Prometheus.
 
-`make rehearse` runs it, in about six minutes. ../README.md says what it shows, and what it does not.
+`make rehearse` runs it, in about seven minutes. ../README.md says what it shows, and what it does not.
 """
 
 import json
@@ -163,9 +163,10 @@ def break_down(_, nodes):
         nodes[1].kill()
     expect_alerts("UnzonedNodeDown")
     nodes[2].kill()
-    expect_alerts("UnzonedNodeDown", "UnzonedCellsWithoutLeader")
+    expect_alerts("UnzonedNodeDown", "UnzonedCellsWithoutLeader", "UnzonedCellNeedsOperator", "UnzonedNodeCutOff")
     start(nodes[1:])
-    expect_alerts()
+    # This one tells of the last ten minutes.
+    expect_alerts("UnzonedNodeCutOff")
     with peak(2):
         pass
 
