@@ -30,7 +30,7 @@ forgetting a batch before it is acknowledged, not reporting a restart, writing a
 It found one that we did not put in. A hole ended when, by the node's clock, its recording had begun again. With a clock that raced just after a restart,
 that lay before the hole's start, so **tasks were lost and no hole was reported**. A hole now ends by the recorder's clock alone.
 
-It also showed a wrong belief, in 3 seeds of about 27,000. We thought that a task which falls in a hole at one node, and is resent at another, is always
+It also showed a wrong belief, in 3 seeds of 30,000. We thought that a task which falls in a hole at one node, and is resent at another, is always
 recorded there. But if its successors have been written by then, it has no place. The recorder did report both the hole and the missing task. The check
 had demanded a hole at the node that answered. It now also accepts one at a node that an earlier copy went to, if the task was overtaken and is counted as missing.
 

@@ -22,4 +22,5 @@ minutes, since the alerts wait as long as they would in earnest, so `make test` 
 
 - `up == 0` does not find every dead node. Where nodes are found by DNS, a pod that is gone has no `up` at all. A second rule compares the targets with the cluster's own count of its nodes.
 - `increase` misses what a counter counted before its first scrape, and a node may find damage as it starts. That rule also looks at young processes.
+- We expected a lost majority to raise two alerts. It raises four: the survivor is also cut off, and its cells ask for an operator.
 - In promtool's notation `0x200` is 201 zeros. To a YAML parser it is 512, and stories failed for that.

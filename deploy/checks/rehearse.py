@@ -1,6 +1,6 @@
 """Runs what the manifests say, as an operator would, with real nodes, etcd, players and Prometheus.
 
-`make rehearse` runs it, in about seven minutes. ../README.md says what it shows, and what it does not.
+`make rehearse` runs it, in about six minutes. ../README.md says what it shows, and what it does not.
 """
 
 import json
