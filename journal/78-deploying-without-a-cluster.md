@@ -3,7 +3,7 @@
 We had no Docker engine, no Kubernetes and no running systemd. A schema says that a manifest is well formed. It does not say that the node starts, or that an
 alert can ever fire, and a rule that names a metric wrongly is silent for ever.
 
-So the checks read the files themselves, and run what they say. [The rehearsal](../deploy/README.md#the-checks) plays the kubelet's part, in about 130 lines. It takes
+So the checks read the files themselves, and run what they say. [The rehearsal](../deploy/README.md#the-checks) plays the kubelet's part, in about 140 lines. It takes
 minutes, since the alerts wait as long as they would in earnest, so `make test` has only the quick validations. Those took 26 s, and 9 s more to install their tools.
 
 ## Choices
