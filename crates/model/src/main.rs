@@ -36,8 +36,14 @@ enum Which {
         loans: u8,
         #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(..=4))]
         copies: u8,
-        #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=8))]
+        #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(..=8))]
         writes: u8,
+        /// How often the object's slot may change hands.
+        #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=4))]
+        moves: u8,
+        /// The first home may close. It needs a move.
+        #[arg(long)]
+        closes: bool,
     },
     /// A slot that moves.
     Slots {
@@ -61,7 +67,7 @@ enum Which {
 struct CellsSize {
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u8).range(2..=MAX_CELLS as i64))]
     cells: u8,
-    /// Uncommitted entries at any one time, over all cells.
+    /// Uncommitted entries at any one time, over all cells. With 0, entries commit and receipts come at once.
     #[arg(long, default_value_t = 2)]
     ahead: usize,
     /// How long a deposed leader runs on.
@@ -79,9 +85,10 @@ fn main() -> ExitCode {
     let Command { model, without, threads } = Command::parse();
     let rules = without.into_iter().fold(Rules::ALL, Rules::without);
     match model {
-        Which::Objects { size, loans, copies, writes } => {
-            run(Cells { protocol: Objects { loans, copies, writes }, size: size.into(), rules }, threads)
-        }
+        Which::Objects { size, loans, copies, writes, moves, closes } => run(
+            Cells { protocol: Objects { loans, copies, writes, moves, closes }, size: size.into(), rules },
+            threads,
+        ),
         Which::Slots { size, moves } => {
             run(Cells { protocol: Slots { moves }, size: size.into(), rules }, threads)
         }

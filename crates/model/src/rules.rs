@@ -16,7 +16,7 @@ pub enum Rule {
 
     /// Return and Kept name their loan, and mean nothing for any other.
     NameTheLoan,
-    /// A keeper's loans cannot be kept until the old owner and the home have committed its move.
+    /// A keeper's loans cannot be kept until the old owner has committed its move.
     SettleBeforeKeep,
     /// An object is lent only when no copies are out.
     RevokeBeforeLend,
@@ -25,8 +25,30 @@ pub enum Rule {
     /// The acknowledgement of a Revoke does not cancel a copy that was granted after it.
     RememberRegrant,
 
-    /// A slot moves through both cells' logs, with its records. The cluster map is only a hint.
+    /// A slot moves through both cells' logs. The cluster map is only a hint.
     SlotsThroughLogs,
+    /// The next home is told who owns each object of the slot. The objects stay where they are.
+    TitlesGoWithSlot,
+    /// A home believes the keep with the highest stamp, and not the one that it heard of last.
+    Stamps,
+    /// The next home's stamps are higher than any that the last one knew of.
+    ClockGoesWithSlot,
+    /// A loan that is out when the slot goes may have been kept, so the title is older than that keep.
+    TitleBeforeLoan,
+    /// A cell that has handed a slot on passes on the news of its keeps.
+    ForwardNews,
+    /// A lender that has handed the slot on during the loan tells the next home if it ends in a keep.
+    LenderTellsNextHome,
+
+    /// A cell goes only when it has taken every other cell's farewell.
+    AwaitFarewells,
+    /// A cell grants nothing to one that it has said farewell to, whatever its layout says.
+    FarewellIsFinal,
+    /// A cell says farewell only when its books name another as the home.
+    LearnBeforeFarewell,
+    /// An order to move slots lapses once they have changed hands, so none go to a cell that is closing.
+    OldMovesLapse,
+
     /// A resume is answered only once it has committed.
     ResumeIsAWrite,
     /// A resume shuts out the session's earlier connections.

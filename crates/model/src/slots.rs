@@ -1,6 +1,7 @@
 //! One slot that moves between cells, and one caller's id in it, which a client retries everywhere.
 //!
-//! The runtime does not move slots yet. This is the rule that it must follow when it does.
+//! The id's record is an object, so all that goes with the slot is its title. A cell that has either runs no task.
+//! [`objects`](crate::objects) has the titles themselves.
 
 use std::fmt;
 
@@ -104,7 +105,7 @@ impl Protocol for Slots {
 
 impl fmt::Display for Handover {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "slot, {} the id's record", if self.has_record { "with" } else { "without" })
+        write!(f, "slot, {} the title of the id's record", if self.has_record { "with" } else { "without" })
     }
 }
 

@@ -23,7 +23,8 @@ use crate::rules::{Rule, Rules};
 #[derive(Clone, Copy, Debug)]
 pub struct Size {
     pub cells: u8,
-    /// Uncommitted entries at any one time, over all cells.
+    /// Uncommitted entries at any one time, over all cells. With 0, each entry commits as it is made and each
+    /// receipt comes at once, which leaves room for longer executions.
     pub ahead: usize,
     pub deposed: Deposed,
 }
@@ -128,6 +129,18 @@ impl<P: Protocol> Cells<P> {
             P::learn(&mut world.witness, fact);
         }
     }
+
+    /// Commits the entry that has just been made, and brings its receipt to the letter's sender.
+    fn hurry(&self, world: &mut World<P>, id: CellId) {
+        self.commit(world, id);
+        for sender in world.cell_ids() {
+            let receipt = world.network.acknowledged(&world.cell(sender).committed.mail, self.rules).next();
+            if let Some(envelope) = receipt {
+                self.append(world, sender, false, Work::Acknowledged(envelope));
+                self.commit(world, sender);
+            }
+        }
+    }
 }
 
 impl<P: Protocol> Model for Cells<P> {
@@ -139,9 +152,11 @@ impl<P: Protocol> Model for Cells<P> {
     }
 
     fn actions(&self, world: &World<P>, actions: &mut Vec<Action<P>>) {
-        let room = world.leaders().map(|(_, leader)| leader.tail.len()).sum::<usize>() < self.size.ahead;
-        let may_depose =
-            self.size.deposed != Deposed::Never && world.cells.iter().all(|cell| cell.deposed.is_none());
+        let ahead: usize = world.leaders().map(|(_, leader)| leader.tail.len()).sum();
+        let room = ahead < self.size.ahead.max(1);
+        let may_depose = self.size.deposed != Deposed::Never
+            && self.size.ahead > 0
+            && world.cells.iter().all(|cell| cell.deposed.is_none());
         for (id, cell) in world.cell_ids().zip(&world.cells) {
             if !cell.leader.tail.is_empty() {
                 actions.push(Action::Commit(id));
@@ -167,7 +182,12 @@ impl<P: Protocol> Model for Cells<P> {
     fn next_state(&self, world: &World<P>, action: Action<P>) -> Option<World<P>> {
         let mut world = world.clone();
         match action {
-            Action::Append { cell, deposed, work } => self.append(&mut world, cell, deposed, work),
+            Action::Append { cell, deposed, work } => {
+                self.append(&mut world, cell, deposed, work);
+                if self.size.ahead == 0 {
+                    self.hurry(&mut world, cell);
+                }
+            }
             Action::Commit(id) => self.commit(&mut world, id),
             Action::Crash(id) => world.cells[id.index()].leader = Leader::new(&world.cell(id).committed),
             Action::Depose(id) => {

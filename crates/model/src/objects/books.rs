@@ -4,7 +4,32 @@ use std::fmt;
 
 use crate::cells::{CellId, MAX_CELLS, Seq};
 
-pub const HOME: CellId = CellId(0);
+/// It is also the cell that closes, if one does.
+pub const FIRST_HOME: CellId = CellId(0);
+
+/// A Lamport clock's reading. It rises from each keep to the next.
+pub type Stamp = u8;
+
+/// Who holds the object's slot, as far as a cell knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Home {
+    pub cell: CellId,
+    /// How often the slot had changed hands by then.
+    pub version: u8,
+}
+
+impl Default for Home {
+    fn default() -> Home {
+        Home { cell: FIRST_HOME, version: 0 }
+    }
+}
+
+/// Who owns the object, and since which keep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Title {
+    pub owner: CellId,
+    pub stamp: Stamp,
+}
 
 /// The object's value is the number of writes that made it. Zero is also an absent object, which is
 /// what a cell finds if it looks for one that it has dropped.
@@ -22,6 +47,7 @@ pub struct Loan {
 pub struct Borrowed {
     pub loan: Loan,
     pub keepable: bool,
+    pub stamp: Stamp,
     /// The borrower logs its writes, but not the value that they apply to.
     pub changes: u8,
 }
@@ -42,15 +68,23 @@ impl Grant {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Books {
     pub stored: Version,
+    pub home: Home,
+    pub clock: Stamp,
     /// At the home: who owns the object instead.
-    pub away: Option<CellId>,
+    pub away: Option<Title>,
     /// Elsewhere: this cell owns it.
     pub guest: bool,
-    pub lent: Option<Loan>,
+    pub lent: Option<(Loan, Stamp)>,
+    /// The slot has been handed on during that loan.
+    pub owes_news: bool,
     pub borrowed: Option<Borrowed>,
     pub copies: [Option<Grant>; MAX_CELLS],
-    /// This cell's Kept and Moved letters that are not yet acknowledged.
+    /// This cell's Kept letters that are not yet acknowledged.
     pub unsettled: u8,
+    pub said_farewell: bool,
+    /// At the cell that closes: how many it has taken.
+    pub farewells: u8,
+    pub is_gone: bool,
     /// These two only keep the model finite.
     pub loans_made: u8,
     pub copies_made: u8,
@@ -58,7 +92,7 @@ pub struct Books {
 
 impl Books {
     pub fn owns(&self, me: CellId) -> bool {
-        if me == HOME { self.away.is_none() } else { self.guest }
+        if me == self.home.cell { self.away.is_none() } else { self.guest }
     }
 
     /// It owns the object, and has not lent it.
@@ -90,12 +124,14 @@ pub struct Memory {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Letter {
-    Loan { keepable: bool, value: Option<Version> },
+    Loan { keepable: bool, stamp: Stamp, value: Option<Version> },
     Return { loan: Seq, changes: u8 },
     Kept { loan: Seq },
-    Moved,
+    Moved(Title),
     Copy { value: Option<Version> },
     Revoke,
+    Slot { version: u8, clock: Stamp, title: Option<Title> },
+    Farewell,
 }
 
 impl fmt::Display for Letter {
@@ -105,7 +141,10 @@ impl fmt::Display for Letter {
             Letter::Loan { value: None, .. } => write!(f, "Loan without a value"),
             Letter::Return { changes, .. } => write!(f, "Return of x + {changes}"),
             Letter::Kept { .. } => write!(f, "Kept"),
-            Letter::Moved => write!(f, "Moved"),
+            Letter::Moved(Title { owner, .. }) => write!(f, "Moved to {owner}"),
+            Letter::Slot { title: Some(Title { owner, .. }), .. } => write!(f, "slot, with x at {owner}"),
+            Letter::Slot { title: None, .. } => write!(f, "slot, with no title"),
+            Letter::Farewell => write!(f, "Farewell"),
             Letter::Copy { value: Some(value) } => write!(f, "Copy of x = {value}"),
             Letter::Copy { value: None } => write!(f, "Copy without a value"),
             Letter::Revoke => write!(f, "Revoke"),

@@ -1,14 +1,15 @@
-//! Loans, keeps, copies and the home's pointer, for one object, x, whose home is cell A.
+//! Loans, keeps, copies and the home's pointer, for one object, x, whose first home is cell A.
 //!
 //! Want and Recall do not appear. They are hints, which only prompt a step that is allowed anyway, and
 //! here every allowed step may happen at any time.
 
 mod books;
+mod homes;
 pub mod properties;
 
 use std::fmt;
 
-use books::{Books, Borrowed, Grant, HOME, Letter, Loan, Memory, Version};
+use books::{Books, Borrowed, Grant, Letter, Loan, Memory, Stamp, Title, Version};
 use properties::{Fact, Witness};
 use stateright::Property;
 
@@ -21,6 +22,10 @@ pub struct Objects {
     pub loans: u8,
     pub copies: u8,
     pub writes: u8,
+    /// Of the object's slot.
+    pub moves: u8,
+    /// Whether the first home may close.
+    pub closes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -32,6 +37,7 @@ pub enum Step {
     Keep,
     Copy(CellId),
     Revoke(CellId),
+    Homes(homes::Step),
 }
 
 impl Protocol for Objects {
@@ -66,13 +72,14 @@ impl Protocol for Objects {
         }
         let lendable = holds && !(books.has_copies_out() && view.rules.has(Rule::RevokeBeforeLend));
         if lendable && view.total(|books| books.loans_made) < self.loans {
-            steps.extend(view.others().map(Step::Lend));
+            steps.extend(homes::addressees(&view).map(Step::Lend));
         }
         if holds && view.total(|books| books.copies_made) < self.copies {
-            steps.extend(view.others().map(Step::Copy));
+            steps.extend(homes::addressees(&view).map(Step::Copy));
         }
         let holders = view.others().filter(|cell| books.copies[cell.index()].is_some_and(Grant::stands));
         steps.extend(holders.map(Step::Revoke));
+        steps.extend(homes::steps(self, &view).into_iter().map(Step::Homes));
         steps
     }
 
@@ -83,9 +90,10 @@ impl Protocol for Objects {
             Step::Write(value) => write(turn, value),
             Step::Lend(to) => {
                 let keepable = turn.books.unsettled == 0 || !turn.rules.has(Rule::SettleBeforeKeep);
-                turn.books.lent = Some(Loan { peer: to, seq: turn.mail.next_seq(to) });
+                let stamp = turn.books.clock + 1;
+                turn.books.lent = Some((Loan { peer: to, seq: turn.mail.next_seq(to) }, stamp));
                 turn.books.loans_made += 1;
-                turn.post(to, Letter::Loan { keepable, value: Some(turn.books.stored) });
+                turn.post(to, Letter::Loan { keepable, stamp, value: Some(turn.books.stored) });
             }
             Step::Return => {
                 let Borrowed { loan, changes, .. } = turn.books.borrowed.take().expect("it is borrowed");
@@ -104,33 +112,39 @@ impl Protocol for Objects {
                 grant.revoked = Some(turn.mail.next_seq(to));
                 turn.post(to, Letter::Revoke);
             }
+            Step::Homes(step) => homes::run(turn, step),
         }
     }
 
     fn take(&self, turn: &mut Turn<'_, Self>, Envelope { from, seq, letter, .. }: Envelope<Letter>) {
         let is_here = turn.books.owns(turn.me) || turn.books.borrowed.is_some();
         match letter {
-            Letter::Loan { keepable, value } => {
+            Letter::Loan { keepable, stamp, value } => {
                 expect(turn, !is_here && turn.memory.copy.is_none());
-                turn.books.borrowed = Some(Borrowed { loan: Loan { peer: from, seq }, keepable, changes: 0 });
+                turn.books.borrowed =
+                    Some(Borrowed { loan: Loan { peer: from, seq }, keepable, stamp, changes: 0 });
                 turn.memory.borrowed = value;
             }
             Letter::Return { loan, changes } => {
-                if end_loan(turn, from, loan) {
+                if end_loan(turn, from, loan).is_some() {
                     turn.books.stored += changes;
+                    turn.books.owes_news = false;
                 }
             }
             Letter::Kept { loan } => {
-                if end_loan(turn, from, loan) {
+                if let Some(stamp) = end_loan(turn, from, loan) {
                     turn.books.stored = 0;
                     turn.books.guest = false;
-                    turn.books.away = (turn.me == HOME).then_some(from);
+                    turn.books.away =
+                        (turn.me == turn.books.home.cell).then_some(Title { owner: from, stamp });
+                    if std::mem::take(&mut turn.books.owes_news) && turn.books.away.is_none() {
+                        homes::tell(turn, Title { owner: from, stamp });
+                    }
                 }
             }
-            Letter::Moved => {
-                expect(turn, !is_here);
-                turn.books.away = Some(from);
-            }
+            Letter::Moved(news) => homes::hear(turn, news),
+            Letter::Slot { version, clock, title } => homes::take_over(turn, version, clock, title),
+            Letter::Farewell => turn.books.farewells += 1,
             Letter::Copy { value } => {
                 expect(turn, !is_here);
                 turn.memory.copy = value;
@@ -141,7 +155,7 @@ impl Protocol for Objects {
 
     fn acknowledged(&self, turn: &mut Turn<'_, Self>, Envelope { to, seq, letter, .. }: Envelope<Letter>) {
         match letter {
-            Letter::Kept { .. } | Letter::Moved => turn.books.unsettled -= 1,
+            Letter::Kept { .. } => turn.books.unsettled -= 1,
             Letter::Revoke => {
                 let forget_all = !turn.rules.has(Rule::RememberRegrant);
                 turn.books.copies[to.index()].take_if(|grant| grant.granted < seq || forget_all);
@@ -153,7 +167,7 @@ impl Protocol for Objects {
     /// The value is not logged with its letter, so a leader that resends it may not have the value to hand.
     fn variant(letter: Letter) -> Option<Letter> {
         match letter {
-            Letter::Loan { keepable, .. } => Some(Letter::Loan { keepable, value: None }),
+            Letter::Loan { keepable, stamp, .. } => Some(Letter::Loan { keepable, stamp, value: None }),
             Letter::Copy { .. } => Some(Letter::Copy { value: None }),
             _ => None,
         }
@@ -180,25 +194,24 @@ fn write(turn: &mut Turn<'_, Objects>, value: Version) {
 }
 
 fn keep(turn: &mut Turn<'_, Objects>) {
-    let loan = turn.books.borrowed.take().expect("it is borrowed").loan;
+    let Borrowed { loan, stamp, .. } = turn.books.borrowed.take().expect("it is borrowed");
     turn.books.stored = turn.memory.borrowed.take().expect("its value is here");
-    turn.books.guest = turn.me != HOME;
+    turn.books.clock = turn.books.clock.max(stamp);
+    turn.books.guest = turn.me != turn.books.home.cell;
     turn.books.away = None;
     turn.books.unsettled += 1;
     turn.post(loan.peer, Letter::Kept { loan: loan.seq });
-    if turn.me != HOME && loan.peer != HOME {
-        turn.books.unsettled += 1;
-        turn.post(HOME, Letter::Moved);
+    if turn.books.guest {
+        homes::tell(turn, Title { owner: turn.me, stamp });
     }
 }
 
-/// Whether the loan that a Return or a Kept speaks of is to be ended.
-fn end_loan(turn: &mut Turn<'_, Objects>, borrower: CellId, seq: Seq) -> bool {
-    let current = turn.books.lent == Some(Loan { peer: borrower, seq });
+/// The stamp of the loan that a Return or a Kept speaks of, if it is to be ended.
+fn end_loan(turn: &mut Turn<'_, Objects>, borrower: CellId, seq: Seq) -> Option<Stamp> {
+    let current = turn.books.lent.is_some_and(|(loan, _)| loan == Loan { peer: borrower, seq });
     expect(turn, current);
     let ends = current || !turn.rules.has(Rule::NameTheLoan);
-    turn.books.lent.take_if(|_| ends);
-    ends
+    ends.then(|| turn.books.lent.take().map_or(0, |(_, stamp)| stamp))
 }
 
 /// Stands for an assertion in the runtime. The model carries on, to show what harm would follow.
@@ -219,6 +232,7 @@ impl fmt::Display for Step {
             Step::Keep => write!(f, "keeps x"),
             Step::Copy(to) => write!(f, "copies x to {to}"),
             Step::Revoke(to) => write!(f, "revokes {to}'s copy"),
+            Step::Homes(step) => write!(f, "{step}"),
         }
     }
 }

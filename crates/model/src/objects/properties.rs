@@ -3,8 +3,8 @@
 use stateright::Property;
 
 use super::Objects;
-use super::books::{Books, HOME, Letter, Loan, Version};
-use crate::cells::{self, CellId, Cells, Deposed};
+use super::books::{Books, FIRST_HOME, Letter, Loan, Version};
+use crate::cells::{self, CellId, Cells, Deposed, Envelope};
 
 type World = cells::World<Objects>;
 
@@ -16,6 +16,7 @@ pub const NO_CONTRADICTION: &str =
     "no leader that can still commit takes a letter that contradicts its books";
 pub const POINTER: &str = "once all is quiet there is one owner, and the home knows it";
 pub const VALUE_STANDS: &str = "the value behind a letter does not change until the letter is taken";
+pub const NOTHING_OWED: &str = "a cell that is gone has taken every letter that is ever sent to it";
 pub const DOOMED_CONTRADICTION: &str = "a doomed leader takes a letter that contradicts its books";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -64,31 +65,46 @@ pub(super) fn of(model: &Cells<Objects>) -> Vec<Property<Cells<Objects>>> {
         }),
         Property::always(POINTER, |_, world: &World| !world.is_quiet() || home_knows_the_owner(world)),
         Property::always(VALUE_STANDS, |_, world| values_stand(world)),
+        Property::always(NOTHING_OWED, |_, world| owes_nothing_to_the_gone(world)),
     ];
-    let Objects { loans, copies, .. } = model.protocol;
+    let Objects { loans, copies, moves, closes, .. } = model.protocol;
     let mut reachable = |when: bool, name, condition: fn(&Cells<Objects>, &World) -> bool| {
         properties.extend(when.then(|| Property::sometimes(name, condition)));
     };
-    reachable(true, "every loan, copy and write is used, and x comes to rest", |model, world| {
+    reachable(true, "every loan, copy, write and move is used, and x comes to rest", |model, world| {
         let total = |counter: fn(&Books) -> u8| world.cell_ids().map(|id| counter(world.committed(id))).sum();
         let (loans, copies) = (total(|books| books.loans_made), total(|books| books.copies_made));
-        world.is_quiet() && Objects { loans, copies, writes: world.witness.latest } == model.protocol
+        let moves = world.cell_ids().map(|id| world.committed(id).home.version).max().unwrap_or(0);
+        let (writes, closes) = (world.witness.latest, world.committed(FIRST_HOME).is_gone);
+        world.is_quiet() && Objects { loans, copies, writes, moves, closes } == model.protocol
     });
-    reachable(loans > 0, "a borrower's new leader has changes but no value", |_, world| {
-        world.cells.iter().any(|cell| {
-            cell.committed.books.borrowed.is_some_and(|borrowed| borrowed.changes > 0)
-                && cell.leader.logged == cell.committed
-                && cell.leader.memory.borrowed.is_none()
-        })
-    });
+    reachable(
+        loans > 0 && model.protocol.writes > 0,
+        "a borrower's new leader has changes but no value",
+        |_, world| {
+            world.cells.iter().any(|cell| {
+                cell.committed.books.borrowed.is_some_and(|borrowed| borrowed.changes > 0)
+                    && cell.leader.logged == cell.committed
+                    && cell.leader.memory.borrowed.is_none()
+            })
+        },
+    );
     reachable(loans > 1, "a loan may not be kept", |_, world| {
         world.cell_ids().any(|id| world.committed(id).borrowed.is_some_and(|borrowed| !borrowed.keepable))
     });
     reachable(loans > 1 && model.size.cells > 2, "the home's pointer is out of date", |_, world| {
-        world.committed(HOME).away.is_some_and(|owner| !world.committed(owner).guest)
+        world.committed(FIRST_HOME).away.is_some_and(|title| !world.committed(title.owner).guest)
+    });
+    reachable(loans > 0 && moves > 0, "news of a keep is passed on", |_, world| {
+        let mut letters = world.cells.iter().flat_map(|cell| &cell.committed.mail.outbox);
+        letters.any(|it| matches!(it.letter, Letter::Moved(news) if news.owner != it.from))
+    });
+    reachable(loans > 1 && closes, "a loan to the cell that closes is out after a farewell", |_, world| {
+        let mut books = world.cell_ids().map(|id| world.committed(id));
+        books.any(|it| it.said_farewell && it.lent.is_some_and(|(loan, _)| loan.peer == FIRST_HOME))
     });
     reachable(
-        copies > 0 && model.size.deposed != Deposed::Never,
+        copies > 0 && model.size.ahead > 0 && model.size.deposed != Deposed::Never,
         "a deposed leader holds a copy",
         |_, world| {
             world
@@ -114,11 +130,24 @@ fn has_one_user(world: &World) -> bool {
 }
 
 fn is_not_lost(world: &World) -> bool {
-    world.cell_ids().any(|id| {
+    let is_rebuilt = |id| {
         let books = world.committed(id);
-        let changes = books.lent.map_or(0, |loan| changes_on_loan(world, id, loan));
-        books.owns(id) && books.stored + changes == world.witness.latest
-    })
+        let changes = books.lent.map_or(0, |(loan, _)| changes_on_loan(world, id, loan));
+        books.owns(id) && !books.is_gone && books.stored + changes == world.witness.latest
+    };
+    // An object that does not exist may travel with its slot.
+    let is_under_way = under_way(world).any(|it| matches!(it.letter, Letter::Slot { title: None, .. }));
+    world.cell_ids().any(is_rebuilt) || is_under_way && world.witness.latest == 0
+}
+
+/// The committed letters whose receivers have not committed them.
+fn under_way(world: &World) -> impl Iterator<Item = &Envelope<Letter>> {
+    let letters = world.cells.iter().flat_map(|cell| &cell.committed.mail.outbox);
+    letters.filter(|envelope| !world.cell(envelope.to).committed.mail.has_taken(envelope))
+}
+
+fn owes_nothing_to_the_gone(world: &World) -> bool {
+    under_way(world).all(|envelope| !world.committed(envelope.to).is_gone)
 }
 
 /// They are in the borrower's books, or in its Return.
@@ -133,7 +162,9 @@ fn changes_on_loan(world: &World, owner: CellId, Loan { peer, seq }: Loan) -> u8
 }
 
 fn home_knows_the_owner(world: &World) -> bool {
-    let owner = world.committed(HOME).away.unwrap_or(HOME);
+    let mut homes = world.cell_ids().filter(|&id| world.committed(id).home.cell == id);
+    let (Some(home), None) = (homes.next(), homes.next()) else { return false };
+    let owner = world.committed(home).away.map_or(home, |title| title.owner);
     world.cell_ids().all(|id| world.committed(id).owns(id) == (id == owner))
 }
 

@@ -13,34 +13,34 @@ const TWO_CELLS: Size = Size { cells: 2, ahead: 2, deposed: Deposed::WhileElecta
 
 fn model(size: Size, loans: u8, copies: u8, without: &[Rule]) -> Cells<Objects> {
     let rules = without.iter().copied().fold(Rules::ALL, Rules::without);
-    Cells { protocol: Objects { loans, copies, writes: 1 }, size, rules }
+    Cells { protocol: Objects { loans, copies, writes: 1, moves: 0, closes: false }, size, rules }
 }
 
 #[test]
 fn three_loans_among_three_cells_are_safe() {
-    holds(model(THREE_CELLS, 3, 0, &[]), expect!["146283 states"]);
+    holds(model(THREE_CELLS, 3, 0, &[]), expect!["340705 states"]);
 }
 
 #[test]
 fn loans_and_copies_are_safe_together() {
-    holds(model(THREE_CELLS, 2, 1, &[]), expect!["142595 states"]);
+    holds(model(THREE_CELLS, 2, 1, &[]), expect!["275589 states"]);
 }
 
 #[test]
 fn loans_are_safe_under_leaders_that_run_ahead_and_are_deposed() {
-    holds(model(Size { cells: 3, ..TWO_CELLS }, 2, 0, &[]), expect!["134958 states"]);
+    holds(model(Size { cells: 3, ..TWO_CELLS }, 2, 0, &[]), expect!["285396 states"]);
 }
 
 #[test]
 fn copies_are_safe_under_leaders_that_run_ahead_and_are_deposed() {
-    holds(model(TWO_CELLS, 1, 2, &[]), expect!["133252 states"]);
+    holds(model(TWO_CELLS, 1, 2, &[]), expect!["162835 states"]);
 }
 
 #[test]
 fn a_leader_that_never_learns_that_it_was_deposed_does_no_harm() {
     holds(
         model(Size { ahead: 1, deposed: Deposed::Forever, ..TWO_CELLS }, 1, 1, &[]),
-        expect!["137438 states"],
+        expect!["194114 states"],
     );
 }
 
@@ -53,18 +53,19 @@ fn with_every_rule_in_a_deposed_leader_can_be_lent_what_it_thinks_it_owns() {
         DOOMED_CONTRADICTION,
         &["A's old leader takes B's Loan of x = 0"],
         expect![[r#"
-        A elects a new leader, and the old one runs on
-        A lends x to B
-        A commits
-        B takes A's Loan of x = 0
-        B commits
-        B keeps x
-        B commits
-        A's old leader takes B's Kept
-        B lends x to A
-        B commits
-        A's old leader takes B's Loan of x = 0
-    "#]],
+            A elects a new leader, and the old one runs on
+            A lends x to B
+            A commits
+            B takes A's Loan of x = 0
+            B commits
+            B keeps x
+            B commits
+            A's old leader takes B's Kept
+            A's old leader takes B's Moved to B
+            B lends x to A
+            B commits
+            A's old leader takes B's Loan of x = 0
+        "#]],
     );
 }
 
@@ -76,31 +77,31 @@ fn a_slow_notice_of_a_keep_makes_the_old_owner_drop_the_only_copy() {
         NOT_LOST,
         &["B keeps x", "C keeps x", "A keeps x", "A takes B's Kept"],
         expect![[r#"
-        A lends x to B
-        A commits
-        B takes A's Loan of x = 0
-        B commits
-        B keeps x
-        B commits
-        B lends x to C
-        B commits
-        C takes B's Loan of x = 0
-        C commits
-        C keeps x
-        C commits
-        A takes C's Moved
-        A commits
-        C lends x to A
-        C commits
-        A takes C's Loan of x = 0
-        A commits
-        A writes x = 1
-        A commits
-        A keeps x
-        A commits
-        A takes B's Kept
-        A commits
-    "#]],
+            A lends x to B
+            A commits
+            B takes A's Loan of x = 0
+            B commits
+            B keeps x
+            B commits
+            B lends x to C
+            B commits
+            C takes B's Loan of x = 0
+            C commits
+            C keeps x
+            C commits
+            A takes C's Moved to C
+            A commits
+            C lends x to A
+            C commits
+            A takes C's Loan of x = 0
+            A commits
+            A writes x = 1
+            A commits
+            A keeps x
+            A commits
+            A takes B's Kept
+            A commits
+        "#]],
     );
 }
 
@@ -111,41 +112,45 @@ fn naming_loans_is_not_enough_without_settling_each_move() {
         POINTER,
         &[],
         expect![[r#"
-        A lends x to B
-        A commits
-        B takes A's Loan of x = 0
-        B commits
-        A hears that B has its Loan of x = 0
-        A commits
-        B keeps x
-        B commits
-        B lends x to C
-        B commits
-        C takes B's Loan of x = 0
-        C commits
-        B hears that C has its Loan of x = 0
-        B commits
-        C keeps x
-        C commits
-        A takes C's Moved
-        A commits
-        A takes B's Kept
-        A commits
-        B takes C's Kept
-        B commits
-        B hears that A has its Kept
-        B commits
-        C hears that A has its Moved
-        C commits
-        C hears that B has its Kept
-        C commits
-    "#]],
+            A lends x to B
+            A commits
+            B takes A's Loan of x = 0
+            B commits
+            A hears that B has its Loan of x = 0
+            A commits
+            B keeps x
+            B commits
+            B lends x to C
+            B commits
+            C takes B's Loan of x = 0
+            C commits
+            B hears that C has its Loan of x = 0
+            B commits
+            C keeps x
+            C commits
+            A takes C's Moved to C
+            A commits
+            A takes B's Kept
+            A commits
+            A takes B's Moved to B
+            A commits
+            B takes C's Kept
+            B commits
+            B hears that A has its Kept
+            B commits
+            B hears that A has its Moved to B
+            B commits
+            C hears that A has its Moved to C
+            C commits
+            C hears that B has its Kept
+            C commits
+        "#]],
     );
 }
 
 #[test]
 fn settling_each_move_is_enough_without_naming_loans() {
-    holds(model(THREE_CELLS, 3, 0, &[Rule::NameTheLoan]), expect!["146283 states"]);
+    holds(model(THREE_CELLS, 3, 0, &[Rule::NameTheLoan]), expect!["340705 states"]);
 }
 
 #[test]
