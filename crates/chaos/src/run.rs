@@ -13,7 +13,7 @@ use unzoned_check::Split;
 
 use crate::judge::{Census, judge, judge_watches};
 use crate::lists::{self, Crowd, Legacy};
-use crate::nemesis::{Fault, Nemesis};
+use crate::nemesis::{Fault, Nemesis, Reshaper};
 use crate::rig::{Rig, Shape, Tally};
 use crate::{say, talk, tidefall};
 
@@ -23,7 +23,9 @@ const PATHS: &str = "leaders_started musters_founded membership_changes checkpoi
                      loans_recalled loans_without_value copies_granted copies_revoked letters_repeated \
                      answers_repeated timers_fired \
                      beats households_moved objects_followed loans_lingered loans_delayed gaps_reported \
-                     leaders_suspected packets_misdirected appends_declined";
+                     leaders_suspected packets_misdirected appends_declined \
+                     leaderships_handed_over slots_handed_over objects_resettled news_forwarded \
+                     alarms_handed_over farewells";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Load {
@@ -60,6 +62,9 @@ pub struct Faults {
     /// The longest that a node is paused
     #[arg(long, default_value_t = 30, value_parser = value_parser!(u32).range(1..=200))]
     pub longest_pause_s: u32,
+    /// Also add, drain and resize nodes, so that the faults strike while the world changes shape
+    #[arg(long)]
+    pub reshape: bool,
 }
 
 /// Starts a cluster in `dir`, and breaks it. `chaos` is the path of that program, with `arena` beside it.
@@ -74,6 +79,7 @@ pub async fn local(chaos: &Path, dir: &Path, shape: Shape, faults: &Faults, load
     let rig = Rig::start(&chaos.with_file_name("arena"), dir, shape).await?;
     let kinds = if faults.faults.is_empty() { Fault::value_variants() } else { &faults.faults };
     let mut nemesis = Nemesis::new(&rig, kinds, faults.longest_pause_s * 1000, load.seed.into());
+    nemesis.reshaper = faults.reshape.then(|| Reshaper::new(load.seed.into()));
     let (mut run, mut tally) = (Run::new(chaos, dir, rig.urls(), load), Tally::default());
     let rage = async |length| (nemesis.rage(length).await, nemesis.take_splits());
     let outcome = tokio::select! {
@@ -88,6 +94,10 @@ pub async fn local(chaos: &Path, dir: &Path, shape: Shape, faults: &Faults, load
         nemesis.injected.values().sum::<usize>(),
         Vec::from_iter(injected).join(", ")
     );
+    if let Some(reshaper) = &nemesis.reshaper {
+        let deeds = reshaper.done.iter().map(|(deed, count)| format!("{deed} {count}"));
+        println!("reshaped  {}", Vec::from_iter(deeds).join(", "));
+    }
     println!("reached   {}", Vec::from_iter(paths).join(", "));
     println!("memory    {} MiB at most in one node", tally.max_rss_bytes >> 20);
     run.summarize();

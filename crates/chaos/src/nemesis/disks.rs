@@ -4,7 +4,7 @@
 //! against the minority until it has been replaced, or its node has found the damage.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Result;
 use rand::Rng;
@@ -13,6 +13,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::{Act, Fault};
+use crate::rig::disk::copy_of;
 use crate::rig::{Rig, Signal, disk};
 
 /// Where a node puts data that it has found damaged.
@@ -44,13 +45,13 @@ impl Disks {
             act.say(act.names(&[node]));
             self.doubtful.remove(&node);
             self.copies.remove(&node);
-            disk::erase(&copy_of(&data(rig, node)))?;
-            return rig.replace(node).await;
+            // A spare, so that the world keeps its size.
+            return rig.replace(node, 0).await;
         }
         if act.fault == Fault::OldDisk {
             for &node in &victims {
                 // An older copy is used again now and then.
-                if act.rng.random_bool(0.7) || !self.copies.contains_key(&node) {
+                if act.rng.random_bool(0.7) || !copy_of(&data(rig, node)).exists() {
                     self.take_copy(act, node).await?;
                 }
             }
@@ -129,8 +130,4 @@ impl Disks {
 
 fn data(rig: &Rig, node: usize) -> PathBuf {
     rig.process(node).data.clone()
-}
-
-fn copy_of(data: &Path) -> PathBuf {
-    data.with_extension("old")
 }

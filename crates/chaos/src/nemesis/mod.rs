@@ -6,6 +6,7 @@
 mod disks;
 mod machines;
 mod partitions;
+mod reshaper;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep};
 use unzoned_check::Split;
 
 use self::disks::Disks;
+pub use self::reshaper::Reshaper;
 use crate::rig::Rig;
 
 const COMPANY_CHANCE: f64 = 0.25;
@@ -124,6 +126,7 @@ pub struct Nemesis<'a> {
     disks: tokio::sync::Mutex<Disks>,
     splits: Mutex<Vec<Split>>,
     pub injected: BTreeMap<Fault, usize>,
+    pub reshaper: Option<Reshaper>,
 }
 
 impl<'a> Nemesis<'a> {
@@ -137,6 +140,7 @@ impl<'a> Nemesis<'a> {
             disks: Default::default(),
             splits: Mutex::default(),
             injected: BTreeMap::new(),
+            reshaper: None,
         }
     }
 
@@ -146,8 +150,13 @@ impl<'a> Nemesis<'a> {
         while Instant::now() < end {
             let faults = self.draw();
             // Otherwise the next fault often lands in the middle of the recovery from the last.
-            if self.rng.random_bool(0.5) || faults.iter().any(|fault| fault.loses_data()) {
+            let loses_data = faults.iter().any(|fault| fault.loses_data());
+            if self.rng.random_bool(0.5) || loses_data {
                 self.recover().await?;
+            }
+            // A node that leaves takes its disk with it, from under a fault that is harming that.
+            if let Some(reshaper) = self.reshaper.as_mut().filter(|_| !loses_data) {
+                reshaper.stir(self.rig).await?;
             }
             sleep(Duration::from_millis(self.rng.random_range(0..1500))).await;
             let mut acts = Vec::new();
@@ -160,7 +169,13 @@ impl<'a> Nemesis<'a> {
             // its majority with one seat gone for good, and such a cell rightly waits for an operator.
             if faults.contains(&Fault::NeverReturns) {
                 self.recover().await?;
+                if let Some(reshaper) = &mut self.reshaper {
+                    reshaper.bury(self.rig).await?;
+                }
             }
+        }
+        if self.reshaper.is_some() {
+            self.rig.in_shape().await?;
         }
         self.recover().await
     }

@@ -13,6 +13,11 @@ pub fn erase(dir: &Path) -> io::Result<()> {
     unless_gone(fs::remove_dir_all(dir))
 }
 
+/// Where an old copy of a node's folder is kept.
+pub fn copy_of(data: &Path) -> PathBuf {
+    data.with_extension("old")
+}
+
 /// One file after another, as `cp -r` does. If the node is running, the copy is of no one moment.
 pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
     erase(to)?;

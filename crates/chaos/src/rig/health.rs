@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde::Deserialize;
-use unzoned_cell::{NodeId, Role, Status};
+use unzoned_cell::{CellId, NodeId, Role, Status};
 use unzoned_node::AdminClient;
 
 #[derive(Debug, Deserialize)]
@@ -29,6 +29,11 @@ impl Health {
         Health(join_all(admins.iter().map(ask)).await)
     }
 
+    /// A counter's sum over the nodes that answer, in their present lives.
+    pub fn total(&self, counter: &str) -> u64 {
+        self.0.iter().flatten().filter_map(|node| node.counters.get(counter)).sum()
+    }
+
     /// Each replica that believes that it leads, with the number of its node.
     pub fn leaders(&self) -> impl Iterator<Item = (usize, &Status)> {
         let nodes = self.0.iter().enumerate().filter_map(|(number, node)| Some((number, node.as_ref()?)));
@@ -37,7 +42,7 @@ impl Health {
     }
 
     /// `None` if every node has caught up, and every cell has a leader and all of its voters.
-    pub fn lack(&self, cells: usize, replicas: usize) -> Option<String> {
+    pub fn lack(&self, mut cells: impl Iterator<Item = CellId>, replicas: usize) -> Option<String> {
         let mut ids = BTreeSet::new();
         for (number, node) in self.0.iter().enumerate() {
             let Some(node) = node else { return Some(format!("node {} does not answer", number + 1)) };
@@ -50,9 +55,9 @@ impl Health {
         let is_whole = |voters: &[NodeId]| {
             voters.len() == replicas && ids.iter().filter(|id| voters.contains(id)).count() == replicas
         };
-        let whole: BTreeSet<u32> =
-            self.leaders().filter(|(_, it)| is_whole(&it.voters)).map(|(_, it)| it.cell.0).collect();
-        let cell = (0..cells as u32).find(|cell| !whole.contains(cell))?;
+        let whole: BTreeSet<CellId> =
+            self.leaders().filter(|(_, it)| is_whole(&it.voters)).map(|(_, it)| it.cell).collect();
+        let cell = cells.find(|cell| !whole.contains(cell))?;
         Some(format!("cell {cell} lacks a leader or a voter"))
     }
 }

@@ -7,6 +7,7 @@ pub mod disk;
 mod health;
 mod network;
 mod process;
+mod reshaping;
 mod shim;
 
 use std::convert::Infallible;
@@ -25,9 +26,10 @@ use unzoned_control::local::{ClusterFile, NodeEntry};
 
 pub use self::health::{Health, Tally};
 pub use self::network::{Link, Network, Trouble};
+use self::process::Fate;
 pub use self::process::Process;
 pub use self::shim::{Dial, Shim};
-use crate::until;
+use crate::{say, until};
 
 const PLAY_PORT: u16 = 9701;
 const ADMIN_PORT: u16 = 9702;
@@ -47,14 +49,22 @@ pub struct Shape {
     pub replicas: u8,
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
     pub cells_per_node: u8,
+    /// So many of the nodes, the last, are left for a test to start
+    #[arg(skip)]
+    pub latecomers: u8,
     /// Flags for every node, in place of the cramped settings
     #[arg(last = true)]
     pub node_flags: Vec<String>,
 }
 
 impl Shape {
+    pub fn founders(&self) -> usize {
+        (self.nodes - self.latecomers).into()
+    }
+
+    /// Those that the world begins with.
     pub fn cells(&self) -> usize {
-        usize::from(self.nodes) * usize::from(self.cells_per_node)
+        self.founders() * usize::from(self.cells_per_node)
     }
 
     /// The most nodes that are certain to be a minority of every cell.
@@ -100,12 +110,12 @@ impl Rig {
         rig.etcd_proxy = format!("http://{}", rig.proxy(rig.etcd(), ETCD_PORT).await?);
         for node in rig.nodes() {
             rig.shims.push(Shim::new(&rig.dir, rig.address(node))?);
-            rig.processes.push(Mutex::new(rig.new_node(node).await?));
+            rig.processes.push(Mutex::new(rig.new_node(node, rig.shape.cells_per_node).await?));
         }
         rig.processes.push(Mutex::new(rig.new_etcd()));
-        rig.processes.iter().rev().try_for_each(|process| process.lock().start())?;
+        rig.restart(&Vec::from_iter([rig.etcd()].into_iter().chain((0..rig.shape.founders()).rev())))?;
         rig.describe()?;
-        rig.during(rig.whole()).await?;
+        rig.during(rig.await_none(async || rig.lack(rig.shape.founders()).await)).await?;
         Ok(rig)
     }
 
@@ -142,11 +152,12 @@ impl Rig {
     }
 
     /// Ends a node for good. A stranger with a new name and an empty disk gets its address for players.
-    pub async fn replace(&self, node: usize) -> Result<()> {
-        self.stop(&[node], Signal::KILL).await?;
-        let stranger = self.new_node(node).await?;
-        let gone = std::mem::replace(&mut *self.process(node), stranger);
-        disk::erase(&gone.data)?;
+    pub async fn replace(&self, node: usize, share: u8) -> Result<()> {
+        let mut stranger = self.new_node(node, share).await?;
+        stranger.may_stop = self.process(node).may_stop;
+        // Dropping it kills it.
+        let data = std::mem::replace(&mut *self.process(node), stranger).data.clone();
+        disk::erase(&data).and(disk::erase(&disk::copy_of(&data)))?;
         self.restart(&[node])?;
         self.describe()
     }
@@ -157,7 +168,20 @@ impl Rig {
 
     /// Waits until every node has caught up, and every cell has all of its voters.
     pub async fn whole(&self) -> Result<()> {
-        let lack = async || self.health().await.lack(self.shape.cells(), self.shape.replicas.into());
+        self.await_none(async || self.lack(self.nodes().len()).await).await
+    }
+
+    /// What keeps a cluster of the first so many nodes from being whole.
+    async fn lack(&self, nodes: usize) -> Option<String> {
+        if let Some(node) = self.nodes().find(|&node| self.process(node).heirs_share.is_some()) {
+            return Some(format!("{} is still draining", self.process(node).name));
+        }
+        let Some(map) = self.map().await else { return Some("no node has the map".into()) };
+        let health = Health::ask(&self.admin, &self.admins()[..nodes]).await;
+        health.lack(map.cells.into_keys(), self.shape.replicas.into())
+    }
+
+    async fn await_none(&self, lack: impl AsyncFn() -> Option<String>) -> Result<()> {
         let waited = until("the cluster to be whole", async || lack().await.is_none()).await;
         if waited.is_err()
             && let Some(lack) = lack().await
@@ -167,7 +191,8 @@ impl Rig {
         waited
     }
 
-    /// Does `work`, and meanwhile restarts the nodes that a bad disk stops. Any other death is an error.
+    /// Does `work`, and meanwhile restarts the nodes that a bad disk stops, and replaces those that have been
+    /// drained. Any other death is an error.
     pub async fn during<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::select! {
             done = work => done,
@@ -177,13 +202,20 @@ impl Rig {
 
     async fn supervise(&self) -> Result<Infallible> {
         loop {
-            for process in &self.processes {
-                let mut process = process.lock();
-                if process.revive()? {
-                    crate::say(format_args!(
-                        "  {} stopped over its disk, and was started again",
-                        process.name
-                    ));
+            for node in 0..self.processes.len() {
+                let name = self.process(node).name.clone();
+                let fate = self.process(node).revive()?;
+                match fate {
+                    Fate::AsItWas => {}
+                    Fate::Revived => {
+                        say(format_args!("  {name} stopped over its disk, and was started again"))
+                    }
+                    Fate::Drained { heirs_share } => {
+                        say(format_args!(
+                            "  {name} has left, and a node with a share of {heirs_share} joins"
+                        ));
+                        self.replace(node, heirs_share).await?;
+                    }
                 }
             }
             tokio::time::sleep(Duration::from_millis(500)).await;
@@ -211,21 +243,23 @@ impl Rig {
         Ok(address)
     }
 
-    async fn new_node(&self, node: usize) -> Result<Process> {
+    async fn new_node(&self, node: usize, share: u8) -> Result<Process> {
         let name = format!("n{}", self.names_used.fetch_add(1, Relaxed) + 1);
         let (ip, data, peer) = (self.address(node), self.dir.join(&name), self.proxy(node, PEER_PORT).await?);
-        let Shape { nodes, replicas, cells_per_node, node_flags } = &self.shape;
+        let (Shape { replicas, node_flags, .. }, nodes) = (&self.shape, self.shape.founders());
         let flags = format!(
             "node --insecure --name {name} --etcd {} --listen {ip}:{PLAY_PORT} --admin-listen {ip}:{ADMIN_PORT} \
              --peer-listen {ip}:{PEER_PORT} --peer-advertise {peer} \
-             --initial-nodes {nodes} --replicas {replicas} --cells-per-node {cells_per_node} {}",
+             --initial-nodes {nodes} --replicas {replicas} {}",
             self.etcd_proxy,
             if node_flags.is_empty() { CRAMPED } else { "" },
         );
         let mut command = Command::new(&self.program);
         command.args(flags.split_whitespace()).args(node_flags).arg("--data").arg(&data);
         self.shims[node].load_into(&mut command);
-        Ok(Process::new(name, data, command))
+        let mut process = Process::new(name, data, command);
+        process.set_share(share);
+        Ok(process)
     }
 
     fn new_etcd(&self) -> Process {

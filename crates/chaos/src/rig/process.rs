@@ -17,11 +17,35 @@ pub struct Process {
     child: Option<Child>,
     /// Whether its disk has given it a reason to stop by itself.
     pub may_stop: bool,
+    /// How many cells it is told to lead.
+    share: u8,
+    /// Set while it is being drained: the share of the stranger that will get its place.
+    pub heirs_share: Option<u8>,
+}
+
+/// What became of a process that was left to itself.
+pub enum Fate {
+    AsItWas,
+    /// Its disk stopped it, and it has been started again.
+    Revived,
+    Drained {
+        heirs_share: u8,
+    },
 }
 
 impl Process {
     pub fn new(name: String, data: PathBuf, command: Command) -> Process {
-        Process { name, data, command, child: None, may_stop: false }
+        Process { name, data, command, child: None, may_stop: false, share: 0, heirs_share: None }
+    }
+
+    pub fn share(&self) -> u8 {
+        self.share
+    }
+
+    /// From its next start.
+    pub fn set_share(&mut self, share: u8) {
+        self.share = share;
+        self.command.env("UNZONED_CELLS_PER_NODE", share.to_string());
     }
 
     pub fn start(&mut self) -> Result<()> {
@@ -46,16 +70,25 @@ impl Process {
         self.child.take()
     }
 
-    /// Starts it again if it has stopped by itself, and says whether it had. It must have had a reason.
-    pub fn revive(&mut self) -> Result<bool> {
+    /// Starts it again if it has stopped by itself, unless it has been drained. It must have had a reason.
+    pub fn revive(&mut self) -> Result<Fate> {
         let Some(status) = self.child.as_mut().map(Child::try_wait).transpose()?.flatten() else {
-            return Ok(false);
+            return Ok(Fate::AsItWas);
         };
         self.child = None;
+        let has_left = matches!(status.code(), Some(0 | 1)) && self.times_logged("has left its cluster") > 0;
+        if let Some(heirs_share) = self.heirs_share.filter(|_| has_left) {
+            return Ok(Fate::Drained { heirs_share });
+        }
         if !self.may_stop || status.code() != Some(1) {
             bail!("{} stopped by itself ({status}). {}", self.name, self.last_words());
         }
-        self.start().map(|()| true)
+        self.start().map(|()| Fate::Revived)
+    }
+
+    /// Over all its lives.
+    pub fn times_logged(&self, words: &str) -> usize {
+        String::from_utf8_lossy(&fs::read(self.log()).unwrap_or_default()).matches(words).count()
     }
 
     pub fn last_words(&self) -> String {

@@ -9,6 +9,7 @@ mod messages;
 mod planted;
 mod random;
 mod rebuild;
+mod reshaping;
 mod watching;
 
 use std::path::Path;
@@ -25,9 +26,20 @@ const CROWD: Crowd = Crowd { list_players: 12, list_rate: 400 };
 
 /// Runs `test` on a new cluster with three replicas, whose folder is kept if the test fails.
 async fn on_cluster<T>(nodes: u8, flags: &str, test: impl AsyncFnOnce(&Rig) -> Result<T>) -> T {
+    with_latecomers(nodes, 0, flags, test).await
+}
+
+/// The same, with further nodes that the test is to start.
+async fn with_latecomers<T>(
+    founders: u8,
+    latecomers: u8,
+    flags: &str,
+    test: impl AsyncFnOnce(&Rig) -> Result<T>,
+) -> T {
     let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap().keep();
     let node_flags = flags.split_whitespace().map(Into::into).collect();
-    let shape = Shape { nodes, replicas: 3, cells_per_node: 1, node_flags };
+    let shape =
+        Shape { nodes: founders + latecomers, latecomers, replicas: 3, cells_per_node: 1, node_flags };
     let outcome = async {
         let rig = Rig::start(Path::new(env!("CARGO_BIN_EXE_arena")), &dir, shape).await?;
         rig.during(test(&rig)).await

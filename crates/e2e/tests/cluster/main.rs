@@ -13,6 +13,7 @@ mod load;
 mod observing;
 mod overload;
 mod recovery;
+mod reshaping;
 mod security;
 mod sessions;
 mod timers;

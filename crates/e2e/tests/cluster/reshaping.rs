@@ -1,0 +1,94 @@
+//! `cluster add`, `drain` and `restart`, as an operator uses them, mistakes and all.
+
+use serde_json::json;
+use unzoned_client::Call;
+use unzoned_e2e::{Cluster, Program, until, within};
+
+use crate::load::Load;
+use crate::{TESTBED, append, call, entries};
+
+const PERIOD_MS: u64 = 200;
+const AN_HOUR_MS: u64 = 3_600_000;
+
+async fn small_cluster(flags: &[&str]) -> Cluster {
+    let cluster = Cluster::new(TESTBED);
+    cluster.up(&[&["--cells-per-node", "1"], flags].concat()).await;
+    cluster
+}
+
+fn on(cluster: &Cluster, verb: &str, words: &[&str]) -> Program {
+    cluster.command(&["cluster", verb, "--dir", "DIR"]).args(words)
+}
+
+/// The ids of the open cells.
+fn cells(cluster: &Cluster) -> Vec<u64> {
+    let map = cluster.saved_map(0);
+    let open = map["cells"].as_object().unwrap().iter().filter(|(_, wish)| wish["stage"] == "open");
+    open.map(|(id, _)| id.parse().unwrap()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn timers_ids_sessions_and_watches_outlive_the_nodes_of_a_secured_cluster() {
+    let cluster = small_cluster(&["--secure"]).await;
+    let first = cluster.client(0, 1).await;
+    let stamp = |list, after_ms, repeat| json!({"list": list, "after_ms": after_ms, "repeat": repeat});
+    let set_ms: u64 = call(&first, "stamp_later", stamp("ticks", PERIOD_MS, true)).await;
+    call::<u64>(&first, "stamp_later", stamp("distant", AN_HOUR_MS, false)).await;
+    let once = || Call::new("append", &json!({"list": "once", "entry": 7})).unwrap().with_id(1u64);
+    assert_eq!(within("an answer", first.send(once())).await.unwrap().decode(), Ok(1));
+
+    on(&cluster, "add", &["--nodes", "3"]).succeeds().await;
+    // It knows the new nodes' addresses, and its session is in one of the first cells.
+    let client = cluster.client(0, 1).await;
+    let mut watch = client.watch("list/once").unwrap();
+    assert_eq!(within("the list", watch.changed()).await, Ok(Some(vec![7u64])));
+    until("the world to grow", async || cells(&cluster).len() == 6).await;
+    on(&cluster, "drain", &["n1", "n2", "n3"]).succeeds().await;
+    until("the first cells to go", async || cells(&cluster) == [3, 4, 5]).await;
+
+    assert_eq!(within("an answer", client.send(once())).await.unwrap().decode(), Ok(1));
+    append(&client, "once", 8).await;
+    until("the watch", async || watch.changed().await.unwrap() == Some(vec![7u64, 8])).await;
+    assert_eq!(call::<(bool, Vec<u64>)>(&client, "cancel", json!({"list": "distant"})).await, (true, vec![]));
+    let seen = entries(&client, "ticks").await.len();
+    until("the timer to go on", async || entries(&client, "ticks").await.len() > seen + 3).await;
+    for (run, ran_ms) in (1..).zip(entries(&client, "ticks").await) {
+        assert!(ran_ms >= set_ms + run * PERIOD_MS, "run {run} was early, so one was repeated");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operators_mistakes_are_refused_and_cost_nothing() {
+    let cluster = small_cluster(&["--nodes", "4"]).await;
+    let load = Load::start(&cluster).await;
+    on(&cluster, "drain", &["n3", "n4"]).fails_saying(&["leave 2 live nodes", "Add a node first"]).await;
+    on(&cluster, "drain", &["n4", "n9"]).fails_saying(&["no node named \"n9\""]).await;
+
+    cluster.kill(2).await;
+    let running = cluster.node(0).pid;
+    on(&cluster, "restart", &[]).fails_saying(&["n3 is not ready"]).await;
+    cluster.up(&[]).await;
+    assert_eq!(cluster.node(0).pid, running);
+    let nodes = cluster.saved_map(0)["nodes"].take();
+    assert!(nodes.as_array().unwrap().iter().all(|node| node["draining"] == false), "{nodes}");
+
+    // This command leaves the folder, and the node stops by itself.
+    let drained = cluster.node(3);
+    cluster.command(&["drain", "--cluster", "DIR", "n4"]).succeeds().await;
+    cluster.until_logged("n4", "has been drained, and has left").await;
+    let call = || std::net::TcpStream::connect(drained.admin.trim_start_matches("http://"));
+    until("the node to stop", async || call().is_err()).await;
+    Program::new(&drained.command).fails_saying(&["has been drained", "empty that folder"]).await;
+    on(&cluster, "drain", &["n4"]).succeeds().await;
+    assert!(!drained.data.exists());
+    load.audit(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_replaces_every_process_under_load() {
+    let cluster = small_cluster(&[]).await;
+    let (load, before) = (Load::start(&cluster).await, cluster.file().nodes);
+    on(&cluster, "restart", &[]).succeeds().await;
+    assert!(cluster.file().nodes.iter().zip(before).all(|(new, old)| new.pid != old.pid));
+    load.audit(&cluster).await;
+}
