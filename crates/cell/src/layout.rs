@@ -60,6 +60,15 @@ pub struct Move {
     pub to: CellId,
 }
 
+impl Move {
+    /// The first of its slots that have yet to go, by `homes`. `planned` are the homes of the layout that has the move.
+    /// Slots that have been away and come back are not meant: their taker may be closing by now.
+    pub fn rest(&self, planned: &SlotMap, homes: &SlotMap) -> Option<Range<u32>> {
+        let mut held = homes.within(self.slots.clone()).filter(|run| run.holder == self.from);
+        held.find(|run| planned.news_in(run.clone()).next().is_none()).map(|run| run.slots)
+    }
+}
+
 impl Layout {
     /// That of a world that has the cells that it began with, on these seats.
     pub fn founded(nodes: Vec<NodeId>, seats: Vec<Vec<NodeId>>, opened: bool) -> Layout {
@@ -106,5 +115,21 @@ impl Layout {
     /// The cell where this key rests and which knows where it is otherwise, or one that knows the way there.
     pub fn home(&self, key: &Key) -> CellId {
         self.homes.holder(key.slot())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Run;
+
+    #[test]
+    fn an_old_layout_does_not_move_slots_again_that_have_come_back() {
+        let (order, planned) = (Move { slots: 0..9, from: CellId(0), to: CellId(1) }, SlotMap::founded(1));
+        let mut homes = planned.clone();
+        homes.learn(Run { slots: 0..4, holder: order.to, version: 1 });
+        assert_eq!(order.rest(&planned, &homes), Some(4..9));
+        homes.learn(Run { slots: 0..9, holder: order.from, version: 2 });
+        assert_eq!(order.rest(&planned, &homes), None);
     }
 }

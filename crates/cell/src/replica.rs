@@ -447,6 +447,7 @@ impl Replica {
             leader: self.replication.leader(),
             term: self.replication.term(),
             voters: self.replication.voters(),
+            needs: self.replication.roll().unwrap_or_else(|| self.cx.layout.nodes.clone()),
             applied: self.replication.applied().index,
             is_handing_over: self.successor.is_some() || self.replication.is_handing_over(),
             estate: leader.map(|_| Estate::of(&self.cx.committed_books, &self.cx.layout)),

@@ -28,6 +28,9 @@ pub struct Status {
     pub term: u64,
     /// The nodes whose replicas vote.
     pub voters: Vec<NodeId>,
+    /// The nodes that a muster might wait for, if this replica lost power now.
+    #[serde(skip)]
+    pub needs: Vec<NodeId>,
     pub applied: u64,
     /// Whether the cell knows that the world's first handler has run. Until then it opens no sessions.
     pub begun: bool,

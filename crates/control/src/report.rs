@@ -1,6 +1,6 @@
 //! What nodes tell the planner.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use unzoned_cell::{CellId, Estate, NodeId, Role, Status};
@@ -15,6 +15,8 @@ pub struct Report {
     pub led: Vec<LedCell>,
     /// The cells in which this node's replica has caught up, and votes.
     pub voting: Vec<CellId>,
+    /// The nodes that those replicas might wait for after a power cut.
+    pub needs: BTreeSet<NodeId>,
 }
 
 /// A cell, as its leader sees it.
@@ -35,6 +37,7 @@ impl Report {
         let votes = |status: &&&Status| matches!(status.role, Role::Follower | Role::Leader);
         let mut voting: Vec<CellId> = replicas.iter().filter(votes).map(|status| status.cell).collect();
         voting.sort();
+        let needs = replicas.iter().filter(votes).flat_map(|status| &status.needs).copied().collect();
         let mut led: Vec<LedCell> = replicas
             .into_iter()
             .filter(|status| status.role == Role::Leader)
@@ -47,7 +50,7 @@ impl Report {
             .collect();
         led.sort_by_key(|led| led.cell);
         led.iter_mut().for_each(|led| led.voters.sort());
-        Report { led, voting }
+        Report { led, voting, needs }
     }
 }
 

@@ -369,3 +369,29 @@ fn nothing_is_reshaped_while_a_node_with_a_seat_is_away() {
     world.join('a', 4);
     assert_eq!(world.pass(59), 0);
 }
+
+#[test]
+fn the_last_open_cell_is_not_retired_until_another_has_opened() {
+    let mut world = World::registered("", Policy { nodes: 1, ..Policy::default() });
+    world.join('a', 1);
+    world.reshape();
+    world.join('a', 1);
+    while world.map.moves.is_empty() {
+        world.catch_up();
+        world.pass(1);
+    }
+    world.drain([1]).unwrap();
+    world.pass(AGES_S);
+    assert_eq!(world.map.layout().open_cells().count(), 1);
+    world.reshape();
+    assert_eq!(world.burdens(), [(1, 1)]);
+}
+
+#[test]
+fn a_move_that_was_made_and_undone_is_dropped_from_a_map_that_has_gone_back_in_time() {
+    let mut world = World::opened("aaa", 3);
+    world.map.moves.push(Move { slots: 0..9, from: CellId(0), to: CellId(1) });
+    world.homes.learn(Run { slots: 0..9, holder: CellId(0), version: 2 });
+    world.pass(1);
+    assert_eq!((world.map.moves, world.map.homes), (Vec::new(), world.homes));
+}

@@ -67,6 +67,10 @@ impl Cluster {
         &mut self.nodes[usize::from(id.0) - 1]
     }
 
+    pub fn map(&self) -> &unzoned_control::ClusterMap {
+        &self.etcd.map
+    }
+
     /// Where the planner wants each cell.
     pub fn layout(&self) -> unzoned_cell::Layout {
         self.etcd.map.layout()

@@ -56,8 +56,20 @@ pub(super) enum Title {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Loan {
-    Out { to: CellId, id: LoanId, stamp: Stamp },
-    In { from: CellId, id: LoanId, keepable: bool, stamp: Stamp, changes: Vec<Change> },
+    /// It `owes_news` if we have handed its slot on since. We may have had the keeper's news, and ignored it.
+    Out {
+        to: CellId,
+        id: LoanId,
+        stamp: Stamp,
+        owes_news: bool,
+    },
+    In {
+        from: CellId,
+        id: LoanId,
+        keepable: bool,
+        stamp: Stamp,
+        changes: Vec<Change>,
+    },
 }
 
 /// A cell that may have a read copy.

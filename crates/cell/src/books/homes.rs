@@ -51,9 +51,12 @@ impl Books {
                 return (key, owner, stamp);
             }
             self.titles.insert(key.clone(), Title::Guest);
-            match self.claims.get(&key).and_then(|claim| claim.loan.as_ref()) {
+            match self.claims.get_mut(&key).and_then(|claim| claim.loan.as_mut()) {
                 // The borrower may have kept it already.
-                Some(Loan::Out { stamp, .. }) => (key, self.here, Stamp(stamp.0 - 1)),
+                Some(Loan::Out { stamp, owes_news, .. }) => {
+                    *owes_news = true;
+                    (key, self.here, Stamp(stamp.0 - 1))
+                }
                 _ => (key, self.here, self.clock),
             }
         });

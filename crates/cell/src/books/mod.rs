@@ -238,7 +238,7 @@ impl Books {
                 let keepable = claim.unsettled == 0 || planted::is(Bug::KeepUnsettled);
                 let stamp = Stamp(self.clock.0 + 1);
                 let id = post(&mut self.channels, to, Letter::Loan { key, keepable, stamp }, effects);
-                claim.loan = Some(Loan::Out { to, id, stamp });
+                claim.loan = Some(Loan::Out { to, id, stamp, owes_news: false });
             }
             Op::Copy { key, to } => {
                 let claim = self.claims.entry(key.clone()).or_default();
@@ -307,7 +307,7 @@ impl Books {
         channel.taken = channel.taken.next();
         let number = channel.taken;
         let end_loan = |key: &Key, claim: &mut Claim, loan| match claim.loan.take() {
-            Some(Loan::Out { to, id, stamp }) if (to, id) == (from, loan) => stamp,
+            Some(Loan::Out { to, id, stamp, owes_news }) if (to, id) == (from, loan) => (stamp, owes_news),
             other => panic!("cell {from} ends a loan of {key}, but the books have {other:?}"),
         };
         match letter {
@@ -321,11 +321,15 @@ impl Books {
                 changes.into_iter().for_each(|change| effects(Effect::Changed(key.clone(), change)));
             }
             Letter::Kept { key, loan } => {
-                let stamp = self.edit(&key, |claim| end_loan(&key, claim, loan));
+                let (stamp, owes_news) = self.edit(&key, |claim| end_loan(&key, claim, loan));
                 match self.is_home(&key) {
                     true => self.titles.insert(key.clone(), Title::Away(from, stamp)),
                     false => self.titles.swap_remove(&key),
                 };
+                if owes_news && !self.is_home(&key) {
+                    let news = Letter::Moved { key: key.clone(), owner: from, stamp };
+                    post(&mut self.channels, self.homes.holder(key.slot()), news, effects);
+                }
                 effects(Effect::Changed(key, Change::Delete));
             }
             Letter::Moved { key, owner, stamp } => match self.homes.holder(key.slot()) {

@@ -103,6 +103,21 @@ fn news_of_a_keep_follows_the_slot() {
 }
 
 #[test]
+fn news_of_a_keep_that_overtakes_the_lenders_notice_still_reaches_the_next_home() {
+    let mut world = World::new();
+    world.apply(A, Op::HandOver { slots: 0..1, to: B, keys: Vec::new() });
+    world.deliver(A, B);
+    world.lend(B, C);
+    world.keep(C);
+    world.deliver(C, A);
+    world.deliver(A, B);
+    world.apply(B, Op::HandOver { slots: 0..1, to: A, keys: Vec::new() });
+    world.deliver(C, B);
+    world.deliver(B, A);
+    assert_eq!(world.tenure(A), Tenure::Elsewhere { owner: Some(C) });
+}
+
+#[test]
 #[should_panic(expected = "after the farewell")]
 fn lending_to_a_cell_after_the_farewell_is_a_broken_invariant() {
     let mut world = World::new();

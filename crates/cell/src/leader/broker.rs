@@ -18,7 +18,7 @@ use super::placement::{Lending, MARGIN};
 use super::waiting::Demand;
 use super::{Context, Desk};
 use crate::books::{LoanId, Tenure};
-use crate::{CellId, Event, Time};
+use crate::{CellId, Event, Stage, Time};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// A want that has not been repeated for this long is dropped.
@@ -100,14 +100,15 @@ impl Broker {
         self.enqueue(Queued { want, at: now, gift: false });
     }
 
-    /// Hands one of our objects to another cell for good, when nobody needs it.
-    fn give(&mut self, now: Time, key: Key, to: CellId) {
-        if !self.wants.contains_key(&key) {
+    /// Hands one of our objects to another cell for good, when nobody needs it. A cell that is retiring cannot wait
+    /// for that, and `insists`.
+    fn give(&mut self, now: Time, key: Key, to: CellId, insists: bool) {
+        if insists || !self.wants.contains_key(&key) {
             let want = Want {
                 key,
                 by: to,
                 access: Access::Write,
-                age: Age::YOUNGEST,
+                age: if insists { Age::OLDEST } else { Age::YOUNGEST },
                 pull: f32::MAX,
                 follows: false,
                 hops: 0,
@@ -124,7 +125,10 @@ impl Broker {
     fn enqueue(&mut self, queued: Queued) {
         self.touch(queued.want.key.clone());
         let queue = self.wants.entry(queued.want.key.clone()).or_default();
-        queue.retain(|other| other.want.by != queued.want.by && !other.gift);
+        queue.retain(|other| match other.gift {
+            true => other.want.age == Age::OLDEST && !queued.gift,
+            false => other.want.by != queued.want.by,
+        });
         queue.insert(queue.partition_point(|other| other.want.age < queued.want.age), queued);
     }
 
@@ -153,7 +157,10 @@ impl Broker {
             self.untended.extend(self.later.pop().map(|Reverse((_, key))| key));
         }
         self.untended.append(&mut desk.trails.released);
-        desk.gifts.drain(..).for_each(|(key, to)| self.give(now, key, to));
+        for (key, to) in desk.gifts.drain(..) {
+            let is_retiring = cx.layout.stage(desk.holdings.draft.here()) >= Some(Stage::Retiring);
+            self.give(now, key, to, is_retiring);
+        }
         while let Some(key) = self.untended.pop() {
             self.tend(cx, desk, key);
             desk.seal_if_full();

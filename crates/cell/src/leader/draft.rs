@@ -102,12 +102,17 @@ impl Draft {
     /// Whether the cell may be lent or handed anything.
     pub fn may_send(&self, to: CellId) -> bool {
         let is_closing = self.layout.stage(to) == Some(Stage::Closing) || self.layout.is_gone(to);
-        !is_closing && !self.books.is_closed_to(to)
+        !is_closing && self.is_open_to(to)
     }
 
     /// Whether the cell takes objects for good.
     pub fn may_settle(&self, at: CellId) -> bool {
-        matches!(self.layout.stage(at), Some(Stage::Filling | Stage::Open)) && !self.books.is_closed_to(at)
+        matches!(self.layout.stage(at), Some(Stage::Filling | Stage::Open)) && self.is_open_to(at)
+    }
+
+    /// A layout that is older than this cell may name cells that went before its birth, and so without its farewell.
+    fn is_open_to(&self, cell: CellId) -> bool {
+        self.here().0 < self.layout.births && !self.books.is_closed_to(cell)
     }
 
     pub fn index(&self) -> u64 {
@@ -224,5 +229,19 @@ impl Draft {
         assert_eq!(entry.outputs.puzzle, None, "a leader in office got mail that its books cannot explain");
         self.in_flight_bytes -= entry.bytes;
         Some((entry.outputs, entry.proposed_at))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cell_sends_nothing_away_on_the_word_of_a_layout_from_before_its_birth() {
+        let layout = Arc::new(Layout::founded(Vec::new(), vec![Vec::new(); 2], true));
+        for (here, may) in [(1, true), (2, false)] {
+            let draft = Draft::new(layout.clone(), Books::new(CellId(here), 2), 0);
+            assert_eq!([draft.may_send(CellId(0)), draft.may_settle(CellId(0))], [may; 2]);
+        }
     }
 }

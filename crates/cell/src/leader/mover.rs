@@ -188,8 +188,7 @@ fn next_move(cx: &Context, desk: &Desk) -> Option<Move> {
     let is_due =
         |order: &&Move| order.from == draft.here() && order.to != order.from && draft.may_settle(order.to);
     let order = cx.layout.moves.iter().find(is_due).filter(|_| draft.books().begun())?;
-    let run = draft.books().homes().within(order.slots.clone()).find(|run| run.holder == draft.here())?;
-    Some(Move { slots: run.slots, ..*order })
+    Some(Move { slots: order.rest(&cx.layout.homes, draft.books().homes())?, ..*order })
 }
 
 fn hand_over_alarms(cx: &mut Context, desk: &mut Desk) {

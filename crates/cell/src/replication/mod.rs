@@ -395,6 +395,12 @@ impl Replication {
         self.group.membership().voters.iter().map(|id| id.node()).collect()
     }
 
+    /// The nodes that the membership on disk names. `None` while another is on its way there.
+    pub fn roll(&self) -> Option<Vec<NodeId>> {
+        let Membership { seats, witnesses, .. } = self.group.membership();
+        self.group.writer.is_settled().then(|| [&seats[..], witnesses].concat())
+    }
+
     pub fn trouble(&self) -> Option<String> {
         self.recovery.caller.trouble.clone()
     }

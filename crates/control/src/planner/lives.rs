@@ -45,6 +45,8 @@ pub(super) fn release(survey: &Survey, next: &mut ClusterMap) {
         };
         needed.extend(&led.voters);
     }
+    // A change of membership takes effect before it is on disk, and a muster goes by the disks.
+    needed.extend(survey.takers().iter().flat_map(|member| &survey.health[&member.id].needs));
     let released = next.nodes.extract_if(.., |member| member.draining && !needed.contains(&member.id));
     next.departed.extend(released.map(|member| member.profile.name));
     next.departed.drain(..next.departed.len().saturating_sub(DEPARTED));
@@ -83,7 +85,9 @@ pub(super) fn retire(survey: &Survey, next: &mut ClusterMap) {
     let room = next.cells.len().div_ceil(4).saturating_sub(retiring);
     let is_taking = |cell: &CellId| survey.map.moves.iter().any(|order| order.to == *cell);
     for cell in survey.surplus().into_iter().filter(|cell| !is_taking(cell)).take(room) {
-        if let Some(wish) = next.cells.get_mut(&cell).filter(|wish| wish.stage != Stage::Founding) {
+        // Only an open cell takes new sessions.
+        let is_last = next.cells.iter().all(|(other, wish)| *other == cell || wish.stage != Stage::Open);
+        if let Some(wish) = next.cells.get_mut(&cell).filter(|it| it.stage != Stage::Founding && !is_last) {
             wish.stage = Stage::Retiring;
         }
     }

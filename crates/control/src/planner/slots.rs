@@ -15,7 +15,7 @@ pub(super) fn learn(survey: &Survey, next: &mut ClusterMap) {
     let estates = survey.led.values().filter(|led| next.cells.contains_key(&led.cell));
     estates.flat_map(|led| &led.estate).flat_map(|it| &it.slots).for_each(|run| homes.learn(run.clone()));
     let before = next.moves.len();
-    next.moves.retain(|order| homes.within(order.slots.clone()).any(|run| run.holder == order.from));
+    next.moves.retain(|order| order.rest(&next.homes, &homes).is_some());
     if next.moves.len() < before || before == 0 {
         next.homes = homes;
     }

@@ -1,4 +1,4 @@
-//! The executions that broke earlier drafts of the design. The one about moving slots waits until slots move.
+//! The executions that broke earlier drafts of the design.
 
 use unzoned_sim::{Cut, Damage, Fault, MS, SECOND};
 
@@ -162,7 +162,7 @@ fn the_scenarios_fail_without_the_rules_that_they_guard() {
 
     let guards: [(Bug, fn()); 3] = [
         (Bug::KeepUnsettled, a_slow_notice_of_a_keep_does_not_let_the_object_come_round_to_its_old_owner),
-        (Bug::KeepUnsettled, a_slow_notice_of_a_keep_does_not_leave_the_home_pointing_at_a_former_owner),
+        (Bug::BelieveOldNews, a_slow_notice_of_a_keep_does_not_leave_the_home_pointing_at_a_former_owner),
         (Bug::SkipFloor, an_entry_outlives_a_replica_that_acknowledged_it_late_and_then_lost_it),
     ];
     let fails = guards.map(|(bug, scenario)| {

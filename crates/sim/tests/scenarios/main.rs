@@ -3,6 +3,7 @@
 
 mod broken_drafts;
 mod collections;
+mod draining;
 mod hooks;
 mod moves;
 mod observing;

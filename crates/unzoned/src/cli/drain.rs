@@ -12,6 +12,7 @@ use unzoned_node::{AdminAccess, AdminError, DrainOrder};
 use super::admin::Admin;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const NODES_ASKED: usize = 3;
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -44,19 +45,27 @@ impl Drain {
 /// The cluster does the work, so this may be interrupted, and run again.
 pub(super) fn drain(admin: &Admin, mut addresses: Vec<String>, names: &[String]) -> anyhow::Result<()> {
     order(admin, &addresses, &DrainOrder { names: names.to_vec(), draining: true })?;
-    let (mut said, mut was_seen) = (String::new(), false);
+    let (mut said, mut ordered_in) = (String::new(), None);
     loop {
-        let news = match addresses.iter().find_map(|address| admin.map(address).ok()) {
+        // A node that is cut off from etcd answers with an old map.
+        let maps = addresses.iter().filter_map(|address| admin.map(address).ok());
+        let news = match maps.take(NODES_ASKED).max_by_key(|map| map.version) {
             Some(map) => {
-                let left: Vec<_> = names.iter().filter_map(|name| map.named(name)).collect();
-                if left.is_empty() {
-                    println!("{} left the cluster, with nothing", names.join(", "));
-                    return Ok(());
-                }
-                // Those that we were given may be the ones that are leaving.
-                let staying = map.nodes.iter().filter(|it| !it.draining).map(|it| it.profile.admin.clone());
-                if left.iter().all(|member| member.draining) && !std::mem::replace(&mut was_seen, true) {
-                    addresses.splice(..0, staying.take(3));
+                match (outlook(&map, names), ordered_in) {
+                    (Outlook::Left, _) => {
+                        println!("{} left the cluster, with nothing", names.join(", "));
+                        return Ok(());
+                    }
+                    (Outlook::Leaving, None) => {
+                        ordered_in = Some(map.version);
+                        // Those that we were given may be the ones that are leaving.
+                        let staying = map.nodes.iter().filter(|it| !it.draining).take(NODES_ASKED);
+                        addresses.splice(..0, staying.map(|it| it.profile.admin.clone()));
+                    }
+                    (Outlook::Staying(name), Some(version)) if map.version > version => bail!(
+                        "{name} is not draining any more: that was called off, or it has joined again. Leave it running"
+                    ),
+                    _ => {}
                 }
                 progress(&map, names)
             }
@@ -68,6 +77,23 @@ pub(super) fn drain(admin: &Admin, mut addresses: Vec<String>, names: &[String])
         }
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Outlook<'a> {
+    Left,
+    Leaving,
+    /// Or else the map is older than the order.
+    Staying(&'a str),
+}
+
+fn outlook<'a>(map: &ClusterMap, names: &'a [String]) -> Outlook<'a> {
+    let mut left = names.iter().filter(|name| !map.departed.contains(name)).peekable();
+    if left.peek().is_none() {
+        return Outlook::Left;
+    }
+    let staying = left.find(|name| map.named(name).is_none_or(|member| !member.draining));
+    staying.map_or(Outlook::Leaving, |name| Outlook::Staying(name))
 }
 
 fn order(admin: &Admin, addresses: &[String], order: &DrainOrder) -> anyhow::Result<()> {
@@ -89,4 +115,19 @@ fn progress(map: &ClusterMap, names: &[String]) -> String {
     let retiring = map.cells.values().filter(|wish| wish.stage >= Stage::Retiring).count();
     let surplus = map.cells.len().saturating_sub(map.wanted_cells());
     format!("{replicas} replicas to go, and {surplus} cells to retire, of which {retiring} have begun")
+}
+
+#[cfg(test)]
+mod tests {
+    use unzoned_control::ClusterId;
+
+    use super::*;
+
+    #[test]
+    fn a_map_from_before_a_node_joined_does_not_show_that_it_has_left() {
+        let (mut map, names) = (ClusterMap::new(ClusterId(1)), ["n4".to_string()]);
+        assert_eq!(outlook(&map, &names), Outlook::Staying("n4"));
+        map.departed.push("n4".into());
+        assert_eq!(outlook(&map, &names), Outlook::Left);
+    }
 }
