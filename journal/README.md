@@ -68,6 +68,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [25](25-fuzzing-and-overload.md) Fuzzing, and overload on real processes
 - [53](53-checking-messages.md) Checking messages without trusting their numbers
 - [26](26-covering-the-fast-paths.md) Covering the paths that were added for speed
+- [71](71-breaking-the-reshaping.md) Trying to break growing and shrinking
 
 ## Speed
 

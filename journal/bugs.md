@@ -104,3 +104,10 @@ write the change checks it. These verdicts come from reading the changes to test
 | A right to watch that depended only on the time, or on chance, never lapsed | Reading the changes | Such rules are asked again too, in `api/src/watch.rs` |
 | Adding a field to a type in a scheduled task's arguments used up every pending timer without running it. So did a timer that came due on an older build, or else that build dropped the arguments' newer fields in silence | Reading the changes | Additions are filled in, and the rest is put off: see [57](57-changing-a-type.md) |
 | Channels were never deleted, so a game with one for each match grew without bound | Reading the changes | [Floors](52-messages-are-objects.md), in `api/src/channels/sweep.rs` |
+| A home could point at the wrong cell for good, so that the object was `unavailable` for ever. It ignored news of a keep that had overtaken the keeper's notice by way of an old home, and then handed the slot on | The `objects` model, on its first run with two moves | The lender repeats the news, in `books/mod.rs`. See [71](71-breaking-the-reshaping.md) |
+| A drain never ended while other cells kept reading an object of the retiring cell: each new request for a copy cancelled its sending | Reading the changes. Then staged as a scenario | A retiring cell's gifts come before any task, in `leader/broker.rs` |
+| After a loss of power just after a drain, a cell waited for the node that had left: the change of membership had taken effect, but was on no disk | Reading the changes. Then staged as a scenario | Nodes report whom their disks name, in `planner/lives.rs` |
+| A leader with an old layout could hand slots that had come back to a cell that was closing, which would then never go, and whose news would have stopped other nodes | Reading the changes | A move holds only for the version of the slots that it was planned for, in `cell/src/layout.rs` |
+| A leader whose layout was older than its cell could have lent an object to a cell that was gone | Reading the changes | It sends nothing away, in `leader/draft.rs` |
+| `cluster drain` could stop a node and delete its folder while it held replicas, if the node that it asked had a map from before that one joined. And `drain` waited for ever if the drain was called off | Reading the changes | Only the list of the departed counts, in `cli/drain.rs` |
+| A world's only open cell could be retired while its successor was still filling, and nobody could log in meanwhile | Reading the changes | The last open cell waits, in `planner/lives.rs` |

@@ -376,10 +376,10 @@ fn the_last_open_cell_is_not_retired_until_another_has_opened() {
     world.join('a', 1);
     world.reshape();
     world.join('a', 1);
-    while world.map.moves.is_empty() {
-        world.catch_up();
+    while world.map.cells.len() < 2 {
         world.pass(1);
     }
+    world.catch_up();
     world.drain([1]).unwrap();
     world.pass(AGES_S);
     assert_eq!(world.map.layout().open_cells().count(), 1);

@@ -33,7 +33,8 @@ impl Reshaper {
         let Some(node) = staying.choose(&mut self.rng).filter(|_| self.rng.random_bool(CHANCE)) else {
             return Ok(());
         };
-        let (name, before) = (rig.process(node).name.clone(), rig.map().await);
+        let before = rig.map().await;
+        let name = rig.process(node).name.clone();
         let (is_spare, share) = (rig.process(node).share() == 0, self.share(rig));
         let deed = if is_spare || self.rng.random_bool(0.6) {
             // A spare leaves to make room for a new node.

@@ -28,11 +28,16 @@ pub(super) fn plan(survey: &Survey, next: &mut ClusterMap) {
         |cell: &CellId| held.get(cell).into_iter().flatten().map(|run| run.slots.len() as u32).sum::<u32>();
     let (surplus, moving) = (survey.surplus(), survey.moving());
     let fair = (SLOTS / next.wanted_cells().max(1) as u32).max(1);
+    let open = next.cells.values().filter(|wish| wish.stage == Stage::Open).count();
 
     let (mut givers, mut takers) = (Vec::new(), Vec::new());
     for (cell, wish) in next.cells.iter().filter(|(cell, _)| !moving.contains(cell)) {
         match wish.stage {
             Stage::Retiring if count(cell) > 0 => givers.push((true, count(cell), *cell)),
+            // The last open cell cannot retire until it has opened another.
+            Stage::Open if open == 1 && surplus.contains(cell) && count(cell) > 1 => {
+                givers.push((false, count(cell) / 2, *cell))
+            }
             Stage::Filling | Stage::Open if surplus.contains(cell) => {}
             Stage::Open if count(cell) > fair + 1 => givers.push((false, count(cell) - fair, *cell)),
             Stage::Filling | Stage::Open if count(cell) <= fair => takers.push((count(cell), *cell)),

@@ -1,6 +1,7 @@
 //! A cluster with every lock on: mutual TLS, admin tokens, signed logins, and an etcd that wants certificates.
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
 use reqwest::StatusCode;
 use serde_json::Value;
@@ -88,6 +89,8 @@ async fn a_node_with_the_wrong_certificate_is_told_why_and_never_joins() {
     certs(&cluster, "init --dir DIR/other").await;
     certs(&cluster, "node --dir DIR/other n1").await;
     certs(&cluster, "node --dir DIR/secrets old --days 0.000001").await;
+    // A certificate is good until the end of its last second.
+    let expired_by = SystemTime::now() + Duration::from_millis(1100);
     newcomer(&cluster, "other", "n1", "secrets").fails_saying(&["may not join", "another cluster's"]).await;
     newcomer(&cluster, "secrets", "etcd", "secrets")
         .fails_saying(&["not for unzoned.unzoned.internal"])
@@ -96,6 +99,7 @@ async fn a_node_with_the_wrong_certificate_is_told_why_and_never_joins() {
     cluster.until_logged("n9", "--etcd-cert-file").await;
     cluster.signal(knocking.id().unwrap(), "KILL").await;
     knocking.wait_with_output().await.unwrap();
+    until("the certificate to expire", async || SystemTime::now() > expired_by).await;
     newcomer(&cluster, "secrets", "old", "secrets").fails_saying(&["expired at"]).await;
     assert_eq!(members(&cluster).len(), 3);
     assert!(!cluster.dir().join("n9/store").exists());
