@@ -7,7 +7,7 @@ promises, modelled it, and ran it on real processes. That found [seven bugs](bug
 |---|--:|
 | Reading | 6 |
 | The `objects` model | 1 |
-| Ten new tests on real processes | 0 |
+| Ten new tests on real processes, and two runs of `--reshape` | 0 |
 
 ## The model had to be hurried
 
@@ -31,6 +31,9 @@ keep between two guests. Instead the loan is marked when its slot goes, and only
 
 Both are now scenarios. Each passed at first without its fix, and had to be staged more closely: a reader kept the object before
 it was ever copied, and the cell's retiring hid the last change of membership.
+
+One fix was wrong at first. Once the last open cell could not retire, it gave no slots either, as a cell that is too many, and
+the drain stood still. Seed 2000000279 showed that. It now hands half of its slots to a successor, and then retires.
 
 ## `--reshape`
 
