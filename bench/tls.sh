@@ -7,9 +7,10 @@
 #     players    TLS and signed tokens on the players' port only
 #     all        `cluster up --secure`: also between nodes, to etcd and on the admin port
 #
-# Build first: cargo build --release. Choose a load that the machine can carry, and read the processor time:
+# Build first: cargo build --release. Choose a load that the machine can carry. The players pay for TLS too, so
+# give them enough --threads that their lag stays low:
 #
-#     bench/tls.sh 3 --scenario peak --players 2000 --seconds 30
+#     bench/tls.sh 3 --scenario peak --players 2000 --seconds 30 --threads 6
 set -euo pipefail
 cd "$(dirname "$0")/.."
 target=${CARGO_TARGET_DIR:-target}

@@ -28,10 +28,14 @@ impl From<reqwest::Error> for Hiccup {
     fn from(error: reqwest::Error) -> Hiccup {
         let root = std::iter::successors(std::error::Error::source(&error), |cause| cause.source()).last();
         let text = root.map_or_else(|| error.to_string(), |root| format!("{error}: {root}"));
-        let advice = match () {
-            () if text.contains("peer certificate") => ". etcd's certificate will not do: see --etcd-ca-file",
-            () if text.contains("fatal alert") => ". etcd refuses this node: see --etcd-cert-file",
-            () => "",
+        // TLS 1.3 refuses a client after the handshake, so its alert may be lost in a reset.
+        let is_secure = error.url().is_some_and(|url| url.scheme() == "https");
+        let advice = if text.contains("peer certificate") {
+            ". etcd's certificate will not do: see --etcd-ca-file"
+        } else if is_secure && !error.is_timeout() && !text.contains("Connection refused") {
+            ". If this lasts, etcd may be refusing this node: see --etcd-cert-file"
+        } else {
+            ""
         };
         Hiccup(text + advice)
     }

@@ -7,7 +7,7 @@ use reqwest::StatusCode;
 use serde_json::Value;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use unzoned_e2e::{Cluster, Program, until};
+use unzoned_e2e::{Cluster, PATIENCE, Program, until};
 
 use crate::load::Load;
 use crate::{TESTBED, cluster};
@@ -81,6 +81,16 @@ async fn the_admin_port_gives_each_caller_only_what_its_token_is_for() {
         .command(&["call", "--cluster", "DIR", "--as", "1", "append", "list=l", "entry=1"])
         .succeeds()
         .await;
+}
+
+#[tokio::test]
+async fn secured_nodes_can_ask_each_other() {
+    let cluster = cluster(&["--secure"]).await;
+    until("one node to gather from all", async || {
+        let overview = cluster.admin().fetch::<Value>(&cluster.node(0).admin, "api/overview", PATIENCE).await;
+        overview.unwrap()["nodes"].as_array().unwrap().iter().filter(|it| it["state"] == "ready").count() == 3
+    })
+    .await;
 }
 
 #[tokio::test]
