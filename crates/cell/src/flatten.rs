@@ -44,7 +44,8 @@ impl Rerun {
     }
 
     /// Replays the log's next entry, as far as the cut. True if that was in it.
-    pub fn enter(&mut self, mut entry: &[u8], cut: u64) -> Result<bool, Damaged> {
+    pub fn enter(&mut self, entry: &[u8], cut: u64) -> Result<bool, Damaged> {
+        let mut entry = Op::in_entry(entry)?;
         self.index += 1;
         while !entry.is_empty() {
             match Op::decode(&mut entry)? {

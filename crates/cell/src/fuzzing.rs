@@ -9,7 +9,8 @@ use crate::leader::Session;
 use crate::replication;
 
 /// Decodes a log entry, and applies each of its changes to `object`.
-pub fn entry(mut entry: &[u8], object: &Bytes) -> Result<(), Damaged> {
+pub fn entry(entry: &[u8], object: &Bytes) -> Result<(), Damaged> {
+    let mut entry = Op::in_entry(entry)?;
     while !entry.is_empty() {
         let changes = match Op::decode(&mut entry)? {
             Op::Write { change, .. } => vec![change],

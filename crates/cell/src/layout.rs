@@ -31,6 +31,7 @@ pub struct Layout {
 
 /// What the planner wants of one cell.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Wish {
     /// The nodes that should hold its replicas. The first should lead.
     pub seats: Vec<NodeId>,
@@ -54,6 +55,7 @@ pub enum Stage {
 
 /// Slots that one cell should hand to another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Move {
     pub slots: Range<u32>,
     pub from: CellId,

@@ -12,6 +12,7 @@ mod era;
 pub mod feed;
 pub mod finding;
 pub mod flatten;
+mod format;
 #[doc(hidden)]
 pub mod fuzzing;
 mod ids;
@@ -36,6 +37,7 @@ mod status;
 pub use census::Census;
 pub use config::Config;
 pub use era::Era;
+pub use format::FORMAT;
 pub use ids::{CellId, GatewayId, NodeId, Now, Time};
 pub use latencies::Latencies;
 pub use layout::{Layout, Move, Stage, Wish};
@@ -46,7 +48,3 @@ pub use routes::Routes;
 pub use slots::{Run, SlotMap};
 pub use stats::{Counters, Counts, Event};
 pub use status::{Estate, Role, Status};
-
-/// Of all that is stored: a cell's entries, books and sessions, and the cluster map. Raise it with every change
-/// to those, since data that does not decode is taken for damage. `docs/upgrading.md` has the steps.
-pub const FORMAT: u8 = 4;

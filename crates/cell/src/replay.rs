@@ -39,7 +39,7 @@ impl Replay {
     pub fn enter(&mut self, now: Time, books: &mut Books, overlay: &mut Overlay) -> Result<(), Damaged> {
         (self.bytes, self.entered_at) = (0, now);
         for entry in self.entries.drain(..) {
-            let mut ops = &entry.data[..];
+            let mut ops = Op::in_entry(&entry.data)?;
             while !ops.is_empty() {
                 books.replay(Op::decode(&mut ops)?, &mut |effect| {
                     if let Effect::Changed(key, change) = effect {

@@ -89,7 +89,7 @@ mod tests {
     fn node(name: &str, believes: &str) -> Profile {
         let believes = Vec::from_iter(believes.chars().map(String::from));
         let trust = Trust { signer: believes.first().cloned(), believes, ..Trust::default() };
-        Profile { name: name.into(), trust, ..Profile::default() }
+        Profile { name: name.into(), trust, share: 1, ..Profile::default() }
     }
 
     fn founded(believes: &str) -> ClusterMap {

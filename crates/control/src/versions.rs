@@ -199,7 +199,7 @@ mod tests {
 
     fn start(map: &mut ClusterMap, name: &str, build: Build) -> NodeId {
         map.terms.admit(&build).unwrap();
-        let id = map.register(Profile { name: name.into(), build, ..Profile::default() });
+        let id = map.register(Profile { name: name.into(), build, share: 1, ..Profile::default() });
         map.settle(id, map.terms.format);
         id
     }
@@ -247,13 +247,15 @@ mod tests {
     }
 
     /// This covers whatever is added to the map later: give a new struct a field of [`Unknown`].
+    /// Wishes and moves are replaced whole, so they may not grow, and never parse with a field missed out.
     #[test]
     fn every_part_of_the_map_keeps_the_fields_of_a_newer_build() {
         fn widen(value: &mut Value) {
             match value {
                 Value::Array(items) => items.iter_mut().for_each(widen),
                 Value::Object(fields) => {
-                    fields.values_mut().for_each(widen);
+                    let is_closed = |name: &str| ["cells", "moves"].contains(&name);
+                    fields.iter_mut().filter(|(name, _)| !is_closed(name)).for_each(|(_, it)| widen(it));
                     if fields.keys().any(|key| key.parse::<u64>().is_err()) {
                         fields.insert("from_the_future".into(), json!({"big": u64::MAX}));
                     }
@@ -264,5 +266,7 @@ mod tests {
         let mut document = json!(founded());
         widen(&mut document);
         assert_eq!(json!(serde_json::from_value::<ClusterMap>(document.clone()).unwrap()), document);
+        document["cells"]["0"]["from_the_future"] = json!(1);
+        assert!(serde_json::from_value::<ClusterMap>(document).is_err());
     }
 }

@@ -12,9 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::OpenError;
 use crate::record::{UNFINISHED, if_present, replace_file};
 
-/// Raise it with every change to what is stored: here, or in a cell's ops, books and sessions. Data that does not
-/// decode is taken for damage, and set aside.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = unzoned_cell::FORMAT as u32;
 const FILES: [&str; 2] = ["identity", "identity.copy"];
 
 /// Whose folder this is.

@@ -26,6 +26,7 @@ pub(crate) use self::homes::{Handover, Stamp};
 pub(crate) use self::notes::{Note, Notes};
 pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Op};
 use crate::disk::Damaged;
+use crate::format::{self, FORMAT};
 use crate::overlay::Change;
 use crate::planted::{self, Bug};
 use crate::{CellId, Run, SlotMap};
@@ -80,10 +81,11 @@ impl Books {
     }
 
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("the books are plain data").into()
+        postcard::to_stdvec(&(FORMAT, self)).expect("the books are plain data").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Books, Damaged> {
+        let bytes = format::strip("the checkpoint", bytes)?;
         postcard::from_bytes(bytes).map_err(|error| Damaged(format!("the checkpoint: {error}")))
     }
 

@@ -8,6 +8,7 @@ use unzoned_api::Key;
 
 use super::{Handover, Note, Stamp};
 use crate::disk::Damaged;
+use crate::format::{self, FORMAT};
 use crate::overlay::Change;
 use crate::{CellId, Run};
 
@@ -153,6 +154,15 @@ pub(crate) struct Alarm {
 impl Op {
     pub fn encode(&self, entry: &mut Vec<u8>) {
         postcard::to_io(self, entry).expect("an op is plain data");
+    }
+
+    /// The log entry with these encoded ops. Unless it is empty, its first byte is its format.
+    pub fn entry(ops: &[u8]) -> Vec<u8> {
+        if ops.is_empty() { Vec::new() } else { [&[FORMAT], ops].concat() }
+    }
+
+    pub fn in_entry(entry: &[u8]) -> Result<&[u8], Damaged> {
+        if entry.is_empty() { Ok(entry) } else { format::strip("a log entry", entry) }
     }
 
     /// Takes the first op off an entry.

@@ -197,7 +197,7 @@ impl Draft {
             return;
         }
         // The log keeps the entry for a long time, so it gets a buffer of its own size.
-        let entry = self.open.clone();
+        let entry = Op::entry(&self.open);
         self.open.clear();
         self.in_flight_bytes += entry.len();
         let outputs = std::mem::take(&mut self.outputs);

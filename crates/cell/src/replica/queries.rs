@@ -79,7 +79,7 @@ impl Replica {
             None if is_held_here => {
                 let (notes, mut entry) = (orders::notes(&order, self.replication.term()), Vec::new());
                 notes.ok_or(None)?.into_iter().for_each(|note| Op::Note(note).encode(&mut entry));
-                Ok(self.replication.propose(entry))
+                Ok(self.replication.propose(Op::entry(&entry)))
             }
             _ => Err(None),
         }

@@ -94,6 +94,21 @@ async fn secured_nodes_can_ask_each_other() {
 }
 
 #[tokio::test]
+async fn a_secured_cluster_grows_restarts_and_drains() {
+    let cluster = cluster(&["--secure"]).await;
+    let load = Load::start(&cluster).await;
+    for words in [&["add"][..], &["restart"], &["drain", "n4"]] {
+        cluster
+            .command(&["cluster"])
+            .args(words)
+            .args(&["--dir", cluster.dir().to_str().unwrap()])
+            .succeeds()
+            .await;
+    }
+    load.audit(&cluster).await;
+}
+
+#[tokio::test]
 async fn a_node_with_the_wrong_certificate_is_told_why_and_never_joins() {
     let cluster = cluster(&["--secure"]).await;
     certs(&cluster, "init --dir DIR/other").await;

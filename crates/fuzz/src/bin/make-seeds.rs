@@ -104,7 +104,8 @@ fn log(Disk { recovered, .. }: &Disk) {
     save("log", &[&checkpoint.books]);
     // The state is a term, of one byte, and then a membership.
     save("log", &[[&postcard(&checkpoint), &state[1..]].concat()]);
-    save("log", &[recovered.entries.iter().flat_map(|entry| entry.data.to_vec()).collect::<Vec<_>>()]);
+    let ops = recovered.entries.iter().flat_map(|entry| entry.data.iter().skip(1).copied());
+    save("log", &[[unzoned_cell::FORMAT].into_iter().chain(ops).collect::<Vec<_>>()]);
 }
 
 fn task(seq: u64, (name, args): &(&str, Value)) -> ClientMessage {
