@@ -39,7 +39,7 @@ pub(super) fn vote(now: Time, desk: &mut Desk, session: &Key, (cell, weight): (C
     let is_devoted = entry.heat.unopposed >= DEVOTED;
     leads
         && desk.holdings.draft.may_settle(cell)
-        && (is_devoted || desk.placement.has_room_at(&desk.post, cell))
+        && (is_devoted || desk.placement.has_room_at(&desk.post, cell, weight >= HEAVY))
 }
 
 /// The player's objects that go along with the session.

@@ -206,9 +206,11 @@ impl Placement {
         leads && (is_devoted || has_room(load_of(post, to), self.load.tasks_per_s, heat.uses_per_s(now)))
     }
 
-    /// Whether the cell can take on light objects of ours.
-    pub fn has_room_at(&self, post: &Post, cell: CellId) -> bool {
-        has_room(load_of(post, cell), self.load.tasks_per_s, 0.0)
+    /// Whether the cell can take on a household of ours. Unless a heavy object draws it, the cell must not be
+    /// busier than this one: players who meet at random meet most in the largest cell, and would all end up there.
+    pub fn has_room_at(&self, post: &Post, cell: CellId, is_drawn: bool) -> bool {
+        let (theirs, ours) = (load_of(post, cell), self.load.tasks_per_s);
+        if is_drawn { has_room(theirs, ours, 0.0) } else { theirs < 1.1 * ours + LOAD_NOISE / 5.0 }
     }
 }
 

@@ -12,8 +12,9 @@ use rand::seq::IndexedRandom;
 use rustc_hash::FxBuildHasher;
 use unzoned_api::Key;
 
+use super::cache::Entry;
 use super::draft::Draft;
-use super::heat::HEAVY;
+use super::heat::{HEAVY, HOT};
 use super::holdings::Holdings;
 use super::load::LoadMeter;
 use super::placement::SETTLING;
@@ -97,12 +98,7 @@ impl Shedding {
             true => (real / 4.0, f32::MAX),
             false => ((ours - mean).min(2.0 * (mean - theirs)).min(real) / 2.0, ours - theirs),
         };
-        let heavy_uses: f32 = self
-            .heavy
-            .iter()
-            .filter_map(|key| holdings.cache.get(key))
-            .map(|it| it.heat.uses_per_s(now))
-            .sum();
+        let heavy_uses: f32 = self.shared(holdings).map(|(_, entry)| entry.heat.uses_per_s(now)).sum();
         if FOLLOWING * heavy_uses < real / 4.0 {
             self.exodus = Some(Exodus { to, room, least: room / HOUSEHOLDS });
             return Vec::new();
@@ -110,17 +106,27 @@ impl Shedding {
         self.pick(now, holdings, room, gap).into_iter().map(|key| (key, to)).collect()
     }
 
+    /// The heavy objects, but for those that live with a player's session, and would only come back to it.
+    /// One that is hot takes its session along.
+    fn shared<'a>(&'a self, holdings: &'a Holdings) -> impl Iterator<Item = (&'a Key, &'a Entry)> {
+        let entries = self.heavy.iter().filter_map(|key| Some((key, holdings.cache.get(key)?)));
+        entries.filter(|(_, entry)| {
+            entry.heat.attended_at.is_none()
+                || entry.heat.last_used.is_some_and(|at| entry.heat.weight(at) >= HOT)
+        })
+    }
+
     /// Heavy objects that would take about `room` tasks a second to a cell that has `gap` fewer than this one.
     fn pick(&self, now: Time, holdings: &Holdings, mut room: f32, gap: f32) -> Vec<Key> {
-        let mut candidates: Vec<_> = (self.heavy.iter().filter(|key| holdings.tenure(key) == Tenure::Owned))
-            .filter_map(|key| Some((key, holdings.cache.get(key)?)))
-            .filter(|(_, entry)| {
-                now - entry.since >= SETTLING
-                    && !entry.heat.is_read_mostly()
-                    && !entry.heat.is_often(now, 2.0 * entry.heat.joint_per_s)
-            })
-            .map(|(key, entry)| (key, FOLLOWING * entry.heat.uses_per_s(now)))
-            .collect();
+        let mut candidates: Vec<_> =
+            (self.shared(holdings).filter(|(key, _)| holdings.tenure(key) == Tenure::Owned))
+                .filter(|(_, entry)| {
+                    now - entry.since >= SETTLING
+                        && !entry.heat.is_read_mostly()
+                        && !entry.heat.is_often(now, 2.0 * entry.heat.joint_per_s)
+                })
+                .map(|(key, entry)| (key, FOLLOWING * entry.heat.uses_per_s(now)))
+                .collect();
         candidates.sort_by(|a, b| b.1.total_cmp(&a.1));
         let (mut picked, smallest) = (Vec::new(), candidates.last().copied());
         for (key, brings) in candidates {
