@@ -23,7 +23,6 @@ pub(crate) struct Overlay {
     /// What the checkpoint in progress is writing.
     frozen: Option<Arc<Layer>>,
     recent: Layer,
-    thaws: u64,
 }
 
 impl Overlay {
@@ -44,11 +43,6 @@ impl Overlay {
     /// The keys that have changes. One may come twice.
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
         self.frozen.as_deref().into_iter().chain([&self.recent]).flat_map(Layer::keys)
-    }
-
-    /// Rises whenever changes leave the overlay for the store.
-    pub fn thaws(&self) -> u64 {
-        self.thaws
     }
 
     /// All that a read of the store, started now, might lack.
@@ -78,7 +72,6 @@ impl Overlay {
 
     /// The checkpoint is in the store.
     pub fn thaw(&mut self) -> Garbage {
-        self.thaws += 1;
         Garbage::new(self.frozen.take())
     }
 }

@@ -411,6 +411,9 @@ impl Replica {
     }
 
     fn checkpoint_if_due(&mut self) -> Result<(), Damaged> {
+        if self.leader.as_ref().is_some_and(Leader::holds_back_checkpoints) {
+            return Ok(());
+        }
         if self.backlog_bytes() >= self.checkpoint_at_bytes
             && !self.is_held()
             && self.replication.begin_checkpoint()

@@ -25,8 +25,8 @@ pub(super) struct Age {
 }
 
 impl Age {
-    /// Yields to everything.
     pub const OLDEST: Age = Age { born_us: 0, cell: CellId(0) };
+    /// Yields to everything.
     pub const YOUNGEST: Age = Age { born_us: u64::MAX, cell: CellId(u32::MAX) };
 }
 

@@ -364,6 +364,10 @@ impl Leader {
         self.desk.holdings.draft.has_nothing_in_flight()
     }
 
+    pub fn holds_back_checkpoints(&self) -> bool {
+        self.mover.is_listing()
+    }
+
     pub fn term(&self) -> u64 {
         self.desk.post.term()
     }

@@ -49,8 +49,8 @@ pub(super) struct Mover {
 #[derive(Debug)]
 struct Listing {
     to: CellId,
-    /// The overlay's count when the store was asked.
-    thaws: u64,
+    /// The slots, until the store has been asked.
+    unasked: Option<Range<u32>>,
     answer: Option<(Range<u32>, Vec<Key>)>,
 }
 
@@ -80,6 +80,11 @@ impl Mover {
         self.leaving.iter().take(READ_AHEAD).any(|next| next == key)
     }
 
+    /// No checkpoint may begin meanwhile. It could take an object from the overlay after the store had been read.
+    pub fn is_listing(&self) -> bool {
+        self.listing.is_some()
+    }
+
     fn rest(&mut self, now: Time, keys: usize) {
         self.rests_until = now + REST_PER_KEY * keys as u32;
     }
@@ -100,22 +105,25 @@ impl Mover {
             }
             if let Some(Move { mut slots, to, .. }) = order.filter(|_| self.leaving.is_empty()) {
                 slots.end -= u32::from(held > 1 && slots.len() as u32 == held);
-                self.ticket = self.ticket.wrapping_add(1);
-                self.listing = Some(Listing { to, thaws: cx.overlay.thaws(), answer: None });
-                let enough = cx.config.handover_keys;
-                cx.output.disk.push(DiskRequest::List { ticket: self.ticket, slots, enough });
+                self.listing = Some(Listing { to, unasked: Some(slots), answer: None });
             }
+        }
+        if let Some(slots) =
+            self.listing.as_mut().and_then(|it| it.unasked.take_if(|_| !cx.overlay.is_frozen()))
+        {
+            self.ticket = self.ticket.wrapping_add(1);
+            let enough = cx.config.handover_keys;
+            cx.output.disk.push(DiskRequest::List { ticket: self.ticket, slots, enough });
         }
         if is_retiring && desk.holdings.draft.books().slots() == 0 {
             hand_over_alarms(cx, desk);
         }
     }
 
-    /// An object is in the store, or in the overlay, or else in the cache. One that a checkpoint has taken from the
-    /// overlay since the store was read would be missed.
-    fn hand_over(&mut self, cx: &mut Context, desk: &mut Desk, Listing { to, thaws, answer }: Listing) {
+    /// An object is in the store, or in the overlay, or else in the cache.
+    fn hand_over(&mut self, cx: &mut Context, desk: &mut Desk, Listing { to, answer, .. }: Listing) {
         let Some((mut slots, mut keys)) = answer else { return };
-        if thaws != cx.overlay.thaws() || !desk.may_lend_to(cx.now.time, to) {
+        if !desk.may_lend_to(cx.now.time, to) {
             return;
         }
         let holdings = &mut desk.holdings;
