@@ -98,11 +98,13 @@ impl Replica {
     }
 
     pub fn objects(&self) -> Result<BTreeMap<Key, Stored>, Fault> {
-        let mut all = BTreeMap::<Key, Stored>::new();
+        let mut all = Vec::<(Key, Stored)>::new();
         loop {
-            let after = all.keys().next_back().cloned();
+            let after = all.last().map(|(key, _)| key.clone());
             match self.ask(DiskRequest::Scan { ticket: 8, after, max_bytes: 4096 })? {
-                DiskReply::Scanned { ticket: 8, objects } if objects.is_empty() => return Ok(all),
+                DiskReply::Scanned { ticket: 8, objects } if objects.is_empty() => {
+                    return Ok(BTreeMap::from_iter(all));
+                }
                 DiskReply::Scanned { ticket: 8, objects } => all.extend(objects),
                 other => panic!("a scan was answered by {other:?}"),
             }
