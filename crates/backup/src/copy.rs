@@ -205,10 +205,10 @@ impl<'a, R: Reach> Copier<'a, R> {
                     }
                     progress.update(|it| Progress { tailed: tailed + entries.len() as u64, ..it });
                     let bytes = file.bytes - before;
+                    // The more cells there are, the less often each is asked.
+                    let poll = self.plan.poll * (1 + cluster.layout().cells.len() as u32 / 100);
                     let is_behind = bytes >= self.plan.large_tail_bytes;
-                    reach
-                        .sleep(if is_behind { self.plan.time_for(bytes / TAIL_PACE) } else { self.plan.poll })
-                        .await;
+                    reach.sleep(if is_behind { self.plan.time_for(bytes / TAIL_PACE) } else { poll }).await;
                     served_at = reach.now();
                 }
             }

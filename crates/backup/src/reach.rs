@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future, stream};
 use unzoned_cell::query::{Order, Query, Reply, Summary};
 use unzoned_cell::{CellId, Layout, NodeId, Stage};
 
@@ -16,6 +16,8 @@ pub(crate) const RETRY: Duration = Duration::from_millis(100);
 const SHUNNED_FOR: Duration = Duration::from_secs(5);
 /// Unless it matters, a layout of this age is good enough.
 const LAYOUT_LASTS: Duration = Duration::from_secs(2);
+/// How long a cell is waited for before every node is asked about it.
+const SEARCH_AFTER: Duration = Duration::from_secs(5);
 /// How many cells are asked at once.
 pub(crate) const AT_ONCE: usize = 32;
 
@@ -43,6 +45,7 @@ pub(crate) struct Cluster<'a, R> {
     layout: RefCell<(Arc<Layout>, Duration)>,
     leaders: RefCell<BTreeMap<CellId, NodeId>>,
     silent_at: RefCell<BTreeMap<NodeId, Duration>>,
+    searched_at: RefCell<BTreeMap<CellId, Duration>>,
 }
 
 impl<'a, R: Reach> Cluster<'a, R> {
@@ -52,8 +55,8 @@ impl<'a, R: Reach> Cluster<'a, R> {
         while reach.now() < give_up {
             if let Some(layout) = reach.layout().await.filter(|layout| layout.opened) {
                 let layout = RefCell::new((Arc::new(layout), reach.now()));
-                let (leaders, silent_at) = Default::default();
-                return Ok(Cluster { reach, patience, layout, leaders, silent_at });
+                let (leaders, silent_at, searched_at) = Default::default();
+                return Ok(Cluster { reach, patience, layout, leaders, silent_at, searched_at });
             }
             reach.sleep(RETRY).await;
         }
@@ -128,6 +131,7 @@ impl<'a, R: Reach> Cluster<'a, R> {
                     Some(Reply::Done(summary)) => return Ok(Some(*summary)),
                     Some(Reply::Refused(why)) => bail!("cell {cell} refuses: {why}"),
                     Some(Reply::NotHome) => return Ok(None),
+                    Some(Reply::Later { leader }) if leader == Some(node) => break,
                     _ => {}
                 }
             }
@@ -154,6 +158,13 @@ impl<'a, R: Reach> Cluster<'a, R> {
             bail!("cell {cell} has had no leader, or been out of reach, for {seconds} s: see `status`");
         }
         self.back_off().await;
+        // A cell that has gone on from a survivor may be on none of the nodes that the layout names.
+        let (now, layout) = (self.reach.now(), self.layout());
+        if now >= since.max(self.searched_at.borrow().get(&cell).copied().unwrap_or_default()) + SEARCH_AFTER
+        {
+            self.searched_at.borrow_mut().insert(cell, now);
+            future::join_all(layout.nodes.iter().map(|&node| self.ask(node, cell, &Query::Look))).await;
+        }
         Ok(())
     }
 }

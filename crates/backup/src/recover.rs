@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
+use unzoned_cell::planted::{self, Bug};
 use unzoned_cell::query::{Decree, Looks, Order, Query, Reply};
 use unzoned_cell::{CellId, Era, NodeId};
 
@@ -159,7 +160,7 @@ pub async fn recover(reach: &impl Reach, wrecks: &[Wreck], patience: Duration) -
             }
         };
         let tears = tears(&layout, &summaries);
-        if !tears.is_empty() {
+        if !tears.is_empty() && !planted::is(Bug::TrustSurvivors) {
             return Ok(Verdict::Torn(tears));
         }
         let found = summaries.iter().filter(|(_, it)| it.held_at.is_some()).map(|(&cell, it)| (cell, it.era));

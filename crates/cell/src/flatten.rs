@@ -12,6 +12,7 @@ use unzoned_api::Key;
 
 use crate::books::{Books, Effect, Letter, LetterNo, Note, Op, Tenure};
 use crate::disk::{Changes, Checkpoint, Damaged, Stored};
+use crate::planted::{self, Bug};
 use crate::query::Tallies;
 use crate::{CellId, Layout, SlotMap};
 
@@ -62,7 +63,9 @@ impl Rerun {
             (to, channel.unacknowledged().map(|(number, letter)| (Some(number), letter.clone())).collect())
         });
         let (mut letters, tallies): (BTreeMap<_, Vec<_>>, _) = (outboxes.collect(), Tallies::of(&self.books));
-        for key in self.books.borrowed().cloned().collect::<Vec<_>>() {
+        for key in
+            self.books.borrowed().filter(|_| !planted::is(Bug::ForgetLoans)).cloned().collect::<Vec<_>>()
+        {
             let post = |to, letter: &Letter| letters.entry(to).or_default().push((None, letter.clone()));
             self.apply(Op::Return { key, uses: 0 }, post);
         }

@@ -35,6 +35,12 @@ pub enum Bug {
     BelieveOldNews,
     /// A cell is cut for a backup only when it is told to, and not by the mail of one that has been.
     KeepCutToItself,
+    /// A backup lacks what was done to the objects that were on loan at its cut.
+    ForgetLoans,
+    /// A cell goes on from its survivors, whatever the other cells know that it did.
+    TrustSurvivors,
+    /// Replicas that were given up for lost are heard, and not erased, when they return.
+    WelcomeTheLost,
 }
 
 #[cfg(debug_assertions)]

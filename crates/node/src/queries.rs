@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, NodeId, Now, Replica};
-use unzoned_control::ClusterMap;
+use unzoned_control::{ClusterId, ClusterMap};
 
 use crate::admin::Admin;
 
@@ -33,12 +33,19 @@ pub struct WorldView {
 pub fn routes() -> axum::Router<Arc<Admin>> {
     axum::Router::new()
         .route("/world", get(world))
+        .route("/world/version", get(version))
         .route("/query/{cluster}/{node}/{cell}", post(query).layer(DefaultBodyLimit::max(MAX_QUERY_BYTES)))
 }
 
 async fn world(State(admin): State<Arc<Admin>>) -> Result<Json<WorldView>, Refusal> {
     let (control, _) = admin.joined.get().ok_or(NOT_JOINED)?;
     Ok(Json(WorldView { node: control.id(), map: control.map() }))
+}
+
+/// The cluster's id and the map's version. The map of a large cluster is too much to fetch from every node.
+async fn version(State(admin): State<Arc<Admin>>) -> Result<Json<(ClusterId, u64)>, Refusal> {
+    let map = admin.joined.get().ok_or(NOT_JOINED)?.0.map();
+    Ok(Json((map.cluster, map.version)))
 }
 
 /// The path names the node, since the address of one that is dead may have gone to another.

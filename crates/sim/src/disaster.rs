@@ -5,7 +5,7 @@
 
 use tracing::info;
 use unzoned_backup::{Verdict, Wreck, recover, survey};
-use unzoned_cell::NodeId;
+use unzoned_cell::{CellId, NodeId};
 
 use crate::backups::ENDLESS;
 use crate::dice::Dice;
@@ -32,10 +32,14 @@ impl World {
         }
         self.run_for(dice.scale(200 * MS..=2 * SECOND));
 
+        let layout = self.cluster.layout();
+        let cell = dice.pick(&Vec::from_iter(layout.cell_ids()));
         dice.shuffle(&mut nodes);
-        let count = dice.pick(&[1, self.cluster.setup.policy.replicas / 2 + 1]).min(nodes.len() - 1);
+        nodes.sort_by_key(|node| !layout.replicas(cell).contains(node));
+        let majority = self.cluster.setup.policy.replicas / 2 + 1;
+        let count = dice.pick(&[1, majority, majority]).min(nodes.len() - 1);
         let (victims, survivors) = nodes.split_at(count);
-        self.strike_down(dice, victims, survivors);
+        self.strike_down(dice, cell, victims, survivors);
         self.run_for(dice.scale(MS..=2 * SECOND));
         self.dismiss_players();
 
@@ -60,7 +64,8 @@ impl World {
             wrecks = self.await_tool("second survey", second);
             lost_nothing &= is_whole(&wrecks);
         }
-        let gone = wrecks.iter().filter(|wreck| wreck.survivors.is_empty()).map(|wreck| wreck.cell).collect();
+        let gone: Vec<_> =
+            wrecks.iter().filter(|wreck| wreck.survivors.is_empty()).map(|wreck| wreck.cell).collect();
         let run = self.start_tool(async move |terminal| recover(&terminal, &wrecks, ENDLESS).await);
         match self.await_tool("recovery", run) {
             Verdict::InPlace(cells) => {
@@ -73,17 +78,23 @@ impl World {
             Verdict::Torn(tears) => {
                 assert!(!lost_nothing, "a majority of survivors was found wanting: {tears:?}");
                 self.cluster.env.coverage.count("sim_worlds_salvaged");
-                let run = self.back_up(Some(gone));
-                let folder = self.await_tool("salvage", run);
-                self.restore(folder, |_| {});
+                let (is_all_there, run) = (gone.is_empty(), self.back_up(Some(gone)));
+                match self.outcome_of("salvage", run) {
+                    Ok(folder) => drop(self.restore(folder, |_| {})),
+                    // Only newborn cells are left, which never had anything.
+                    Err(error) if !is_all_there && error.to_string().contains("nothing to back up") => {}
+                    Err(error) => panic!("the salvage failed: {error:#}{}", self.describe()),
+                }
             }
         }
     }
 
-    fn strike_down(&mut self, dice: &mut Dice, victims: &[NodeId], survivors: &[NodeId]) {
+    fn strike_down(&mut self, dice: &mut Dice, cell: CellId, victims: &[NodeId], survivors: &[NodeId]) {
         // The survivors may have fallen behind, or even have led on in vain.
         if dice.chance(0.5) {
-            self.cluster.apply(Fault::Cut(u64::MAX, Cut::between(victims, survivors)));
+            // If that is so in one cell only, the others go on dealing with it.
+            let only = dice.chance(0.7).then(|| format!("{cell:?}, message: CellMessage(Replication"));
+            self.cluster.apply(Fault::Cut(u64::MAX, Cut { only, ..Cut::between(victims, survivors) }));
             self.run_for(dice.scale(MS..=2 * SECOND));
         }
         for &node in victims {

@@ -163,9 +163,13 @@ impl World {
         run
     }
 
-    pub(crate) fn await_tool<T>(&mut self, name: &str, run: Run<anyhow::Result<T>>) -> T {
+    pub(crate) fn outcome_of<T>(&mut self, name: &str, run: Run<T>) -> T {
         self.run_while(10 * MS, |_| (!run.is_over()).then(|| format!("the {name} does not finish")));
-        let outcome = run.outcome.take().expect("it is over");
+        run.outcome.take().expect("it is over")
+    }
+
+    pub(crate) fn await_tool<T>(&mut self, name: &str, run: Run<anyhow::Result<T>>) -> T {
+        let outcome = self.outcome_of(name, run);
         outcome.unwrap_or_else(|error| panic!("the {name} failed: {error:#}{}", self.describe()))
     }
 }

@@ -87,7 +87,9 @@ fn every_planted_bug_is_caught() {
             Bug::TrustInbox => FIRST_SEED_WITH_TALK,
             Bug::TaskAfterDrop => unzoned_sim::FIRST_SEED_WITH_HOOKS,
             Bug::SlotsWithoutRecords | Bug::BelieveOldNews => unzoned_sim::FIRST_SEED_WITH_RESHAPING,
-            Bug::KeepCutToItself => unzoned_sim::FIRST_SEED_WITH_BACKUPS,
+            Bug::KeepCutToItself | Bug::ForgetLoans | Bug::TrustSurvivors | Bug::WelcomeTheLost => {
+                unzoned_sim::FIRST_SEED_WITH_BACKUPS
+            }
             _ => 0,
         };
         let mut caught = None;

@@ -81,17 +81,17 @@ async fn back_up_and_restore() {
     let printed = |name| std::fs::read_to_string(old.log(name)).unwrap();
     old.up(&["--nodes", "3", "--cells-per-node", "2", "--", "--checkpoint-after", "256KiB"]).await;
     let run =
-        "run --scenario peak --players 300 --accounts 1500 --seed 1 --warm-up 0 --seconds 20 --processes 1";
+        "run --scenario peak --players 300 --accounts 1500 --seed 1 --warm-up 0 --seconds 300 --processes 1";
     let mut run = load(&old, run).start(&old.log("load"));
     until("the players to connect", async || printed("load").contains("connecting")).await;
 
-    let backup = old.command(&["backup", "--cluster", "DIR", "--to", "DIR/backup", "--mib-per-s", "1"]);
+    let backup = old.command(&["backup", "--cluster", "DIR", "--to", "DIR/backup", "--mib-per-s", "4"]);
     let mut backup = backup.start(&old.log("backup"));
     until("the backup to be under way", async || printed("backup").contains("copied")).await;
     old.kill(1).await;
     assert!(within("the backup", backup.wait()).await.unwrap().success(), "{}", printed("backup"));
-    assert!(within("the run", run.wait()).await.unwrap().success(), "{}", printed("load"));
-    println!("{}\n{}", printed("backup"), printed("load"));
+    assert!(run.try_wait().unwrap().is_none(), "the cut was not made under load: {}", printed("load"));
+    run.kill().await.unwrap();
     old.down().await;
 
     new.up(&["--nodes", "4", "--restore", old.dir().join("backup").to_str().unwrap()]).await;

@@ -24,7 +24,7 @@ pub(super) struct Dateline {
 pub(super) fn heed(cx: &mut Context, desk: &mut Desk, mail: &Mail) -> bool {
     let (LeaderNews { cell, leader, term }, draft) = (mail.from, &mut desk.holdings.draft);
     let known = draft.books().notes().of(cell);
-    if Era::of(term) < known.era {
+    if Era::of(term) < known.era && !planted::is(Bug::WelcomeTheLost) {
         cx.counters.count(Event::MailFenced);
         // News of its successor is what ends it.
         if let Some((successor, postmark)) = desk.post.routes.address(cell) {

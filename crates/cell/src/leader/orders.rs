@@ -9,11 +9,11 @@ use super::alarms::WORLD;
 use super::draft::Draft;
 use super::scheduler::MAX_UNCOMMITTED_BYTES;
 use super::session::Session;
-use crate::Era;
 use crate::books::{Alarm, Note, Op, Tenure};
 use crate::overlay::Change;
 use crate::query::{Order, Reply, Step};
 use crate::request::SESSION_KIND;
+use crate::{CellId, Era, Stage};
 
 /// Whether the world waits for a backup to be loaded. Until it has begun, no task or alarm may see its objects.
 pub(super) fn awaits_restore(cx: &Context, draft: &Draft) -> bool {
@@ -24,7 +24,9 @@ pub(super) fn awaits_restore(cx: &Context, draft: &Draft) -> bool {
 pub(super) fn note_birth(cx: &Context, draft: &mut Draft) {
     let here = draft.here();
     if here.0 >= cx.layout.founders && draft.books().notes().elders.is_none() {
-        draft.record(Op::Note(Note::Born(cx.layout.cell_ids().filter(|&cell| cell < here).collect())));
+        // One that is closing has nothing to deal in, and may go without our farewell.
+        let is_elder = |&cell: &CellId| cell < here && cx.layout.stage(cell) < Some(Stage::Closing);
+        draft.record(Op::Note(Note::Born(cx.layout.cell_ids().filter(is_elder).collect())));
     }
 }
 

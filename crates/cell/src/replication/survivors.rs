@@ -11,6 +11,7 @@
 use super::muster::Report;
 use super::recovery::is_leaderless;
 use super::{Message, Position, Replication, Setting};
+use crate::planted::{self, Bug};
 use crate::query::{Decree, Looks};
 use crate::{Era, NodeId};
 
@@ -39,7 +40,11 @@ impl Replication {
 
     /// The cell has been released in this era.
     pub fn handle_successor(&mut self, era: Era) {
-        if Era::of(self.term()) < era && self.last_index() > 0 && !self.dismissed {
+        if Era::of(self.term()) < era
+            && self.last_index() > 0
+            && !self.dismissed
+            && !planted::is(Bug::WelcomeTheLost)
+        {
             tracing::warn!("an operator has let the cell go on without this replica");
             self.dismissed = true;
         }

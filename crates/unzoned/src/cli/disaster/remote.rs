@@ -10,8 +10,8 @@ use futures_util::future::join_all;
 use unzoned_backup::Reach;
 use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, Layout, NodeId};
-use unzoned_control::ClusterMap;
 use unzoned_control::local::Addresses;
+use unzoned_control::{ClusterId, ClusterMap};
 use unzoned_node::{AdminAccess, AdminError, WorldView};
 
 use crate::cli::admin::Admin;
@@ -95,17 +95,20 @@ impl Remote {
 
 impl Reach for Remote {
     async fn layout(&self) -> Option<Layout> {
+        let (client, known) = (&self.admin.client, self.map());
         let ask = async |node| {
-            self.admin.client.fetch::<WorldView>(&self.address(node)?, "world", TIMEOUT).await.ok()
+            let address = self.address(node)?;
+            let (cluster, version): (ClusterId, u64) =
+                client.fetch(&address, "world/version", TIMEOUT).await.ok()?;
+            (cluster == known.cluster).then_some((version, address))
         };
-        let known = self.map();
-        let maps = join_all(known.nodes.iter().map(|member| ask(member.id))).await.into_iter().flatten();
-        let newest = maps
-            .map(|view| view.map)
-            .filter(|map| map.cluster == known.cluster)
-            .max_by_key(|it| it.version)?;
-        if newest.version > self.map().version {
-            self.map.replace(newest);
+        let versions = join_all(known.nodes.iter().map(|member| ask(member.id))).await;
+        let (version, address) = versions.into_iter().flatten().max()?;
+        if version > known.version {
+            let WorldView { map, .. } = client.fetch(&address, "world", LONG_TIMEOUT).await.ok()?;
+            if map.cluster == known.cluster && map.version > self.map().version {
+                self.map.replace(map);
+            }
         }
         Some(self.map().layout())
     }
