@@ -6,6 +6,9 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, Cursor, ErrorKind, Read, Write};
 use std::path::PathBuf;
 
+/// Left to itself, the system writes gigabytes at once, and a node that shares the disk waits behind them.
+const SYNC_EVERY_BYTES: u64 = 2 << 20;
+
 /// Files that only grow.
 pub trait Folder {
     /// Makes the file if there is none.
@@ -22,7 +25,11 @@ pub struct OnDisk(pub PathBuf);
 
 impl Folder for OnDisk {
     fn append(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        File::options().create(true).append(true).open(self.0.join(name))?.write_all(bytes)
+        let mut file = File::options().create(true).append(true).open(self.0.join(name))?;
+        let before = file.metadata()?.len();
+        file.write_all(bytes)?;
+        let is_due = before / SYNC_EVERY_BYTES < (before + bytes.len() as u64) / SYNC_EVERY_BYTES;
+        if is_due { file.sync_data() } else { Ok(()) }
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn Read>> {
