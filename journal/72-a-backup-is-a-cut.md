@@ -24,7 +24,8 @@ taken. And a restore, when people are waiting, has nothing to work out. Alarms a
 
 **Restoring through the log.** Writing the nodes' stores directly would be faster, but every node would need the backup, and each would have to be trusted to have
 finished. Loading through the leaders needs one machine, and is as durable as any commit. The world opens with the write of `$world`, which every cell
-already waits for. Before that each cell is sealed, or a load that was delayed could overwrite a player's task.
+already waits for. Before that each cell is sealed, or a load that was delayed could overwrite a player's task. Loads go past the leader's cache, so
+nothing may read an object until then. The inspector nearly did: it would have left the cache saying that a restored object was absent.
 
 **What the simulator showed.** With the number left off the mail, 46 of 400 seeds failed, all in the flattening's own comparison of the cells' letters. With borrowed
 changes left out, which that comparison cannot see, the checker `cut` caught 5 of 400. The first restores minted keys that the backup already had, which is why a restored

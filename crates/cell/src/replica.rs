@@ -481,6 +481,6 @@ impl Replica {
     /// Asks about an object. False if the replica does not lead, or has too many questions. A leader that is
     /// deposed meanwhile never answers.
     pub fn inspect(&mut self, ticket: u64, key: Key) -> bool {
-        self.leader.as_mut().is_some_and(|leader| leader.inspect(ticket, key))
+        self.leader.as_mut().is_some_and(|leader| leader.inspect(&self.cx, ticket, key))
     }
 }

@@ -384,8 +384,9 @@ impl Leader {
         self.desk.holdings.cache.bytes()
     }
 
-    pub fn inspect(&mut self, ticket: u64, key: Key) -> bool {
-        self.inspector.ask(ticket, key)
+    pub fn inspect(&mut self, cx: &Context, ticket: u64, key: Key) -> bool {
+        // The cache would go on saying that the object is absent after a restore had loaded it.
+        !orders::awaits_restore(cx, &self.desk.holdings.draft) && self.inspector.ask(ticket, key)
     }
 
     pub fn note_heat(&self, cx: &mut Context) {

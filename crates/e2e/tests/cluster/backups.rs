@@ -93,6 +93,9 @@ async fn a_new_cluster_admits_nobody_until_it_is_restored_and_then_takes_no_othe
         socket.send(login.to_string()).await;
         assert_eq!(socket.receive().await["code"], "unavailable");
     }
+    new.command(&["inspect", "--cluster", "DIR", "list/l"])
+        .fails_saying(&["no leader of it has answered"])
+        .await;
     new.command(&["backup", "--cluster", "DIR", "--to", "DIR/early"]).fails_saying(&["has not begun"]).await;
 
     let into = |cluster: &Cluster, backup| {
