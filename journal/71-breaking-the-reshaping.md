@@ -1,13 +1,14 @@
 # Trying to break growing and shrinking
 
 Growing and shrinking came with simulator seeds that passed. Somebody who had not written it then read it against the five
-promises, modelled it, and ran it on real processes. That found [seven bugs](bugs.md), none of which gave a wrong answer.
+promises, modelled it, and ran it on real processes. That found [eight bugs](bugs.md), none of which gave a wrong answer.
 
 | means | found |
 |---|--:|
 | Reading | 6 |
 | The `objects` model | 1 |
-| Ten new tests on real processes, and two runs of `--reshape` | 0 |
+| About 4,200 further seeds | 1 |
+| Ten new tests on real processes, and four runs of `--reshape` | 0 |
 
 ## The model had to be hurried
 

@@ -111,3 +111,4 @@ write the change checks it. These verdicts come from reading the changes to test
 | A leader whose layout was older than its cell could have lent an object to a cell that was gone | Reading the changes | It sends nothing away, in `leader/draft.rs` |
 | `cluster drain` could stop a node and delete its folder while it held replicas, if the node that it asked had a map from before that one joined. And `drain` waited for ever if the drain was called off | Reading the changes | Only the list of the departed counts, in `cli/drain.rs` |
 | A world's only open cell could be retired while its successor was still filling, and nobody could log in meanwhile | Reading the changes | The last open cell waits, in `planner/lives.rs` |
+| A busy cell on a network that lost or reordered packets never handed over its lead, so a drain could stall: each gap in a follower's stream began the wait anew | The simulator, seed 3750000090 | A successor stays chosen while it is nearly caught up, in `replication/steward.rs` |

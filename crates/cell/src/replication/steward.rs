@@ -61,7 +61,13 @@ impl Steward {
         let fit_on = |node: NodeId| {
             let voter = group.membership().voters.iter().rfind(|id| id.node() == node).copied();
             let is_staying = |&id: &ReplicaId| id != group.id && !self.stopping.contains_key(&node);
-            voter.filter(is_staying).filter(|&id| self.health(survey, id) == Health::CaughtUp)
+            voter.filter(is_staying).filter(|&id| match self.health(survey, id) {
+                // Each lost packet stops the stream for a moment, and on a busy cell the wait would never end.
+                Health::Behind if self.successor.is_some_and(|(chosen, _)| chosen == id) => {
+                    group.progress(id).is_some_and(|it| it.matched + NEARLY >= group.committed())
+                }
+                health => health == Health::CaughtUp,
+            })
         };
         let rivals = if wished.contains(&group.id.node()) && !stopping { &wished[..1] } else { wished };
         let best = rivals.iter().find_map(|&node| fit_on(node));
