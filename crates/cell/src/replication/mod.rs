@@ -187,7 +187,12 @@ impl Replication {
         self.note_term(setting, report.id.node(), report.term);
         let (id, membership) = (report.id, self.group.membership());
         let has_a_place = setting.wished.contains(&id.node()) || membership.names(id.node());
-        if self.group.is_in_office() && !has_a_place {
+        // Until every voter knows of the move, this replica may be the only old one that would still know after we
+        // had lost our disk.
+        let knows = |&id: &ReplicaId| {
+            self.group.progress(id).is_some_and(|it| it.matched >= membership.version.index)
+        };
+        if self.group.is_in_office() && !has_a_place && membership.voters.iter().all(knows) {
             self.group.outbox.push((id.node(), Message::Dismissed { id, as_of: membership.version }));
         }
         self.recovery.caller.handle_hello(setting.now, report);

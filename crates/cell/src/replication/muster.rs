@@ -160,20 +160,21 @@ fn found_by_decree(reports: &Reports, Decree { survivors, era }: &Decree) -> Res
     Ok(Founding { floor, membership })
 }
 
-/// A seat may be blank because the cell dismissed it, and then the others are leftovers that would found a
-/// second cell. If so, its layout is newer than theirs, and names nodes that can tell them.
+/// A seat may be blank because the cell dismissed it. The others may then be leftovers, or have forgotten the
+/// move, and would found a second cell. If so, its layout is newer than their logs, and names a node that knows.
 fn check_not_moved(hellos: &Reports, founding: &Founding) -> Result<(), String> {
-    let seated = founding.membership.seats.iter().filter_map(|node| hellos.get(node));
-    for Report { wished, .. } in seated.filter(|report| report.last.index == 0) {
-        let unheard: Vec<_> =
-            wished.iter().filter(|node| !hellos.contains_key(node)).map(|node| node.0).collect();
-        if 2 * unheard.len() >= wished.len() {
-            return Err(format!(
-                "it may have moved to the nodes with ids {unheard:?}, and waits to hear from them"
-            ));
+    let blank = || hellos.values().filter(|report| report.last.index == 0);
+    if blank().all(|report| !founding.membership.seats.contains(&report.id.node())) {
+        return Ok(());
+    }
+    let named = blank().flat_map(|report| &report.wished);
+    let unheard: BTreeSet<_> = named.filter(|node| !hellos.contains_key(node)).map(|node| node.0).collect();
+    match Vec::from_iter(unheard) {
+        unheard if unheard.is_empty() => Ok(()),
+        unheard => {
+            Err(format!("it may have moved to the nodes with ids {unheard:?}, and waits to hear from them"))
         }
     }
-    Ok(())
 }
 
 /// The caller's side of a muster. Every replica has one, and listens, in case it is the lowest seat.

@@ -8,4 +8,5 @@ mod hooks;
 mod moves;
 mod observing;
 mod outages;
+mod reseating;
 mod stage;

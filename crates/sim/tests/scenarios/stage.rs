@@ -24,11 +24,18 @@ pub fn play(nodes: usize, replicas: usize, scenario: impl Fn(&mut Stage)) {
 }
 
 pub fn play_with(cell: unzoned_cell::Config, nodes: usize, replicas: usize, scenario: impl Fn(&mut Stage)) {
-    std::env::var("RUST_LOG").iter().for_each(|filter| trace::print(filter));
-    for seed in 0..4 {
+    let setup = |seed| {
         let mut setup = Setup { cell: cell.clone(), ..Setup::quiet(seed, nodes, replicas) };
         setup.policy.replace_after = Duration::from_secs(25);
-        let mut stage = Stage { world: World::new(setup), cuts: 0 };
+        setup
+    };
+    play_on(setup, scenario)
+}
+
+pub fn play_on(setup: impl Fn(u64) -> Setup, scenario: impl Fn(&mut Stage)) {
+    std::env::var("RUST_LOG").iter().for_each(|filter| trace::print(filter));
+    for seed in 0..4 {
+        let mut stage = Stage { world: World::new(setup(seed)), cuts: 0 };
         stage.settle();
         scenario(&mut stage);
         stage.finish();

@@ -1,0 +1,61 @@
+//! A seat moves while one replica hears nothing of it, and then the only other old replica forgets.
+
+use std::time::Duration;
+
+use unzoned_cell::NodeId;
+use unzoned_sim::{Damage, Fault, SECOND, Setup};
+
+use crate::stage::{A, Stage, play_on};
+
+const LEADER: NodeId = NodeId(1);
+const IGNORANT: NodeId = NodeId(2);
+const OLD: NodeId = NodeId(3);
+const NEW: NodeId = NodeId(4);
+
+/// The three old seats are all there for a muster, and none has the commit or knows who does.
+fn forget_a_move(meanwhile: impl Fn(&mut Stage)) {
+    let setup = |seed| {
+        let mut setup = Setup { nodes: 4, ..Setup::quiet(seed, 3, 3) };
+        setup.policy.reshape_after = Duration::from_millis(100);
+        setup
+    };
+    play_on(setup, |stage| {
+        let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+        stage.commit(player, &[], &[x]);
+        stage.run_for(SECOND);
+        stage.apply(Fault::BackUp(LEADER));
+        let cut = stage.isolate(IGNORANT);
+        stage.apply(Fault::Start(NEW));
+        stage.run_for(SECOND);
+        [Fault::Resize(NEW, 1), Fault::Drain(OLD, true)].into_iter().for_each(|fault| stage.apply(fault));
+        stage.until("the move", |world| {
+            world.cluster.leader(A).is_some_and(|(_, it)| !it.voters.contains(&OLD))
+        });
+        // Ample for the old replica to be erased, if it is going to be.
+        stage.run_for(3 * SECOND);
+        stage.commit(player, &[], &[x]);
+        meanwhile(stage);
+        for fault in [Fault::Crash(NEW), Fault::Damage(LEADER, Damage::OldCopy), Fault::Start(LEADER)] {
+            stage.apply(fault);
+        }
+        stage.apply(Fault::Heal(cut));
+        let reader = stage.add_player(Some(LEADER));
+        stage.send(reader, &[x], &[], None);
+        stage.run_for(15 * SECOND);
+    });
+}
+
+#[test]
+fn the_old_seats_do_not_found_a_cell_again_without_the_node_that_has_replaced_one_of_them() {
+    forget_a_move(|_| {});
+}
+
+#[test]
+fn a_seat_is_not_moved_back_while_a_replica_does_not_know_that_it_moved() {
+    forget_a_move(|stage| {
+        let cut = stage.isolate(OLD);
+        [Fault::Drain(OLD, false), Fault::Drain(NEW, true)].into_iter().for_each(|fault| stage.apply(fault));
+        stage.run_for(3 * SECOND);
+        stage.apply(Fault::Heal(cut));
+    });
+}
