@@ -175,7 +175,12 @@ async fn the_authority_is_replaced_under_load_without_a_restart() {
     all_say(&|trust| trust["signer"] == trust["believes"][1]).await;
     replace(&cluster, "secrets/ca.pem", &new);
     all_say(&|trust| trust["believes"].as_array().unwrap().len() == 1).await;
-    cluster.until_logged("n1", "signed by no authority").await;
+    // Of each two nodes, the first to read the file ends their links. So the last of all may have none left to end.
+    let has_ended_one =
+        |name: &str| fs::read_to_string(cluster.log(name)).unwrap().contains("signed by no authority");
+    let all_are_ended =
+        async || ["n1", "n2", "n3"].into_iter().filter(|name| has_ended_one(name)).count() >= 2;
+    until("the old links to be ended", all_are_ended).await;
     load.goes_on().await;
     cluster.kill(0).await;
     load.audit(&cluster).await;
