@@ -48,8 +48,10 @@ def compact_recovery(recovery):
     steps = [it for it in recovery["timeline"] if it["from_ms"] >= -STEPS_BEFORE * STEP_MS][:STEPS]
     most = max(1, *(it["commits_answered"] for it in steps))
     return {
-        **pick(recovery, "fault objects_owned sessions_affected time_to_recover_ms second_stall elections"),
-        "boss": 0 in recovery["bosses_owned"],
+        # A run from many machines knows when the fault came, but not what it hit.
+        **pick(recovery, "fault objects_owned" if "fault" in recovery else ""),
+        **pick(recovery, "sessions_affected time_to_recover_ms second_stall elections"),
+        "boss": 0 in recovery.get("bosses_owned", []),
         "down_s": rounded(recovery["back_s"] - recovery["at_s"]),
         "others_p99_ms": rounded(recovery["others"]["p99_ms"]),
         "from_ms": steps[0]["from_ms"],

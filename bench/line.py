@@ -39,7 +39,7 @@ def recovery(report):
     it = report["recovery"]
     parts = [
         f"\n  {it['fault']} {it['node']}: {it['cells_led']} cells, {it['objects_owned']} objects"
-        + (", the boss" if 0 in it["bosses_owned"] else ""),
+        + (", the boss" if 0 in it["bosses_owned"] else "") if "fault" in it else f"\n  fault at {it['at_s']:.1f} s",
         f"affected {it['sessions_affected']}, of them connected {it['sessions_connected']}",
         f"moved in {figure(it['moved_ms'])} ms",
         f"RECOVERED in {it['time_to_recover_ms']} ms" if it["time_to_recover_ms"] is not None else "NOT RECOVERED",

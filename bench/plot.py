@@ -127,12 +127,14 @@ def failover(path):
     waits = [compact.unpack_waits(fault[who]) for who in ("affected", "others")]
     times_s = [(fault["from_ms"] + compact.STEP_MS * (nth + 0.5)) / 1000 for nth in range(len(rates))]
 
-    harm = {"kill": "killed", "pause": "paused", "cut": "cut off"}[fault["fault"]]
+    harm = {"kill": "killed", "pause": "paused", "cut": "cut off", None: "out"}[fault.get("fault")]
+    owned = f"The node owned {fault['objects_owned']:,} objects. " if "fault" in fault else ""
     outcome = "no recovery before it is back" if took_ms is None else f"recovered in {took_ms:,} ms"
     picture = Picture(
-        500, f"One node of {run['nodes']} is {harm}: {outcome}" + ("" if run["passed"] else " (FAILED its checks)"),
+        500, (f"One node of {run['nodes']} is {harm}" if owned else f"A fault among {run['nodes']} nodes")
+        + f": {outcome}" + ("" if run["passed"] else " (FAILED its checks)"),
         f"{run['scenario']}, {run['players']:,} players, {fault['sessions_affected']:,} of them affected. "
-        f"The node owned {fault['objects_owned']:,} objects. {fault['elections']} elections.")
+        f"{owned}{fault['elections']} elections.")
     picture.legend(["p99 of affected sessions", "p99 of the others", "commits a second"])
     x = picture.x_axis(448, times_s[0], times_s[-1], "seconds from the fault")
     picture.shade(x(0), x(min(fault["down_s"], times_s[-1])), 92, 448)

@@ -2,8 +2,10 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 /// A rule of the check or of the audit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display)]
 #[strum(serialize_all = "kebab-case")]
 pub enum Rule {
     /// The writers of an object saw each of its revs exactly once, and its readers saw only those.
@@ -40,6 +42,10 @@ pub struct Anomaly {
 impl Rule {
     pub fn broken(self, evidence: String) -> Anomaly {
         Anomaly { rule: self, evidence }
+    }
+
+    pub fn broken_often(self, first: String, times: u64) -> Anomaly {
+        self.broken(if times > 1 { format!("{first} (and {} more like it)", times - 1) } else { first })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use clap::{Args, Parser, Subcommand, value_parser};
+use clap::{ArgGroup, Args, Parser, Subcommand, value_parser};
 use unzoned_control::local::Addresses;
 
 use crate::check::Depth;
@@ -32,6 +32,8 @@ pub enum Command {
         /// How many accounts exist [default: 4 for each player]
         #[arg(long, value_name = "A")]
         accounts: Option<u32>,
+        #[command(flatten)]
+        sharing: Sharing,
     },
     /// Play a scenario or a trace, then check and audit. Exits with 0 only if both pass
     Run(Run),
@@ -39,6 +41,8 @@ pub enum Command {
     Audit {
         #[command(flatten)]
         cluster: Cluster,
+        #[command(flatten)]
+        sharing: Sharing,
     },
     /// Write a scenario as a trace
     Trace {
@@ -48,7 +52,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE", requires_all = ["scenario", "players"])]
         out: PathBuf,
     },
-    /// Join the parts of a run from several machines, then check and audit
+    /// Join the whole histories of a run from several machines, then check and audit
     Merge {
         #[command(flatten)]
         cluster: Cluster,
@@ -61,6 +65,32 @@ pub enum Command {
         #[arg(required = true)]
         parts: Vec<PathBuf>,
     },
+    /// Summarize one machine's part of a run once more, now that the time of a fault is known
+    Summarize {
+        /// What `run --out` left
+        part: PathBuf,
+        /// When the fault came, in seconds from the start of the run, or since 1970
+        #[arg(long, value_name = "S", value_parser = moment_as_us)]
+        fault_at: u64,
+        /// When it was undone [default: never]
+        #[arg(long, value_name = "S", value_parser = moment_as_us)]
+        back_at: Option<u64>,
+        /// The file to write
+        #[arg(long, value_name = "FILE")]
+        summary: PathBuf,
+    },
+    /// Make one checked report of the summaries from several machines. It needs no cluster
+    Combine {
+        /// Where to write the report, as JSON
+        #[arg(long, value_name = "FILE")]
+        report: Option<PathBuf>,
+        /// Which run to report [default: the last]
+        #[arg(long, value_name = "TIME")]
+        start_at: Option<u32>,
+        /// Every summary of one world: of its seeding, its runs and its audits
+        #[arg(required = true)]
+        summaries: Vec<PathBuf>,
+    },
     #[command(hide = true)]
     Worker { file: PathBuf },
 }
@@ -68,9 +98,9 @@ pub enum Command {
 impl Command {
     pub fn cluster(&self) -> Option<&Cluster> {
         match self {
-            Command::Seed { cluster, .. } | Command::Audit { cluster } | Command::Merge { cluster, .. } => {
-                Some(cluster)
-            }
+            Command::Seed { cluster, .. }
+            | Command::Audit { cluster, .. }
+            | Command::Merge { cluster, .. } => Some(cluster),
             Command::Run(run) => Some(&run.cluster),
             _ => None,
         }
@@ -85,6 +115,16 @@ pub struct Cluster {
     pub addresses: Addresses,
     #[command(flatten)]
     pub access: unzoned_node::AdminAccess,
+}
+
+#[derive(Debug, Args)]
+pub struct Sharing {
+    /// Do only this share of the world
+    #[arg(long, value_name = "I/N", requires = "summary", help_heading = "On several machines")]
+    pub part: Option<Share>,
+    /// Leave a small file for `combine`
+    #[arg(long, value_name = "FILE", requires = "part", help_heading = "On several machines")]
+    pub summary: Option<PathBuf>,
 }
 
 #[derive(Debug, Args)]
@@ -125,6 +165,7 @@ pub struct Judging {
 }
 
 #[derive(Debug, Args)]
+#[command(group(ArgGroup::new("files").args(["out", "summary"]).multiple(true)))]
 pub struct Run {
     #[command(flatten)]
     pub cluster: Cluster,
@@ -139,22 +180,32 @@ pub struct Run {
     /// How long to wait for answers after the end
     #[arg(long, value_name = "S", value_parser = seconds_as_us, default_value = "120")]
     pub patience: u64,
-    /// Threads for the players [default: one for each 12,000 tasks a second, up to half of the cores]
+    /// Threads for the players [default: one for each 12,000 tasks a second, up to half of the cores, or all but one with --summary]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,
     /// Processes for the players [default: as few as the limit on open files allows]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=256))]
     pub processes: Option<u32>,
-    /// Play only this share of the players, and leave a file for `merge`
-    #[arg(long, value_name = "I/N", requires_all = ["start_at", "out"], help_heading = "On several machines")]
+    /// Play only this share of the players, and leave a file for `combine` or `merge`
+    #[arg(long, value_name = "I/N", requires_all = ["start_at", "files"], help_heading = "On several machines")]
     #[arg(conflicts_with_all = ["report", "check", "fault"])]
     pub part: Option<Share>,
     /// When every part starts, in seconds since 1970, as from `date +%s`
     #[arg(long, value_name = "TIME", requires = "part", help_heading = "On several machines")]
     pub start_at: Option<u32>,
-    /// The file that this part leaves
+    /// Leave a small file for `combine`. The world is then not read before the run
+    #[arg(long, value_name = "FILE", requires = "part", help_heading = "On several machines")]
+    pub summary: Option<PathBuf>,
+    /// Leave this part's whole history, for `merge` or `summarize`
     #[arg(long, value_name = "FILE", requires = "part", help_heading = "On several machines")]
     pub out: Option<PathBuf>,
+}
+
+fn moment_as_us(text: &str) -> Result<u64, &'static str> {
+    match text.parse::<f64>() {
+        Ok(seconds) if (0.0..=1e10).contains(&seconds) => Ok((seconds * 1e6).round() as u64),
+        _ => Err("write a number of seconds, such as 45.2 or 1800000045.2"),
+    }
 }
 
 fn seconds_as_us(text: &str) -> Result<u64, &'static str> {

@@ -3,20 +3,21 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
-use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
 use tidefall::Size;
 
-use crate::cli::{Command, Judging, Run, Traffic};
-use crate::judge::{judge, outcome};
+use crate::cli::{Command, Judging, Run, Sharing, Traffic};
+use crate::fleet::run::Stay;
+use crate::fleet::{self, Span, Summary};
+use crate::judge::{await_rest, judge, outcome};
 use crate::part::{self, Part};
 use crate::play::{Clock, Job, Script, Share, unix_us, workers};
 use crate::progress::{Scoreboard, step};
-use crate::report::{Fault, Machine};
+use crate::report::{Fault, Machine, Report};
 use crate::servers::Watch;
-use crate::traffic::{Generator, Plan, SECOND_US, trace};
+use crate::traffic::{Generator, Plan, SECOND_US, Scenario, trace};
 use crate::world::World;
 
 /// This keeps a thread well under half busy. At twice as many it fell behind, and its lateness counts as waiting.
@@ -27,17 +28,29 @@ const START_DELAY_US: u64 = 200_000;
 /// Returns whether everything that was checked passed.
 pub fn execute(command: Command) -> Result<bool> {
     match command {
-        Command::Seed { cluster, players, accounts } => {
-            let world = World::at(&cluster.addresses.play)?;
+        Command::Seed { cluster, players, accounts, sharing: Sharing { part, summary } } => {
+            summary.iter().try_for_each(|path| check_writable(path))?;
+            let (world, began_unix_us) = (World::at(&cluster.addresses.play)?, unix_us());
             let size = choose_size(Some(players), accounts, world.charter()?.map(|charter| charter.size))?;
-            world.seed(size)?;
-            println!("The world is seeded, for {size}.");
+            let seeded = world.seed(size, part.unwrap_or(Share::ALL))?;
+            let seeding = Summary::Seeding { span: Span::since(began_unix_us), objects: seeded.objects };
+            summary.iter().try_for_each(|path| part::save(path, &seeding))?;
+            match seeded.is_whole {
+                true => println!("The world is seeded, for {size}."),
+                false => println!("This part is seeded. Others are not yet."),
+            }
         }
         Command::Run(options) => return run(options),
-        Command::Audit { cluster } => {
+        Command::Audit { cluster, sharing: Sharing { part: Some(share), summary: Some(path) } } => {
+            check_writable(&path)?;
+            let (world, began_unix_us) = (World::at(&cluster.addresses.play)?, unix_us());
+            let survey = Box::new(world.audit_share(world.size()?, share)?);
+            leave(&path, &Summary::Audit { span: Span::since(began_unix_us), survey })?;
+        }
+        Command::Audit { cluster, .. } => {
             let world = World::at(&cluster.addresses.play)?;
             let findings = world.audit(world.size()?, None)?;
-            println!("{:>18} {}", "audit", outcome(&findings));
+            println!("{:>18} {}", "audit", outcome(&findings.anomalies));
             return Ok(findings.anomalies.is_empty());
         }
         Command::Trace { traffic, out } => {
@@ -52,6 +65,17 @@ pub fn execute(command: Command) -> Result<bool> {
             ensure!(world.size()? == run.script.size(), "these parts were played in another world");
             return conclude(&world, run, &judging, u64::from(clock_tolerance_ms) * 1000);
         }
+        Command::Summarize { part, fault_at, back_at, summary } => {
+            let part: Part = part::load(&part)?;
+            let in_run = |us: u64| us.checked_sub(part.start_unix_us).unwrap_or(us);
+            let outage_us = in_run(fault_at)..back_at.map_or(part.script.timed_us().end, in_run);
+            leave(&summary, &Summary::Run(Box::new(fleet::run::Run::of(&part, Some(outage_us))?)))?;
+        }
+        Command::Combine { report, start_at, summaries } => {
+            let summaries = summaries.iter().map(|path| part::load(path)).collect::<Result<_>>()?;
+            let start_unix_us = start_at.map(|at| u64::from(at) * SECOND_US);
+            return publish(&fleet::combine(summaries, start_unix_us)?, report.as_deref());
+        }
         Command::Worker { file } => workers::serve(&file)?,
     }
     Ok(true)
@@ -63,24 +87,36 @@ fn run(options: Run) -> Result<bool> {
         options.part.is_none() || options.trace.is_some() || traffic.seed.is_some(),
         "every part must draw the same traffic; give them all the same --seed"
     );
-    options.out.iter().chain(&judging.report).try_for_each(|path| check_writable(path))?;
+    ensure!(
+        options.summary.is_none() || traffic.scenario != Some(Scenario::Crowd),
+        "what watchers saw cannot be summarized; play `crowd` with --out alone, and use `merge`"
+    );
+    options
+        .out
+        .iter()
+        .chain(&options.summary)
+        .chain(&judging.report)
+        .try_for_each(|path| check_writable(path))?;
     let share = options.part.unwrap_or(Share::ALL);
     let admin = cluster.access.client(&cluster.addresses)?;
     let leads = share.index == 0;
     let world = World::at(&cluster.addresses.play)?;
-    let script = prepare(&world, &options)?;
-    let opening = leads.then(|| world.opening(script.size())).transpose()?;
+    let (script, world_looked_new) = prepare(&world, &options)?;
+    let opening = (leads && options.summary.is_none()).then(|| world.opening(script.size())).transpose()?;
 
-    let (began, players) = (Instant::now(), share.players(script.size()).len());
-    let half_of_the_cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
+    let (began_unix_us, players) = (unix_us(), share.players(script.size()).len());
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    // One machine among many is taken to have no servers on it.
+    let most_threads = if options.summary.is_some() { (cores - 1).max(1) } else { cores.div_ceil(2) };
     // After a fault, the same threads must also connect a node's players anew.
-    let headroom = if judging.fault.is_some() { 2.0 } else { 1.0 };
+    let headroom = if judging.fault.is_some() || options.summary.is_some() { 2.0 } else { 1.0 };
     let needed = (headroom * script.most_per_s() / f64::from(share.of) / TASKS_PER_THREAD_PER_S).ceil();
-    let threads = options.threads.unwrap_or((needed as usize).clamp(1, half_of_the_cores) as u32);
+    let threads = options.threads.unwrap_or((needed as usize).clamp(1, most_threads) as u32);
     let job =
         Job { script, urls: cluster.addresses.play.clone(), share, threads, patience_us: options.patience };
     let crowd = workers::connect(&job, options.processes)?;
-    let took_s = began.elapsed().as_secs_f64();
+    let login = Span::since(began_unix_us);
+    let took_s = login.ended_unix_us.saturating_sub(began_unix_us) as f64 / 1e6;
     step("connecting", &format!("{} players in {took_s:.1} s", HumanCount(players as u64)));
 
     let start_unix_us = options.start_at.map_or(unix_us() + START_DELAY_US, |at| u64::from(at) * SECOND_US);
@@ -93,15 +129,34 @@ fn run(options: Run) -> Result<bool> {
     scoreboard.finish(played.history.len());
 
     let (machines, nodes) = (vec![Machine::this(played.clocks)], watch.finish());
-    let part = Part { script: job.script, share, start_unix_us, played, machines, opening, nodes };
-    let Some(out) = &options.out else { return conclude(&world, part, judging, 0) };
-    part::save(out, &part)?;
-    println!("Wrote {}. Once every part is done, give the files to `tidefall-load merge`.", out.display());
+    let stay = Stay { world_looked_new, login, left_unix_us: unix_us() };
+    let part = Part { script: job.script, share, start_unix_us, stay, played, machines, opening, nodes };
+    if options.part.is_none() {
+        return conclude(&world, part, judging, 0);
+    }
+    options.out.iter().try_for_each(|out| part::save(out, &part))?;
+    if let Some(path) = &options.summary {
+        if let Err(error) = await_rest(&world, part.script.size(), &part.played.history) {
+            eprintln!("warning: a lot may still be waiting to be settled: {error:#}");
+        }
+        leave(path, &Summary::Run(Box::new(fleet::run::Run::of(&part, None)?)))?;
+    } else if let Some(out) = &options.out {
+        println!(
+            "Wrote {}. Once every part is done, give the files to `tidefall-load merge`.",
+            out.display()
+        );
+    }
     Ok(true)
 }
 
-/// Decides what to play, and makes sure that the world is fit for it.
-fn prepare(world: &World, options: &Run) -> Result<Script> {
+fn leave(path: &Path, summary: &Summary) -> Result<()> {
+    part::save(path, summary)?;
+    println!("Wrote {}, for `tidefall-load combine`.", path.display());
+    Ok(())
+}
+
+/// Decides what to play, and makes sure that the world is fit for it. Also says whether the world looks new.
+fn prepare(world: &World, options: &Run) -> Result<(Script, bool)> {
     let traffic = &options.traffic;
     let mut script = match &options.trace {
         Some(path) => {
@@ -126,19 +181,27 @@ fn prepare(world: &World, options: &Run) -> Result<Script> {
             Script::Scenario(plan(traffic, choose_size(traffic.players, traffic.accounts, seeded)?)?)
         }
     };
-    world.seed(script.size())?;
+    if options.summary.is_some() {
+        // A world that takes many machines to play in is not one to seed by accident, from each of them.
+        world.size()?;
+    }
+    world.seed(script.size(), Share::ALL)?;
+    let (settled, looks_new) = world.lots(script.size())?;
     if let Script::Scenario(plan) = &mut script {
-        plan.closed_lots = world.settled(plan.size)?.into_keys().collect();
+        plan.closed_lots = settled.into_keys().collect();
         plan.validate()?;
     }
-    Ok(script)
+    Ok((script, looks_new))
 }
 
 fn conclude(world: &World, run: Part, judging: &Judging, machine_tolerance_us: u64) -> Result<bool> {
     let fault = judging.fault.as_deref().map(Fault::read).transpose()?;
-    let report = judge(world, run, fault, judging.check, machine_tolerance_us)?;
+    publish(&judge(world, run, fault, judging.check, machine_tolerance_us)?, judging.report.as_deref())
+}
+
+fn publish(report: &Report, path: Option<&Path>) -> Result<bool> {
     print!("{report}");
-    judging.report.iter().try_for_each(|path| report.save(path))?;
+    path.iter().try_for_each(|path| report.save(path))?;
     Ok(report.verdict.passed())
 }
 

@@ -18,7 +18,7 @@ use crate::report::{Cost, Fault, PASSED, Reach, Recovery, Report, Setup, Timing,
 use crate::world::World;
 
 /// A `settle` that is due within this long of the last answer is waited for.
-const TIMER_HORIZON_US: u64 = 30_000_000;
+pub const TIMER_HORIZON_US: u64 = 30_000_000;
 /// How long the cluster has for those.
 const TIMER_PATIENCE: Duration = Duration::from_secs(90);
 /// How often the world is read again while tasks of unknown fate keep changing it.
@@ -56,6 +56,7 @@ pub fn judge(
         resumes: played.resumes,
         recovery,
         to_watchers,
+        fleet: None,
         nodes,
         machines,
     })
@@ -63,8 +64,7 @@ pub fn judge(
 
 fn verdict(world: &World, mut history: History, opening: Model, depth: Depth, tolerance_us: u64) -> Verdict {
     let (size, tasks_checked) = (opening.size, history.len());
-    let answers = history.iter().map(|(_, record)| record.answered_us).filter(|&at_us| at_us != NEVER);
-    let horizon_us = answers.max().unwrap_or(0) + TIMER_HORIZON_US;
+    let horizon_us = horizon_us(&history);
     let closings = Closings::of(&history, &opening);
     let (settled, unreadable) = match await_settlements(world, size, &closings, horizon_us) {
         Ok(settled) => (settled, None),
@@ -84,7 +84,7 @@ fn verdict(world: &World, mut history: History, opening: Model, depth: Depth, to
     };
     drop(history);
     let audit = unreadable.unwrap_or_else(|| match audit_at_rest(world, size, &expected) {
-        Ok(findings) => outcome(&findings),
+        Ok(findings) => outcome(&findings.anomalies),
         Err(error) => format!("not done, since the world cannot be read: {error:#}"),
     });
     Verdict {
@@ -96,6 +96,20 @@ fn verdict(world: &World, mut history: History, opening: Model, depth: Depth, to
         replies_not_compared: expected.replayed.map_or(0, |replayed| replayed.skipped),
         clock_tolerance_ms: tolerance_us as f64 / 1e3,
     }
+}
+
+fn horizon_us(history: &History) -> u64 {
+    let answers = history.iter().map(|(_, record)| record.answered_us).filter(|&at_us| at_us != NEVER);
+    answers.max().unwrap_or(0) + TIMER_HORIZON_US
+}
+
+/// Waits for the lots that these players closed, so that an audit which follows finds the world at rest.
+pub fn await_rest(world: &World, size: Size, history: &History) -> Result<()> {
+    let (closings, horizon_us) = (Closings::of(history, &Model::new(size)), horizon_us(history));
+    if closings.overdue(&Settled::new(), horizon_us).is_some() {
+        await_settlements(world, size, &closings, horizon_us)?;
+    }
+    Ok(())
 }
 
 fn await_settlements(world: &World, size: Size, closings: &Closings, horizon_us: u64) -> Result<Settled> {
@@ -127,8 +141,8 @@ fn audit_at_rest(world: &World, size: Size, expected: &Expected) -> Result<Findi
 }
 
 /// [`PASSED`], or what failed.
-pub fn outcome(findings: &Findings) -> String {
-    if findings.anomalies.is_empty() { PASSED.into() } else { failed(&findings.anomalies) }
+pub fn outcome(anomalies: &[Anomaly]) -> String {
+    if anomalies.is_empty() { PASSED.into() } else { failed(anomalies) }
 }
 
 fn failed(anomalies: &[Anomaly]) -> String {

@@ -7,6 +7,8 @@
 //! - [`check`] replays that history on the [`model`], and [`audit`] reads the world once more.
 //! - [`report`] turns the history and what [`servers`] saw into figures.
 //!
+//! [`fleet`] does the same from many machines, each of which keeps its own history.
+//!
 //! `docs/tidefall.md` explains the rules, the measurements and the commands.
 
 pub mod anomaly;
@@ -15,11 +17,12 @@ pub mod check;
 pub mod cli;
 pub mod commands;
 pub mod credentials;
+pub mod fleet;
 pub mod history;
 mod judge;
 pub mod model;
 pub mod object;
-mod part;
+pub mod part;
 pub mod play;
 mod progress;
 pub mod reply;

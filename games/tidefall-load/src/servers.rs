@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use unzoned_node::{AdminClient, AdminError};
 
@@ -48,32 +49,30 @@ struct Replica {
     most_moved: Option<(String, u64)>,
 }
 
-/// Watches the nodes, each from a thread of its own, so that a silent one delays no other.
-pub struct Watch(Vec<JoinHandle<NodeLoad>>);
+/// Watches all the nodes from one thread. A silent one delays no other.
+pub struct Watch(JoinHandle<Vec<NodeLoad>>);
 
 impl Watch {
     pub fn start(client: &AdminClient, admins: &[String], clock: Clock, timed_us: Range<u64>) -> Watch {
-        let watch = |admin: &String| {
-            let (client, admin, timed_us) = (client.clone(), admin.clone(), timed_us.clone());
-            thread::spawn(move || watch(&client, admin, clock, timed_us))
-        };
-        Watch(admins.iter().map(watch).collect())
+        let (client, admins) = (client.clone(), admins.to_vec());
+        Watch(thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let watches = admins.into_iter().map(|admin| watch(&client, admin, clock, timed_us.clone()));
+            runtime.expect("a runtime needs only a few files").block_on(join_all(watches))
+        }))
     }
 
     pub fn finish(self) -> Vec<NodeLoad> {
-        self.0.into_iter().map(|thread| thread.join().expect("watching does not panic")).collect()
+        self.0.join().expect("watching does not panic")
     }
 }
 
-fn watch(client: &AdminClient, admin: String, clock: Clock, timed_us: Range<u64>) -> NodeLoad {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let runtime = runtime.expect("a runtime needs only a few files");
-    let fetch = || runtime.block_on(client.fetch::<Status>(&admin, "status", Duration::from_millis(900)));
+async fn watch(client: &AdminClient, admin: String, clock: Clock, timed_us: Range<u64>) -> NodeLoad {
     let mut load = NodeLoad { name: admin.clone(), admin: admin.clone(), ..NodeLoad::default() };
     let mut last = None;
     for at_us in timed_us.clone().step_by(SECOND_US as usize).chain([timed_us.end]) {
-        clock.sleep_until(at_us);
-        match fetch() {
+        tokio::time::sleep_until(clock.instant(at_us).into()).await;
+        match client.fetch::<Status>(&admin, "status", Duration::from_millis(900)).await {
             Ok(status) => load.add(last.replace(status.clone()), status),
             Err(error) => {
                 if load.missed_samples == 0 && matches!(error, AdminError::Refused(_)) {

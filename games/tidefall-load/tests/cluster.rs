@@ -23,7 +23,11 @@ fn main() -> ExitCode {
             tokio::runtime::Runtime::new()?.block_on(back_up_and_restore());
             Ok(())
         });
-    libtest_mimic::run(&Arguments::from_args(), vec![backup, trial]).exit_code()
+    let shares = Trial::test("a_world_is_seeded_once_every_share_is_however_they_were_cut", || {
+        tokio::runtime::Runtime::new()?.block_on(seed_in_shares());
+        Ok(())
+    });
+    libtest_mimic::run(&Arguments::from_args(), vec![backup, shares, trial]).exit_code()
 }
 
 async fn kill_a_node_and_run_again() {
@@ -69,6 +73,25 @@ async fn kill_a_node_and_run_again() {
     }
     on_cluster("audit").succeeds().await;
     on_cluster("seed --players 61").fails_saying(&["60 players", "61 players"]).await;
+}
+
+async fn seed_in_shares() {
+    let cluster = Cluster::new(std::env::current_exe().unwrap().to_str().unwrap());
+    let dir = cluster.dir().to_str().unwrap();
+    let load = |words: &str| {
+        let words = [env!("CARGO_BIN_EXE_tidefall-load")].into_iter().chain(words.split(' '));
+        Program::new(words).args(&["--cluster", dir])
+    };
+    let seed = |part| {
+        load("seed --players 60 --accounts 2000").args(&["--part", part, "--summary", &format!("{dir}/s")])
+    };
+    cluster.up(&["--nodes", "1"]).await;
+    for part in ["1/3", "2/2"] {
+        seed(part).succeeds().await;
+        load("audit").fails_saying(&["partly seeded"]).await;
+    }
+    seed("1/2").succeeds().await;
+    load("audit").succeeds().await;
 }
 
 async fn back_up_and_restore() {

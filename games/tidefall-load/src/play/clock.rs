@@ -37,10 +37,6 @@ impl Clock {
     pub fn instant(&self, at_us: u64) -> Instant {
         self.start + Duration::from_micros(at_us)
     }
-
-    pub fn sleep_until(&self, at_us: u64) {
-        std::thread::sleep(self.instant(at_us).saturating_duration_since(Instant::now()));
-    }
 }
 
 pub fn unix_us() -> u64 {

@@ -26,6 +26,8 @@ const BURST: usize = 64;
 /// waits include that, but a wake-up for each answer would cost more than the answer does.
 const ROUND: Duration = Duration::from_millis(1);
 const LOGINS_AT_ONCE: usize = 256;
+/// A player knows its own node and this many others. Each keeps a copy of the addresses, and there may be 1,000.
+const OTHER_NODES: usize = 15;
 /// How long the watches may take to show their first values.
 const WATCHES_WITHIN: Duration = Duration::from_secs(60);
 /// Watchers stay this long after their own last answer, to see the last of everybody's tasks.
@@ -161,6 +163,8 @@ async fn log_in(job: &Job, raiders: Option<&[u32]>, ledger: &SharedLedger) -> Re
         // Players who lose their node scatter over the others, and do not all try the next.
         let others = &mut nodes[1..];
         others.rotate_left(player as usize / job.urls.len() % others.len().max(1));
+        let others = nodes[1..].iter().step_by(job.urls.len().saturating_sub(1).div_ceil(OTHER_NODES).max(1));
+        let nodes: Vec<_> = nodes[..1].iter().chain(others).copied().collect();
         let urls = nodes.iter().map(|&node| &job.urls[node]);
         let options = Options {
             lookout: lookout.clone(),

@@ -10,11 +10,12 @@ mod ledger;
 mod pushes;
 pub mod workers;
 
+use std::fmt;
 use std::ops::{Add, Range};
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tidefall::Size;
 
@@ -42,6 +43,16 @@ impl Script {
     pub fn timed_us(&self) -> Range<u64> {
         let (Script::Scenario(Plan { timed_us, .. }) | Script::Trace { timed_us, .. }) = self;
         timed_us.clone()
+    }
+
+    pub fn is_same_as(&self, other: &Script) -> bool {
+        match (self, other) {
+            // A trace may lie in a different folder on each machine.
+            (Script::Trace { .. }, Script::Trace { .. }) => {
+                (self.size(), self.timed_us()) == (other.size(), other.timed_us())
+            }
+            _ => self == other,
+        }
     }
 
     /// About the highest rate of tasks, and of pushes. A trace is taken to be like a burst.
@@ -86,7 +97,7 @@ pub struct Job {
     pub patience_us: u64,
 }
 
-/// The players whose numbers leave `index` when divided by `of`.
+/// The players, or the lanes of a world, whose numbers leave `index` when divided by `of`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
     pub index: u32,
@@ -108,6 +119,24 @@ impl Share {
     /// Deals the players out in turn.
     pub fn split(self, ways: u32) -> impl Iterator<Item = Share> {
         (0..ways).map(move |way| Share { index: self.index + way * self.of, of: self.of * ways })
+    }
+
+    pub fn check_whole(shares: impl Iterator<Item = Share>) -> Result<()> {
+        let mut given: Vec<_> = shares.collect();
+        given.sort_by_key(|share| share.index);
+        let listed: Vec<_> = given.iter().map(Share::to_string).collect();
+        ensure!(
+            given.iter().copied().eq(Share::ALL.split(given.len() as u32)),
+            "give each part exactly once; these are {}",
+            listed.join(", ")
+        );
+        Ok(())
+    }
+}
+
+impl fmt::Display for Share {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.index + 1, self.of)
     }
 }
 

@@ -22,8 +22,14 @@ const SPARE_FILES: u64 = 512;
 pub fn connect(job: &Job, processes: Option<u32>) -> Result<Box<dyn Players>> {
     let players = job.share.players(job.script.size()).len() as u64;
     let files = allow_files()?;
-    ensure!(files >= 2 * SPARE_FILES, "a process may open only {files} files; it needs {}", 2 * SPARE_FILES);
-    let needed = players.div_ceil(files - SPARE_FILES).max(1) as u32;
+    // This process may also be watching each node.
+    let spare = SPARE_FILES + job.urls.len() as u64;
+    ensure!(
+        files >= spare + SPARE_FILES / 2,
+        "a process may open only {files} files; it needs {}",
+        spare + SPARE_FILES / 2
+    );
+    let needed = players.div_ceil(files - spare).max(1) as u32;
     let processes = processes.unwrap_or(needed);
     ensure!(
         processes >= needed,

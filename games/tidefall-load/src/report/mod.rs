@@ -4,6 +4,7 @@ mod reach;
 mod recovery;
 mod settling;
 mod summary;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -15,10 +16,11 @@ use serde::{Deserialize, Serialize};
 use sysinfo::{CpuRefreshKind, MemoryRefreshKind, RefreshKind, System};
 
 pub use reach::Reach;
-pub use recovery::{Fault, Recovery};
-pub use timing::{Timing, is_slow};
+pub use recovery::{Fault, Passage, Recovery, STEP_US};
+pub use timing::{Tallies, Timing, is_slow};
 
 use crate::check::Depth;
+use crate::fleet::Fleet;
 use crate::play::Script;
 use crate::servers::NodeLoad;
 
@@ -39,6 +41,8 @@ pub struct Report {
     pub recovery: Option<Recovery>,
     /// Only if players watched.
     pub to_watchers: Option<Reach>,
+    /// Only if it was combined from summaries.
+    pub fleet: Option<Fleet>,
     pub nodes: Vec<NodeLoad>,
     /// Those that the players ran on.
     pub machines: Vec<Machine>,

@@ -8,7 +8,8 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use super::timing::{FOREVER_MS, Percentiles, Spread};
+use super::tally::Spread;
+use super::timing::{FOREVER_MS, Percentiles};
 use crate::history::History;
 use crate::object::{Kind, Object};
 use crate::play::{Pushes, Watch};

@@ -4,8 +4,13 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::{HumanBytes, HumanCount};
 
+use super::recovery::Target;
 use super::timing::{FOREVER_MS, Figures};
 use super::{Cost, Reach, Recovery, Report, Setup, Verdict};
+use crate::fleet::Fleet;
+
+/// Of more nodes than this, only the busiest are shown.
+const NODES_SHOWN: usize = 12;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -38,6 +43,7 @@ impl Display for Report {
         line(f, "within the tick", format_args!("{within}: p99 is {} ms in the worst 10 s", ms(worst_ms)))?;
         self.to_watchers.iter().try_for_each(|reach| reach.fmt(f))?;
         self.recovery.iter().try_for_each(|recovery| recovery.fmt(f))?;
+        self.fleet.iter().try_for_each(|fleet| fleet.fmt(f))?;
         write!(f, "{}", self.verdict)
     }
 }
@@ -52,7 +58,7 @@ impl Report {
         let timing = &self.timing;
         let sides = [("storm", timing.storm.as_ref()), ("outside the storm", timing.outside_storm.as_ref())];
         let sides = sides.into_iter().filter_map(|(name, figures)| Some((name, figures?)));
-        let kinds = timing.kinds.iter().map(|(name, figures)| (*name, figures));
+        let kinds = timing.kinds.iter().map(|(name, figures)| (name.as_str(), figures));
         for (name, Figures { offered, wait, .. }) in kinds.chain(sides).chain([("all", &timing.all)]) {
             let [p50, p99, p999, max] = [wait.p50_ms, wait.p99_ms, wait.p999_ms, wait.max_ms].map(ms);
             let offered = HumanCount(*offered).to_string();
@@ -63,7 +69,12 @@ impl Report {
 
     fn servers(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let seconds = self.setup.seconds;
-        for node in &self.nodes {
+        let mut shown: Vec<_> = self.nodes.iter().collect();
+        if shown.len() > NODES_SHOWN {
+            line(f, "nodes", format_args!("the {NODES_SHOWN} busiest of {}:", shown.len()))?;
+            shown.sort_by_key(|node| std::cmp::Reverse(node.cpu_us));
+        }
+        for node in shown.into_iter().take(NODES_SHOWN) {
             let cores = node.cpu_us as f64 / 1e6 / seconds;
             let per_s = HumanCount((node.counter("tasks_committed") as f64 / seconds) as u64);
             let mut text =
@@ -121,17 +132,47 @@ impl Display for Reach {
 
 impl Display for Recovery {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Recovery { fault, node, at_s, back_s, objects_owned, sessions_affected, elections, .. } = self;
-        line(
-            f,
-            fault,
-            format_args!("{node}, with {objects_owned} objects, from {at_s:.1} to {back_s:.1} s"),
-        )?;
+        let Recovery { at_s, back_s, sessions_affected, elections, .. } = self;
+        let during = format!("from {at_s:.1} to {back_s:.1} s");
+        match &self.target {
+            Some(Target { fault, node, objects_owned, .. }) => {
+                line(f, fault, format_args!("{node}, with {objects_owned} objects, {during}"))?;
+            }
+            None => line(f, "fault", during)?,
+        }
         let took =
             self.time_to_recover_ms.map_or("not before the node was back".into(), |ms| format!("{ms} ms"));
         line(f, "recovery", format_args!("{took}, for {sessions_affected} sessions; {elections} elections"))?;
         line(f, "the others", format_args!("p99 is {} ms", ms(self.others.wait.p99_ms)))?;
         line(f, "second stall", if self.second_stall { "YES" } else { "no" })
+    }
+}
+
+impl Display for Fleet {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let mut longest: Vec<_> = self.stalls.iter().collect();
+        longest.sort_by_key(|stall| std::cmp::Reverse(stall.lasted_ms));
+        let longest: Vec<_> =
+            longest.iter().take(3).map(|it| format!("{} ms from {:.1} s", it.lasted_ms, it.from_s)).collect();
+        if !longest.is_empty() {
+            line(f, "longest stalls", longest.join(", "))?;
+        }
+        if let Some(seconds) = self.seeding_s {
+            line(
+                f,
+                "seeding",
+                format_args!("{} objects in {seconds:.1} s", HumanCount(self.objects_seeded)),
+            )?;
+        }
+        line(f, "logging in", format_args!("{:.1} s, from {} machines", self.login_s, self.parts))?;
+        if let Some(seconds) = self.audit_s {
+            line(
+                f,
+                "auditing",
+                format_args!("{seconds:.1} s; runs checked together: {}", self.runs_checked_together),
+            )?;
+        }
+        Ok(())
     }
 }
 

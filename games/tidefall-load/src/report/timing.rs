@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use hdrhistogram::Histogram;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::settling::Settling;
+use super::tally::{Spread, Tally};
 use crate::history::{Fate, History, NEVER, Record};
 use crate::traffic::SECOND_US;
 
@@ -15,12 +15,12 @@ pub const WINDOW_US: u64 = 10 * SECOND_US;
 /// A kind of task must be within the tick on its own once this many were sent.
 const ENOUGH_OF_A_KIND: u64 = 1_000;
 /// An answer that takes longer than this is late.
-const LATE_US: u64 = 10 * SECOND_US;
+pub(super) const LATE_US: u64 = 10 * SECOND_US;
 /// The wait of a refused, late or unanswered task. JSON has no infinity, so it is an hour.
 pub const FOREVER_MS: f64 = 3_600_000.0;
 
 /// `None` is slower than any limit.
-fn wait_us(record: &Record) -> Option<u64> {
+pub(super) fn wait_us(record: &Record) -> Option<u64> {
     let wait_us = record.answered_us.saturating_sub(record.due_us);
     (!record.refused && record.fate != Fate::Unavailable && wait_us <= LATE_US).then_some(wait_us)
 }
@@ -89,7 +89,7 @@ pub struct Timing {
     pub settled_within_ms: Option<f64>,
     pub storm: Option<Figures>,
     pub outside_storm: Option<Figures>,
-    pub kinds: BTreeMap<&'static str, Figures>,
+    pub kinds: BTreeMap<String, Figures>,
     pub windows: Vec<Stretch>,
     /// Every second from the start of the warm-up to the last answer.
     pub timeline: Vec<Stretch>,
@@ -97,33 +97,79 @@ pub struct Timing {
 
 impl Timing {
     pub fn of(history: &History, timed_us: Range<u64>) -> Timing {
-        let (mut all, mut storm, mut calm) = (Tally::default(), Tally::default(), Tally::default());
-        let (mut answered, mut lateness) = (Spread::default(), Spread::default());
-        let mut kinds = BTreeMap::<_, Tally>::new();
-        let mut windows = Series { from_us: timed_us.start, step_us: WINDOW_US, stretches: Vec::new() };
-        let mut timeline = Series { from_us: 0, step_us: SECOND_US, stretches: Vec::new() };
-        let mut settling = Settling::default();
-        for (_, record) in history.iter() {
-            settling.add(&record);
-            timeline.at(record.due_us).0.add(&record);
-            if record.reply().is_some() {
-                timeline.at(record.answered_us).1 += 1;
-                if timed_us.contains(&record.answered_us) {
-                    windows.at(record.answered_us).1 += 1;
-                }
-            }
-            if timed_us.contains(&record.due_us) {
-                let side = if record.storm { &mut storm } else { &mut calm };
-                let kind = kinds.entry(record.task.name()).or_default();
-                for tally in [&mut all, side, kind, &mut windows.at(record.due_us).0] {
-                    tally.add(&record);
-                }
-                lateness.add(record.sent_us.saturating_sub(record.due_us));
-                if record.answered_us != NEVER {
-                    answered.add(record.answered_us.saturating_sub(record.due_us));
-                }
+        let mut tallies = Tallies::new(timed_us);
+        history.iter().for_each(|(_, record)| tallies.add(&record));
+        tallies.finish()
+    }
+}
+
+/// A [`Timing`] in the making.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Tallies {
+    timed_us: Range<u64>,
+    storm: Tally,
+    calm: Tally,
+    kinds: BTreeMap<String, Tally>,
+    answered: Spread,
+    lateness: Spread,
+    windows: Series,
+    timeline: Series,
+    settling: Settling,
+}
+
+impl Tallies {
+    pub fn new(timed_us: Range<u64>) -> Tallies {
+        let windows = Series { from_us: timed_us.start, step_us: WINDOW_US, stretches: Vec::new() };
+        let timeline = Series { from_us: 0, step_us: SECOND_US, stretches: Vec::new() };
+        Tallies { timed_us, windows, timeline, ..Tallies::default() }
+    }
+
+    pub fn add(&mut self, record: &Record) {
+        self.settling.add(record);
+        self.timeline.at(record.due_us).0.add(record);
+        if record.reply().is_some() {
+            self.timeline.at(record.answered_us).1 += 1;
+            if self.timed_us.contains(&record.answered_us) {
+                self.windows.at(record.answered_us).1 += 1;
             }
         }
+        if self.timed_us.contains(&record.due_us) {
+            let side = if record.storm { &mut self.storm } else { &mut self.calm };
+            let kind = match self.kinds.get_mut(record.task.name()) {
+                Some(kind) => kind,
+                None => self.kinds.entry(record.task.name().into()).or_default(),
+            };
+            for tally in [side, kind, &mut self.windows.at(record.due_us).0] {
+                tally.add(record);
+            }
+            self.lateness.add(record.sent_us.saturating_sub(record.due_us));
+            if record.answered_us != NEVER {
+                self.answered.add(record.answered_us.saturating_sub(record.due_us));
+            }
+        }
+    }
+
+    /// Makes the timeline smaller, which is most of the whole.
+    pub fn coarsen(&mut self) {
+        self.timeline.stretches.iter_mut().for_each(|(tally, _)| tally.coarsen());
+    }
+
+    /// `other` must be of the same run.
+    pub fn absorb(&mut self, other: Tallies) {
+        self.storm.absorb(other.storm);
+        self.calm.absorb(other.calm);
+        other.kinds.into_iter().for_each(|(name, tally)| self.kinds.entry(name).or_default().absorb(tally));
+        self.answered.absorb(other.answered);
+        self.lateness.absorb(other.lateness);
+        self.windows.absorb(other.windows);
+        self.timeline.absorb(other.timeline);
+        self.settling.absorb(other.settling);
+    }
+
+    pub fn finish(self) -> Timing {
+        let Tallies { timed_us, storm, calm, kinds, answered, lateness, windows, timeline, settling } = self;
+        let mut all = calm.clone();
+        all.absorb(storm.clone());
         let (all, windows) = (all.finish(), windows.finish());
         let kinds: BTreeMap<_, _> = kinds.into_iter().map(|(name, tally)| (name, tally.finish())).collect();
         let common_kinds = kinds.values().filter(|kind| kind.offered >= ENOUGH_OF_A_KIND);
@@ -152,6 +198,7 @@ impl Timing {
     }
 }
 
+#[derive(Default, Serialize, Deserialize)]
 struct Series {
     from_us: u64,
     step_us: u64,
@@ -167,6 +214,15 @@ impl Series {
         &mut self.stretches[nth]
     }
 
+    fn absorb(&mut self, other: Series) {
+        let mut others = other.stretches.into_iter();
+        for ((tally, commits), (other, more)) in self.stretches.iter_mut().zip(&mut others) {
+            tally.absorb(other);
+            *commits += more;
+        }
+        self.stretches.extend(others);
+    }
+
     fn finish(self) -> Vec<Stretch> {
         let starts = (self.from_us..).step_by(self.step_us as usize);
         let stretch = |(from_us, (tally, commits_answered)): (u64, (Tally, u64))| Stretch {
@@ -175,52 +231,5 @@ impl Series {
             figures: tally.finish(),
         };
         starts.zip(self.stretches).map(stretch).collect()
-    }
-}
-
-#[derive(Default)]
-pub struct Tally {
-    pub figures: Figures,
-    waits: Spread,
-}
-
-impl Tally {
-    pub fn add(&mut self, record: &Record) {
-        let figures = &mut self.figures;
-        figures.offered += 1;
-        *match record.fate {
-            Fate::Committed(_) | Fate::Garbled(_) => &mut figures.committed,
-            Fate::Rejected(_) => &mut figures.rejected,
-            Fate::Unavailable => &mut figures.unavailable,
-            Fate::Unknown | Fate::Unsent => &mut figures.unanswered,
-        } += 1;
-        figures.refused += u64::from(record.refused);
-        figures.late += u64::from((record.due_us + LATE_US + 1..NEVER).contains(&record.answered_us));
-        figures.over_tick += u64::from(is_slow(record));
-        self.waits.add(wait_us(record).unwrap_or(FOREVER_MS as u64 * 1000));
-    }
-
-    pub fn finish(self) -> Figures {
-        Figures { wait: self.waits.finish(), ..self.figures }
-    }
-}
-
-/// Durations in microseconds, to three digits.
-pub(super) struct Spread(Histogram<u64>);
-
-impl Default for Spread {
-    fn default() -> Spread {
-        Spread(Histogram::new(3).expect("three digits are allowed"))
-    }
-}
-
-impl Spread {
-    pub fn add(&mut self, duration_us: u64) {
-        self.0.record(duration_us).expect("the histogram grows as needed");
-    }
-
-    pub fn finish(self) -> Percentiles {
-        let ms = |quantile| (self.0.value_at_quantile(quantile) as f64 / 1e3).min(FOREVER_MS);
-        Percentiles { p50_ms: ms(0.5), p99_ms: ms(0.99), p999_ms: ms(0.999), max_ms: ms(1.0) }
     }
 }

@@ -2,7 +2,9 @@
 
 pub mod batches;
 mod digest;
+mod seeding;
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -19,17 +21,23 @@ use unzoned_client::{Client, Error};
 
 pub use digest::Found;
 
-use crate::audit::{Audit, Expected, Findings};
+use crate::audit::{self, Audit, Expected, Findings};
 use crate::check::settlements::Settled;
+use crate::fleet::survey::{Survey, Surveyor};
 use crate::model::Model;
 use crate::object::{Kind, Object};
+use crate::play::Share;
 use crate::progress::Progress;
-use batches::Group;
+use batches::{Group, Lane};
 
+/// How many sessions work at once, each on a lane of its own.
+const SESSIONS: usize = 32;
 /// How many tasks each session has in flight.
 const PIPELINE: usize = 2;
 /// How long one task may go unanswered, or stay `unavailable`.
 const PATIENCE: Duration = Duration::from_secs(120);
+
+type Results<D> = mpsc::Sender<Result<D>>;
 
 pub struct World {
     urls: Vec<String>,
@@ -59,35 +67,10 @@ impl World {
         }
     }
 
-    /// Seeds whatever is missing, which may be nothing.
-    pub fn seed(&self, size: Size) -> Result<()> {
-        let charter = self.once(|| operator::begin_seeding(size))?;
-        ensure!(
-            charter.size == size,
-            "this world was made for {}, not for {size}; ask for its size, or start a cluster in a new folder",
-            charter.size
-        );
-        if !charter.seeded {
-            let kinds: Vec<_> = Kind::iter().collect();
-            let mut progress = Progress::of_objects("seeding", count(size, &kinds));
-            let task = move |group: &Group| operator::seed(size, group.batch());
-            self.in_bulk(
-                size,
-                &kinds,
-                task,
-                |group, ()| Ok(group.numbers.len()),
-                |seeded| progress.advance(seeded),
-            )?;
-            self.once(operator::finish_seeding)?;
-            progress.finish();
-        }
-        Ok(())
-    }
-
     /// The whole world, for a run to start from.
     pub fn opening(&self, size: Size) -> Result<Model> {
         let (mut model, mut missing) = (Model::new(size), None);
-        self.read_all("reading the world", size, |object, found| match found {
+        self.read("reading the world", size, Share::ALL, |object, found| match found {
             Some(found) => model.adopt(object, found.entry),
             None => missing = Some(object),
         })?;
@@ -97,28 +80,46 @@ impl World {
     }
 
     pub fn settled(&self, size: Size) -> Result<Settled> {
-        let mut settled = Settled::new();
-        self.survey(size, &[Kind::Lot], |lot, found| {
+        Ok(self.lots(size)?.0)
+    }
+
+    /// Those that are settled, and whether no lot has ever been written.
+    pub fn lots(&self, size: Size) -> Result<(Settled, bool)> {
+        let (mut settled, mut are_new) = (Settled::new(), true);
+        self.survey(batches::lanes(size, &[Kind::Lot]), |lot, found| {
+            are_new &= found.as_ref().is_some_and(|found| found.entry.rev == 0);
             settled.extend(found.and_then(|found| Some((lot.number, found.settlement?))));
         })?;
-        Ok(settled)
+        Ok((settled, are_new))
     }
 
     pub fn audit(&self, size: Size, expected: Option<&Expected>) -> Result<Findings> {
         let mut audit = Audit::new(size, expected);
-        self.read_all("auditing", size, |object, found| audit.take(object, found.as_ref()))?;
+        self.read("auditing", size, Share::ALL, |object, found| audit.take(object, found.as_ref()))?;
         Ok(audit.finish())
     }
 
-    fn read_all(
+    pub fn audit_share(&self, size: Size, share: Share) -> Result<Survey> {
+        let mut surveyor = Surveyor::new(size, share);
+        self.read("auditing", size, share, |object, found| surveyor.take(object, found))?;
+        Ok(surveyor.finish())
+    }
+
+    fn read(
         &self,
         why: &'static str,
         size: Size,
+        share: Share,
         mut take: impl FnMut(Object, Option<Found>),
     ) -> Result<()> {
         let kinds: Vec<_> = Kind::iter().collect();
-        let mut progress = Progress::of_objects(why, count(size, &kinds));
-        self.survey(size, &kinds, |object, found| {
+        let mut lanes =
+            batches::lanes_where(size, &kinds, |it, lane| audit::must_read(size, share, it, lane));
+        // What every share reads, they do not all read at the same moment.
+        let first = lanes.len() * share.index as usize / share.of as usize;
+        lanes.rotate_left(first);
+        let mut progress = Progress::of_objects(why, batches::objects_in(&lanes));
+        self.survey(lanes, |object, found| {
             take(object, found);
             progress.advance(1);
         })?;
@@ -126,46 +127,55 @@ impl World {
         Ok(())
     }
 
-    fn survey(&self, size: Size, kinds: &[Kind], mut take: impl FnMut(Object, Option<Found>)) -> Result<()> {
-        let task = |group: &Group| operator::survey(group.batch());
-        self.in_bulk(size, kinds, task, decode, |all| {
-            all.into_iter().for_each(|(object, found)| take(object, found))
-        })
+    fn survey(&self, lanes: Vec<Lane>, mut take: impl FnMut(Object, Option<Found>)) -> Result<()> {
+        let read = |client: Client, lane: Lane, results: Results<_>| async move {
+            let client = &client;
+            let calls = lane.into_iter().map(|group| async move {
+                decode(&group, call(client, operator::survey(group.batch())).await?)
+            });
+            let mut answers = stream::iter(calls).buffered(PIPELINE);
+            while let Some(answer) = answers.next().await {
+                let _ = results.send(Ok(answer?)).await;
+            }
+            Ok(())
+        };
+        self.on_lanes(lanes, read, |all| all.into_iter().for_each(|(object, found)| take(object, found)))
     }
 
-    /// Sends a task for each group of objects. `digest` runs on many threads, and `take` on this one.
-    fn in_bulk<T: Task<Reply: DeserializeOwned + Send> + Send + Sync, D: Send + 'static>(
+    /// Has [`SESSIONS`] sessions work through the lanes. `work` runs on many threads, and `take` on this one.
+    fn on_lanes<D: Send + 'static, F: Future<Output = Result<()>> + Send>(
         &self,
-        size: Size,
-        kinds: &[Kind],
-        task: impl Fn(&Group) -> T + Copy + Send + Sync + 'static,
-        digest: fn(&Group, T::Reply) -> Result<D>,
+        mut lanes: Vec<Lane>,
+        work: impl Fn(Client, Lane, Results<D>) -> F + Copy + Send + Sync + 'static,
         mut take: impl FnMut(D),
     ) -> Result<()> {
-        let lanes = batches::lanes(size, kinds);
-        let (results, mut inbox) = mpsc::channel(lanes.len());
-        // Dropping the set on an error stops the other lanes.
+        lanes.retain(|lane| !lane.is_empty());
+        let (sessions, lanes) = (lanes.len().min(SESSIONS), Arc::new(Mutex::new(lanes.into_iter())));
+        let (results, mut inbox) = mpsc::channel(SESSIONS);
+        // Dropping the set on an error stops the other sessions.
         let mut running = JoinSet::new();
-        for (lane, groups) in lanes.into_iter().enumerate() {
-            let (session, results) = (open(self.urls.clone(), lane), results.clone());
-            let work = async move {
-                let client = &match session.await {
-                    Ok(client) => client,
-                    Err(error) => return drop(results.send(Err(error)).await),
+        // Other machines may be doing the same, and should not all pick the same nodes.
+        let first = rand::random_range(0..self.urls.len());
+        for nth in first..first + sessions {
+            let (session, lanes, results) = (open(self.urls.clone(), nth), lanes.clone(), results.clone());
+            let next = move || lanes.lock().expect("taking a lane does not panic").next();
+            let session = async move {
+                let all = async {
+                    let client = session.await?;
+                    while let Some(lane) = next() {
+                        work(client.clone(), lane, results.clone()).await?;
+                    }
+                    Ok(())
                 };
-                let calls = groups
-                    .into_iter()
-                    .map(|group| async move { digest(&group, call(client, task(&group)).await?) });
-                let mut digests = stream::iter(calls).buffered(PIPELINE);
-                while let Some(digest) = digests.next().await {
-                    let _ = results.send(digest).await;
+                if let Err(error) = all.await {
+                    let _ = results.send(Err(error)).await;
                 }
             };
-            running.spawn_on(work, self.runtime.handle());
+            running.spawn_on(session, self.runtime.handle());
         }
         drop(results);
-        while let Some(digest) = inbox.blocking_recv() {
-            take(digest?);
+        while let Some(result) = inbox.blocking_recv() {
+            take(result?);
         }
         self.runtime.block_on(running.join_all());
         Ok(())
@@ -184,12 +194,8 @@ pub fn decode(group: &Group, digests: Vec<Option<unzoned::Bytes>>) -> Result<Vec
     objects.zip(digests).map(|(object, digest)| Ok((object, decode(object, digest).transpose()?))).collect()
 }
 
-fn count(size: Size, kinds: &[Kind]) -> u64 {
-    kinds.iter().map(|kind| u64::from(kind.count(size))).sum()
-}
-
-async fn open(mut urls: Vec<String>, lane: usize) -> Result<Client> {
-    let first = lane % urls.len();
+async fn open(mut urls: Vec<String>, nth: usize) -> Result<Client> {
+    let first = nth % urls.len();
     urls.rotate_left(first);
     Client::open(crate::credentials::options(urls, "tidefall-load", true)).await.context(
         "cannot log in as an operator; is the cluster up? Without --insecure on its nodes, pass --token-secret-file",

@@ -11,7 +11,7 @@ use tidefall_load::traffic::{Generator, Plan, Scenario};
 
 use crate::table::{SIZE, Table};
 
-fn play_peak(table: &mut Table, seed: u64) {
+pub fn play_peak(table: &mut Table, seed: u64) {
     let (timed_us, closed_lots) = (0..20_000_000, Default::default());
     let plan = Plan { scenario: Scenario::Peak, size: SIZE, seed, storm_per_s: 1, timed_us, closed_lots };
     for arrival in Generator::new(plan).unwrap() {

@@ -2,6 +2,8 @@
 //! each of their rules fails when its anomaly is planted.
 
 mod agreement;
+mod machines;
+mod planted_across_machines;
 mod planted_in_history;
 mod planted_in_world;
 mod table;

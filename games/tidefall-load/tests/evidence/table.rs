@@ -154,7 +154,7 @@ impl Table {
         anomalies.inspect(|anomaly| println!("{anomaly}")).map(|anomaly| anomaly.rule).collect()
     }
 
-    fn survey(&mut self) -> Vec<(Object, Option<Found>)> {
+    pub fn survey(&mut self) -> Vec<(Object, Option<Found>)> {
         let survey = |group| world::decode(&group, self.operate(operator::survey(group.batch()))).unwrap();
         groups().flat_map(survey).collect()
     }

@@ -20,7 +20,7 @@ use crate::traffic::SECOND_US;
 
 /// A session that needs the node's cells within this long of the fault is affected. It is the time allowed
 /// for recovery: one that first needs them later must find them working.
-const EXPOSURE_US: u64 = SECOND_US;
+pub const EXPOSURE_US: u64 = SECOND_US;
 
 /// The file that `bench/fault.py` leaves.
 #[derive(Deserialize)]

@@ -2,14 +2,18 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use super::Moment;
 use crate::history::Record;
-use crate::report::timing::{TICK_US, Tally};
+use crate::report::tally::Tally;
+use crate::report::timing::TICK_US;
 
 pub const STEP_US: u64 = 100_000;
 /// Recovery must last this many steps to count, and a stall is looked for in this many at a time.
 const SECOND: usize = 10;
 
+#[derive(Serialize, Deserialize)]
 pub struct Timeline {
     from_us: u64,
     /// The step that starts at the fault.
@@ -17,7 +21,7 @@ pub struct Timeline {
     steps: Vec<Step>,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Step {
     affected: Tally,
     others: Tally,
@@ -53,6 +57,23 @@ impl Timeline {
             let [first, end] = [record.due_us + TICK_US, record.answered_us]
                 .map(|us| self.step_of(us).map_or(0, |nth| nth + 1));
             self.steps.iter_mut().take(end).skip(first).for_each(|step| step.backlog += 1);
+        }
+    }
+
+    pub fn coarsen(&mut self) {
+        self.steps
+            .iter_mut()
+            .flat_map(|step| [&mut step.affected, &mut step.others])
+            .for_each(Tally::coarsen);
+    }
+
+    /// `other` must be of the same run and fault.
+    pub fn absorb(&mut self, other: Timeline) {
+        for (step, other) in self.steps.iter_mut().zip(other.steps) {
+            step.affected.absorb(other.affected);
+            step.others.absorb(other.others);
+            step.commits_answered += other.commits_answered;
+            step.backlog += other.backlog;
         }
     }
 

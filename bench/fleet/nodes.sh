@@ -1,0 +1,21 @@
+#!/usr/bin/env bash
+# Usage: nodes.sh INDEX [NODE_FLAGS...]
+#
+# Starts those of this server's nodes that do not run, in the background. They are --insecure, so the network must
+# be yours alone. Each server is a zone, so that a cell's replicas are on different machines.
+. "$(dirname "$0")/common.sh"
+take_index "${1:-}" ${#servers[@]}
+me=${servers[index]}
+at=$(listen_at "$me")
+etcd=$(printf ",http://%s:$PORT" "${etcds[@]}")
+command -v tidefall >/dev/null || fail "tidefall is missing; build it, or set BIN"
+
+for ((nth = 0; nth < NODES_PER_SERVER; nth++)); do
+    name=s$index-$nth port=$(play_port $nth)
+    is_listening "$me" $((port + 1)) && continue
+    start "$name" tidefall node --name "$name" --zone "s$index" --data "$STATE/$name" --etcd "${etcd#,}" --insecure \
+        --initial-nodes $((${#servers[@]} * NODES_PER_SERVER)) --nodes-per-machine "$NODES_PER_SERVER" \
+        --listen "$at:$port" --advertise "$me:$port" \
+        --admin-listen "$at:$((port + 1))" --admin-advertise "$me:$((port + 1))" \
+        --peer-listen "$at:$((port + 2))" --peer-advertise "$me:$((port + 2))" "${@:2}"
+done
