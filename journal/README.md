@@ -88,3 +88,4 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [30](30-fair-peers.md) Giving other systems their best chance
 - [31](31-untidy-traffic-and-the-generators-cost.md) Untidy traffic, and what the generator costs
 - [74](74-seeing-inside.md) Seeing inside, without paying for it
+- [81](81-checking-without-the-history.md) Checking a run without moving its history

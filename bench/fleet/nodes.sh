@@ -13,7 +13,8 @@ command -v tidefall >/dev/null || fail "tidefall is missing; build it, or set BI
 for ((nth = 0; nth < NODES_PER_SERVER; nth++)); do
     name=s$index-$nth port=$(play_port $nth)
     is_listening "$me" $((port + 1)) && continue
-    start "$name" tidefall node --name "$name" --zone "s$index" --data "$STATE/$name" --etcd "${etcd#,}" --insecure \
+    start "$name" tidefall node --name "$name" --zone "s$index" --data "$STATE/$name" --etcd "${etcd#,}" \
+        --insecure --unlimited-from 0.0.0.0/0,::/0 \
         --initial-nodes $((${#servers[@]} * NODES_PER_SERVER)) --nodes-per-machine "$NODES_PER_SERVER" \
         --listen "$at:$port" --advertise "$me:$port" \
         --admin-listen "$at:$((port + 1))" --admin-advertise "$me:$((port + 1))" \

@@ -8,7 +8,7 @@ cd "$(dirname "$0")/../.."
 fleet=bench/fleet players=${1:-400} accounts=${2:-8000} target=${CARGO_TARGET_DIR:-target}
 dir=$(mktemp -d "$target/fleet.XXXXXX")
 export SERVERS="127.0.9.1 127.0.9.2 127.0.9.3 127.0.9.4" ETCD="127.0.9.1 127.0.9.2 127.0.9.3"
-export NODES_PER_SERVER=2 LOADERS=3 STATE=$dir/state RESULTS=$dir/results BIN=${BIN:-$target/release}
+export NODES_PER_SERVER=${NODES_PER_SERVER:-2} LOADERS=3 STATE=$dir/state RESULTS=$dir/results BIN=${BIN:-$target/release}
 flags=(--memory 256MiB --cells-per-node 1)
 
 clean_up() {
