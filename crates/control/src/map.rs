@@ -121,7 +121,8 @@ impl ClusterMap {
     /// What cells and gateways need of the map. It is of no use until the world is founded.
     pub fn layout(&self) -> Layout {
         let nodes = self.nodes.iter().map(|member| member.id).collect();
-        let ClusterMap { cells, founders, births, homes, moves, opened, restored, .. } = self.clone();
+        let ClusterMap { founders, births, opened, restored, .. } = *self;
+        let (cells, homes, moves) = (self.cells.clone(), self.homes.clone(), self.moves.clone());
         Layout { nodes, cells, founders, births, homes, moves, opened, restored }
     }
 

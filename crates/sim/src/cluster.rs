@@ -21,6 +21,7 @@ use crate::network::{ETCD, Network, Weather};
 use crate::node::{Node, USUAL_LAG, Vitals};
 use crate::process::{Around, Input};
 use crate::setup::SKEW;
+use crate::traffic::json_bytes;
 use crate::{Setup, game, hooks, trace};
 
 pub struct Cluster {
@@ -38,6 +39,7 @@ pub struct Cluster {
 impl Cluster {
     pub(crate) fn new(setup: Setup) -> Cluster {
         let (mut env, mut etcd) = (Env::new(setup.seed), Etcd::new(setup.policy.clone()));
+        env.least_step = setup.society.is_none().into();
         let mut nodes = Vec::new();
         for n in 0..setup.nodes {
             let id = etcd.register(format!("n{}", n + 1), format!("zone{}", n % setup.zones), setup.share(n));
@@ -111,9 +113,12 @@ impl Cluster {
         if let Some(unshaped) = self.unshaped() {
             return Some(unshaped);
         }
+        let mut leaders = Vec::from_iter(self.statuses().map(|(_, it)| it).filter(|it| it.role == Role::Leader));
+        leaders.sort_by_key(|status| status.term);
+        let newest = BTreeMap::from_iter(leaders.iter().map(|status| (status.cell, status)));
         layout.cell_ids().find_map(|cell| {
             let seats = layout.replicas(cell);
-            let Some((_, status)) = self.leader(cell) else {
+            let Some(status) = newest.get(&cell) else {
                 return Some(format!("cell {cell} has no leader"));
             };
             let has_spare =
@@ -143,6 +148,7 @@ impl Cluster {
 
     /// Each node's periodic chores: dismissed replicas, its lease, its report and the map.
     pub(crate) fn control(&mut self) {
+        let (is_measured, mut map_bytes) = (self.setup.society.is_some(), None);
         for id in self.node_ids() {
             self.on(id, |vitals, around| {
                 vitals.running().into_iter().for_each(|process| process.tidy(around))
@@ -160,10 +166,18 @@ impl Cluster {
                 continue;
             }
             let (now, life) = (self.env.now, node.machine.life);
-            self.etcd.visit(now, id, life, node.machine.clock.read(now).time, Report::new(&statuses));
+            let (report, traffic) = (Report::new(&statuses), &mut self.network.traffic);
+            if is_measured && self.etcd.reports.get(&id) != Some(&report) {
+                traffic.reports.add(json_bytes(&report));
+            }
+            self.etcd.visit(now, id, life, node.machine.clock.read(now).time, report);
             let map = self.etcd.map.clone();
             if map.is_founded() && node.vitals.process.as_ref().is_some_and(|p| p.map_version < map.version) {
-                let delay = self.env.dice.scale(200..=200 * MS);
+                // A map that is still on its way at the next visit is sent again, and would count twice.
+                let delay = self.env.dice.scale(200..=if is_measured { 90 * MS } else { 200 * MS });
+                if is_measured {
+                    traffic.maps.add(*map_bytes.get_or_insert_with(|| json_bytes(&*map)));
+                }
                 self.env.after(delay, Happening::Input(id, life, Input::Map(map)));
             }
         }

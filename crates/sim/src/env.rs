@@ -51,6 +51,9 @@ pub enum Happening {
 
 pub struct Env {
     pub now: Micros,
+    /// What passes between any two happenings, so that a history's instants differ. In a large cluster that
+    /// would slow the clock, since a second has millions of them.
+    pub least_step: Micros,
     pub dice: Dice,
     pub coverage: Coverage,
     pub trap: Option<Trap>,
@@ -69,6 +72,7 @@ impl Env {
     pub fn new(seed: u64) -> Env {
         Env {
             now: 0,
+            least_step: 1,
             dice: Dice::new(seed),
             coverage: Coverage::default(),
             trap: None,
@@ -96,10 +100,10 @@ impl Env {
         self.agenda.push(Reverse((time.max(self.now), self.scheduled, place)));
     }
 
-    /// Moves time on to the next happening. Time passes between any two, so that a history's instants differ.
+    /// Moves time on to the next happening.
     pub fn next(&mut self) -> Happening {
         let Reverse((time, _, place)) = self.agenda.pop().expect("the control plane ticks for ever");
-        self.now = time.max(self.now + 1);
+        self.now = time.max(self.now + self.least_step);
         self.free.push(place);
         self.happenings[place].take().expect("a scheduled place is filled")
     }

@@ -17,13 +17,15 @@ pub struct Etcd {
     policy: Policy,
     pub reports: Health,
     renewed: BTreeMap<NodeId, Micros>,
+    swept_at: Micros,
     elected: Option<(NodeId, Life, Planner)>,
 }
 
 impl Etcd {
     pub fn new(policy: Policy) -> Etcd {
         let map = Arc::new(ClusterMap::new(ClusterId(1)));
-        Etcd { map, down: false, policy, reports: Health::new(), renewed: BTreeMap::new(), elected: None }
+        let (reports, renewed) = Default::default();
+        Etcd { map, down: false, policy, reports, renewed, swept_at: 0, elected: None }
     }
 
     /// Registers a node ahead of time, so that ids do not depend on who starts first.
@@ -35,7 +37,9 @@ impl Etcd {
     pub fn visit(&mut self, now: Micros, node: NodeId, life: Life, its_time: Time, report: Report) {
         self.renewed.insert(node, now);
         self.reports.insert(node, report);
-        self.reports.retain(|node, _| now - self.renewed[node] < LEASE);
+        if std::mem::replace(&mut self.swept_at, now) != now {
+            self.reports.retain(|node, _| now - self.renewed[node] < LEASE);
+        }
         self.elected.take_if(|(holder, its_life, _)| {
             !self.reports.contains_key(holder) || (*holder == node && *its_life != life)
         });

@@ -8,6 +8,7 @@ use unzoned_cell::packet::Packet;
 
 use crate::dice::Dice;
 use crate::env::{Env, Happening, MS, Micros, SECOND};
+use crate::traffic::Traffic;
 
 /// Where etcd stands in the network, so that cuts can reach it too. Real nodes count from 1.
 pub const ETCD: NodeId = NodeId(0);
@@ -75,6 +76,7 @@ pub struct InFlight {
 
 pub struct Network {
     pub weather: Weather,
+    pub traffic: Traffic,
     cuts: BTreeMap<CutId, (Cut, Vec<InFlight>)>,
     /// For each node, the moments before its last crash: what it sent then never left its buffers.
     unsent: BTreeMap<NodeId, (Micros, Micros)>,
@@ -82,13 +84,14 @@ pub struct Network {
 
 impl Network {
     pub fn new(weather: Weather) -> Network {
-        Network { weather, cuts: BTreeMap::new(), unsent: BTreeMap::new() }
+        Network { weather, traffic: Traffic::default(), cuts: BTreeMap::new(), unsent: BTreeMap::new() }
     }
 
     pub fn send(&mut self, env: &mut Env, packet: &Packet) {
         let mut flight = InFlight { sent_at: env.now, bytes: Vec::with_capacity(128) };
         packet.encode(&mut flight.bytes);
         env.witness(&flight.bytes);
+        self.traffic.add(packet, flight.bytes.len());
         if env.dice.chance(self.weather.loss) {
             return trace!(target: "sim::packet", "lost {packet:?}");
         }

@@ -83,7 +83,7 @@ pub struct Player {
 
 impl Player {
     pub fn new(reach: &mut Reach<'_>, number: usize, node: Option<NodeId>) -> Player {
-        let account = account_of(number);
+        let account = if reach.setup.society.is_some() { number } else { account_of(number) };
         let client = Session::new(format!("dev:{account}"), reach.setup.client, reach.env.dice.seed());
         let (session, unanswered) = (reach.record.next_session(), VecDeque::new());
         Player {
@@ -270,6 +270,9 @@ impl Player {
 
     fn choose(&mut self, reach: &mut Reach<'_>) -> Order {
         let (workload, dice, mark) = (&reach.setup.workload, &mut reach.env.dice, reach.record.next_mark());
+        if let Some(society) = &reach.setup.society {
+            return society.order(dice, mark, self.number);
+        }
         let mut order = workload.order(dice, mark, self.number, &reach.record.armed);
         if let Some(chatter) = reach.setup.chatter.as_ref().filter(|chatter| dice.chance(chatter.share)) {
             order = chatter.order(dice, mark);

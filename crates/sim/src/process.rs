@@ -77,6 +77,8 @@ pub struct Around<'a> {
 pub struct Process {
     pub map_version: u64,
     pub stopping: bool,
+    /// The cells that the map wants here.
+    wished: Vec<CellId>,
     replicas: BTreeMap<CellId, Hosted>,
     /// `None` until the node has a map.
     gateway: Option<Gateway>,
@@ -316,6 +318,7 @@ impl Process {
         }
         let layout = Arc::new(map.layout());
         self.map_version = map.version;
+        self.wished = layout.cells_on(around.machine.id).collect();
         let is_draining = map.member(around.machine.id).is_none_or(|member| member.draining);
         around.machine.disk.map = Some(map);
         for (&cell, hosted) in &mut self.replicas {
@@ -335,12 +338,11 @@ impl Process {
 
     fn start_replicas(&mut self, around: &mut Around<'_>) {
         let Some(map) = around.machine.disk.map.clone() else { return };
-        let wished = map.cells.iter().filter(|(_, wish)| wish.seats.contains(&around.machine.id));
-        let wanted: BTreeSet<_> =
-            wished.map(|(cell, _)| cell).chain(around.machine.disk.volumes.keys()).copied().collect();
+        let wanted: BTreeSet<_> = self.wished.iter().chain(around.machine.disk.volumes.keys()).copied().collect();
+        let mut layout = None;
         for cell in wanted {
             if !self.replicas.contains_key(&cell) {
-                self.start_replica(around, cell, Arc::new(map.layout()));
+                self.start_replica(around, cell, layout.get_or_insert_with(|| Arc::new(map.layout())).clone());
             }
         }
     }

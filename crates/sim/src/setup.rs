@@ -18,6 +18,7 @@ use crate::nemesis::{Menace, Temper};
 use crate::network::Weather;
 use crate::player::Habits;
 use crate::reshaping;
+use crate::society::Society;
 use crate::talk::{Chatter, FIRST_SEED_WITH_TALK};
 use crate::watching::FIRST_SEED_WITH_WATCHERS;
 use crate::workload::{Kind, Workload};
@@ -54,6 +55,8 @@ pub struct Setup {
     pub chatter: Option<Chatter>,
     /// Whether an operator takes backups.
     pub chores: Option<Chores>,
+    /// Takes the place of the workload, in a cluster of any size.
+    pub society: Option<Society>,
 }
 
 impl Setup {
@@ -79,6 +82,7 @@ impl Setup {
             hooks: None,
             chatter: None,
             chores: None,
+            society: None,
         }
     }
 
@@ -209,6 +213,7 @@ impl Setup {
             hooks: None,
             chatter: None,
             chores: None,
+            society: None,
         }
     }
 

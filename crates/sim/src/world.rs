@@ -148,7 +148,8 @@ impl World {
 
     fn step(&mut self) {
         self.steps += 1;
-        assert!(self.steps < MAX_STEPS, "the run does not end{}", self.describe());
+        let is_measured = self.cluster.setup.society.is_some();
+        assert!(self.steps < MAX_STEPS || is_measured, "the run does not end{}", self.describe());
         let cluster = &mut self.cluster;
         let happening = cluster.env.next();
         trace::enter(cluster.env.now, None);
@@ -182,7 +183,9 @@ impl World {
             Happening::BackUp => self.start_backup(),
             Happening::Tool(ticket, reply) => self.tools.wake(cluster, ticket, reply),
         }
-        self.recording.keep_up(&mut self.cluster);
+        if !is_measured {
+            self.recording.keep_up(&mut self.cluster);
+        }
         Trap::check(&mut self.cluster.env);
     }
 

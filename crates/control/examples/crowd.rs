@@ -1,0 +1,88 @@
+//! Runs many nodes' ends of the control plane against a real etcd, and prints what they cost it.
+//!
+//! There are no cells here: each node reports that the map has come true. `bench/crowd.sh` starts an etcd for it.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use tokio::task::JoinSet;
+use unzoned_control::{Backend, Control, LedCell, Policy, Profile, Report, Settings};
+
+const CELLS_PER_NODE: u16 = 3;
+/// Longer than any of a node's timeouts.
+const IDLE: Duration = Duration::from_secs(40);
+
+#[tokio::main]
+async fn main() {
+    let args = Vec::from_iter(std::env::args().skip(1));
+    let (Some(etcd), Some(Ok(nodes))) = (args.first(), args.get(1).map(|nodes| nodes.parse())) else {
+        return eprintln!("Give the URL of an empty etcd, and a number of nodes.");
+    };
+    let dir = tempfile::tempdir().expect("a temporary folder");
+    let mut meter = Meter { etcd, nodes, bytes: 0.0, since: Instant::now() };
+
+    let founders = (1..=nodes).map(|number| join(settings(etcd, dir.path(), number, nodes)));
+    let controls = JoinSet::from_iter(founders).join_all().await;
+    for control in &controls {
+        control.maps().wait_for(|map| map.opened).await.expect("no node is expelled");
+    }
+    meter.print("founding").await;
+    tokio::time::sleep(IDLE).await;
+    meter.print("idle").await;
+    let spare = join(settings(etcd, dir.path(), nodes + 1, nodes)).await;
+    for control in &controls {
+        control.maps().wait_for(|map| map.member(spare.id()).is_some()).await.expect("no node is expelled");
+    }
+    meter.print("one change of the map").await;
+    println!("the map: {} KiB", serde_json::to_vec(&*spare.map()).expect("it is plain data").len() / 1024);
+}
+
+/// Nodes after the founders are spares.
+fn settings(etcd: &str, dir: &Path, number: usize, founders: usize) -> Settings {
+    let (name, address) = (format!("n{number}"), |port| format!("10.0.{}.{}:{port}", number / 250, number % 250));
+    let dir = dir.join(&name);
+    std::fs::create_dir(&dir).expect("a temporary folder");
+    let share = if number <= founders { CELLS_PER_NODE } else { 0 };
+    let (play, peer, admin, zone) = (address(7000), address(7001), address(7002), format!("zone{}", number % 3));
+    Settings {
+        profile: Profile { name, zone, peer, play, admin, share, ..Profile::default() },
+        dir,
+        owner: None,
+        backend: Backend::Etcd { endpoints: vec![etcd.into()], prefix: "/crowd/".into() },
+        policy: Policy { nodes: founders, ..Policy::default() },
+        credentials: None,
+    }
+}
+
+async fn join(settings: Settings) -> Control {
+    let control = Control::join(settings).await.expect("the node is welcome");
+    let (mut report, map) = (Report::default(), control.map());
+    for (&cell, wish) in map.cells.iter().filter(|(_, wish)| wish.seats.contains(&control.id())) {
+        let led = LedCell { cell, term: 1, voters: wish.seats.clone(), estate: None };
+        report.led.extend((wish.seats[0] == control.id()).then_some(led));
+        report.voting.push(cell);
+    }
+    control.report(report);
+    control
+}
+
+struct Meter<'a> {
+    etcd: &'a str,
+    nodes: usize,
+    bytes: f64,
+    since: Instant,
+}
+
+impl Meter<'_> {
+    /// What etcd has sent to its clients and had from them since the last call, by its own count.
+    async fn print(&mut self, what: &str) {
+        let http = reqwest::Client::builder().no_proxy().build().expect("plain HTTP needs nothing set up");
+        let answer = http.get(format!("{}/metrics", self.etcd)).send().await.expect("etcd answers");
+        let metrics = answer.text().await.expect("etcd answers");
+        let counts = metrics.lines().filter(|line| line.starts_with("etcd_network_client_grpc_"));
+        let bytes: f64 = counts.filter_map(|line| line.split(' ').nth(1)?.parse::<f64>().ok()).sum();
+        let kib = (bytes - self.bytes) / 1024.0 / self.nodes as f64;
+        println!("{what}: {kib:.1} KiB per node, in {:.1?}", self.since.elapsed());
+        (self.bytes, self.since) = (bytes, Instant::now());
+    }
+}
