@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tokio::task::JoinSet;
-use unzoned_control::{Backend, Control, LedCell, Policy, Profile, Report, Settings};
+use unzoned_control::{Backend, ClusterMap, Control, LedCell, Policy, Profile, Report, Settings};
 
 const CELLS_PER_NODE: u16 = 3;
 /// Longer than any of a node's timeouts.
@@ -22,7 +22,7 @@ async fn main() {
     let mut meter = Meter { etcd, nodes, bytes: 0.0, since: Instant::now() };
 
     let founders = (1..=nodes).map(|number| join(settings(etcd, dir.path(), number, nodes)));
-    let controls = JoinSet::from_iter(founders).join_all().await;
+    let mut controls = JoinSet::from_iter(founders).join_all().await;
     for control in &controls {
         control.maps().wait_for(|map| map.opened).await.expect("no node is expelled");
     }
@@ -34,22 +34,30 @@ async fn main() {
         control.maps().wait_for(|map| map.member(spare.id()).is_some()).await.expect("no node is expelled");
     }
     meter.print("one change of the map").await;
+
+    let lost = controls.pop().expect("there are founders").id();
+    let seats = |map: &ClusterMap| map.layout().cells_on(lost).count();
+    let had = seats(&spare.map());
+    spare.maps().wait_for(|map| seats(map) < had).await.expect("no node is expelled");
+    meter.print("until a lost node's first seat is filled").await;
     println!("the map: {} KiB", serde_json::to_vec(&*spare.map()).expect("it is plain data").len() / 1024);
 }
 
 /// Nodes after the founders are spares.
 fn settings(etcd: &str, dir: &Path, number: usize, founders: usize) -> Settings {
-    let (name, address) = (format!("n{number}"), |port| format!("10.0.{}.{}:{port}", number / 250, number % 250));
+    let (name, address) =
+        (format!("n{number}"), |port| format!("10.0.{}.{}:{port}", number / 250, number % 250));
     let dir = dir.join(&name);
     std::fs::create_dir(&dir).expect("a temporary folder");
     let share = if number <= founders { CELLS_PER_NODE } else { 0 };
-    let (play, peer, admin, zone) = (address(7000), address(7001), address(7002), format!("zone{}", number % 3));
+    let (play, peer, admin, zone) =
+        (address(7000), address(7001), address(7002), format!("zone{}", number % 3));
     Settings {
         profile: Profile { name, zone, peer, play, admin, share, ..Profile::default() },
         dir,
         owner: None,
         backend: Backend::Etcd { endpoints: vec![etcd.into()], prefix: "/crowd/".into() },
-        policy: Policy { nodes: founders, ..Policy::default() },
+        policy: Policy { nodes: founders, replace_after: Duration::from_secs(10), ..Policy::default() },
         credentials: None,
     }
 }

@@ -321,6 +321,14 @@ fn a_world_grows_from_three_nodes_to_four_hundred_and_shrinks_back() {
 }
 
 #[test]
+fn one_node_that_joins_a_hundred_gets_slots_though_no_cell_has_two_to_spare() {
+    let mut world = World::opened(&"a".repeat(100), 3);
+    world.join('a', 4);
+    world.reshape();
+    world.assert_even();
+}
+
+#[test]
 fn larger_machines_get_more() {
     let mut world = World::opened("aaaaaa", 3);
     [8, 8, 1].into_iter().for_each(|share| world.join('a', share));

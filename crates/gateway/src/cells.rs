@@ -28,6 +28,8 @@ pub(crate) struct Cells {
     unreachable_after: Duration,
     health: FxHashMap<CellId, Health>,
     batches: BTreeMap<CellId, Vec<Request>>,
+    /// The open cells that have a seat on this node, so that a login need not look through all.
+    seated: Vec<CellId>,
     /// Deals new sessions to cells in turn.
     turn: usize,
 }
@@ -50,6 +52,7 @@ impl Cells {
         let (health, batches) = Default::default();
         Cells {
             node,
+            seated: seated(&layout, node),
             routes: Routes::new(layout, seed),
             unreachable_after,
             health,
@@ -64,6 +67,7 @@ impl Cells {
 
     pub fn set_layout(&mut self, layout: Arc<Layout>) {
         self.health.retain(|&cell, _| !layout.is_gone(cell));
+        self.seated = seated(&layout, self.node);
         self.routes.set_layout(layout);
     }
 
@@ -140,12 +144,13 @@ impl Cells {
     /// failure any other.
     pub fn for_new_session(&mut self, now: Time, failed: Option<CellId>) -> CellId {
         let sound = |cell: &CellId| Some(*cell) != failed && !self.is_unreachable(now, *cell);
-        let mut choice: Vec<CellId> = self.layout().open_cells().filter(sound).collect();
-        let is_local = |cell: &CellId| self.routes.leader(*cell) == Some(self.node);
+        let is_local = |cell: &CellId| failed.is_none() && self.routes.leader(*cell) == Some(self.node);
+        let mut choice: Vec<CellId> = self.seated.iter().copied().filter(is_local).filter(sound).collect();
+        if choice.is_empty() {
+            choice.extend(self.layout().open_cells().filter(sound));
+        }
         if choice.is_empty() {
             choice.extend(self.layout().open_cells());
-        } else if failed.is_none() && choice.iter().any(is_local) {
-            choice.retain(is_local);
         }
         self.turn = self.turn.wrapping_add(1);
         choice.get(self.turn % choice.len().max(1)).copied().unwrap_or(CellId(0))
@@ -172,6 +177,10 @@ impl Cells {
             }
         }
     }
+}
+
+fn seated(layout: &Layout, node: NodeId) -> Vec<CellId> {
+    layout.open_cells().filter(|&cell| layout.replicas(cell).contains(&node)).collect()
 }
 
 /// How many of these requests go in the next packet.

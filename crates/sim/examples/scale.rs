@@ -34,8 +34,14 @@ fn main() {
     let Options { nodes, cells_per_node, players_per_node, tasks_per_s, strangers, calm } = Options::parse();
     let column = |&nodes: &u16| {
         let (players_per_node, strangers) = (players_per_node.into(), f64::from(strangers) / 1000.0);
-        let plan =
-            Plan { nodes: nodes.into(), cells_per_node, players_per_node, tasks_per_s, strangers, upsets: !calm };
+        let plan = Plan {
+            nodes: nodes.into(),
+            cells_per_node,
+            players_per_node,
+            tasks_per_s,
+            strangers,
+            upsets: !calm,
+        };
         let started = Instant::now();
         let figures = measure(plan, || HEAP.stats().bytes_allocated - HEAP.stats().bytes_deallocated);
         eprintln!("{nodes} nodes took {:.0?}", started.elapsed());
@@ -48,6 +54,7 @@ fn main() {
     for (row, (name, _)) in columns[0].iter().enumerate() {
         let cell = |value: f64| match value {
             f64::INFINITY => " never |".into(),
+            ..0.1 if value > 0.0 => format!(" {value:.4} |"),
             _ => format!(" {value:.*} |", if value >= 20.0 || value.fract() == 0.0 { 0 } else { 2 }),
         };
         println!("| {name} |{}", String::from_iter(columns.iter().map(|figures| cell(figures[row].1))));

@@ -113,7 +113,8 @@ impl Cluster {
         if let Some(unshaped) = self.unshaped() {
             return Some(unshaped);
         }
-        let mut leaders = Vec::from_iter(self.statuses().map(|(_, it)| it).filter(|it| it.role == Role::Leader));
+        let mut leaders =
+            Vec::from_iter(self.statuses().map(|(_, it)| it).filter(|it| it.role == Role::Leader));
         leaders.sort_by_key(|status| status.term);
         let newest = BTreeMap::from_iter(leaders.iter().map(|status| (status.cell, status)));
         layout.cell_ids().find_map(|cell| {

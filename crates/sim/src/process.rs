@@ -338,11 +338,16 @@ impl Process {
 
     fn start_replicas(&mut self, around: &mut Around<'_>) {
         let Some(map) = around.machine.disk.map.clone() else { return };
-        let wanted: BTreeSet<_> = self.wished.iter().chain(around.machine.disk.volumes.keys()).copied().collect();
+        let wanted: BTreeSet<_> =
+            self.wished.iter().chain(around.machine.disk.volumes.keys()).copied().collect();
         let mut layout = None;
         for cell in wanted {
             if !self.replicas.contains_key(&cell) {
-                self.start_replica(around, cell, layout.get_or_insert_with(|| Arc::new(map.layout())).clone());
+                self.start_replica(
+                    around,
+                    cell,
+                    layout.get_or_insert_with(|| Arc::new(map.layout())).clone(),
+                );
             }
         }
     }

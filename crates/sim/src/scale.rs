@@ -48,11 +48,12 @@ pub fn measure(plan: Plan, heap: fn() -> usize) -> Figures {
     let mut setup = Setup::quiet(1, plan.nodes + 1, 3);
     (setup.zones, setup.shares) = (3, vec![plan.cells_per_node; plan.nodes]);
     setup.policy.nodes = plan.nodes;
-    (setup.policy.replace_after, setup.policy.reshape_after) = (Duration::from_secs(1), Duration::from_secs(1));
+    (setup.policy.replace_after, setup.policy.reshape_after) =
+        (Duration::from_secs(1), Duration::from_secs(1));
     setup.society = Some(Society { players: plan.nodes * plan.players_per_node, strangers: plan.strangers });
     let mut survey = Survey { world: World::new(setup), plan, figures: Figures::new() };
 
-    survey.world.settle();
+    assert!(come_to_rest(&mut survey.world), "the world is not founded");
     for number in 0..plan.nodes * plan.players_per_node {
         let player = survey.world.add_player(Some(NodeId(1 + (number % plan.nodes) as u16)));
         survey.world.players[player].node = None;
@@ -110,7 +111,8 @@ impl Survey {
     fn start_players(&mut self) {
         let (world, pause) = (&mut self.world, SECOND / self.plan.tasks_per_s);
         for (number, player) in world.players.iter_mut().enumerate() {
-            player.habits = Some(Habits { pause, burst: 1, window: 16, mischief: 0.0, trusts_busy: 0.0, watches: 0.0 });
+            player.habits =
+                Some(Habits { pause, burst: 1, window: 16, mischief: 0.0, trusts_busy: 0.0, watches: 0.0 });
             let delay = world.cluster.env.dice.within(0..=pause);
             world.cluster.env.after(delay, Happening::Play(number));
         }
@@ -156,14 +158,16 @@ impl Survey {
         });
         let Traffic { news, maps, reports, .. } = stretch.traffic;
         let resent = stretch.count("gateway_resent_on_news") + stretch.count("gateway_resent_on_timeout");
-        let per_node =
-            [("crash: packets of news, per node", news.count), ("crash: maps read, per node", maps.count)];
+        let per_node = [
+            ("crash: packets of news, per node", news.count),
+            ("crash: maps read, per node", maps.count),
+            ("crash: requests hurried or sent again, per node", resent),
+        ];
         self.note(self.nodes(), &per_node);
         let probe = self.world.record.by_mark(probe);
         let waited = probe.outcome().expect("every task has been answered").at - probe.began();
         let in_all = [
             ("crash: reports written, in all", reports.count),
-            ("crash: requests sent again, in all", resent),
             ("crash: wait for one of its objects, ms", waited / MS),
         ];
         self.note(1.0, &in_all);
@@ -198,8 +202,10 @@ impl Survey {
         let per_node =
             [("join: packets of news, per node", news.count), ("join: maps read, per node", maps.count)];
         self.note(self.nodes(), &per_node);
-        let in_all =
-            [("join: reports written, in all", reports.count), ("join: other packets, in all", dealings.count)];
+        let in_all = [
+            ("join: reports written, in all", reports.count),
+            ("join: other packets, in all", dealings.count),
+        ];
         self.note(1.0, &in_all);
         self.figures.push(("join: seconds", if is_over { stretch.seconds } else { f64::INFINITY }));
     }

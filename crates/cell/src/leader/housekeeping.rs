@@ -64,7 +64,7 @@ impl Housekeeping {
         self.balanced_at = now;
         cx.diary.note_loans(&desk.moves);
         self.most_moved = desk.moves.drain().max_by_key(|(_, count)| *count);
-        let shed = desk.shedding.shed(now, (&desk.holdings, &desk.post, &desk.placement.load), rng);
+        let shed = desk.shedding.shed(now, (&desk.holdings, &mut desk.post, &desk.placement.load), rng);
         cx.counters.add(Event::ObjectsShed, shed.len() as u64);
         desk.gifts.extend(shed);
     }

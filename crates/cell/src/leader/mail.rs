@@ -75,6 +75,8 @@ pub(super) enum Hint {
         key: Key,
         count: u32,
     },
+    /// Asks for any mail at all, since each tells its sender's load.
+    HowBusy,
 }
 
 /// Asks for a loan or a copy. Passed on until it finds the owner.

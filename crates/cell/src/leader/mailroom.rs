@@ -144,6 +144,7 @@ impl Mailroom<'_> {
             }
             Hint::Visit(visit) => self.scheduler.handle_visit(cx, desk, from, *visit),
             Hint::Gap => desk.post.handle_gap(cx, &desk.holdings, from),
+            Hint::HowBusy => desk.post.send_receipt(from),
             Hint::AlarmDone(alarm) => alarms::clear(&mut desk.holdings.draft, alarm),
             Hint::Reads { key, count } => {
                 if let Some(entry) = desk.holdings.cache.get_mut(&key) {

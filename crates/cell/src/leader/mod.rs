@@ -32,6 +32,7 @@ mod mail;
 mod mailroom;
 mod mover;
 pub(crate) mod orders;
+mod panel;
 mod parting;
 mod placement;
 mod post;

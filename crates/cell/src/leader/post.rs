@@ -1,6 +1,6 @@
 //! The leader's dealings with other nodes: it packs mail, resends letters, and knows who is answering.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ pub(super) struct Post {
     here: LeaderNews,
     pub routes: Routes,
     peers: BTreeMap<CellId, Peer>,
+    /// Includes every peer that is not [settled](Peer::is_settled), so that a sweep need not look at the others.
+    unsettled: BTreeSet<CellId>,
     /// The mail that the next [`Post::send`] sends, even if it is empty.
     bags: BTreeMap<CellId, Bag>,
     responses: BTreeMap<GatewayId, Vec<Response>>,
@@ -49,6 +51,13 @@ struct Peer {
     ignores_gaps_until: Time,
     /// The last of their letters that we have told them of.
     receipt_sent: LetterNo,
+}
+
+impl Peer {
+    /// Whether neither side owes the other a receipt.
+    fn is_settled(&self) -> bool {
+        self.unanswered.is_none() && self.receipt_sent >= self.taken
+    }
 }
 
 #[derive(Debug)]
@@ -73,8 +82,9 @@ impl Post {
                 (cell, Peer { sent, acknowledged, unanswered, taken: channel.taken, ..Peer::default() })
             },
         );
-        let routes = cx.routes.fork(seed);
-        Post { here, routes, peers: peers.collect(), bags: BTreeMap::new(), responses: BTreeMap::new() }
+        let (routes, peers) = (cx.routes.fork(seed), BTreeMap::from_iter(peers));
+        let unsettled = peers.keys().copied().collect();
+        Post { here, routes, peers, unsettled, bags: BTreeMap::new(), responses: BTreeMap::new() }
     }
 
     pub fn set_layout(&mut self, layout: Arc<Layout>) {
@@ -111,18 +121,23 @@ impl Post {
     /// Sends what was waiting for an entry that has committed.
     pub fn release(&mut self, now: Time, outputs: Outputs) {
         for (to, parcel) in outputs.parcels {
-            let peer = self.peers.entry(to).or_default();
+            let peer = self.unsettle(to);
             peer.sent = parcel.number;
             peer.unanswered.get_or_insert(Unanswered { since: now, resend_at: now + FIRST_RESEND });
             self.bags.entry(to).or_default().parcels.push(parcel);
         }
-        outputs
-            .taken
-            .into_iter()
-            .for_each(|(from, letter)| self.peers.entry(from).or_default().taken = letter);
+        outputs.taken.into_iter().for_each(|(from, letter)| self.unsettle(from).taken = letter);
         outputs.hints.into_iter().for_each(|(to, hint)| self.hint(to, hint));
         outputs.responses.into_iter().for_each(|(gateway, response)| self.respond(gateway, response));
         outputs.receipts.into_iter().for_each(|to| self.send_receipt(to));
+    }
+
+    fn unsettle(&mut self, cell: CellId) -> &mut Peer {
+        let peer = self.peers.entry(cell).or_default();
+        if peer.is_settled() {
+            self.unsettled.insert(cell);
+        }
+        peer
     }
 
     pub fn note_mail(&mut self, now: Time, mail: &Mail) {
@@ -159,9 +174,14 @@ impl Post {
         })
     }
 
-    /// Whether any cell that this one deals with has not written just now.
-    pub fn misses_any(&self, now: Time) -> bool {
-        self.peers.values().any(|peer| peer.heard.is_none_or(|(at, _)| now - at >= MISSED_AFTER))
+    /// The cells that this one has had dealings with.
+    pub fn peers(&self) -> impl ExactSizeIterator<Item = CellId> {
+        self.peers.keys().copied()
+    }
+
+    /// Whether the cell has not written just now.
+    pub fn misses(&self, now: Time, cell: CellId) -> bool {
+        self.heard(cell).is_none_or(|(at, _)| now - at >= MISSED_AFTER)
     }
 
     pub fn is_congested(&self, now: Time, cell: CellId) -> bool {
@@ -177,13 +197,15 @@ impl Post {
     pub fn sweep(&mut self, cx: &mut Context, holdings: &Holdings) {
         let now = cx.now.time;
         let mut overdue = Vec::new();
-        for (&cell, peer) in &self.peers {
+        self.unsettled.retain(|&cell| {
+            let Some(peer) = self.peers.get(&cell) else { return false };
             if peer.receipt_sent < peer.taken {
                 self.bags.entry(cell).or_default();
             }
             overdue
                 .extend(peer.unanswered.as_ref().filter(|it| now >= it.resend_at).map(|it| (cell, it.since)));
-        }
+            !peer.is_settled()
+        });
         for (cell, since) in overdue {
             if now - since >= FIRST_RESEND {
                 self.doubt(now, cell);

@@ -17,6 +17,7 @@ use super::draft::Draft;
 use super::heat::{HEAVY, HOT};
 use super::holdings::Holdings;
 use super::load::LoadMeter;
+use super::panel::Panel;
 use super::placement::SETTLING;
 use super::post::Post;
 use crate::books::Tenure;
@@ -36,6 +37,7 @@ pub(super) struct Shedding {
     /// Our own objects that have been heavy of late.
     heavy: IndexSet<Key, FxBuildHasher>,
     shed_at: Time,
+    panel: Panel,
     exodus: Option<Exodus>,
 }
 
@@ -70,7 +72,7 @@ impl Shedding {
     pub fn shed(
         &mut self,
         now: Time,
-        (holdings, post, load): (&Holdings, &Post, &LoadMeter),
+        (holdings, post, load): (&Holdings, &mut Post, &LoadMeter),
         rng: &mut impl Rng,
     ) -> Vec<(Key, CellId)> {
         self.heavy.retain(|key| holdings.cache.get(key).is_some_and(|entry| entry.heat.weight(now) >= HEAVY));
@@ -80,7 +82,8 @@ impl Shedding {
         if real < LEAST_LOAD && !is_retiring {
             return Vec::new();
         }
-        let Loads { ours, others, mean } = Loads::of(now, &holdings.draft, post, real);
+        let others = self.panel.poll(now, (&holdings.draft.layout, holdings.draft.here()), post, rng);
+        let Loads { ours, others, mean } = Loads::of(&holdings.draft, others, real);
         let noise = (mean / 8.0).clamp(NOISE.0, NOISE.1);
         let idler: Vec<_> = others
             .into_iter()
@@ -142,7 +145,7 @@ impl Shedding {
     }
 }
 
-/// The loads of the open cells, each with its node's excess added.
+/// The loads of the panel's cells, each with its node's excess added.
 struct Loads {
     ours: f32,
     others: Vec<(CellId, f32)>,
@@ -150,13 +153,7 @@ struct Loads {
 }
 
 impl Loads {
-    fn of(now: Time, draft: &Draft, post: &Post, ours: f32) -> Loads {
-        // A cell that has not written lately is taken to be idle. If it is dead, it has our letters to answer.
-        let others =
-            draft.layout.open_cells().filter(|&cell| cell != draft.here() && !post.is_quiet(now, cell));
-        let recent =
-            |cell| post.heard(cell).filter(|(at, _)| now - *at < SETTLING).map(|(_, load)| load.tasks_per_s);
-        let mut loads: Vec<_> = others.map(|cell| (cell, recent(cell).unwrap_or(0) as f32)).collect();
+    fn of(draft: &Draft, mut loads: Vec<(CellId, f32)>, ours: f32) -> Loads {
         loads.push((draft.here(), ours));
         let mean = loads.iter().map(|(_, load)| load).sum::<f32>() / loads.len() as f32;
 

@@ -6,13 +6,15 @@
 //! places while they wait. Where that point lies depends on the game and the network, so the number of places
 //! follows the share of loans that somebody else is waiting for.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::job::{Job, Stage};
+use super::job::{Job, Need, Stage};
+use super::panel::FEW_CELLS;
 use super::waiting::Waiting;
 use super::{Context, Desk};
-use crate::{Config, Event, Time};
+use crate::books::Tenure;
+use crate::{CellId, Config, Event, NodeId, Time};
 
 /// The most places, as a multiple of [`Config::gathering`].
 const MAX_SHARE: usize = 32;
@@ -24,6 +26,9 @@ const CALM: f32 = 0.12;
 const SAMPLE: u64 = 64;
 /// While a cell is silent, a job that has waited this long is taken to be waiting for it, and gives up its place.
 const OVERDUE: Duration = Duration::from_millis(50);
+
+/// In a large world, a node counts as silent once it holds up one in so many of the places.
+const PILE_SHARE: usize = 8;
 
 /// Longer than [`OVERDUE`], so that the queue rides out a stall of the cells that it waits for.
 const JAMMED: Duration = Duration::from_millis(75);
@@ -48,8 +53,15 @@ impl Turnstile {
     pub fn sweep(&mut self, cx: &Context, desk: &Desk) {
         let now = cx.now.time;
         let is_overdue = |job: &Job| job.turn.stage != Stage::Stalled && now - job.turn.since >= OVERDUE;
-        let jobs = desk.waiting.iter().filter(|(_, job)| is_overdue(job));
-        self.overdue = if desk.post.misses_any(now) { jobs.count() } else { 0 };
+        let jobs = || desk.waiting.iter().map(|(_, job)| job).filter(|job| is_overdue(job));
+        let is_outage = if desk.post.peers().len() <= FEW_CELLS {
+            desk.post.peers().any(|cell| desk.post.misses(now, cell))
+        } else {
+            // Among many cells, most are silent just now. Silence tells only where the waiting jobs pile up.
+            let awaited = jobs().filter_map(|job| missed_by(now, desk, job));
+            pile_up(awaited.filter_map(|cell| cx.layout.replicas(cell).first().copied()), self.places)
+        };
+        self.overdue = if is_outage { jobs().count() } else { 0 };
 
         let counts = (cx.counters.get(Event::LoansGranted), cx.counters.get(Event::LoansRecalled));
         let (granted, recalled) = (counts.0 - self.counted.0, counts.1 - self.counted.1);
@@ -101,4 +113,24 @@ impl Turnstile {
     pub fn len(&self) -> usize {
         self.queue.len()
     }
+}
+
+/// A cell that the job is waiting for, and that has not written just now.
+fn missed_by(now: Time, desk: &Desk, job: &Job) -> Option<CellId> {
+    let is_missed = |cell: &CellId| desk.post.misses(now, *cell);
+    let mut lacking = job.needs.iter().filter(|need| desk.holdings.get(&need.key, need.access).is_none());
+    lacking.find_map(|Need { key, .. }| match desk.holdings.tenure(key) {
+        Tenure::Lent { to, .. } => Some(to).filter(is_missed),
+        Tenure::Elsewhere { .. } => {
+            Some(desk.placement.whom_to_ask(now, &desk.holdings, key, true)).filter(is_missed)
+        }
+        _ => desk.holdings.holders(key).iter().map(|holder| holder.cell).find(is_missed),
+    })
+}
+
+/// Whether the jobs, which wait for these nodes, wait for any one in numbers.
+fn pile_up(awaited: impl Iterator<Item = NodeId>, places: usize) -> bool {
+    let mut piles = BTreeMap::<NodeId, usize>::new();
+    awaited.for_each(|node| *piles.entry(node).or_default() += 1);
+    piles.values().any(|pile| pile * PILE_SHARE >= places)
 }

@@ -42,7 +42,7 @@ impl From<reqwest::Error> for Hiccup {
 }
 
 /// etcd's count of changes. A key that does not exist was last changed at revision 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd)]
 pub(crate) struct Revision(i64);
 
 /// Keys that are put under a lease vanish when it is not renewed.
@@ -102,6 +102,25 @@ impl Client {
 
     pub async fn get<T: DeserializeOwned>(&self, key: &str) -> Result<(Option<Entry<T>>, Revision), Hiccup> {
         self.list(key).await.map(|(mut entries, revision)| (entries.pop(), revision))
+    }
+
+    /// The entries that have changed since `seen`, how many there are in all, and the revision now.
+    pub async fn list_since<T: DeserializeOwned>(
+        &self,
+        key: &str,
+        seen: Revision,
+    ) -> Result<(Vec<Entry<T>>, usize, Revision), Hiccup> {
+        let mut request = range(key);
+        request["min_mod_revision"] = json!(seen.0 + 1);
+        let reply = self.call("kv/range", request).await?;
+        listing(&reply).map(|(entries, seen)| (entries, number(&reply["count"]) as usize, seen))
+    }
+
+    /// When a key last changed, and the revision now. It does not fetch the value.
+    pub async fn last_changed(&self, key: &str) -> Result<(Revision, Revision), Hiccup> {
+        let reply = self.call("kv/range", json!({"key": encode(key), "keys_only": true})).await?;
+        let (changed, seen) = (&reply["kvs"][0]["mod_revision"], &reply["header"]["revision"]);
+        Ok((Revision(number(changed)), Revision(number(seen))))
     }
 
     /// False if a guard did not hold.

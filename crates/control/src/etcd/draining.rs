@@ -24,7 +24,7 @@ async fn carry_out(etcd: &Etcd, names: &[String], draining: bool) -> Result<Resu
         let (Some(stored), _) = etcd.client.get::<ClusterMap>(&etcd.map_key).await? else {
             return Err(Hiccup("the map in etcd was removed".into()));
         };
-        let (health, _) = presence::health(etcd, &stored.value).await?;
+        let health = presence::health(etcd, &stored.value).await?;
         let mut map = stored.value.clone();
         let result = map.set_draining(names, draining, &health);
         let unchanged = Guard::LastChanged(&etcd.map_key, stored.changed);

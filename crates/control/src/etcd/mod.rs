@@ -12,6 +12,7 @@
 pub(crate) mod client;
 mod doorstep;
 mod draining;
+mod mirror;
 mod planning;
 pub(crate) mod presence;
 mod registry;

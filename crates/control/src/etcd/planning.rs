@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 use tracing::info;
 use unzoned_cell::{Move, Time};
 
+use super::Etcd;
 use super::client::{Guard, Hiccup, Lease, Revision};
-use super::{Etcd, presence};
+use super::mirror::{Mirror, Sight};
 use crate::{ClusterMap, Planner, Settings};
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -19,11 +20,10 @@ pub(super) async fn run(etcd: &Etcd, settings: &Settings, lease: Lease) -> Resul
     info!("this node is now the planner");
     // A new planner for each lease, so that time without etcd never counts against a node.
     let mut planner = Planner::new(settings.policy.clone());
-    let started = Instant::now();
+    let (started, mut mirror) = (Instant::now(), Mirror::default());
     loop {
         tokio::time::sleep(SHORTEST_PAUSE).await;
-        let (Some(map), map_seen) = etcd.client.get::<ClusterMap>(&etcd.map_key).await? else { continue };
-        let (health, health_seen) = presence::health(etcd, &map.value).await?;
+        let Some(Sight { map, map_seen, health, health_seen }) = mirror.look(etcd).await? else { continue };
         let now = Time::default() + started.elapsed();
         if let Some(next) = planner.plan(now, &map.value, &health) {
             let guards =

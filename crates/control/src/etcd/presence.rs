@@ -1,5 +1,6 @@
 //! A node's key in etcd. It shows that the node is alive, reserves its name, and carries its report.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -83,12 +84,14 @@ impl<'a> Presence<'a> {
     }
 }
 
-/// The reports of the live nodes that are in `map`, and the revision at which they were read.
-pub(super) async fn health(etcd: &Etcd, map: &ClusterMap) -> Result<(Health, Revision), Hiccup> {
-    let (entries, seen) = etcd.client.list::<Record>(&etcd.live_prefix).await?;
-    let health = entries.into_iter().filter_map(|entry| {
-        let member = map.named(entry.key.strip_prefix(&etcd.live_prefix)?)?;
-        Some((member.id, entry.value.report))
-    });
-    Ok((health.collect(), seen))
+/// The reports of the live nodes that are in `map`.
+pub(super) async fn health(etcd: &Etcd, map: &ClusterMap) -> Result<Health, Hiccup> {
+    let (entries, _) = etcd.client.list(&etcd.live_prefix).await?;
+    Ok(health_of(etcd, map, &entries.into_iter().map(|entry| (entry.key, entry.value)).collect()))
+}
+
+/// `records` are by their keys in etcd.
+pub(super) fn health_of(etcd: &Etcd, map: &ClusterMap, records: &BTreeMap<String, Record>) -> Health {
+    let record = |name: &str| records.get(&format!("{}{name}", etcd.live_prefix));
+    map.nodes.iter().filter_map(|it| Some((it.id, record(&it.profile.name)?.report.clone()))).collect()
 }

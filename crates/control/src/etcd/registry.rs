@@ -15,6 +15,15 @@ use crate::control::Link;
 use crate::memory::Memory;
 use crate::{ClusterId, ClusterMap, ControlError, Profile, Settings};
 
+/// Every node reads the whole map, and the map grows with their number. So a node leaves this long between two
+/// reads, times the square of that number, and etcd has as much to send in a second whatever the cluster's size.
+const READ_PAUSE: Duration = Duration::from_micros(5);
+/// With a longer pause than this, a node asks instead of watching. A watch sends all nodes the whole map at once.
+const LONGEST_WATCHED_PAUSE: Duration = Duration::from_millis(500);
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+/// The longest backoff leaves this long for each node to register in.
+const TURN: Duration = Duration::from_millis(25);
+
 pub(super) struct Registry<'a> {
     etcd: &'a Etcd,
     settings: &'a Settings,
@@ -40,7 +49,7 @@ impl<'a> Registry<'a> {
 
     /// Sees to it that etcd has the best map that the node knows of, with the node in it.
     pub async fn register(&mut self) -> Result<NodeId, Setback> {
-        let key = &self.etcd.map_key;
+        let (key, mut backoff) = (&self.etcd.map_key, FIRST_BACKOFF);
         loop {
             let (stored, _) = self.etcd.client.get::<ClusterMap>(key).await?;
             let (stored, changed) = stored.map(|entry| (entry.value, entry.changed)).unzip();
@@ -52,7 +61,8 @@ impl<'a> Registry<'a> {
                 return Ok(id);
             }
             // Others are registering too.
-            tokio::time::sleep(Duration::from_millis(rand::random_range(0..100))).await;
+            tokio::time::sleep(backoff.mul_f32(rand::random())).await;
+            backoff = (2 * backoff).min(TURN * self.crowd(&map)).max(FIRST_BACKOFF);
         }
     }
 
@@ -60,7 +70,7 @@ impl<'a> Registry<'a> {
     pub async fn follow(&mut self, id: NodeId, link: &mut Link) -> Result<Infallible, Setback> {
         let mut credentials = self.settings.credentials.clone();
         loop {
-            let (stored, seen) = self.etcd.client.get::<ClusterMap>(&self.etcd.map_key).await?;
+            let (stored, _) = self.etcd.client.get::<ClusterMap>(&self.etcd.map_key).await?;
             let changed = stored.as_ref().map(|entry| entry.changed).unwrap_or_default();
             stored.iter().try_for_each(|entry| self.check_not_drained(&entry.value))?;
             let Some(map) = stored.map(|entry| entry.value).filter(|map| self.is_sequel(map, id)) else {
@@ -78,13 +88,33 @@ impl<'a> Registry<'a> {
             }
             self.keep_current(id, &map, changed).await?;
             tokio::select! {
-                news = self.etcd.client.watch(&self.etcd.map_key, seen) => news?,
+                news = self.await_change(changed, self.crowd(&map)) => news?,
                 Some(()) = async { credentials.as_mut()?.changed().await.ok() } => {}
             }
         }
     }
 
-    /// Writes what has changed about this node, unless the map has moved on, which its watch will then say.
+    /// How many nodes there are, or are about to be.
+    fn crowd(&self, map: &ClusterMap) -> u32 {
+        let founders = if map.is_founded() { 0 } else { self.settings.policy.nodes };
+        map.nodes.len().max(founders).min(u16::MAX.into()) as u32
+    }
+
+    /// Returns when the map is no longer the one that was written at `known`.
+    async fn await_change(&self, known: Revision, crowd: u32) -> Result<(), Hiccup> {
+        let (key, pause) = (&self.etcd.map_key, READ_PAUSE * crowd * crowd);
+        loop {
+            tokio::time::sleep(pause.mul_f32(rand::random_range(0.5..1.5))).await;
+            let (changed, seen) = self.etcd.client.last_changed(key).await?;
+            if changed != known {
+                return Ok(());
+            } else if pause <= LONGEST_WATCHED_PAUSE {
+                self.etcd.client.watch(key, seen).await?;
+            }
+        }
+    }
+
+    /// Writes what has changed about this node, unless the map has moved on, and is about to be read again.
     async fn keep_current(&self, id: NodeId, map: &ClusterMap, changed: Revision) -> Result<(), Setback> {
         let (mut next, trust) = (map.clone(), doorstep::profile(self.settings)?.trust);
         if let Some(member) = next.nodes.iter_mut().find(|it| it.id == id && it.profile.trust != trust) {

@@ -20,6 +20,11 @@ pub(super) fn move_replicas(survey: &Survey, next: &mut ClusterMap) {
     let is_steady =
         map.cells.values().all(|wish| wish.stage == Stage::Open) && map.cells.len() == map.wanted_cells();
     let mut burdens = Burdens::of(map);
+    // Usually there are none, and the cells need not each look through all the nodes.
+    let short_of_share = |burdens: &Burdens| -> Vec<&Member> {
+        takers.iter().copied().filter(|it| burdens.held(it.id) < it.share() * map.replicas).collect()
+    };
+    let mut short = short_of_share(&burdens);
     for (cell, wish) in &map.cells {
         if wish.stage != Stage::Open || surplus.contains(cell) || !survey.is_whole(*cell) {
             continue;
@@ -34,17 +39,17 @@ pub(super) fn move_replicas(survey: &Survey, next: &mut ClusterMap) {
         let leaving = staying.remove(seat);
         let is_better = |taker: &&Member| {
             leaving.draining
-                || taker.share() > 0
-                    && burdens.fullness(taker, 1) < burdens.fullness(leaving, 0)
-                    && burdens.held(taker.id) < taker.share() * map.replicas
+                || burdens.fullness(taker, 1) < burdens.fullness(leaving, 0)
                     && zone_mates(&staying, taker) <= zone_mates(&staying, leaving)
         };
+        let candidates = if leaving.draining { &takers } else { &short };
         let others: Vec<&Member> =
-            takers.iter().copied().filter(|it| it.id != leaving.id).filter(is_better).collect();
+            candidates.iter().copied().filter(|it| it.id != leaving.id).filter(is_better).collect();
         let Some(newcomer) = burdens.newcomer(&staying, &others) else { continue };
         if taking.insert(newcomer.id) {
             super::reseat(next, survey, *cell, seat, newcomer.id);
             burdens.shift(leaving.id, newcomer.id);
+            short = short_of_share(&burdens);
         }
     }
 }

@@ -39,7 +39,8 @@ pub(super) fn plan(survey: &Survey, next: &mut ClusterMap) {
                 givers.push((false, count(cell) / 2, *cell))
             }
             Stage::Filling | Stage::Open if surplus.contains(cell) => {}
-            Stage::Open if count(cell) > fair + 1 => givers.push((false, count(cell) - fair, *cell)),
+            // In a large world, no cell may have more than one to spare.
+            Stage::Open if count(cell) > fair => givers.push((false, count(cell) - fair, *cell)),
             Stage::Filling | Stage::Open if count(cell) <= fair => takers.push((count(cell), *cell)),
             _ => {}
         }

@@ -53,6 +53,8 @@ struct Running {
 struct Supervisor {
     shared: Arc<Shared>,
     layout: Arc<Layout>,
+    /// The cells that the layout wants here.
+    wished: Vec<CellId>,
     running: BTreeMap<CellId, Running>,
     not_before: BTreeMap<CellId, Time>,
 }
@@ -63,6 +65,7 @@ pub fn supervise(shared: Shared, control: &Control) -> anyhow::Result<()> {
     let mut supervisor = Supervisor {
         shared: Arc::new(shared),
         layout: Arc::new(map.layout()),
+        wished: Vec::new(),
         running: BTreeMap::new(),
         not_before: BTreeMap::new(),
     };
@@ -98,6 +101,7 @@ impl Supervisor {
         self.running.values().for_each(|running| running.inbox.push_certain(Input::Layout(layout.clone())));
         self.shared.router.gateways.iter().for_each(|mailbox| mailbox.push_layout(layout.clone()));
         *self.shared.router.board.layout.lock() = Some(layout.clone());
+        self.wished = layout.cells_on(self.shared.router.id).collect();
         self.layout = layout;
     }
 
@@ -132,10 +136,9 @@ impl Supervisor {
         let now = clock::time();
         self.not_before.retain(|_, time| *time > now);
         let summoned = std::mem::take(&mut *self.shared.router.summoned.lock());
-        let layout = self.layout.clone();
-        for cell in layout.cell_ids() {
-            let wished = layout.replicas(cell).contains(&self.shared.router.id) || summoned.contains(&cell);
-            if wished && !self.running.contains_key(&cell) && !self.not_before.contains_key(&cell) {
+        let summoned = summoned.into_iter().filter(|&cell| self.layout.stage(cell).is_some());
+        for cell in Vec::from_iter(self.wished.iter().copied().chain(summoned)) {
+            if !self.running.contains_key(&cell) && !self.not_before.contains_key(&cell) {
                 self.start(cell)?;
             }
         }

@@ -5,6 +5,7 @@ mod broken_drafts;
 mod collections;
 mod draining;
 mod hooks;
+mod large_worlds;
 mod moves;
 mod observing;
 mod outages;
