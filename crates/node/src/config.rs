@@ -177,7 +177,7 @@ pub struct NodeConfig {
     #[arg(long, env = "UNZONED_GATEWAYS", value_name = "N", help_heading = TUNING)]
     pub gateways: Option<u16>,
     /// How long a busy gateway gathers messages into one batch. Longer saves processor time
-    #[arg(long, env = "UNZONED_GATHER_US", default_value_t = 1000, value_name = "US", help_heading = TUNING)]
+    #[arg(long, env = "UNZONED_GATHER_US", default_value_t = 2500, value_name = "US", help_heading = TUNING)]
     pub gather_us: u64,
     /// The most players' connections that this node holds
     #[arg(long, env = "UNZONED_MAX_CONNECTIONS", default_value_t = 200_000, value_name = "N", help_heading = TUNING)]
