@@ -176,7 +176,7 @@ pub struct NodeConfig {
     /// Threads that serve players [default: one for every 4 of this node's cores]
     #[arg(long, env = "UNZONED_GATEWAYS", value_name = "N", help_heading = TUNING)]
     pub gateways: Option<u16>,
-    /// How long a busy gateway gathers messages into one batch. Longer saves processor time
+    /// The longest that a busy gateway gathers messages into one batch. Longer saves processor time
     #[arg(long, env = "UNZONED_GATHER_US", default_value_t = 2500, value_name = "US", help_heading = TUNING)]
     pub gather_us: u64,
     /// The most players' connections that this node holds
