@@ -102,6 +102,17 @@ async fn up_without_etcd_says_what_to_install() {
 }
 
 #[tokio::test]
+async fn status_finds_the_other_nodes_from_one_address() {
+    let cluster = cluster(&[]).await;
+    let text = cluster.command(&["status", "--cluster", &cluster.node(1).admin]).succeeds().await;
+    assert!(text.contains("3 of 3 nodes are ready") && !text.contains("no word"), "{text}");
+
+    cluster.kill(2).await;
+    let text = cluster.command(&["status", "--cluster", &cluster.node(1).admin]).succeeds().await;
+    assert!(text.contains("no word from n3") && !text.contains("no word from n1"), "{text}");
+}
+
+#[tokio::test]
 async fn status_takes_a_folder_or_addresses_and_copes_with_dead_nodes() {
     let cluster = cluster(&[]).await;
     cluster.kill(2).await;

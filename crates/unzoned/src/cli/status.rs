@@ -16,7 +16,8 @@ use super::output::{self, table};
 
 #[derive(clap::Args)]
 pub(super) struct Status {
-    /// The folder of `cluster up` or `dev`, or the nodes' admin addresses with commas between them
+    /// The folder of `cluster up` or `dev`, or admin addresses with commas between them. One node is enough, if
+    /// the others can be reached at the addresses that they announce
     #[arg(long, value_name = "DIR|ADDRESSES")]
     cluster: String,
     /// Print JSON, with everything that the nodes reported
@@ -74,14 +75,38 @@ impl Status {
             "`status` needs the nodes' admin addresses, like http://host:7002"
         );
         let listed = ClusterFile::load(Path::new(&self.cluster)).ok().flatten().unwrap_or_default().nodes;
-        let answers = Admin::new(&self.access, &cluster)?.statuses(&cluster.admin);
+        let admin = Admin::new(&self.access, &cluster)?;
+        let answers = admin.statuses(&cluster.admin);
         let nodes = cluster.admin.into_iter().zip(answers).map(|(admin, answer)| {
             let listed = listed.iter().find(|node| node.admin == admin).map(|node| &node.name);
             let name = answer.as_ref().ok().map(|status| &status.name).or(listed).cloned();
             Node { admin, name, answer }
         });
-        Ok(nodes.collect())
+        let mut nodes = Vec::from_iter(nodes);
+        if listed.is_empty() {
+            nodes.extend(ask_the_rest(&admin, &nodes));
+        }
+        Ok(nodes)
     }
+}
+
+/// The nodes in the map that are not among those `asked`.
+fn ask_the_rest(admin: &Admin, asked: &[Node]) -> Vec<Node> {
+    let mut joined = asked.iter().filter(|node| node.status().is_some_and(|status| status.format.is_some()));
+    let Some((source, map)) = joined.find_map(|node| Some((&node.admin, admin.map(&node.admin).ok()?)))
+    else {
+        return Vec::new();
+    };
+    let scheme = source.split_once("://").map_or("http", |(scheme, _)| scheme);
+    let announced =
+        map.nodes.into_iter().map(|it| (it.profile.name, format!("{scheme}://{}", it.profile.admin)));
+    let is_new = |(name, address): &(String, String)| {
+        asked.iter().all(|node| node.name.as_ref() != Some(name) && node.admin != *address)
+    };
+    let (names, addresses): (Vec<_>, Vec<_>) = announced.filter(is_new).unzip();
+    let answers = admin.statuses(&addresses);
+    let found = names.into_iter().zip(addresses).zip(answers);
+    found.map(|((name, admin), answer)| Node { admin, name: Some(name), answer }).collect()
 }
 
 impl Node {
