@@ -13,7 +13,6 @@ use rustc_hash::FxBuildHasher;
 use unzoned_api::Key;
 
 use super::cache::Entry;
-use super::draft::Draft;
 use super::heat::{HEAVY, HOT};
 use super::holdings::Holdings;
 use super::load::LoadMeter;
@@ -21,7 +20,7 @@ use super::panel::Panel;
 use super::placement::SETTLING;
 use super::post::Post;
 use crate::books::Tenure;
-use crate::{CellId, NodeId, Stage, Time};
+use crate::{CellId, Layout, NodeId, Stage, Time};
 
 /// A cell with fewer tasks a second than this is no burden to its node.
 const LEAST_LOAD: f32 = 500.0;
@@ -83,16 +82,9 @@ impl Shedding {
             return Vec::new();
         }
         let others = self.panel.poll(now, (&holdings.draft.layout, holdings.draft.here()), post, rng);
-        let Loads { ours, others, mean } = Loads::of(&holdings.draft, others, real);
-        let noise = (mean / 8.0).clamp(NOISE.0, NOISE.1);
-        let idler: Vec<_> = others
-            .into_iter()
-            .filter(|&(_, load)| load < mean + if is_retiring { noise } else { 0.0 })
-            .collect();
-        let least = idler.iter().map(|&(_, load)| load).fold(mean, f32::min);
-        let is_uneven = ours > 1.1 * mean + noise / 2.0 || ours > mean && least < 0.8 * mean - noise;
-        // Each move drags its users after it, so a mild excess waits until the last move has had its effect.
-        let is_due = ours > 1.3 * mean + noise || is_uneven && now - self.shed_at >= SETTLING;
+        let loads = Loads::of(&holdings.draft.layout, (holdings.draft.here(), real), others);
+        let Loads { ours, mean, .. } = loads;
+        let (idler, is_due) = (loads.idler(is_retiring), loads.is_due(now - self.shed_at >= SETTLING));
         let taker = idler.choose_weighted(rng, |(_, load)| (mean - load).powi(2) + 1.0);
         let Some(&(to, theirs)) = taker.ok().filter(|_| is_due || is_retiring) else { return Vec::new() };
         self.shed_at = now;
@@ -153,11 +145,11 @@ struct Loads {
 }
 
 impl Loads {
-    fn of(draft: &Draft, mut loads: Vec<(CellId, f32)>, ours: f32) -> Loads {
-        loads.push((draft.here(), ours));
+    fn of(layout: &Layout, ours: (CellId, f32), mut loads: Vec<(CellId, f32)>) -> Loads {
+        loads.push(ours);
         let mean = loads.iter().map(|(_, load)| load).sum::<f32>() / loads.len() as f32;
 
-        let node = |cell| draft.layout.replicas(cell).first().copied();
+        let node = |cell| layout.replicas(cell).first().copied();
         let mut nodes: BTreeMap<Option<NodeId>, (f32, f32)> = BTreeMap::new();
         for &(cell, load) in &loads {
             let (excess, cells) = nodes.entry(node(cell)).or_default();
@@ -169,5 +161,57 @@ impl Loads {
         }
         let (_, ours) = loads.pop().expect("ours is the last");
         Loads { ours, others: loads, mean }
+    }
+
+    fn noise(&self) -> f32 {
+        (self.mean / 8.0).clamp(NOISE.0, NOISE.1)
+    }
+
+    /// The cells that could take some of ours.
+    fn idler(&self, is_retiring: bool) -> Vec<(CellId, f32)> {
+        let limit = self.mean + if is_retiring { self.noise() } else { 0.0 };
+        self.others.iter().copied().filter(|&(_, load)| load < limit).collect()
+    }
+
+    /// Each move drags its users after it, so a mild excess waits until the last move `has_settled`.
+    fn is_due(&self, has_settled: bool) -> bool {
+        let (ours, mean, noise) = (self.ours, self.mean, self.noise());
+        let least = self.others.iter().map(|&(_, load)| load).fold(mean, f32::min);
+        let is_uneven = ours > 1.1 * mean + noise / 2.0 || ours > mean && least < 0.8 * mean - noise;
+        ours > 1.3 * mean + noise || is_uneven && has_settled
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For each cell, those that it would shed to. Three nodes lead two cells each.
+    fn takers(loads: [u16; 6]) -> [Vec<u32>; 6] {
+        let seats = [1, 1, 2, 2, 3, 3].map(|node| vec![NodeId(node)]);
+        let layout = Layout::founded(Vec::new(), seats.into(), true);
+        std::array::from_fn(|here| {
+            let mut others = Vec::from_iter(layout.cell_ids().zip(loads.map(f32::from)));
+            let loads = Loads::of(&layout, others.remove(here), others);
+            loads.idler(false).iter().filter(|_| loads.is_due(true)).map(|(cell, _)| cell.0).collect()
+        })
+    }
+
+    #[test]
+    fn the_neighbour_of_a_hot_cell_sheds_to_other_nodes_though_it_has_less_than_the_mean() {
+        let [_, neighbour, elsewhere @ ..] = takers([9000, 2000, 2000, 2000, 2000, 2000]);
+        assert_eq!(neighbour, [2, 3, 4, 5]);
+        assert!(elsewhere.iter().all(Vec::is_empty));
+    }
+
+    #[test]
+    fn the_neighbour_of_a_hot_cell_is_not_given_its_load_back_until_that_one_has_cooled() {
+        assert!(takers([9000, 1000, 2250, 2250, 2250, 2250])[2..].iter().all(Vec::is_empty));
+        assert!(takers([2000, 1000, 2250, 2250, 2250, 2250])[2..].iter().all(|takers| takers.contains(&1)));
+    }
+
+    #[test]
+    fn even_loads_stay_where_they_are() {
+        assert!(takers([2100, 2000, 1900, 2000, 2050, 1950]).iter().all(Vec::is_empty));
     }
 }
