@@ -88,7 +88,7 @@ def ask(path):
     return json.load(HTTP.open(f"{PROMETHEUS}/api/v1/{path}"))["data"]
 
 
-def expect_alerts(*names):
+def expect_alerts(*names, **patience):
     """The alerts about room tell of the machine that this runs on, so they may do as they like."""
 
     def firing():
@@ -98,7 +98,7 @@ def expect_alerts(*names):
         return {rule["name"] for rule in rules if rule["state"] == "firing"}
 
     try:
-        until(f"firing: {', '.join(names) or 'nothing'}", lambda: firing() == set(names))
+        until(f"firing: {', '.join(names) or 'nothing'}", lambda: firing() == set(names), **patience)
     except AssertionError:
         sys.exit(f"error: {firing() or 'no alerts'} are firing, and not {names}")
 
@@ -163,7 +163,9 @@ def break_down(_, nodes):
         nodes[1].kill()
     expect_alerts("UnzonedNodeDown")
     nodes[2].kill()
-    expect_alerts("UnzonedNodeDown", "UnzonedCellsWithoutLeader", "UnzonedCellNeedsOperator", "UnzonedNodeCutOff")
+    # The third of these holds off for a minute longer than any other.
+    outage = "UnzonedNodeDown", "UnzonedCellsWithoutLeader", "UnzonedCellNeedsOperator", "UnzonedNodeCutOff"
+    expect_alerts(*outage, patience_s=240)
     start(nodes[1:])
     # This one tells of the last ten minutes.
     expect_alerts("UnzonedNodeCutOff")

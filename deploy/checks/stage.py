@@ -27,7 +27,7 @@ def run(*command):
     return done.stdout
 
 
-def until(what, condition, patience_s=240):
+def until(what, condition, patience_s=180):
     began = time.monotonic()
     while not condition():
         assert time.monotonic() < began + patience_s, f"gave up waiting for {what}"

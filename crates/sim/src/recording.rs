@@ -1,7 +1,7 @@
 //! Every run's traffic is recorded, by the production recorder, and the trace is held against what the players
 //! really sent. It has dice of its own and puts nothing on the agenda, so it does not change the run.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use unzoned_cell::NodeId;
 use unzoned_recording::{Recorder, Sent};
@@ -14,6 +14,8 @@ use crate::env::{MS, Micros, SECOND};
 const INTERVAL: Micros = 100 * MS;
 /// How far off the ends of a reported hole may be. Some machines' clocks run at four times the true pace.
 const SLACK: Micros = 400 * MS;
+/// No task is written sooner than this after its time.
+const HELD_BACK: Micros = SECOND;
 
 pub struct Recording {
     recorder: Recorder,
@@ -66,7 +68,7 @@ impl World {
         let (now, Recording { recorder, trace, .. }) = (self.now(), &mut self.recording);
         trace.extend(std::iter::from_fn(|| recorder.drain()));
         assert!(trace.is_sorted_by_key(|sent| sent.at_us), "the recording is not sorted");
-        let mut recorded = BTreeSet::new();
+        let mut recorded = BTreeMap::new();
         for sent in trace.iter() {
             let (session, seq) = (self.record.names[&sent.session], sent.seq);
             let (account, call) = &self.record.calls[&(session, seq)];
@@ -74,7 +76,7 @@ impl World {
             assert!(is_true && sent.account == account.to_string(), "{sent:?} was recorded, and never sent");
             let is_in_order = recorded.range((session, seq)..(session + 1, 0)).next().is_none();
             assert!(is_in_order, "task {seq} of session {session} was recorded twice, or out of order");
-            recorded.insert((session, seq));
+            recorded.insert((session, seq), sent.at_us);
         }
 
         let losses = recorder.losses(0..now);
@@ -82,7 +84,7 @@ impl World {
         for task in &self.record.history.tasks {
             let (Some(turn), Some(heard)) = (task.turn, task.outcome()) else { continue };
             let place = (turn.session as usize, turn.seq);
-            if recorded.contains(&place) {
+            if recorded.contains_key(&place) {
                 continue;
             }
             let has_hole = |node: NodeId, sent_at: Micros| {
@@ -91,8 +93,9 @@ impl World {
             };
             lost += 1;
             if !has_hole(NodeId(heard.node), task.sent[0]) {
-                // An earlier copy fell in a hole, and the one that was answered came after its successors.
-                let is_overtaken = recorded.range(place..(place.0 + 1, 0)).next().is_some();
+                // An earlier copy fell in a hole, and the one that was answered came after a successor was written.
+                let successor = recorded.range(place..(place.0 + 1, 0)).next();
+                let is_overtaken = successor.is_some_and(|(_, at_us)| at_us + HELD_BACK <= heard.at + SLACK);
                 let lines = (0..self.cluster.lines.count()).rev().map(|line| self.cluster.lines.get(line));
                 let line_at = |at| lines.clone().find(|it| it.session == place.0 && it.dialled_at <= at);
                 let fell = task.sent.iter().any(|&at| line_at(at).is_some_and(|it| has_hole(it.node, at)));
@@ -101,8 +104,11 @@ impl World {
                 assert!(is_reported, "the recording lacks {task}, and admits to {losses:?}");
             }
         }
-        let counts =
-            [("sim_tasks_recorded", recorded.len() as u64), ("sim_tasks_lost_to_the_recording", lost)];
+        let counts = [
+            ("sim_tasks_recorded", recorded.len() as u64),
+            ("sim_tasks_lost_to_the_recording", lost),
+            ("sim_tasks_too_late_for_the_recording", overtaken),
+        ];
         self.cluster.env.coverage.add(counts);
     }
 }

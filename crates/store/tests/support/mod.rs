@@ -103,7 +103,9 @@ impl Replica {
             let after = all.last().map(|(key, _)| key.clone());
             match self.ask(DiskRequest::Scan { ticket: 8, after, max_bytes: 4096 })? {
                 DiskReply::Scanned { ticket: 8, objects } if objects.is_empty() => {
-                    return Ok(BTreeMap::from_iter(all));
+                    let (scanned, objects) = (all.len(), BTreeMap::from_iter(all));
+                    assert_eq!(objects.len(), scanned, "a scan gave an object twice");
+                    return Ok(objects);
                 }
                 DiskReply::Scanned { ticket: 8, objects } => all.extend(objects),
                 other => panic!("a scan was answered by {other:?}"),
