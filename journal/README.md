@@ -56,6 +56,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [77](77-the-recorder-pulls.md) The recorder pulls, and nodes write nothing
 - [78](78-deploying-without-a-cluster.md) Testing deployment files with no Kubernetes at hand
 - [55](55-login.md) Strangers' arithmetic stays off the gateway's thread
+- [79](79-seats-that-move.md) A muster of seats that have moved
 - [72](72-a-backup-is-a-cut.md) A backup is a cut, flattened when it is taken
 - [73](73-going-on-from-survivors.md) Going on from survivors
 - [75](75-a-closed-door.md) A certificate names a cluster, and the map knows who signs

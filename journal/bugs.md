@@ -112,3 +112,9 @@ write the change checks it. These verdicts come from reading the changes to test
 | `cluster drain` could stop a node and delete its folder while it held replicas, if the node that it asked had a map from before that one joined. And `drain` waited for ever if the drain was called off | Reading the changes | Only the list of the departed counts, in `cli/drain.rs` |
 | A world's only open cell could be retired while its successor was still filling, and nobody could log in meanwhile | Reading the changes | The last open cell waits, in `planner/lives.rs` |
 | A busy cell on a network that lost or reordered packets never handed over its lead, so a drain could stall: each gap in a follower's stream began the wait anew | The simulator, seed 3750000090 | A successor stays chosen while it is nearly caught up, in `replication/steward.rs` |
+| Slots might never move from a busy cell: each checkpoint spoiled the listing that was under way, and they came one after another | The simulator, seed 2750001054 | No checkpoint begins while slots are listed, in `leader/mover.rs` |
+| **Acknowledged commits were lost** when a seat had moved while one replica heard nothing, the replica that left had been erased, and the third came back with an old disk. The three old seats founded the cell again | The simulator, about once in thousands of seeds. Then staged as a scenario | A replica is dismissed only when every voter knows of the move, and a muster waits for all that an erased seat's layout names. See [79](79-seats-that-move.md) |
+| **The same loss** when the node that left had been drained and added again, or had lost its disk, and the seat was then wished back | Reading that fix. Then staged as two scenarios | The layout says which membership it was planned from, in `replication/moved.rs` |
+| **The same loss** when the node that left came back with an old disk, so that no seat was blank | Reading that fix. Then seed 9000001039, and six like it | A muster waits for all that its newest layout names, and a node is not ready while it has such a replica, in `node/src/admin.rs` |
+| A replica with an old layout could be erased, and then point a muster at old seats alone. And a seat could be erased between its hello and its report | Reading that fix. Neither was reproduced | Its layout must name only seats, in `replication/mod.rs`, and the reports are checked too, in `replication/muster.rs` |
+| `status` with one address said "no word from" every other node | Using it | It finds them in the map, in `cli/status.rs` |

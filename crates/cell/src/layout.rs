@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
-use crate::{CellId, NodeId, SlotMap};
+use crate::{CellId, NodeId, Position, SlotMap};
 
 /// What the planner wants of each cell. It is a wish and a hint: who really votes in a cell, and which slots it
 /// really holds, is in that cell's log.
@@ -36,6 +36,16 @@ pub struct Wish {
     /// The nodes that should hold its replicas. The first should lead.
     pub seats: Vec<NodeId>,
     pub stage: Stage,
+    /// The cell's membership when a seat was last given to another node. Seats can move away and back,
+    /// so their names alone do not show that a disk is from before.
+    #[serde(default)]
+    pub since: Position,
+}
+
+impl Wish {
+    pub fn new(seats: Vec<NodeId>, stage: Stage) -> Wish {
+        Wish { seats, stage, since: Position::default() }
+    }
 }
 
 /// A cell's life. It goes only forwards, and after the last stage the cell is gone.
@@ -75,7 +85,7 @@ impl Layout {
     /// That of a world that has the cells that it began with, on these seats.
     pub fn founded(nodes: Vec<NodeId>, seats: Vec<Vec<NodeId>>, opened: bool) -> Layout {
         let founders = seats.len() as u32;
-        let wishes = seats.into_iter().map(|seats| Wish { seats, stage: Stage::Open });
+        let wishes = seats.into_iter().map(|seats| Wish::new(seats, Stage::Open));
         let (cells, homes) = ((0..).map(CellId).zip(wishes).collect(), SlotMap::founded(founders));
         Layout { nodes, cells, founders, births: founders, homes, moves: Vec::new(), opened, restored: false }
     }
@@ -102,6 +112,10 @@ impl Layout {
     /// `None` if the cell is gone, or newer than this layout.
     pub fn stage(&self, cell: CellId) -> Option<Stage> {
         self.cells.get(&cell).map(|wish| wish.stage)
+    }
+
+    pub(crate) fn since(&self, cell: CellId) -> Position {
+        self.cells.get(&cell).map(|wish| wish.since).unwrap_or_default()
     }
 
     pub fn is_gone(&self, cell: CellId) -> bool {

@@ -89,7 +89,7 @@ impl CellMessage {
     /// Whether the cell has no leader, and may need to hear from this node. A driver that has no replica of
     /// the cell must then start one, whatever the layout says: the node may have lost its disk but not its seat.
     pub fn summons(&self, node: NodeId) -> bool {
-        matches!(&self.0, Message::Replication(replication::Message::Hello(report)) if report.nodes().any(|named| named == node))
+        matches!(&self.0, Message::Replication(replication::Message::Hello(report)) if report.wished.contains(&node) || report.nodes().any(|named| named == node))
     }
 }
 

@@ -41,6 +41,8 @@ pub enum Bug {
     TrustSurvivors,
     /// Replicas that were given up for lost are heard, and not erased, when they return.
     WelcomeTheLost,
+    /// A replica is erased before all voters know that its seat has moved, and a muster does not ask where to.
+    ForgetMoves,
 }
 
 #[cfg(debug_assertions)]

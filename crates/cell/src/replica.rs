@@ -22,7 +22,7 @@ use crate::packet::{Body, CellMessage, Input, LeaderNews, Message, Packet};
 use crate::page::Page;
 use crate::query::Reply;
 use crate::replay::Replay;
-use crate::replication::{self, Chore, Committed, ReplicaId, Replication, Setting};
+use crate::replication::{self, Chore, Committed, Position, ReplicaId, Replication, Setting};
 use crate::{
     CellId, Census, Config, Counters, Era, Estate, Event, Latencies, Layout, NodeId, Now, Role, Routes,
     Stage, Status, Time,
@@ -47,6 +47,7 @@ pub struct Replica {
     node: NodeId,
     cell: CellId,
     turn: u32,
+    since: Position,
     logic: Arc<dyn Logic>,
     rng: SmallRng,
     replication: Replication,
@@ -75,6 +76,7 @@ macro_rules! setting {
             now: $replica.cx.now.time,
             config: &$replica.cx.config,
             wished: $replica.cx.layout.replicas($replica.cell),
+            since: $replica.since,
             turn: $replica.turn,
             stopping: $replica.stopping,
             world_opened: $replica.cx.layout.opened
@@ -106,6 +108,7 @@ impl Replica {
             node,
             cell,
             turn: layout.turn(cell),
+            since: layout.since(cell),
             logic,
             replication: Replication::new(node, rng.random(), disk)?,
             replay: Replay::default(),
@@ -224,7 +227,7 @@ impl Replica {
 
     pub fn handle_layout(&mut self, layout: Arc<Layout>) {
         self.cx.routes.set_layout(layout.clone());
-        self.turn = layout.turn(self.cell);
+        (self.turn, self.since) = (layout.turn(self.cell), layout.since(self.cell));
         self.cx.layout = layout;
         if let Some(leader) = &mut self.leader {
             leader.handle_layout(&self.cx);
@@ -450,6 +453,7 @@ impl Replica {
             leader: self.replication.leader(),
             term: self.replication.term(),
             voters: self.replication.voters(),
+            membership: self.replication.membership_version(),
             needs: self.replication.roll().unwrap_or_else(|| self.cx.layout.nodes.clone()),
             applied: self.replication.applied().index,
             is_handing_over: self.successor.is_some() || self.replication.is_handing_over(),

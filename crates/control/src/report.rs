@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use unzoned_cell::{CellId, Estate, NodeId, Role, Status};
+use unzoned_cell::{CellId, Estate, NodeId, Position, Role, Status};
 
 /// The latest report of each node that is alive. A node that is missing here is away.
 pub type Health = BTreeMap<NodeId, Report>;
@@ -26,6 +26,9 @@ pub struct LedCell {
     /// When two nodes claim a cell, the higher term is the newer news.
     pub term: u64,
     pub voters: Vec<NodeId>,
+    /// The entry that made them the voters.
+    #[serde(default)]
+    pub membership: Position,
     /// `None` until the leader is at work.
     pub estate: Option<Estate>,
 }
@@ -45,6 +48,7 @@ impl Report {
                 cell: status.cell,
                 term: status.term,
                 voters: status.voters.clone(),
+                membership: status.membership,
                 estate: status.estate.clone(),
             })
             .collect();

@@ -78,6 +78,7 @@ impl World {
                     cell,
                     term: 1,
                     voters: voters.clone(),
+                    membership: Default::default(),
                     estate,
                 });
             }
@@ -333,9 +334,8 @@ fn larger_machines_get_more() {
     let mut world = World::opened("aaaaaa", 3);
     [8, 8, 1].into_iter().for_each(|share| world.join('a', share));
     world.reshape();
-    for (member, (led, held)) in world.map.nodes.iter().zip(world.burdens()) {
-        assert!(led == member.share() && held.abs_diff(3 * led) <= 1, "{member:?} leads {led} of {held}");
-    }
+    // Only a swap could move the last replica: the node that is short of one is in all the smallest's cells.
+    assert_eq!(world.burdens(), [[(4, 12); 6].as_slice(), &[(8, 24), (8, 23), (1, 4)]].concat());
 }
 
 #[test]

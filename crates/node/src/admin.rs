@@ -104,6 +104,10 @@ impl Admin {
                 && status.voters.contains(&id)
                 && status.begun
         };
+        let is_leftover = |it: &&Status| it.is_unconfirmed(id) && !layout.replicas(it.cell).contains(&id);
+        if let Some(Status { cell, .. }) = replicas.values().find(is_leftover) {
+            return Some(format!("cell {cell} to dismiss the replica that it had here"));
+        }
         // A node that has caught up stays ready while it takes on more.
         let first = self.first_cells.get_or_init(|| layout.cells_on(id).collect());
         let is_due = |cell: &CellId| first.contains(cell) && layout.stage(*cell) >= Some(Stage::Open);

@@ -216,7 +216,7 @@ impl Cluster {
         let now = self.env.now;
         match fault {
             Fault::Crash(id) => self.on(id, Vitals::crash),
-            Fault::Start(id) if self.node(id).retired => {}
+            Fault::Start(id) if self.node(id).retired || self.node(id).departed => {}
             Fault::Start(id) => self.on(id, Vitals::start),
             Fault::Stop(id) => self.deliver(id, Input::Stop),
             Fault::Resize(id, share) => self.resize(id, share),

@@ -41,6 +41,8 @@ pub enum Happening {
     Nemesis,
     /// A fault that strikes if it is still fair by then, perhaps for a given time.
     Strike(Menace, NodeId, Option<Micros>),
+    /// The next step of a plot.
+    Plot,
     /// Leases, reports and the planner.
     Control,
     /// An operator starts a backup.

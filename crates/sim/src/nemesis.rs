@@ -16,6 +16,7 @@ use crate::env::{Happening, MS, Micros, SECOND};
 use crate::faults::{Damage, Fault};
 use crate::network::{Cut, CutId, ETCD, Weather};
 use crate::node::USUAL_LAG;
+use crate::reseating::Plot;
 use crate::trap::Trap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumIter, strum::IntoStaticStr)]
@@ -53,6 +54,8 @@ pub enum Menace {
     Reshape,
     /// A node hands over what it can, and is restarted.
     Restart,
+    /// A seat moves behind the back of some replicas, and the others forget it.
+    Reseat,
 }
 
 impl Menace {
@@ -67,6 +70,7 @@ impl Menace {
                 | Menace::Coup
                 | Menace::Reshape
                 | Menace::Restart
+                | Menace::Reseat
         )
     }
 }
@@ -114,6 +118,7 @@ pub struct Nemesis {
     /// When the last fault so far will have been undone.
     pub busy_until: Micros,
     pub splits: Vec<Split>,
+    pub(crate) plot: Option<Plot>,
     cuts: CutId,
 }
 
@@ -204,6 +209,7 @@ impl Nemesis {
                 (Fault::ClockJump(node, by), Fault::ClockJump(node, -by * dice.pick(&[0, 1, 1])))
             }
             Menace::Reshape => return cluster.reshape(&mut dice),
+            Menace::Reseat => return self.hatch_plot(cluster, dice),
             Menace::Restart => {
                 let handing_over = dice.scale(10 * MS..=4 * SECOND);
                 cluster.apply(Fault::Stop(node));
@@ -304,12 +310,12 @@ impl Nemesis {
         self.later(cluster, lasts, undo);
     }
 
-    fn cut(&mut self, cut: Cut) -> (Fault, Fault) {
+    pub(crate) fn cut(&mut self, cut: Cut) -> (Fault, Fault) {
         self.cuts += 1;
         (Fault::Cut(self.cuts, cut), Fault::Heal(self.cuts))
     }
 
-    fn later(&mut self, cluster: &mut Cluster, delay: Micros, fault: Fault) {
+    pub(crate) fn later(&mut self, cluster: &mut Cluster, delay: Micros, fault: Fault) {
         self.busy_until = self.busy_until.max(cluster.env.now + delay);
         cluster.env.after(delay, Happening::Fault(fault));
     }
@@ -323,7 +329,7 @@ fn is_fair(cluster: &Cluster, menace: Menace, node: NodeId) -> bool {
     match menace {
         Menace::Crash | Menace::ZoneLoss | Menace::PowerLoss => !awaits_rebuild,
         Menace::EmptyDisk | Menace::OldDisk | Menace::ShortLog => may_forget && !awaits_rebuild,
-        Menace::Reshape | Menace::Restart => !cluster.nodes.iter().any(|node| node.retired),
+        Menace::Reshape | Menace::Restart | Menace::Reseat => !cluster.nodes.iter().any(|node| node.retired),
         Menace::Retirement => {
             let is_whole = cluster
                 .nodes

@@ -25,6 +25,8 @@ pub struct Node {
     pub forgetful: bool,
     /// It will never start again.
     pub retired: bool,
+    /// It has been drained, and starts only if it is added again.
+    pub departed: bool,
 }
 
 #[derive(Default)]
@@ -48,7 +50,14 @@ impl Node {
             congested: false,
             corrupted: false,
         };
-        Node { machine, vitals: Vitals::default(), backups: Vec::new(), forgetful: false, retired: false }
+        Node {
+            machine,
+            vitals: Vitals::default(),
+            backups: Vec::new(),
+            forgetful: false,
+            retired: false,
+            departed: false,
+        }
     }
 
     pub fn statuses(&self) -> impl Iterator<Item = Status> {

@@ -13,12 +13,22 @@ use crate::env::{MS, SECOND};
 use crate::faults::Fault;
 use crate::nemesis::Menace;
 use crate::node::Node;
+use crate::reseating::FIRST_SEED_WITH_PLOTS;
 
 pub const FIRST_SEED_WITH_RESHAPING: u64 = 2_000_000_000;
 
-/// The later of the two stretches has backups too.
+/// What becomes of a node that has been drained. Its disk is thrown away in any case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Departure {
+    /// An empty spare takes its name at once, and so answers a muster that asks for it.
+    Spare,
+    UntilAdded,
+    ForGood,
+}
+
+/// The second stretch has backups too, and the third has plots.
 pub(crate) fn is_drawn(seed: u64) -> bool {
-    matches!(seed, FIRST_SEED_WITH_RESHAPING..4_000_000_000 | 6_000_000_000..7_000_000_000)
+    matches!(seed, FIRST_SEED_WITH_RESHAPING..4_000_000_000 | 6_000_000_000..7_000_000_000 | FIRST_SEED_WITH_PLOTS..)
 }
 
 pub(crate) fn add_to(setup: &mut Setup, dice: &mut Dice) {
@@ -48,9 +58,13 @@ impl Cluster {
     }
 
     pub(crate) fn resize(&mut self, id: NodeId, share: u16) {
-        if !self.etcd.down && self.etcd.map.opened {
+        let stays_away = self.node(id).departed && self.setup.departure == Departure::ForGood;
+        if !self.etcd.down && self.etcd.map.opened && !stays_away {
             let zone = (usize::from(id.0) - 1) % self.setup.zones;
             assert_eq!(self.etcd.register(format!("n{id}"), format!("zone{zone}"), share), id);
+            if std::mem::take(&mut self.node_mut(id).departed) {
+                self.apply(Fault::Start(id));
+            }
         }
     }
 
@@ -63,16 +77,17 @@ impl Cluster {
         }
     }
 
-    /// A node that has left the map is thrown away, disk and all, and an empty spare takes its name.
+    /// A node that has left the map is thrown away, disk and all.
     pub(crate) fn release_drained(&mut self) {
         for id in self.node_ids() {
-            if self.etcd.map.member(id).is_none() && !self.etcd.down {
+            if self.etcd.map.member(id).is_none() && !self.etcd.down && !self.node(id).departed {
                 self.env.coverage.count("sim_nodes_drained");
                 self.apply(Fault::Crash(id));
                 let node = self.node_mut(id);
-                (node.machine.disk, node.backups) = (Disk::default(), Vec::new());
-                self.resize(id, 0);
-                self.apply(Fault::Start(id));
+                (node.machine.disk, node.backups, node.departed) = (Disk::default(), Vec::new(), true);
+                if self.setup.departure == Departure::Spare {
+                    self.resize(id, 0);
+                }
             }
         }
     }

@@ -17,7 +17,8 @@ use crate::hooks::{self, FIRST_SEED_WITH_HOOKS};
 use crate::nemesis::{Menace, Temper};
 use crate::network::Weather;
 use crate::player::Habits;
-use crate::reshaping;
+use crate::reseating::{self, FIRST_SEED_WITH_PLOTS};
+use crate::reshaping::{self, Departure};
 use crate::society::Society;
 use crate::talk::{Chatter, FIRST_SEED_WITH_TALK};
 use crate::watching::FIRST_SEED_WITH_WATCHERS;
@@ -57,6 +58,9 @@ pub struct Setup {
     pub chores: Option<Chores>,
     /// Takes the place of the workload, in a cluster of any size.
     pub society: Option<Society>,
+    pub departure: Departure,
+    /// Whether the players play on after the faults, until the planner has finished.
+    pub reshapes_under_load: bool,
 }
 
 impl Setup {
@@ -83,6 +87,8 @@ impl Setup {
             chatter: None,
             chores: None,
             society: None,
+            departure: Departure::Spare,
+            reshapes_under_load: false,
         }
     }
 
@@ -139,7 +145,9 @@ impl Setup {
             setup.gateway.watch_recheck = millis(dice, 50, 1000, setup.gateway.watch_recheck);
             setup.gateway.connection_watches = shrunk(dice, 4, 64, setup.gateway.connection_watches);
         }
-        if seed >= FIRST_SEED_WITH_BACKUPS {
+        if seed >= FIRST_SEED_WITH_PLOTS {
+            reseating::add_to(&mut setup, &mut Dice::new(seed.rotate_left(48)));
+        } else if seed >= FIRST_SEED_WITH_BACKUPS {
             setup.chores = Some(Chores::draw(&mut Dice::new(seed.rotate_left(40)), &mut setup));
         }
         setup
@@ -214,6 +222,8 @@ impl Setup {
             chatter: None,
             chores: None,
             society: None,
+            departure: Departure::Spare,
+            reshapes_under_load: false,
         }
     }
 

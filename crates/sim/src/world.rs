@@ -179,6 +179,7 @@ impl World {
             Happening::Fault(fault) => cluster.apply(fault),
             Happening::Nemesis => self.nemesis.act(cluster),
             Happening::Strike(menace, node, lasts) => self.nemesis.strike(cluster, menace, node, lasts),
+            Happening::Plot => self.nemesis.advance_plot(cluster),
             Happening::Control => cluster.control(),
             Happening::BackUp => self.start_backup(),
             Happening::Tool(ticket, reply) => self.tools.wake(cluster, ticket, reply),

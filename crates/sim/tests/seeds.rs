@@ -54,6 +54,11 @@ fn the_first_seeds_with_backups_pass() {
 }
 
 #[test]
+fn the_first_seeds_with_plots_against_the_muster_pass() {
+    all_pass((unzoned_sim::FIRST_SEED_WITH_PLOTS..).take(40));
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number"));
@@ -90,6 +95,7 @@ fn every_planted_bug_is_caught() {
             Bug::KeepCutToItself | Bug::ForgetLoans | Bug::TrustSurvivors | Bug::WelcomeTheLost => {
                 unzoned_sim::FIRST_SEED_WITH_BACKUPS
             }
+            Bug::ForgetMoves => unzoned_sim::FIRST_SEED_WITH_PLOTS,
             _ => 0,
         };
         let mut caught = None;

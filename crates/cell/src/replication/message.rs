@@ -15,7 +15,7 @@ use crate::disk::Stored;
 pub(crate) enum Message {
     Raft(#[serde(with = "as_protobuf")] Box<eraftpb::Message>),
     /// The sender has no leader. One that hears this takes it in; the others may hold a muster.
-    Hello(Report),
+    Hello(Box<Report>),
     /// The cell has no more use for this replica.
     Dismissed {
         id: ReplicaId,
@@ -27,7 +27,7 @@ pub(crate) enum Message {
     },
     Report {
         nonce: u64,
-        report: Report,
+        report: Box<Report>,
     },
     Roster {
         nonce: u64,

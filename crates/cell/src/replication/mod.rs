@@ -7,6 +7,7 @@ mod group;
 mod log;
 mod membership;
 mod message;
+mod moved;
 mod muster;
 mod reading;
 mod recovery;
@@ -35,6 +36,7 @@ use self::retention::Retention;
 use self::snapshot::{Download, Uploads};
 use self::steward::{GONE_AFTER, Steward, Survey};
 use crate::disk::{Checkpoint, Damaged, DiskRequest, Garbage, Recovered, Stored};
+use crate::planted::{self, Bug};
 use crate::{Config, Counters, Era, Event, NodeId, Role, Time};
 
 /// The circumstances of one call.
@@ -44,6 +46,8 @@ pub(crate) struct Setting<'a> {
     pub config: &'a Config,
     /// Where the layout wants this cell's replicas.
     pub wished: &'a [NodeId],
+    /// See [`Wish::since`](crate::Wish::since).
+    pub since: Position,
     /// This cell's place among those that the layout wants led by the same node.
     pub turn: u32,
     pub world_opened: bool,
@@ -119,7 +123,7 @@ impl Replication {
         let Replication { group, recovery, .. } = self;
         match message {
             Message::Raft(message) => self.handle_raft(setting, *message, counters),
-            Message::Hello(report) => self.handle_hello(setting, report),
+            Message::Hello(report) => self.handle_hello(setting, *report),
             Message::Dismissed { id, as_of } => {
                 self.dismissed |= id == group.id
                     && as_of >= group.membership().version
@@ -130,7 +134,7 @@ impl Replication {
                 recovery.handle_muster(setting, group, (from, nonce), of, counters)
             }
             Message::Report { nonce, report } => {
-                group.outbox.extend(recovery.caller.handle_report(nonce, report, setting.wished));
+                group.outbox.extend(recovery.caller.handle_report(nonce, *report, setting.wished));
             }
             Message::Roster { nonce, founding } => recovery.handle_roster(group, (from, nonce), founding),
             Message::Confirmed { nonce } => {
@@ -192,7 +196,11 @@ impl Replication {
         let knows = |&id: &ReplicaId| {
             self.group.progress(id).is_some_and(|it| it.matched >= membership.version.index)
         };
-        if self.group.is_in_office() && !has_a_place && membership.voters.iter().all(knows) {
+        // Once it is erased, only its layout says where the cell has gone.
+        let shows_the_way = report.wished.iter().all(|&node| membership.names(node));
+        let may_forget =
+            shows_the_way && membership.voters.iter().all(knows) || planted::is(Bug::ForgetMoves);
+        if self.group.is_in_office() && !has_a_place && may_forget {
             self.group.outbox.push((id.node(), Message::Dismissed { id, as_of: membership.version }));
         }
         self.recovery.caller.handle_hello(setting.now, report);
@@ -398,6 +406,10 @@ impl Replication {
 
     pub fn voters(&self) -> Vec<NodeId> {
         self.group.membership().voters.iter().map(|id| id.node()).collect()
+    }
+
+    pub fn membership_version(&self) -> Position {
+        self.group.membership().version
     }
 
     /// The nodes that the membership on disk names. `None` while another is on its way there.

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log::{Log, Position};
 use super::membership::{Membership, ReplicaId};
+use super::moved::check_not_moved;
 use super::{Message, Setting};
 use crate::planted::{self, Bug};
 use crate::query::Decree;
@@ -29,14 +30,16 @@ use crate::{Era, NodeId, Time};
 pub(crate) struct Report {
     pub id: ReplicaId,
     pub term: u64,
-    last: Position,
+    pub last: Position,
     membership: Membership,
     /// The memberships in its log that have not taken effect.
     pending: Vec<Membership>,
     /// Whether it knows that the world has been open, so that an empty cell would be a loss.
     world_opened: bool,
     /// Where its layout wants the cell.
-    wished: Vec<NodeId>,
+    pub wished: Vec<NodeId>,
+    /// The newest membership that its layout knows of.
+    pub since: Position,
 }
 
 impl Report {
@@ -50,6 +53,7 @@ impl Report {
             pending: log.pending_memberships().collect(),
             world_opened: setting.world_opened,
             wished: setting.wished.to_vec(),
+            since: setting.since,
         }
     }
 
@@ -60,7 +64,11 @@ impl Report {
 
     /// Every node that it has reason to think is part of the cell.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.pending.iter().chain([&self.membership]).flat_map(nodes_of)
+        self.memberships().flat_map(nodes_of)
+    }
+
+    pub fn memberships(&self) -> impl Iterator<Item = &Membership> {
+        self.pending.iter().chain([&self.membership])
     }
 }
 
@@ -76,7 +84,7 @@ pub(crate) struct Founding {
     pub floor: Position,
 }
 
-type Reports = BTreeMap<NodeId, Report>;
+pub(super) type Reports = BTreeMap<NodeId, Report>;
 
 fn newest_era(reports: &Reports) -> Era {
     Era::of(reports.values().map(|report| report.term).max().unwrap_or(0))
@@ -160,23 +168,6 @@ fn found_by_decree(reports: &Reports, Decree { survivors, era }: &Decree) -> Res
     Ok(Founding { floor, membership })
 }
 
-/// A seat may be blank because the cell dismissed it. The others may then be leftovers, or have forgotten the
-/// move, and would found a second cell. If so, its layout is newer than their logs, and names a node that knows.
-fn check_not_moved(hellos: &Reports, founding: &Founding) -> Result<(), String> {
-    let blank = || hellos.values().filter(|report| report.last.index == 0);
-    if blank().all(|report| !founding.membership.seats.contains(&report.id.node())) {
-        return Ok(());
-    }
-    let named = blank().flat_map(|report| &report.wished);
-    let unheard: BTreeSet<_> = named.filter(|node| !hellos.contains_key(node)).map(|node| node.0).collect();
-    match Vec::from_iter(unheard) {
-        unheard if unheard.is_empty() => Ok(()),
-        unheard => {
-            Err(format!("it may have moved to the nodes with ids {unheard:?}, and waits to hear from them"))
-        }
-    }
-}
-
 /// The caller's side of a muster. Every replica has one, and listens, in case it is the lowest seat.
 #[derive(Debug, Default)]
 pub(crate) struct Caller {
@@ -195,6 +186,8 @@ struct Round {
     deadline: Time,
     /// What each node has yet to answer.
     unanswered: BTreeMap<NodeId, Message>,
+    /// Also of the nodes that were heard, and need not take part.
+    hellos: Reports,
     reports: Reports,
     decree: Option<Decree>,
 }
@@ -281,6 +274,7 @@ impl Caller {
             nonce,
             deadline: now + timeouts.round,
             unanswered: unanswered.collect(),
+            hellos,
             reports: Reports::new(),
             decree,
         })
@@ -300,7 +294,11 @@ impl Caller {
             None if round.reports.values().any(|it| it.is_before(newest_era(&round.reports))) => {
                 return Vec::new();
             }
-            None => found(&round.reports, wished),
+            None => {
+                // A seat may have been erased since it said hello.
+                round.hellos.extend(round.reports.clone());
+                found(&round.reports, wished).and_then(|it| check_not_moved(&round.hellos, &it).map(|()| it))
+            }
         };
         let Ok(founding) = founding else { return Vec::new() };
         let roster = Message::Roster { nonce, founding };
@@ -373,6 +371,7 @@ mod tests {
                 pending: if knows { Vec::new() } else { vec![new.clone()] },
                 world_opened: true,
                 wished: new.seats.clone(),
+                since: old.version,
             }
         };
         new.seats.iter().map(|&node| (node, report(node))).collect()

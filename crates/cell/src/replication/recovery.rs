@@ -68,7 +68,7 @@ impl Recovery {
             let mut audience: BTreeSet<NodeId> =
                 own.nodes().chain(theirs).chain(wished.iter().copied()).chain(self.invited_by).collect();
             audience.remove(&group.id.node());
-            group.outbox.extend(audience.into_iter().map(|node| (node, Message::Hello(own.clone()))));
+            group.outbox.extend(audience.into_iter().map(|node| (node, Message::Hello(own.clone().into()))));
         }
         let nonce = group.rng.random();
         group.outbox.extend(self.caller.poll(now, own, wished, timeouts, nonce));
@@ -90,7 +90,7 @@ impl Recovery {
             self.pledge = Some(Pledge { nonce, expires, report, floor: None });
         }
         if let Some(pledge) = self.pledge.as_ref().filter(|pledge| pledge.nonce == nonce) {
-            let report = Message::Report { nonce, report: pledge.report.clone() };
+            let report = Message::Report { nonce, report: pledge.report.clone().into() };
             group.writer.after_sync().messages.push((caller, report));
         }
     }

@@ -74,7 +74,7 @@ pub(super) fn bear(survey: &Survey, next: &mut ClusterMap) {
         }
         let seats: Vec<NodeId> = seated.iter().map(|member| member.id).collect();
         burdens.add(&seats);
-        next.cells.insert(CellId(next.births), Wish { seats, stage: Stage::Founding });
+        next.cells.insert(CellId(next.births), Wish::new(seats, Stage::Founding));
         next.births = next.births.saturating_add(1);
     }
 }

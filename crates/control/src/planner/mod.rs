@@ -18,7 +18,7 @@ mod survey;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use unzoned_cell::{CellId, Layout, NodeId, Stage, Time};
+use unzoned_cell::{CellId, Layout, NodeId, Stage, Time, Wish};
 
 use self::survey::Survey;
 use crate::map::MAX_CELLS;
@@ -185,7 +185,8 @@ impl Planner {
 /// Puts `newcomer` in a seat. If that was the leader's, the live replica that leads least is to lead.
 fn reseat(next: &mut ClusterMap, survey: &Survey, cell: CellId, seat: usize, newcomer: NodeId) {
     let burdens = Burdens::of(next);
-    let Some(seats) = next.cells.get_mut(&cell).map(|wish| &mut wish.seats) else { return };
+    let Some(Wish { seats, since, .. }) = next.cells.get_mut(&cell) else { return };
+    *since = survey.led.get(&cell).map_or(*since, |led| led.membership.max(*since));
     seats[seat] = newcomer;
     if seat == 0 {
         let takers = survey.takers();

@@ -99,7 +99,7 @@ fn whatever_the_planner_has_begun_is_a_migration() {
     let Cluster { map, .. } = &mut cluster;
     map.nodes[3].draining = true;
     map.moves.push(Move { slots: 0..64, from: CellId(0), to: CellId(1) });
-    map.cells.insert(CellId(99), Wish { seats: vec![NodeId(1)], stage: Stage::Founding });
+    map.cells.insert(CellId(99), Wish::new(vec![NodeId(1)], Stage::Founding));
     map.cells.get_mut(&CellId(0)).unwrap().stage = Stage::Retiring;
     map.cells.get_mut(&CellId(1)).unwrap().seats.swap(0, 1);
     let seats = &mut map.cells.get_mut(&CellId(2)).unwrap().seats;

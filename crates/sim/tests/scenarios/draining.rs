@@ -1,9 +1,12 @@
 //! What could keep a drain from ending, or end it too soon.
 
-use unzoned_cell::CellId;
-use unzoned_sim::{Fault, Latency, MS, SECOND, World};
+use std::time::Duration;
 
-use crate::stage::{A, B, C, D, play};
+use unzoned_cell::{CellId, NodeId};
+use unzoned_check::Answer;
+use unzoned_sim::{Cut, ETCD, Fault, Latency, MS, SECOND, Setup, World};
+
+use crate::stage::{A, B, C, D, play, play_on};
 
 #[test]
 fn a_cell_retires_though_the_others_never_stop_reading_one_of_its_objects() {
@@ -52,5 +55,52 @@ fn a_power_cut_just_after_a_drain_does_not_make_a_muster_wait_for_the_node_that_
         }
         let is_led = |world: &World, cell: CellId| world.cluster.leader(cell).is_some();
         stage.until("every cell to have a leader", |world| [A, B, C].iter().all(|&cell| is_led(world, cell)));
+    });
+}
+
+#[test]
+fn the_players_of_a_node_that_never_heard_that_a_cell_has_gone_are_served_elsewhere() {
+    let setup = |seed| {
+        let mut setup = Setup { nodes: 5, ..Setup::quiet(seed, 4, 3) };
+        setup.policy.reshape_after = Duration::from_millis(100);
+        setup
+    };
+    play_on(setup, |stage| {
+        let (stale, list) = (NodeId(5), stage.list_in(D, "x"));
+        stage.apply(Fault::Start(stale));
+        stage.run_for(SECOND);
+        stage.cut(Cut::between(&[stale], &[ETCD]));
+        let mut players = Vec::from_iter((0..30).map(|_| stage.add_player(None)));
+        players.iter().for_each(|&player| stage.commit(player, &[], &[&list]));
+        stage.apply(Fault::Resize(stage.leader(D), 0));
+        stage.until("the cell to go", |world| world.cluster.layout().is_gone(D));
+        stage.run_for(SECOND);
+
+        players.extend((0..30).map(|_| stage.add_player(None)));
+        let marks = Vec::from_iter(players.iter().map(|&player| stage.send(player, &[], &[&list], None)));
+        let sent_at = stage.now();
+        for mark in marks {
+            let answer = stage.await_answer(mark);
+            assert!(matches!(answer, Answer::Committed(_)), "{answer:?}");
+        }
+        // They are sent away when the gateway gives up on an answer, and may try the same node again.
+        let patience = stage.cluster.setup.gateway.answer_deadline.as_micros() as u64;
+        assert!(stage.now() - sent_at < 2 * patience, "it took {} µs", stage.now() - sent_at);
+    });
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_etcd_serves_on_while_a_cell_retires() {
+    play(4, 3, |stage| {
+        let (player, stale) = (stage.player_in(A), stage.leader(A));
+        let lists = Vec::from_iter((0..160).map(|n| stage.list_in(D, &format!("x{n}"))));
+        stage.apply(Fault::Resize(stage.leader(D), 0));
+        stage.until("slots to move", |world| !world.cluster.layout().moves.is_empty());
+        stage.cut(Cut::between(&[stale], &[ETCD]));
+        for list in &lists {
+            stage.commit(player, &[], &[list]);
+            stage.run_for(250 * MS);
+        }
+        assert!(!stage.cluster.layout().is_gone(D), "it has gone without that leader's farewell");
     });
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use unzoned_cell::NodeId;
-use unzoned_sim::{Damage, Fault, SECOND, Setup};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup};
 
 use crate::stage::{A, Stage, play_on};
 
@@ -23,7 +23,7 @@ fn forget_a_move(meanwhile: impl Fn(&mut Stage)) {
         let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
         stage.commit(player, &[], &[x]);
         stage.run_for(SECOND);
-        stage.apply(Fault::BackUp(LEADER));
+        [LEADER, OLD].into_iter().for_each(|node| stage.apply(Fault::BackUp(node)));
         let cut = stage.isolate(IGNORANT);
         stage.apply(Fault::Start(NEW));
         stage.run_for(SECOND);
@@ -52,10 +52,43 @@ fn the_old_seats_do_not_found_a_cell_again_without_the_node_that_has_replaced_on
 
 #[test]
 fn a_seat_is_not_moved_back_while_a_replica_does_not_know_that_it_moved() {
+    forget_a_move(wish_the_seat_back);
+}
+
+#[test]
+fn a_node_that_was_drained_and_added_again_does_not_help_the_old_seats_to_found_a_cell() {
     forget_a_move(|stage| {
-        let cut = stage.isolate(OLD);
-        [Fault::Drain(OLD, false), Fault::Drain(NEW, true)].into_iter().for_each(|fault| stage.apply(fault));
-        stage.run_for(3 * SECOND);
+        // Nobody tells the planner that the old node is still needed, so it is let go, disk and all.
+        let cut = stage.cut(Cut::between(&[IGNORANT], &[ETCD]));
+        stage.until("the drain", |world| world.cluster.map().member(OLD).is_some_and(|it| !it.draining));
         stage.apply(Fault::Heal(cut));
+        stage.apply(Fault::Resize(OLD, 1));
+        stage.run_for(150 * MS);
+        wish_the_seat_back(stage);
     });
+}
+
+#[test]
+fn a_node_that_lost_its_disk_when_it_had_no_seat_does_not_help_the_old_seats_to_found_a_cell() {
+    forget_a_move(|stage| {
+        [Fault::Damage(OLD, Damage::Empty), Fault::Start(OLD)].into_iter().for_each(|it| stage.apply(it));
+        stage.run_for(SECOND);
+        wish_the_seat_back(stage);
+    });
+}
+
+#[test]
+fn a_node_that_got_an_old_disk_when_it_had_no_seat_does_not_help_the_old_seats_to_found_a_cell() {
+    forget_a_move(|stage| {
+        [Fault::Damage(OLD, Damage::OldCopy), Fault::Start(OLD)].into_iter().for_each(|it| stage.apply(it));
+        stage.run_for(SECOND);
+    });
+}
+
+/// The old node hears of it, but cannot catch up.
+fn wish_the_seat_back(stage: &mut Stage) {
+    let cut = stage.isolate(OLD);
+    [Fault::Drain(OLD, false), Fault::Drain(NEW, true)].into_iter().for_each(|fault| stage.apply(fault));
+    stage.run_for(3 * SECOND);
+    stage.apply(Fault::Heal(cut));
 }
