@@ -118,3 +118,4 @@ write the change checks it. These verdicts come from reading the changes to test
 | **The same loss** when the node that left came back with an old disk, so that no seat was blank | Reading that fix. Then seed 9000001039, and six like it | A muster waits for all that its newest layout names, and a node is not ready while it has such a replica, in `node/src/admin.rs` |
 | A replica with an old layout could be erased, and then point a muster at old seats alone. And a seat could be erased between its hello and its report | Reading that fix. Neither was reproduced | Its layout must name only seats, in `replication/mod.rs`, and the reports are checked too, in `replication/muster.rs` |
 | `status` with one address said "no word from" every other node | Using it | It finds them in the map, in `cli/status.rs` |
+| A node took its sound store for damaged, and set its data aside, at the second start after a full disk or a crash had left a log file without a header. The engine gives such a file a shorter header, and our check read the first entry as part of it | `a_full_disk_stops_the_store_and_loses_nothing`, in 2 of 24 runs on a busy machine. Now staged in a test of its own | The check goes by the header's version, in `store/src/log/mod.rs` |

@@ -142,6 +142,24 @@ fn child_fills_a_small_disk() {
     }
 }
 
+/// A crash or a full disk can come between the making of a file and the writing of its header.
+#[test]
+fn a_log_file_that_never_got_its_header_is_not_taken_for_damage() {
+    let _turn = TURN.lock();
+    let dir = tempdir().unwrap();
+    let mut workload = Workload::new(1);
+    let node = Node::open(dir.path());
+    (0..20).for_each(|_| workload.next_step().run(&node).unwrap());
+    drop(node);
+    let log = dir.path().join("data/log");
+    let names = fs::read_dir(&log).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap());
+    let last: u64 = names.filter_map(|name| name.strip_suffix(".raftlog")?.parse().ok()).max().unwrap();
+    fs::File::create(log.join(format!("{:016}.raftlog", last + 1))).unwrap();
+    // The first start mends the file, and the second reads what that wrote.
+    drop(Node::open(dir.path()));
+    assert_kept(dir.path(), 1, 20);
+}
+
 #[test]
 fn running_out_of_file_descriptors_is_not_taken_for_damage() {
     let _turn = TURN.lock();

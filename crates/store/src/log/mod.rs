@@ -32,8 +32,9 @@ type Engine = raft_engine::Engine<Files>;
 const FILES: u64 = 32;
 /// Writes smaller than this are not compressed.
 const COMPRESS_FROM_BYTES: u64 = 8 << 10;
-/// How the engine's files begin, and where their alignment is.
+/// How the engine's files begin, and where their version and alignment are.
 const MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-";
+const VERSION: Range<usize> = 53..61;
 const ALIGNMENT: Range<usize> = 61..69;
 
 pub(crate) enum Change {
@@ -173,7 +174,9 @@ fn check_headers(dir: &Path) -> Result<()> {
     for file in if_present(fs::read_dir(dir))?.into_iter().flatten() {
         let mut header = Vec::new();
         fs::File::open(file?.path())?.take(ALIGNMENT.end as u64).read_to_end(&mut header)?;
-        if header.starts_with(MAGIC) && header.get(ALIGNMENT).is_some_and(|alignment| alignment != [0; 8]) {
+        // The engine gives a file that never got its header one of version 1, which ends before the alignment.
+        let has_alignment = header.starts_with(MAGIC) && header.get(VERSION) != Some(&1u64.to_be_bytes());
+        if has_alignment && header.get(ALIGNMENT).is_some_and(|alignment| alignment != [0; 8]) {
             return Err(Trouble::damaged("the header of a log file has changed"));
         }
     }
