@@ -35,3 +35,4 @@ The `restart` model has three fixed seats, so it could show none of this. Seeds 
 Two of those 4,000, seeds 9000002973 and 9000003554, failed a new check: that a drain ends within 100 seconds while the players play on. Neither
 had stalled. A cell hands over about ten batches a second, these seeds allow 8 and 2 keys in a batch, and their crowds make new keys all the
 time. The check was wrong to ignore the size of the data. It now demands that the drain ends, and never goes for 100 seconds without moving a slot.
+Seed 9000003554 then passes, after 164 simulated seconds. We stopped 9000002973 after eleven minutes of real time, without a verdict.
