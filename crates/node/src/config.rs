@@ -176,8 +176,8 @@ pub struct NodeConfig {
     /// Threads that serve players [default: one for every 4 of this node's cores]
     #[arg(long, env = "UNZONED_GATEWAYS", value_name = "N", help_heading = TUNING)]
     pub gateways: Option<u16>,
-    /// The longest that a busy gateway gathers messages into one batch. Longer saves processor time
-    #[arg(long, env = "UNZONED_GATHER_US", default_value_t = 2500, value_name = "US", help_heading = TUNING)]
+    /// How long a busy gateway gathers messages into one batch. Longer saves processor time
+    #[arg(long, env = "UNZONED_GATHER_US", default_value_t = 1000, value_name = "US", help_heading = TUNING)]
     pub gather_us: u64,
     /// The most players' connections that this node holds
     #[arg(long, env = "UNZONED_MAX_CONNECTIONS", default_value_t = 200_000, value_name = "N", help_heading = TUNING)]

@@ -27,9 +27,6 @@ use crate::router::Router;
 const MAX_BACKLOG_BYTES: u64 = 256 << 20;
 /// With fewer connections than this there is little to gather, so a round is not drawn out.
 const CROWD: usize = 32;
-/// A round grows with the crowd, since a few hundred players gain too little from a long one to be worth their wait.
-const ROUND_PER_CONNECTION: Duration = Duration::from_nanos(1500);
-const LEAST_ROUND: Duration = Duration::from_millis(1);
 /// The most that is read from one connection before the others have their turn.
 const TURN_BYTES: usize = 4 << 10;
 /// The same, when most of it is likely to be refused.
@@ -135,9 +132,7 @@ impl Shard {
             }
             wake_at = [poll_at, self.rested_at()].into_iter().flatten().fold(post_at, Time::min);
             if self.connections.len() >= CROWD && !self.has_input(now.time) {
-                let round =
-                    (ROUND_PER_CONNECTION * self.connections.len() as u32).max(LEAST_ROUND).min(self.round);
-                std::thread::sleep(now.time + round - clock::time());
+                std::thread::sleep(now.time + self.round - clock::time());
             }
         }
     }
