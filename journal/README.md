@@ -89,4 +89,5 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [30](30-fair-peers.md) Giving other systems their best chance
 - [31](31-untidy-traffic-and-the-generators-cost.md) Untidy traffic, and what the generator costs
 - [74](74-seeing-inside.md) Seeing inside, without paying for it
+- [80](80-what-grows.md) What grows with the cluster
 - [81](81-checking-without-the-history.md) Checking a run without moving its history

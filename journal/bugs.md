@@ -119,3 +119,6 @@ write the change checks it. These verdicts come from reading the changes to test
 | A replica with an old layout could be erased, and then point a muster at old seats alone. And a seat could be erased between its hello and its report | Reading that fix. Neither was reproduced | Its layout must name only seats, in `replication/mod.rs`, and the reports are checked too, in `replication/muster.rs` |
 | `status` with one address said "no word from" every other node | Using it | It finds them in the map, in `cli/status.rs` |
 | A node took its sound store for damaged, and set its data aside, at the second start after a full disk or a crash had left a log file without a header. The engine gives such a file a shorter header, and our check read the first entry as part of it | `a_full_disk_stops_the_store_and_loses_nothing`, in 2 of 24 runs on a busy machine. Now staged in a test of its own | The check goes by the header's version, in `store/src/log/mod.rs` |
+| A node that joined a world of some hundred cells never got slots, since no cell had two to spare | The simulator, with 400 nodes | One is enough, in `planner/slots.rs` |
+| In a large world, evenly busy cells kept sending players away, to cells that they took for idle because those had not written | The simulator, with 100 nodes | They ask, in `leader/panel.rs` |
+| Once etcd was too slow for a large cluster, the nodes' attempts to get back in touch kept it so | 999 nodes' control planes on one etcd | Fewer reads, and a backoff, in `control/src/etcd` |

@@ -57,7 +57,7 @@ fn settings(etcd: &str, dir: &Path, number: usize, founders: usize) -> Settings 
         dir,
         owner: None,
         backend: Backend::Etcd { endpoints: vec![etcd.into()], prefix: "/crowd/".into() },
-        policy: Policy { nodes: founders, replace_after: Duration::from_secs(10), ..Policy::default() },
+        policy: Policy { nodes: founders, ..Policy::default() },
         credentials: None,
     }
 }

@@ -49,7 +49,7 @@ pub(crate) struct Revision(i64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Lease(i64);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Entry<T> {
     pub key: String,
     pub value: T,

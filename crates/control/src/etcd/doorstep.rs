@@ -14,10 +14,8 @@ pub(super) fn profile(settings: &Settings) -> Result<Profile, ControlError> {
 }
 
 /// Looks at the format alone, since a map in another one may not even parse.
-pub(super) async fn check_format(etcd: &Etcd, settings: &Settings) -> Result<(), Setback> {
-    let (stored, _) = etcd.client.get::<Value>(&etcd.map_key).await?;
-    let Some(Ok(terms)) = stored.map(|entry| Terms::deserialize(entry.value)) else { return Ok(()) };
-    Ok(check_terms(&Terms::new(terms.format), settings)?)
+pub(super) fn check_format(map: &Value, settings: &Settings) -> Result<(), ControlError> {
+    Terms::deserialize(map).map_or(Ok(()), |terms| check_terms(&Terms::new(terms.format), settings))
 }
 
 pub(super) fn check_terms(terms: &Terms, settings: &Settings) -> Result<(), ControlError> {

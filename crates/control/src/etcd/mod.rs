@@ -31,6 +31,8 @@ use presence::Presence;
 use registry::Registry;
 
 const RETRY_PAUSE_MS: std::ops::Range<u64> = 100..500;
+/// In pauses between two reads of the map, which are long only in a large cluster.
+const LONGEST_SPREAD: u64 = 6;
 /// While a trouble lasts, it is logged once in this many attempts: about every half minute.
 const ATTEMPTS_PER_COMPLAINT: u64 = 100;
 
@@ -87,6 +89,11 @@ pub(crate) async fn run(
         // Every endpoint gets its chance to object to this node before the node goes ahead without etcd.
         if failures >= endpoints.len() as u64 {
             registry.fall_back(link);
+        }
+        if link.is_admitted() || failures >= endpoints.len() as u64 {
+            // Each attempt reads the map. If many nodes tried at once, they would keep etcd from answering any.
+            let spread = rand::random_range(0.0..(2 * failures).min(LONGEST_SPREAD) as f32);
+            tokio::time::sleep(registry.read_pause().mul_f32(spread)).await;
         }
         etcd.client.try_another();
         tokio::time::sleep(Duration::from_millis(rand::random_range(RETRY_PAUSE_MS))).await;

@@ -6,10 +6,11 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use serde_json::Value;
 use tracing::{info, warn};
 use unzoned_cell::NodeId;
 
-use super::client::{Guard, Hiccup, Revision};
+use super::client::{Entry, Guard, Hiccup, Revision};
 use super::{Etcd, Setback, doorstep};
 use crate::control::Link;
 use crate::memory::Memory;
@@ -32,18 +33,24 @@ pub(super) struct Registry<'a> {
     cluster: Option<ClusterId>,
     /// Of the last map that this process has written to the folder, or found there.
     saved_format: u32,
+    /// Good for one lease: an etcd that was wiped counts its revisions afresh.
+    last_read: Option<Entry<ClusterMap>>,
 }
 
 impl<'a> Registry<'a> {
     pub fn new(etcd: &'a Etcd, settings: &'a Settings, memory: Option<Memory>) -> Registry<'a> {
         let saved_format = memory.as_ref().map_or(0, |memory| memory.map.terms.format);
-        Registry { etcd, settings, memory, cluster: None, saved_format }
+        Registry { etcd, settings, memory, cluster: None, saved_format, last_read: None }
     }
 
     /// Fails if this etcd is not for this node. Writes nothing.
-    pub async fn check(&self) -> Result<(), Setback> {
-        doorstep::check_format(self.etcd, self.settings).await?;
-        let (stored, _) = self.etcd.client.get::<ClusterMap>(&self.etcd.map_key).await?;
+    pub async fn check(&mut self) -> Result<(), Setback> {
+        let (raw, _) = self.etcd.client.get::<Value>(&self.etcd.map_key).await?;
+        raw.iter().try_for_each(|entry| doorstep::check_format(&entry.value, self.settings))?;
+        self.last_read = raw.and_then(|Entry { key, value, changed, lease }| {
+            Some(Entry { key, value: serde_json::from_value(value).ok()?, changed, lease })
+        });
+        let stored = self.read().await?;
         self.proposal(stored.as_ref().map(|entry| &entry.value)).await.map(drop)
     }
 
@@ -51,7 +58,7 @@ impl<'a> Registry<'a> {
     pub async fn register(&mut self) -> Result<NodeId, Setback> {
         let (key, mut backoff) = (&self.etcd.map_key, FIRST_BACKOFF);
         loop {
-            let (stored, _) = self.etcd.client.get::<ClusterMap>(key).await?;
+            let stored = self.read().await?;
             let (stored, changed) = stored.map(|entry| (entry.value, entry.changed)).unzip();
             let (map, id) = self.proposal(stored.as_ref()).await?;
             let unchanged = Guard::LastChanged(key, changed.unwrap_or_default());
@@ -62,7 +69,7 @@ impl<'a> Registry<'a> {
             }
             // Others are registering too.
             tokio::time::sleep(backoff.mul_f32(rand::random())).await;
-            backoff = (2 * backoff).min(TURN * self.crowd(&map)).max(FIRST_BACKOFF);
+            backoff = (2 * backoff).min(TURN * self.crowd()).max(FIRST_BACKOFF);
         }
     }
 
@@ -70,7 +77,7 @@ impl<'a> Registry<'a> {
     pub async fn follow(&mut self, id: NodeId, link: &mut Link) -> Result<Infallible, Setback> {
         let mut credentials = self.settings.credentials.clone();
         loop {
-            let (stored, _) = self.etcd.client.get::<ClusterMap>(&self.etcd.map_key).await?;
+            let stored = self.read().await?;
             let changed = stored.as_ref().map(|entry| entry.changed).unwrap_or_default();
             stored.iter().try_for_each(|entry| self.check_not_drained(&entry.value))?;
             let Some(map) = stored.map(|entry| entry.value).filter(|map| self.is_sequel(map, id)) else {
@@ -88,21 +95,36 @@ impl<'a> Registry<'a> {
             }
             self.keep_current(id, &map, changed).await?;
             tokio::select! {
-                news = self.await_change(changed, self.crowd(&map)) => news?,
+                news = self.await_change(changed) => news?,
                 Some(()) = async { credentials.as_mut()?.changed().await.ok() } => {}
             }
         }
     }
 
     /// How many nodes there are, or are about to be.
-    fn crowd(&self, map: &ClusterMap) -> u32 {
-        let founders = if map.is_founded() { 0 } else { self.settings.policy.nodes };
-        map.nodes.len().max(founders).min(u16::MAX.into()) as u32
+    fn crowd(&self) -> u32 {
+        let nodes = self.memory.as_ref().map_or(self.settings.policy.nodes, |memory| memory.map.nodes.len());
+        nodes.min(u16::MAX.into()) as u32
+    }
+
+    /// How long to leave, on average, before reading the map again.
+    pub fn read_pause(&self) -> Duration {
+        READ_PAUSE * self.crowd() * self.crowd()
+    }
+
+    /// The map in etcd. It is fetched only if it has changed.
+    async fn read(&mut self) -> Result<Option<Entry<ClusterMap>>, Hiccup> {
+        let Etcd { client, map_key, .. } = self.etcd;
+        let (changed, _) = client.last_changed(map_key).await?;
+        if self.last_read.as_ref().is_none_or(|entry| entry.changed != changed) {
+            (self.last_read, _) = client.get(map_key).await?;
+        }
+        Ok(self.last_read.clone())
     }
 
     /// Returns when the map is no longer the one that was written at `known`.
-    async fn await_change(&self, known: Revision, crowd: u32) -> Result<(), Hiccup> {
-        let (key, pause) = (&self.etcd.map_key, READ_PAUSE * crowd * crowd);
+    async fn await_change(&self, known: Revision) -> Result<(), Hiccup> {
+        let (key, pause) = (&self.etcd.map_key, self.read_pause());
         loop {
             tokio::time::sleep(pause.mul_f32(rand::random_range(0.5..1.5))).await;
             let (changed, seen) = self.etcd.client.last_changed(key).await?;
