@@ -32,7 +32,39 @@ The `restart` model has three fixed seats, so it could show none of this. Seeds 
 | with the wish's membership, compared with the log's end | 1,500 | 8 |
 | as it is | 4,000 | 0 |
 
-Two of those 4,000, seeds 9000002973 and 9000003554, failed a new check: that a drain ends within 100 seconds while the players play on. Neither
-had stalled. A cell hands over about ten batches a second, these seeds allow 8 and 2 keys in a batch, and their crowds make new keys all the
-time. The check was wrong to ignore the size of the data. It now demands that the drain ends, and never goes for 100 seconds without moving a slot.
-Seed 9000003554 then passes, after 164 simulated seconds. We stopped 9000002973 after eleven minutes of real time, without a verdict.
+## Players who outrun the mover
+
+Two of those 4,000, seeds 9000002973 and 9000003554, failed a new check: that a drain ends within 100 seconds while the players play on.
+We blamed the check, since these seeds allow only 8 and 2 keys in a batch, and let its limit begin anew whenever a slot moved. That left no real
+bound, and 9000002973 had no verdict after eleven minutes. Somebody else then traced it. **The check had found a fault in the mover.**
+
+Every caller's id is a new key, kept for good. Its crowd made 533 a second, and the mover took about 85. The slots that are left keep
+filling, so each batch holds fewer of them, and the time grows exponentially with the ratio of the two rates. Only the rule that a batch
+takes at least one slot makes it end.
+
+| simulated seconds | 44 | 64 | 89 | 109 | 129 |
+|---|--:|--:|--:|--:|--:|
+| slots left in the retiring cell | 8,036 | 6,305 | 5,160 | 4,457 | 3,954 |
+| keys in its cache | 9,157 | 10,743 | 12,473 | 13,164 | 13,748 |
+
+Production settings were no protection. The leader rests for each key that it has in memory, and then moved only 2,048, so it slowed
+as its memory filled, to a quarter of what `--move-rate` allows. Now a batch is at least a 32nd of the keys that were looked through.
+We simulated the drain of one of two nodes, with an id on every task. The times include five seconds before the first slot moves.
+
+| tasks a second | mover | `--move-rate` | simulated seconds |
+|--:|---|--:|---|
+| 9,000 | old | 4 MiB | 17 |
+| 18,000 | old | 4 MiB | 50 |
+| 36,000 | old | 4 MiB | stopped after 136, with 4,425 of 8,192 slots moved, and slowing |
+| 36,000 | new | 4 MiB | 68 |
+| 36,000 | new | 32 MiB | 25 |
+
+The mover still keeps to `--move-rate`, so players can still outrun that. Raising it now helps.
+
+Seed 9000002973 now meets the first limit, in two simulated seconds. For 9000003554 the check really was wrong: with a cache of 841 bytes its batches
+stay at 2 keys, so it allows 20 keys a second while its players make 241. The limit is 100 seconds again, with that one excuse, which is measured:
+more new keys than the seed's settings can move. The players then slow to half the mover's pace, and the deadline is twice what the keys need.
+That seed's drain ends after 133 seconds. Seeds 2,000,000,000 to 2,000,000,299 and 9,000,000,000 to 9,000,000,299 pass without the excuse.
+
+**Why there was no verdict.** Each signature rewrites a diary that only grows, so a simulated second cost more and more. Then the judge of the
+hooks searched the whole history for each signature, again and again. It now bisects, and the two seeds take 1 and 18 seconds of real time.

@@ -122,3 +122,4 @@ write the change checks it. These verdicts come from reading the changes to test
 | A node that joined a world of some hundred cells never got slots, since no cell had two to spare | The simulator, with 400 nodes | One is enough, in `planner/slots.rs` |
 | In a large world, evenly busy cells kept sending players away, to cells that they took for idle because those had not written | The simulator, with 100 nodes | They ask, in `leader/panel.rs` |
 | Once etcd was too slow for a large cluster, the nodes' attempts to get back in touch kept it so | 999 nodes' control planes on one etcd | Fewer reads, and a backoff, in `control/src/etcd` |
+| A drain slowed down as the leader's memory filled, far below `--move-rate`, so players who made new keys could draw it out almost without end | The simulator, seed 9000002973, whose check had first been loosened | A batch grows with the keys in memory, in `leader/mover.rs`. See [79](79-seats-that-move.md) |

@@ -22,7 +22,7 @@ pub struct Config {
     pub snapshot_bytes_per_s: u64,
     /// The fastest that a leader sends objects after their slots, or out of a cell that is retiring.
     pub move_bytes_per_s: u64,
-    /// Slots are handed over with about this many objects at a time.
+    /// Slots are handed over with about this many objects at a time, or more by a leader that has many in memory.
     pub handover_keys: usize,
     /// With this many requests queued or waiting for objects, a leader answers new ones with `busy`.
     pub max_waiting: usize,

@@ -23,6 +23,7 @@ mod lines;
 mod nemesis;
 mod network;
 mod node;
+mod outrunning;
 mod player;
 mod process;
 mod record;

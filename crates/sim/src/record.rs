@@ -139,8 +139,10 @@ impl Record {
         self.task(session, *seq).heard.push(Heard { at: env.now, node: node.0, answer });
     }
 
+    /// Tasks are submitted in the order of their marks.
     pub fn by_mark(&self, mark: Mark) -> &Task {
-        self.history.tasks.iter().rfind(|task| task.mark == mark).expect("the mark is a task's")
+        let tasks = &self.history.tasks;
+        &tasks[tasks.binary_search_by_key(&mark, |task| task.mark).expect("the mark is a task's")]
     }
 
     /// `next` is past every task that was answered before the connection began, and past none that is unsent.

@@ -88,18 +88,6 @@ impl World {
         self.check_recording();
     }
 
-    /// A drain must not need a quiet world to end in. It takes as long as its data needs, which the players add to,
-    /// so our patience begins anew whenever slots move.
-    fn reshape_under_load(&mut self) {
-        info!("calm, with players");
-        self.cluster.mend(self.latest_wall_us());
-        let moved = |world: &World| world.coverage().times("slots_handed_over");
-        while self.cluster.unhealthy().is_some() {
-            let before = moved(self);
-            self.run_while(50 * MS, |world| world.cluster.unhealthy().filter(|_| moved(world) == before));
-        }
-    }
-
     pub(crate) fn latest_wall_us(&self) -> u64 {
         let nodes = self.cluster.nodes.iter();
         nodes.map(|node| node.machine.clock.latest_wall_us(self.now())).max().unwrap_or(0)

@@ -21,6 +21,9 @@ use crate::{CellId, Event, Move, Stage, Time};
 
 /// To find a batch's keys, the leader looks through all that it has in memory. So it rests this long for each.
 const REST_PER_KEY: Duration = Duration::from_micros(2);
+/// A batch is at least one in this many of those keys. Or else the mover would slow down as the memory fills, and
+/// players could make new keys faster than it moves them, whatever rate it is allowed.
+const SEEN_PER_MOVE: usize = 32;
 /// An object that has been used this lately is better off where it is.
 const IN_USE_FOR: Duration = Duration::from_secs(10);
 /// How many objects are read from disk before their turn.
@@ -35,6 +38,8 @@ pub(super) struct Mover {
     /// Starts at random, as the cache's does.
     ticket: u64,
     rests_until: Time,
+    /// How many keys it looked through for the last batch.
+    seen: usize,
     /// Guests that should go home.
     leaving: VecDeque<Key>,
     /// How many bytes may be sent now.
@@ -61,6 +66,7 @@ impl Mover {
             listing,
             ticket,
             rests_until: now,
+            seen: 0,
             leaving,
             allowance: 0.0,
             allowed_at: now,
@@ -87,6 +93,11 @@ impl Mover {
 
     fn rest(&mut self, now: Time, keys: usize) {
         self.rests_until = now + REST_PER_KEY * keys as u32;
+        self.seen = keys;
+    }
+
+    fn batch_keys(&self, cx: &Context) -> usize {
+        cx.config.handover_keys.max(self.seen / SEEN_PER_MOVE)
     }
 
     pub fn sweep(&mut self, cx: &mut Context, desk: &mut Desk) {
@@ -112,7 +123,7 @@ impl Mover {
             self.listing.as_mut().and_then(|it| it.unasked.take_if(|_| !cx.overlay.is_frozen()))
         {
             self.ticket = self.ticket.wrapping_add(1);
-            let enough = cx.config.handover_keys;
+            let enough = self.batch_keys(cx);
             cx.output.disk.push(DiskRequest::List { ticket: self.ticket, slots, enough });
         }
         if is_retiring && desk.holdings.draft.books().slots() == 0 {
@@ -133,7 +144,7 @@ impl Mover {
         keys.extend(in_memory.inspect(|_| seen += 1).filter(|key| slots.contains(&key.slot().0)).cloned());
         keys.sort_unstable_by(|a, b| (a.slot(), a).cmp(&(b.slot(), b)));
         keys.dedup();
-        if let Some(last) = keys.get(cx.config.handover_keys) {
+        if let Some(last) = keys.get(self.batch_keys(cx)) {
             slots.end = last.slot().0 + 1;
             keys.retain(|key| slots.contains(&key.slot().0));
         }
@@ -151,7 +162,7 @@ impl Mover {
             self.position = (self.position + 1) % books.keys_on_record();
             let key = books.key_on_record(self.position).expect("the position is in range");
             self.leaving.extend(home_for(cx.now.time, desk, key).map(|_| key.clone()));
-            if self.leaving.len() >= cx.config.handover_keys {
+            if self.leaving.len() >= self.batch_keys(cx) {
                 return;
             }
         }

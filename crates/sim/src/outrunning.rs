@@ -1,0 +1,63 @@
+//! Demands that the planner finishes while the players play on.
+//!
+//! It has `PATIENCE`, like everything else. The one excuse is that the players made new keys faster than the seed
+//! allows a cell to move them, which draws a drain out exponentially. They then play on at a rate that the cell can
+//! beat, and the deadline follows from the number of keys.
+
+use std::collections::BTreeSet;
+
+use tracing::info;
+
+use crate::World;
+use crate::env::{MS, Micros, SECOND};
+use crate::world::PATIENCE;
+
+/// A batch is listed, handed over and sent, each in a sweep of its own.
+const BATCHES_PER_S: u64 = 10;
+/// What the smallest object costs of `move_bytes_per_s`.
+const KEY_BYTES: u64 = 1024;
+
+impl World {
+    pub(crate) fn reshape_under_load(&mut self) {
+        info!("calm, with players");
+        self.cluster.mend(self.latest_wall_us());
+        let keys_before = self.keys_made();
+        let Some(obstacle) = self.reshape_for(PATIENCE) else { return };
+
+        let (cell, keys) = (&self.cluster.setup.cell, self.keys_made());
+        let moves_per_s = (cell.handover_keys as u64 * BATCHES_PER_S).min(cell.move_bytes_per_s / KEY_BYTES);
+        let made_per_s = (keys - keys_before) * SECOND / PATIENCE;
+        assert!(made_per_s > moves_per_s, "no progress: {obstacle}{}", self.describe());
+
+        // At half the mover's pace, new keys add less than a third to the time.
+        for habits in self.players.iter_mut().flat_map(|player| &mut player.habits) {
+            habits.pause *= (2 * made_per_s).div_ceil(moves_per_s);
+        }
+        let limit = 2 * keys * SECOND / moves_per_s;
+        info!(keys, made_per_s, moves_per_s, limit, "the players outrun the mover, and slow down");
+        if let Some(obstacle) = self.reshape_for(limit) {
+            panic!("too slow for {keys} keys at {moves_per_s} a second: {obstacle}{}", self.describe());
+        }
+    }
+
+    /// Returns what is still to do after `limit`. Panics if no slot moves for `PATIENCE`.
+    fn reshape_for(&mut self, limit: Micros) -> Option<String> {
+        let end = self.now() + limit;
+        let moved = |world: &World| world.coverage().times("slots_handed_over");
+        while self.now() < end && self.cluster.unhealthy().is_some() {
+            let before = moved(self);
+            self.run_while(50 * MS, |world| {
+                world.cluster.unhealthy().filter(|_| world.now() < end && moved(world) == before)
+            });
+        }
+        self.cluster.unhealthy()
+    }
+
+    /// The lists and the callers' ids that tasks have named. The cluster keeps an object for each id.
+    fn keys_made(&self) -> u64 {
+        let tasks = &self.record.history.tasks;
+        let lists = BTreeSet::from_iter(tasks.iter().flat_map(|task| &task.intends));
+        let ids = BTreeSet::from_iter(tasks.iter().flat_map(|task| &task.id));
+        (lists.len() + ids.len()) as u64
+    }
+}
