@@ -21,6 +21,23 @@ The p99 to a watcher is about a tick above the task's median: that is a change w
 
 A change counts once for each of its watchers, so the boss would be nine tenths of any combined figure. The report keeps ships and boss apart, and both must pass.
 
+## The crowd at full size
+
+With real syncs, 20,000 players had a p99 of 80 ms, and 10,000 had 97. We took that to rule out a lack of CPU, and were wrong: there were two causes. The smaller run's was the load generator, which counted
+tasks and not pushes when it chose its threads. With five its p99 was 66 and 180 ms, and with eight 23.
+
+The larger run fills the machine. A profile, taken while it was overloaded, had no peak to remove: the publisher took 3.6 µs of a task, and the gateways' writes to sockets 20, since a task now makes two. We tried:
+
+| | p99 of tasks, ms |
+|---|--:|
+| as it is | 77, 63, 60, 171, and two runs that were overloaded |
+| three cells a node, and not two | 115 |
+| gateways gather for 2.5 ms, and not 1 | 50 |
+| the same, growing with the connections (1bc3007) | 68, 76, and one that was overloaded |
+
+The 50 was luck. The longer round saved `peak` about 5% of its CPU, on another machine, and added 2 ms to its median, so we took it out. Not tried: showing a change in the same entry as the answer that made it,
+so that the two share a write.
+
 ## The simulator
 
 Three of the first 5,000 seeds with watchers failed. None showed a wrong value. In each a watch never began. We traced two, both in cells with room for one job.

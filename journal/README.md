@@ -53,6 +53,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [19](19-placement-and-local-clusters.md) Placing replicas, and running a cluster on one machine
 - [27](27-relays-and-lost-maps.md) Relays round a cut link, and lost maps
 - [54](54-hooks.md) Hooks are steps of the session
+- [70](70-growing-and-shrinking.md) Growing and shrinking without freezing anything
 - [77](77-the-recorder-pulls.md) The recorder pulls, and nodes write nothing
 - [78](78-deploying-without-a-cluster.md) Testing deployment files with no Kubernetes at hand
 - [55](55-login.md) Strangers' arithmetic stays off the gateway's thread
@@ -91,3 +92,4 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [74](74-seeing-inside.md) Seeing inside, without paying for it
 - [80](80-what-grows.md) What grows with the cluster
 - [81](81-checking-without-the-history.md) Checking a run without moving its history
+- [82](82-first-real-machines.md) The first runs on many machines

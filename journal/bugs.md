@@ -123,3 +123,4 @@ write the change checks it. These verdicts come from reading the changes to test
 | In a large world, evenly busy cells kept sending players away, to cells that they took for idle because those had not written | The simulator, with 100 nodes | They ask, in `leader/panel.rs` |
 | Once etcd was too slow for a large cluster, the nodes' attempts to get back in touch kept it so | 999 nodes' control planes on one etcd | Fewer reads, and a backoff, in `control/src/etcd` |
 | A drain slowed down as the leader's memory filled, far below `--move-rate`, so players who made new keys could draw it out almost without end | The simulator, seed 9000002973, whose check had first been loosened | A batch grows with the keys in memory, in `leader/mover.rs`. See [79](79-seats-that-move.md) |
+| A replica that had been dismissed went on until its node erased it. If it was wanted again meanwhile it got a vote, and its erasure was then a lost disk. With one replica, the cell stopped for good | Simulator, seeds 2750101468 and 6000100727 | It hears and says nothing more, in `replication/mod.rs` |

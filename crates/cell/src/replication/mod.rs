@@ -120,6 +120,10 @@ impl Replication {
         message: Message,
         counters: &mut Counters,
     ) {
+        // It is about to be erased. If it were wanted again meanwhile, and got a vote, that would be a lost disk.
+        if self.dismissed {
+            return;
+        }
         let Replication { group, recovery, .. } = self;
         match message {
             Message::Raft(message) => self.handle_raft(setting, *message, counters),
@@ -277,6 +281,9 @@ impl Replication {
         }
         // One tick, however long it has been: after a pause, the news is still in the sockets.
         self.next_tick = now + config.election_timeout / ELECTION_TICKS as u32;
+        if self.dismissed {
+            return None;
+        }
         self.recovery.tick(setting, &mut self.group);
         if !self.recovery.is_pledged() {
             self.group.tick(now, setting.rank(&self.group));
