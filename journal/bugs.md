@@ -124,3 +124,6 @@ write the change checks it. These verdicts come from reading the changes to test
 | Once etcd was too slow for a large cluster, the nodes' attempts to get back in touch kept it so | 999 nodes' control planes on one etcd | Fewer reads, and a backoff, in `control/src/etcd` |
 | A drain slowed down as the leader's memory filled, far below `--move-rate`, so players who made new keys could draw it out almost without end | The simulator, seed 9000002973, whose check had first been loosened | A batch grows with the keys in memory, in `leader/mover.rs`. See [79](79-seats-that-move.md) |
 | A replica that had been dismissed went on until its node erased it. If it was wanted again meanwhile it got a vote, and its erasure was then a lost disk. With one replica, the cell stopped for good | Simulator, seeds 2750101468 and 6000100727 | It hears and says nothing more, in `replication/mod.rs` |
+| A client gave its session up as `superseded` by its own login. In a game with login hooks the gateway finishes an `open` with a resume, and a copy of that ran after the client's real one. A jump of the clocks hid that it was the older | The simulator, seed 6000100659 | Both clients allow for late copies of an `open`, as they did for a `resume`. The TypeScript test that counts them loses one connection of each kind, so it now expects eight, not four |
+| `recover` overlooked a cell that had been founded just before the loss, and then waited for it until its patience ran out. It went by the layout that it had read first | The simulator, seed 6000101235 | The survey reads the layout again, and watches any new cell, in `backup/src/recover.rs` |
+| A backup failed with "the cut does not add up" if cells were born and retired again while it made its cut, since the list of cells was the same before and after. Had such a cell held only loans at the cut, and no slots, it might have been left out unnoticed. That was not reproduced | The simulator, seed 6000100084 | The cut is made anew if any cell was born or retired, in `backup/src/cut.rs` |

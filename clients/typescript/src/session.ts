@@ -173,7 +173,8 @@ export class Session {
   }
 
   #leave(reason: string): void {
-    if (this.#hasResumed && this.#state !== "connecting") this.#strayResumes += COPIES_OF_A_RESUME;
+    // Where a game has login hooks, the node finishes an `open` with a resume.
+    if (this.name !== undefined && this.#state !== "connecting") this.#strayResumes += COPIES_OF_A_RESUME;
     this.#goDown(reason);
   }
 

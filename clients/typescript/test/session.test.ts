@@ -136,7 +136,8 @@ test("superseded ends the session, unless a resume of its own may be the cause",
   const { client, first, open } = await scene(t);
   first.onclose!();
   (await open(1)).onclose!();
-  for (let copy = 0; copy < 5; copy++) {
+  // Four copies are allowed for the `open`, and four for the `resume`.
+  for (let copy = 0; copy < 9; copy++) {
     assert.notEqual(client.status.state, "ended");
     (await open(1)).say("error", { code: "superseded" });
   }

@@ -117,6 +117,7 @@ async fn try_cut<R: Reach>(
     cells: &[CellId],
     copies: &Copies,
 ) -> Result<Option<Cut>> {
+    let first = cluster.layout();
     cluster.reach.sleep(plan.poll).await;
     let before: BTreeMap<CellId, Progress> = cells.iter().map(|&cell| (cell, copies[&cell].get())).collect();
     if before.values().any(|progress| !progress.is_scanned) {
@@ -128,8 +129,11 @@ async fn try_cut<R: Reach>(
     let cut = cluster.order_all(cells, Order::Cut(number)).await?;
 
     // A cell that anybody had dealt with before the cut is in the layout of that one's node by now.
-    let is_same_world = cluster.refresh().await && plan.cells(cluster) == cells;
+    let is_fresh = cluster.refresh().await;
     let layout = Layout::clone(&cluster.layout());
+    // Or it has been retired again, and may have held part of the world at the cut.
+    let none_came_and_went = layout.births == first.births && layout.cell_ids().eq(first.cell_ids());
+    let is_same_world = is_fresh && none_came_and_went && plan.cells(cluster) == cells;
     let is_of_copy = |(cell, summary): (&CellId, &Summary)| summary.era == before[cell].era;
     if !is_same_world
         || [&summaries, &cut].iter().any(|all| all.len() < cells.len() || !all.iter().all(is_of_copy))

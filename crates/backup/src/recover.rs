@@ -49,17 +49,18 @@ pub enum Verdict {
 pub async fn survey(reach: &impl Reach, lost: &[NodeId], patience: Duration) -> Result<Vec<Wreck>> {
     let cluster = Cluster::find(reach, patience).await?;
     reach.sleep(STEP_DOWN).await;
-    let (layout, until) = (cluster.layout(), reach.now() + LEADERLESS_FOR);
-    let mut suspects = cluster.cells();
-    while !suspects.is_empty() && reach.now() < until {
-        let look = async |&cell: &CellId| {
-            let looks = look(&cluster, cell, &cluster.replicas(cell)).await;
-            (!has_leader(&looks)).then_some(cell)
-        };
-        suspects =
-            stream::iter(&suspects).map(look).buffered(AT_ONCE).filter_map(future::ready).collect().await;
-        reach.sleep(RETRY).await;
+    // A cell that was founded just before the loss may come into the layout only now.
+    let (mut watched, mut suspects) = (BTreeSet::new(), Vec::new());
+    loop {
+        let new: Vec<CellId> = cluster.cells().into_iter().filter(|&cell| watched.insert(cell)).collect();
+        if new.is_empty() {
+            break;
+        }
+        suspects.extend(leaderless(&cluster, new).await);
+        cluster.refresh().await;
     }
+    suspects.retain(|&cell| cluster.has(cell));
+    let layout = cluster.layout();
     let judge = async |&cell: &CellId| {
         let began = reach.now();
         loop {
@@ -74,6 +75,20 @@ pub async fn survey(reach: &impl Reach, lost: &[NodeId], patience: Duration) -> 
         }
     };
     stream::iter(&suspects).map(judge).buffered(AT_ONCE).try_filter_map(async |it| Ok(it)).try_collect().await
+}
+
+/// Those of these cells that show no leader for [`LEADERLESS_FOR`].
+async fn leaderless<R: Reach>(cluster: &Cluster<'_, R>, mut cells: Vec<CellId>) -> Vec<CellId> {
+    let until = cluster.reach.now() + LEADERLESS_FOR;
+    while !cells.is_empty() && cluster.reach.now() < until {
+        let look = async |&cell: &CellId| {
+            let looks = look(cluster, cell, &cluster.replicas(cell)).await;
+            (!has_leader(&looks)).then_some(cell)
+        };
+        cells = stream::iter(&cells).map(look).buffered(AT_ONCE).filter_map(future::ready).collect().await;
+        cluster.reach.sleep(RETRY).await;
+    }
+    cells
 }
 
 /// What each node that answers has of the cell.

@@ -75,7 +75,7 @@ enum State {
     Down { until: Duration },
     Connecting { since: Duration },
     LoggingIn { since: Duration, resumes: bool },
-    Open { sending: Sending, resumed: bool },
+    Open { sending: Sending },
     Ended,
 }
 
@@ -204,7 +204,8 @@ impl Session {
     pub fn handle_disconnected(&mut self, now: Duration) {
         match self.state {
             State::Down { .. } | State::Ended => return,
-            State::LoggingIn { resumes: true, .. } | State::Open { resumed: true, .. } => {
+            // Where a game has login hooks, the node finishes an `open` with a resume.
+            State::LoggingIn { resumes: true, .. } | State::Open { .. } => {
                 self.stray_resumes = self.stray_resumes.saturating_add(COPIES_OF_A_RESUME);
             }
             _ => {}
@@ -274,7 +275,7 @@ impl Session {
                 self.state = State::Connecting { since: now };
                 Some(Action::Connect)
             }
-            State::Open { ref mut sending, .. }
+            State::Open { ref mut sending }
                 if self.logout != Logout::Unwanted && self.tasks.is_empty() && !sending.has_sent_logout =>
             {
                 (self.logout, sending.has_sent_logout, sending.owed_since) = (Logout::Sent, true, Some(now));
@@ -288,7 +289,7 @@ impl Session {
     pub fn wake_at(&self) -> Option<Duration> {
         let own = match &self.state {
             State::Down { until } => Some(*until),
-            State::Open { sending, .. } => sending.paused_until,
+            State::Open { sending } => sending.paused_until,
             _ => None,
         };
         own.into_iter().chain(self.gives_up_at()).min()
@@ -301,14 +302,14 @@ impl Session {
             // A node that is up accepts a connection at once, however slow its cells are.
             State::Connecting { since } => (*since, silence),
             State::LoggingIn { since, .. } => (*since, doubled),
-            State::Open { sending, .. } => (sending.owed_since?, doubled),
+            State::Open { sending } => (sending.owed_since?, doubled),
             State::Down { .. } | State::Ended => return None,
         };
         Some((self.alive_at + silence).min(since + patience).max(since + silence))
     }
 
     fn next_task(&mut self, now: Duration) -> Option<Task> {
-        let State::Open { sending, .. } = &mut self.state else { return None };
+        let State::Open { sending } = &mut self.state else { return None };
         let seq = sending.take_next(now, self.ack, self.ack + self.tasks.len() as u64)?;
         let (Call { name, args, id }, _) = &self.tasks[(seq - self.ack - 1) as usize];
         self.last_sent = self.last_sent.max(seq);
@@ -329,7 +330,7 @@ impl Session {
             (self.failures, self.silences) = (0, 0);
         }
         let sending = Sending::new(self.ack, resumed);
-        (self.name, self.state) = (Some(name), State::Open { sending, resumed });
+        (self.name, self.state) = (Some(name), State::Open { sending });
         self.actions.push_back(Action::Opened);
         self.actions.extend(
             self.watches.iter().map(|key| Action::Send(ClientMessage::Watch { key: key.to_string() })),
@@ -338,7 +339,7 @@ impl Session {
     }
 
     fn answered(&mut self, now: Duration, seq: Seq, answer: Answer) {
-        let State::Open { sending, .. } = &mut self.state else { return };
+        let State::Open { sending } = &mut self.state else { return };
         if seq <= self.ack || seq > self.last_sent {
             return;
         }
@@ -352,7 +353,7 @@ impl Session {
     }
 
     fn busy(&mut self, now: Duration, seq: Seq, retry_after: Duration) {
-        let State::Open { sending, .. } = &mut self.state else { return };
+        let State::Open { sending } = &mut self.state else { return };
         self.actions.push_back(Action::Busy { seq });
         if self.ack < seq && seq < sending.next {
             sending.handle_busy(now, seq, retry_after, &mut self.rng);

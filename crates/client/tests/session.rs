@@ -138,6 +138,13 @@ transcripts! {
         error superseded    => disconnect
         wait 20             => connect"
 
+    check_open its_own_late_open_does_not_end_the_session "
+        error unavailable   => disconnect
+        wait 20             => connect
+        connected, opened 1 => resume, opened
+        error superseded    => disconnect
+        wait 20             => connect"
+
     check_open a_session_that_somebody_else_has_used_is_lost "
         disconnected    =>
         wait 20         => connect
