@@ -127,3 +127,4 @@ write the change checks it. These verdicts come from reading the changes to test
 | A client gave its session up as `superseded` by its own login. In a game with login hooks the gateway finishes an `open` with a resume, and a copy of that ran after the client's real one. A jump of the clocks hid that it was the older | The simulator, seed 6000100659 | Both clients allow for late copies of an `open`, as they did for a `resume`. The TypeScript test that counts them loses one connection of each kind, so it now expects eight, not four |
 | `recover` overlooked a cell that had been founded just before the loss, and then waited for it until its patience ran out. It went by the layout that it had read first | The simulator, seed 6000101235 | The survey reads the layout again, and watches any new cell, in `backup/src/recover.rs` |
 | A backup failed with "the cut does not add up" if cells were born and retired again while it made its cut, since the list of cells was the same before and after. Had such a cell held only loans at the cut, and no slots, it might have been left out unnoticed. That was not reproduced | The simulator, seed 6000100084 | The cut is made anew if any cell was born or retired, in `backup/src/cut.rs` |
+| Only the count of slots showed that a backup had left a cell out, so one with objects and no slots would not have been missed. That can still come about if no node that knows of a new cell answers the tool | Reading the cause of seed 6000100084. Without that fix, the new check refuses that seed's backup. A silent loss was not reproduced | A backup is refused if a cell has written to one that was not copied, and has not said farewell to it, in `backup/src/flatten.rs` |

@@ -51,6 +51,7 @@ pub(crate) fn flatten(folder: &dyn Folder, plan: &Plan, cut: &Cut) -> Result<Man
     }
     let dealings: Vec<Dealings> = cut.cells.iter().map(|&cell| work.dealings(cell)).collect::<Result<_>>()?;
     let forgetful = work.compare(&dealings)?;
+    dealings.iter().try_for_each(|one| work.check_peers(one))?;
     // Of two cells that own one object, the one that has forgotten nothing has the later value.
     let mut cells = cut.cells.clone();
     cells.sort_by_key(|cell| forgetful.contains(cell));
@@ -135,6 +136,18 @@ impl Flattening<'_> {
             }
         }
         Ok(forgetful)
+    }
+
+    /// A cell that is left out may own objects and no slots, so counting slots does not show that it is missing.
+    fn check_peers(&mut self, one: &Dealings) -> Result<()> {
+        for peer in one.tallies.peers() {
+            let is_known = self.cut.cells.contains(&peer) || self.plan.without.contains(&peer);
+            let tally = one.tallies.with(peer);
+            if !is_known && tally.posted > 0 && !tally.closed {
+                self.doubt(format!("cell {} has dealings with cell {peer}, which was not copied", one.cell))?;
+            }
+        }
+        Ok(())
     }
 
     fn part(&mut self, cell: CellId, dealings: &[Dealings]) -> Result<Part> {
