@@ -1,55 +1,53 @@
 //! Demands that the planner finishes while the players play on.
 //!
-//! It has `PATIENCE`, like everything else. The one excuse is that the players made new keys faster than the seed
-//! allows a cell to move them, which draws a drain out exponentially. They then play on at a rate that the cell can
-//! beat, and the deadline follows from the number of keys.
+//! It has `PATIENCE`, like everything else. The one excuse is a cell that is still retiring because the players made
+//! new keys faster than the seed allows it to move them, which draws a drain out exponentially. They then play on at a
+//! rate that the cell can beat, and it has `PATIENCE` once more.
 
 use std::collections::BTreeSet;
 
 use tracing::info;
+use unzoned_cell::Stage;
 
 use crate::World;
-use crate::env::{MS, Micros, SECOND};
+use crate::env::{MS, SECOND};
 use crate::world::PATIENCE;
 
 /// A batch is listed, handed over and sent, each in a sweep of its own.
 const BATCHES_PER_S: u64 = 10;
 /// What the smallest object costs of `move_bytes_per_s`.
 const KEY_BYTES: u64 = 1024;
+/// A batch grows by a key for this much cache: one in 32 of its entries, at 256 bytes each.
+const CACHE_PER_KEY: usize = 32 * 256;
 
 impl World {
     pub(crate) fn reshape_under_load(&mut self) {
         info!("calm, with players");
         self.cluster.mend(self.latest_wall_us());
         let keys_before = self.keys_made();
-        let Some(obstacle) = self.reshape_for(PATIENCE) else { return };
+        let Some(obstacle) = self.reshape_patiently() else { return };
 
         let (cell, keys) = (&self.cluster.setup.cell, self.keys_made());
-        let moves_per_s = (cell.handover_keys as u64 * BATCHES_PER_S).min(cell.move_bytes_per_s / KEY_BYTES);
+        let batch_keys = cell.handover_keys.max(cell.cache_bytes / CACHE_PER_KEY);
+        let moves_per_s = (batch_keys as u64 * BATCHES_PER_S).min(cell.move_bytes_per_s / KEY_BYTES);
         let made_per_s = (keys - keys_before) * SECOND / PATIENCE;
-        assert!(made_per_s > moves_per_s, "no progress: {obstacle}{}", self.describe());
+        let is_retiring = self.cluster.etcd.map.cells.values().any(|wish| wish.stage == Stage::Retiring);
+        assert!(is_retiring && made_per_s > moves_per_s, "no progress: {obstacle}{}", self.describe());
 
         // At half the mover's pace, new keys add less than a third to the time.
         for habits in self.players.iter_mut().flat_map(|player| &mut player.habits) {
             habits.pause *= (2 * made_per_s).div_ceil(moves_per_s);
         }
-        let limit = 2 * keys * SECOND / moves_per_s;
-        info!(keys, made_per_s, moves_per_s, limit, "the players outrun the mover, and slow down");
-        if let Some(obstacle) = self.reshape_for(limit) {
+        info!(keys, made_per_s, moves_per_s, "the players outrun the mover, and slow down");
+        if let Some(obstacle) = self.reshape_patiently() {
             panic!("too slow for {keys} keys at {moves_per_s} a second: {obstacle}{}", self.describe());
         }
     }
 
-    /// Returns what is still to do after `limit`. Panics if no slot moves for `PATIENCE`.
-    fn reshape_for(&mut self, limit: Micros) -> Option<String> {
-        let end = self.now() + limit;
-        let moved = |world: &World| world.coverage().times("slots_handed_over");
-        while self.now() < end && self.cluster.unhealthy().is_some() {
-            let before = moved(self);
-            self.run_while(50 * MS, |world| {
-                world.cluster.unhealthy().filter(|_| world.now() < end && moved(world) == before)
-            });
-        }
+    /// Returns what is still to do after `PATIENCE`.
+    fn reshape_patiently(&mut self) -> Option<String> {
+        let end = self.now() + PATIENCE - SECOND;
+        self.run_while(50 * MS, |world| world.cluster.unhealthy().filter(|_| world.now() < end));
         self.cluster.unhealthy()
     }
 
