@@ -63,8 +63,10 @@ The mover still keeps to `--move-rate`, so players can still outrun that. Raisin
 
 Seed 9000002973 now meets the first limit, in two simulated seconds. For 9000003554 the check really was wrong: with a cache of 841 bytes its batches
 stay at 2 keys, so it allows 20 keys a second while its players make 241. The limit is 100 seconds again, with that one excuse, which is measured:
-more new keys than the seed's settings can move. The players then slow to half the mover's pace, and the deadline is twice what the keys need.
-That seed's drain ends after 133 seconds. Seeds 2,000,000,000 to 2,000,000,299 and 9,000,000,000 to 9,000,000,299 pass without the excuse.
+more new keys than the seed's settings can move. The players then slow to half the mover's pace, and the drain has 100 seconds more.
+A second reader found our first excuse so wide that it covered the old mover too. It now holds only for a cell that is still retiring, and counts
+the larger batches. With the old mover put back, 9000002973 fails again.
+The other seed's drain ends after 133 seconds. Seeds 2,000,000,000 to 2,000,000,299 and 9,000,000,000 to 9,000,000,299 pass without the excuse.
 
 **Why there was no verdict.** Each signature rewrites a diary that only grows, so a simulated second cost more and more. Then the judge of the
 hooks searched the whole history for each signature, again and again. It now bisects, and the two seeds take 1 and 18 seconds of real time.
