@@ -43,6 +43,15 @@ write the change checks it. These verdicts come from reading the changes to test
 | `f25c6f2` | The scenario of a snapshot under load takes its sizes as arguments, and has a slower twin. | **Stricter.** The old one has the same numbers. |
 | from `8e81991` to `cd455be` | The transcript of messages out of place expects `not_open` for an early `watch`, not `unsupported`. The test of too many players looks for the 503. Other tests only gained cases. | **Stricter,** or in step with a new feature. |
 | `a9110d8` | The independent check lets a cursor of `listening` pass the end of its membership, if the leave was sent before `listening` came. | **The old judge was wrong, and no promise was broken.** It demanded one snapshot of the inbox and the channels, which are not in step. In seed 203 a leave was sent 1 ms after `listen`, and the cursor was one past the end. `left` followed, and nothing was lost or wrongly delivered. The same record was judged again, not rerun. **The new judge is stricter in two ways:** a channel's cursor may skip nothing sent after `listening` came, and a message must belong to the membership that the client has been told of. **But it was gentler than it had to be,** in two ways that have since been closed: it also excused a leave that was answered before `listen` was sent, which is no race. And neither judge checks that the inbox's cursor skips nothing sent after `listening` came. All 19 `listening`s of that record meet both demands, which `a2e25c5` added. |
+| `64ba4d8`, and two commits after | A drain under load gets a second 100 s, with slower players, if they made keys faster than the seed allows a cell to move them. | **The old test was wrong for such seeds, and the new one is a little gentler than it has to be.** Two readers narrowed the excuse: a cell must be retiring, and its mover must have kept half its pace. That last rule was not read again. New keys are still counted over the whole world, and the cache's size is the one it began with. See [79](79-seats-that-move.md). |
+| `ab8ae70` | The TypeScript client puts up with eight late copies of a login, not four. | **As strict.** It follows a change to the client, and still pins the exact number. No test pins it in Rust. |
+
+## Open
+
+- Seed 2750100367 fails through the simulator's own workload. After a long fault with a crowd, a list is too long for `read_whole` to
+  return, and the node rightly rejects the task as `too_large`. The seed has not been excused: the workload should read in pieces.
+- If no node that knows of a new cell answers the backup tool, it leaves that cell out. The backup is then refused if slots are missing, or
+  if a copied cell has open dealings with it. We have not proved that this covers a closing cell, and the second refusal has no test of its own.
 
 ## Faults of the simulator itself
 

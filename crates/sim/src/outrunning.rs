@@ -24,7 +24,8 @@ impl World {
     pub(crate) fn reshape_under_load(&mut self) {
         info!("calm, with players");
         self.cluster.mend(self.latest_wall_us());
-        let keys_before = self.keys_made();
+        let batches = |world: &World| world.coverage().times("slots_handed_over");
+        let (keys_before, batches_before) = (self.keys_made(), batches(self));
         let Some(obstacle) = self.reshape_patiently() else { return };
 
         let (cell, keys) = (&self.cluster.setup.cell, self.keys_made());
@@ -32,7 +33,9 @@ impl World {
         let moves_per_s = (batch_keys as u64 * BATCHES_PER_S).min(cell.move_bytes_per_s / KEY_BYTES);
         let made_per_s = (keys - keys_before) * SECOND / PATIENCE;
         let is_retiring = self.cluster.etcd.map.cells.values().any(|wish| wish.stage == Stage::Retiring);
-        assert!(is_retiring && made_per_s > moves_per_s, "no progress: {obstacle}{}", self.describe());
+        let moved_per_s = (batches(self) - batches_before) * batch_keys as u64 * SECOND / PATIENCE;
+        let is_outrun = is_retiring && made_per_s > moves_per_s && 2 * moved_per_s >= moves_per_s;
+        assert!(is_outrun, "no progress: {obstacle}{}", self.describe());
 
         // At half the mover's pace, new keys add less than a third to the time.
         for habits in self.players.iter_mut().flat_map(|player| &mut player.habits) {
