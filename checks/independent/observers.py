@@ -1,0 +1,157 @@
+"""What goes on beside the operations: backups, recordings, the inspector, and the questions put to a restored world."""
+
+import asyncio
+import contextlib
+import itertools
+import json
+import os
+import pathlib
+import random
+import shutil
+import time
+import types
+
+from client import BROKEN, Connection, within
+from fleet import run, until
+
+BALLAST, LONGEST_TIMER = 2400, 12
+INSPECTED = "boss room0 room1 rules0 p0 p1 cold0 ballast0 ballast1".split()
+
+
+class Observers:
+    def __init__(self, world):
+        self.fleet, self.workload, self.record = world.fleet, world.workload, world.record
+        self.operations, self.rng = world.operations, random.Random(f"observers {world.options.seed}")
+        self.backups, self.over = [], False
+
+    def now(self):
+        return time.monotonic() - self.record.start
+
+    async def load_ballast(self):
+        """Lists that are seldom used, so that there is something to follow its slot."""
+        with self.workload.session("stevedore") as session:
+            for i in range(0, BALLAST, 8):
+                session.submit(self.workload.step({"writes": [f"ballast{i + j}" for j in range(8)]}))
+            while session.waiting():
+                await session.turn()
+
+    async def set_timers(self):
+        """Long timers, which are pending whenever a cell retires or a backup is taken."""
+        self.workload.lists.update(["fired-sleeper", "cancelled-sleeper", *INSPECTED])
+        with self.workload.session("sleeper") as session:
+            while self.workload.playing:
+                plan = {"writes": [f"ballast{self.rng.randrange(BALLAST)}"], "cancel": self.rng.random() < 0.2}
+                await session.call(**self.workload.step({**plan, "timer_ms": self.rng.randrange(LONGEST_TIMER * 1000)}))
+                await asyncio.sleep(0.02)
+
+    async def inspect(self):
+        async def look():
+            while self.workload.playing:
+                name, asked = self.rng.choice(INSPECTED), self.now()
+                status, body = await self.rng.choice(self.fleet.nodes).ask(f"/api/object?key=list/{name}")
+                if status == 200:
+                    stored = (answer := json.loads(body))["stored"]
+                    state = [stored["value"]["len"], stored["value"]["hash"]] if stored else [0, 0]
+                    self.record.add("inspected", name, [asked, *state, '"may_lag": true' in json.dumps(answer)])
+                await asyncio.sleep(0.05)
+
+        await asyncio.gather(*(look() for _ in range(4)))
+
+    async def record_traffic(self):
+        for number in itertools.count():
+            path, began = f"{self.fleet.data}/trace{number}", self.now()
+            seconds = self.rng.choice([6, 12]) if number else 5
+            status, said = await self.fleet.tool("record", "--out", path, "--seconds", seconds)
+            if status == 0:
+                with open(path) as file:
+                    lines = [json.loads(line) for line in file][1:]
+                tasks = [[line["args"]["tag"], line["player"]] for line in lines if line["task"] == "step"]
+                self.record.add("trace", said, {"began": began, "seconds": seconds, "tasks": tasks})
+                os.remove(path)
+            if await until(lambda: self.over, 1):
+                return
+
+    async def back_up(self, lane):
+        """Two of these overlap. Some backups are slow, and some are killed."""
+        for number in itertools.count():
+            if await until(lambda: self.over, self.rng.uniform(3, 12)):
+                return
+            folder, began = f"{self.fleet.data}/backup{lane}-{number}", self.now()
+            seconds, rate = self.rng.choice([150] * 5 + [0.5]), self.rng.choice([1, 1, 32])
+            status, said = await self.fleet.tool("backup", "--to", folder, "--mib-per-s", rate, seconds=seconds)
+            backup = {"folder": folder, "began": began, "ended": self.now(), "nodes": len(self.fleet.nodes)}
+            self.record.add("backup", status, {**backup, "said": said[-400:], "killed": seconds < 1})
+            checked = await run([self.fleet.options.binary, "restore", "--check", "--from", folder], 60)
+            if status == 0:
+                self.record.add("checked", folder, checked)
+                self.backups.append(backup)
+            elif not os.path.exists(f"{folder}/backup.json"):
+                self.operations.refused("an unfinished backup is checked", checked)
+
+
+def damaged_copies(folder, other, rng):
+    for how in ("changed", "short", "missing", "unfinished", "mixed"):
+        copy = pathlib.Path(shutil.copytree(folder, f"{folder}-{how}"))
+        path = rng.choice([p for p in sorted(copy.iterdir()) if p.name != "backup.json" and p.stat().st_size > 100])
+        data, theirs = path.read_bytes(), pathlib.Path(other, path.name)
+        at = rng.randrange(len(data))
+        if how == "changed":
+            path.write_bytes(data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :])
+        elif how == "short":
+            path.write_bytes(data[:at])
+        elif how == "mixed" and theirs.exists() and theirs.read_bytes() != data:
+            shutil.copy(theirs, path)
+        else:
+            (copy / "backup.json" if how == "unfinished" else path).unlink()
+        yield f"a backup is {how}", copy
+        shutil.rmtree(copy)
+
+
+async def repeat_ids(world, past, moment):
+    """Sends ids again under new tags: those from around the moment, and some from all over."""
+    rng, wanted = world.features.rng, {}
+    tasks = sorted((task for task in past.by_tag.values() if "id" in task.message), key=lambda task: task.sent)
+    near = [task for task in tasks if task.sent > moment - 1][:3000]
+    for task in near + rng.sample(tasks, min(len(tasks), 500)):
+        wanted.setdefault(task.account, set()).add(str(task.message["id"]))
+
+    async def repeat(account):
+        with world.workload.session(account) as session:
+            for name in sorted(wanted[account]):
+                session.submit(world.workload.step({"writes": [account]}, id=name))
+            while session.waiting():
+                await session.turn()
+
+    await asyncio.gather(*map(repeat, wanted))
+
+
+async def resume_sessions(world, past, backup):
+    """Resumes the sessions that were in use during the backup, and asks again for the last answer of each."""
+    unrecorded = types.SimpleNamespace(add=lambda *_: None, connections=itertools.count(), ragged=None, commits=0)
+    rng = world.features.rng
+
+    async def resume(name, tasks):
+        link = Connection(unrecorded, asyncio.Queue())
+        with contextlib.closing(link), contextlib.suppress(*BROKEN):
+            await link.dial(rng.choice(world.fleet.nodes), tasks[0].account, name)
+            opened, again = (await within(link.inbox.get(), 5))[1], None
+            if not opened or opened.get("code") == "unavailable":
+                return False
+            if last := next((task for task in tasks if task.seq + 1 == opened.get("next")), None):
+                link.send({**last.message, "ack": 0})
+                again = (await within(link.inbox.get(), 5))[1]
+            world.record.add("resumed", name, [opened.get("next"), again])
+            return True
+
+    async def insist(sessions):
+        for name, tasks in sessions:
+            while not await resume(name, tasks):
+                await asyncio.sleep(0.3)
+
+    during = [
+        (name, tasks)
+        for name, tasks in past.session_tasks.items()
+        if tasks[0].tag and tasks[0].sent < backup["ended"] and tasks[-1].sent > backup["began"]
+    ]
+    during = sorted(during, key=lambda pair: -pair[1][-1].sent)[:400]
+    await asyncio.gather(*(insist(during[i::8]) for i in range(8)))

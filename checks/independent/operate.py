@@ -1,0 +1,255 @@
+#!/usr/bin/env python3
+"""Operates a cluster under load and faults, restores its backups, and judges what the clients of each world saw.
+
+Exits with 0 if all is well, 1 if an answer was wrong, and 2 if only progress was lacking.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import logging
+import os
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import time
+
+import judge_operations
+from client import Record
+from features import Features
+from fleet import Fleet, amended, run
+from observers import LONGEST_TIMER, Observers, damaged_copies, repeat_ids, resume_sessions
+from operations import BLOWS, OPERATIONS, Operations, Stuck
+from run import ROOT, finishes
+from workload import ACCOUNTS, Workload
+
+
+def parse():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=120, help="no operation begins after this")
+    parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--replicas", type=int, default=3)
+    parser.add_argument("--operations", nargs="+", choices=OPERATIONS, help="only these")
+    parser.add_argument("--blows", nargs="+", choices=sorted(set(BLOWS)), help="only these faults, where any is allowed")
+    parser.add_argument("--restores", type=int, default=1, help="how many of the backups are restored")
+    parser.add_argument("--recover", choices=["in_turn", "at_once", "behind"], help="at the end, a majority is lost")
+    parser.add_argument("--secure", action="store_true", help="TLS between nodes, and tokens for the admin port")
+    parser.add_argument("--snapshot-rate", default="2MiB")
+    parser.add_argument("--move-rate", default="512KiB")
+    parser.add_argument("--grace", type=int, default=3600, help="seconds; up to 60, the audit waits for expiry")
+    parser.add_argument("--binary", default=str(ROOT / "target/release/independent"))
+    parser.add_argument("--out", help="a new folder for the records and the nodes' logs")
+    parser.set_defaults(features=True, faults=None, lose_node=False)
+    options = parser.parse_args()
+    options.out = options.out or str(ROOT / f"target/independent/{options.seed}-{int(time.time())}")
+    return options
+
+
+class World:
+    """A record, and the players and faults of one world. One that follows another shares its clock and its tags."""
+
+    def __init__(self, fleet, options, before=None):
+        self.fleet, self.options, self.jobs = fleet, options, []
+        self.record = Record(f"{options.out}/record.jsonl")
+        self.workload = Workload(self.record, fleet.nodes, options.seed)
+        if before:
+            self.record.start, self.workload.tags = before.record.start, before.workload.tags
+            self.workload.lists.update(before.workload.lists)
+        self.record.add("options", None, vars(options))
+        self.features = Features(self.workload, options)
+        self.operations = Operations(fleet, self.workload, self.record, options)
+
+    def spawn(self, job):
+        self.jobs.append(asyncio.ensure_future(job))
+        return self.jobs[-1]
+
+    async def __aenter__(self):
+        self.spawn(self.fleet.supervise(self.record))
+        return self
+
+    async def __aexit__(self, *_):
+        for job in self.jobs + self.features.audience:
+            job.cancel()
+        await asyncio.wait(self.jobs + self.features.audience)
+        self.record.add = lambda *_: None
+        self.record.file.close()
+        for job in self.jobs:
+            if not job.cancelled():
+                job.result()
+
+    def play(self, *more):
+        async def features():
+            await (await self.features.start())
+
+        async def everybody():
+            players = [self.workload.player(f"p{i % ACCOUNTS}") for i in range(2 * ACCOUNTS)]
+            await asyncio.gather(*players, features(), *more)
+
+        self.players = self.spawn(everybody())
+
+    async def audit(self, timers=0):
+        await self.operations.settle()
+        self.workload.playing = False
+        if not await finishes(self.players, 40):
+            self.record.add("stall", "tasks had no answer 40 s after the last fault", None)
+        await asyncio.sleep(timers)
+        if await finishes(self.workload.audit(), 60):
+            self.record.add("audited", None, None)
+        else:
+            self.record.add("stall", "the audit did not finish in 60 s", None)
+        if not await finishes(self.features.audit(), 60 + self.options.grace * (self.options.grace <= 60)):
+            self.record.add("stall", "the audit of the features did not finish", None)
+
+
+def sequel_options(options, name, **changes):
+    os.mkdir(f"{options.out}/{name}")
+    changes.update(out=f"{options.out}/{name}", seed=f"{options.seed} {name}")
+    return argparse.Namespace(**{**vars(options), **changes})
+
+
+async def operate(world, observers):
+    """Returns the nodes that were lost for good, and since when tasks may be lost with them."""
+    options, operations = world.options, world.operations
+    await observers.load_ballast()
+    world.play(observers.set_timers(), observers.inspect())
+    watchers = [world.spawn(job) for job in (observers.record_traffic(), observers.back_up(0), observers.back_up(1))]
+    await asyncio.sleep(6)
+    end = time.monotonic() + options.seconds
+    with contextlib.suppress(Stuck):
+        await operations.run(lambda: time.monotonic() > end)
+    observers.over = True
+    await asyncio.gather(*watchers)
+    if observers.backups:
+        outcome = await world.fleet.tool("restore", "--from", observers.backups[0]["folder"], seconds=30)
+        operations.refused("a restore goes over a live world", outcome, "world")
+    if not options.recover:
+        return await world.audit(LONGEST_TIMER - 4)
+    await operations.settle()
+    safe = time.monotonic() - world.record.start
+    await asyncio.sleep(5)
+    lost = operations.pick(max(operations.minority + 1, len(world.fleet.nodes) - operations.minority - 1))
+    if options.recover == "behind":
+        await operations.cut(operations.across(lost))
+        await asyncio.sleep(1.5)
+    for node in lost:
+        node.departed = True
+        node.send(signal.SIGKILL)
+        node.dying, node.process = node.process, None
+        if options.recover == "in_turn":
+            await asyncio.sleep(1.5)
+    await asyncio.sleep(1)
+    await operations.cut([])
+    world.record.add("abandoned", [node.name for node in lost], None)
+    return lost, safe
+
+
+async def recover(first, past, lost, safe):
+    fleet, options = first.fleet, sequel_options(first.options, "recovered")
+    async with World(fleet, options, first) as world:
+        world.record.add("origin", "recover", {"began": safe, "ended": None})
+        await asyncio.sleep(7)
+        words = ["recover", "--lost", ",".join(node.name for node in lost), "--accept-data-loss"]
+        for seconds in (world.operations.rng.uniform(0.05, 8), 150):
+            status, said = await fleet.tool(*words, seconds=seconds)
+            world.record.add("command", "recover", [status, said[-1500:]])
+        if status:
+            salvage = f"{fleet.data}/salvage"
+            status, said = await fleet.tool("backup", "--salvage", "--to", salvage)
+            world.record.add("stall" if status else "note", "the world cannot go on, and is salvaged", said[-600:])
+            return world.record.add("abandoned", None, None)
+        world.play(repeat_ids(world, past, safe))
+        for node in lost:
+            if world.operations.rng.random() < 0.5:
+                shutil.rmtree(node.data)
+            node.departed = False
+            node.start()
+        await world.operations.settle()
+        await asyncio.sleep(10)
+        await world.operations.amid(asyncio.sleep(0), ["pause", "split", "kill"], least=6)
+        await world.audit()
+
+
+async def restore(first, past, backup, other, number):
+    """Players knock from the start. Damaged copies are tried first, and the tool and the nodes crash as it loads."""
+    rng = random.Random(f"restore {first.options.seed} {number}")
+    nodes = rng.choice([n for n in (3, 4, 5, 6) if n != backup["nodes"]])
+    options = sequel_options(first.options, f"restored-{number}", nodes=nodes, replicas=3)
+    fleet = Fleet(options, f"{first.fleet.data}-{number}", ["--await-restore"])
+    try:
+        await fleet.start()
+        async with World(fleet, options, first) as world:
+            operations, record = world.operations, world.record
+            record.add("origin", "backup", backup)
+            probes = resume_sessions(world, past, backup), repeat_ids(world, past, backup["began"])
+            world.play(*probes)
+            await asyncio.sleep(3)
+            for name, folder in damaged_copies(backup["folder"], other["folder"], rng):
+                operations.refused(name, await fleet.tool("restore", "--from", folder, seconds=30), "backup")
+                operations.refused(name, await run([options.binary, "restore", "--check", "--from", folder], 30))
+            record.add("restoring", None, None)
+            crash = world.spawn(crash_soon(operations))
+            for seconds in (rng.uniform(0.05, 0.6), 60, 60, 60):
+                status, said = await fleet.tool("restore", "--from", backup["folder"], seconds=seconds)
+                record.add("command", "restore", [status, said[-400:]])
+                if status == 0 or "holds a world already" in said:
+                    break
+            await crash
+            await operations.settle()
+            await asyncio.sleep(3)
+            outcome = await fleet.tool("restore", "--from", other["folder"], seconds=30)
+            if other is not backup:
+                operations.refused("a restore goes over a restored world", outcome, "world")
+            node = fleet.nodes[0]
+            if os.path.exists(folder := f"{first.fleet.data}/{node.name}/data") and os.listdir(folder):
+                async with node.down():
+                    outcome = await run(amended(node.command, data=folder), 15)
+                    operations.refused("a node has the old world's folder", outcome)
+                await operations.settle()
+            await operations.back_up(fleet.nodes)
+            await operations.amid(asyncio.sleep(0), least=6)
+            await world.audit()
+    finally:
+        await fleet.stop()
+        shutil.rmtree(fleet.data)
+
+
+async def crash_soon(operations):
+    await operations.wait(0, 1)
+    await operations.strike(operations.rng.choice(["kill", "kill_all"]))
+
+
+async def main(options):
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
+    os.makedirs(options.out)
+    with tempfile.TemporaryDirectory(prefix="independent-") as data:
+        fleet, past = Fleet(options, f"{data}/world"), None
+        try:
+            await fleet.start()
+            if late := await fleet.ready(60):
+                sys.exit(f"the cluster did not start: {late}")
+            async with World(fleet, options) as first:
+                observers = Observers(first)
+                loss = await operate(first, observers)
+            if loss:
+                past = judge_operations.read(f"{options.out}/record.jsonl")
+                await recover(first, past, *loss)
+        finally:
+            await fleet.stop()
+        past = past or judge_operations.read(f"{options.out}/record.jsonl")
+        backups = sorted(observers.backups, key=lambda backup: -judge_operations.turmoil(past, backup))
+        for number, backup in enumerate(backups[: options.restores]):
+            await restore(first, past, backup, backups[number - 1], number)
+    return past
+
+
+if __name__ == "__main__":
+    options = parse()
+    if not os.environ.get("INDEPENDENT_ISOLATED"):
+        os.environ["INDEPENDENT_ISOLATED"] = "1"
+        unshare = ["unshare", "-nm"] if os.geteuid() == 0 else ["unshare", "-rnm"]
+        os.execvp("unshare", [*unshare, sys.executable, *sys.argv])
+    logging.getLogger("asyncio").setLevel(logging.ERROR)
+    sys.exit(judge_operations.report(options.out, asyncio.run(main(options))))
