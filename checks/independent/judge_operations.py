@@ -93,6 +93,10 @@ class Sequel(History):
         super().__init__(events)
         self.past, (_, self.kind, origin) = past, self.events["origin"][0]
         self.began, self.ended = origin["began"], origin["ended"] or math.inf
+        # What a majority answered after it had parted from the survivors is lost with it. A survivor may have
+        # run the same task without answering, and that run may remain.
+        behind = self.kind == "recover" and past.events["options"][0][2]["recover"] == "behind"
+        parted = past.events["victims"][-1][0] if behind else math.inf
         self.reach = {}
         for session, tasks in past.session_tasks.items():
             kept = [task.seq for task in tasks if task.answered < self.began or task.tag in self.places]
@@ -101,6 +105,9 @@ class Sequel(History):
                 if task.tag and task.seq <= self.reach[session]:
                     task = self.by_tag[task.tag] = self.tasks[f"past {session}", task.seq] = copy.copy(task)
                     task.session = f"past {session}"
+                    if task.answered > parted:
+                        task.answers = []
+                        task.conclude()
 
     def lacks(self, task):
         return bool(task.writes) and self.past.took_effect(task) and task.tag not in self.places

@@ -156,8 +156,10 @@ async def recover(first, past, lost, safe):
             status, said = await fleet.tool(*words, seconds=seconds)
             world.record.add("command", "recover", [status, said[-1500:]])
         if status:
-            salvage = f"{fleet.data}/salvage"
-            status, said = await fleet.tool("backup", "--salvage", "--to", salvage)
+            salvage, advice = f"{fleet.data}/salvage", said.rpartition("--to DIR")[2].partition("`")[0]
+            status, said = await fleet.tool("backup", "--to", salvage, *(advice.split() or ["--salvage"]))
+            if not status:
+                world.record.add("checked", salvage, await run([options.binary, "restore", "--check", "--from", salvage], 60))
             world.record.add("stall" if status else "note", "the world cannot go on, and is salvaged", said[-600:])
             return world.record.add("abandoned", None, None)
         world.play(repeat_ids(world, past, safe))
