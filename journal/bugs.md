@@ -137,3 +137,4 @@ write the change checks it. These verdicts come from reading the changes to test
 | `recover` overlooked a cell that had been founded just before the loss, and then waited for it until its patience ran out. It went by the layout that it had read first | The simulator, seed 6000101235 | The survey reads the layout again, and watches any new cell, in `backup/src/recover.rs` |
 | A backup failed with "the cut does not add up" if cells were born and retired again while it made its cut, since the list of cells was the same before and after. Had such a cell held only loans at the cut, and no slots, it might have been left out unnoticed. That was not reproduced | The simulator, seed 6000100084 | The cut is made anew if any cell was born or retired, in `backup/src/cut.rs` |
 | Only the count of slots showed that a backup had left a cell out, so one with objects and no slots would not have been missed. That can still come about if no node that knows of a new cell answers the tool | Reading the cause of seed 6000100084. Without that fix, the new check refuses that seed's backup. A silent loss was not reproduced | A backup is refused if a cell has written to one that was not copied, and has not said farewell to it, in `backup/src/flatten.rs` |
+| A cell without a majority never started again if a learner had the best log, and a seat's log held that learner's promotion, which had come to nothing. The hellos said that the learner was not needed, and the reports, without it, that it was | The simulator, seed 2750000002 | It is called too, in `replication/muster.rs` |

@@ -110,6 +110,18 @@ fn who_counts(reports: &Reports, wished: &[NodeId]) -> (Vec<NodeId>, BTreeSet<No
     }
 }
 
+/// Adds those whom the reports of `called` alone would ask for. A learner's log may be the only one to show that a
+/// change in theirs came to nothing, and then it must report too.
+fn add_missed(called: &mut BTreeSet<NodeId>, hellos: &Reports, wished: &[NodeId]) {
+    loop {
+        let reports: Reports = called.iter().map(|node| (*node, hellos[node].clone())).collect();
+        called.extend(who_counts(&reports, wished).1.into_iter().filter(|node| hellos.contains_key(node)));
+        if called.len() == reports.len() {
+            return;
+        }
+    }
+}
+
 /// Fails, with words for an operator, unless these reports are sure to include every committed entry.
 fn found(reports: &Reports, wished: &[NodeId]) -> Result<Founding, String> {
     let (mut seats, required) = who_counts(reports, wished);
@@ -269,6 +281,9 @@ impl Caller {
             return None;
         }
         self.all_present_since = None;
+        if decree.is_none() {
+            add_missed(&mut required, &hellos, wished);
+        }
         let unanswered = required.iter().map(|node| (*node, Message::Muster { nonce, of: hellos[node].id }));
         Some(Round {
             nonce,
@@ -395,6 +410,22 @@ mod tests {
         let mut reports = reports_after_a_replacement(&[1], 4);
         reports.get_mut(&NodeId(4)).unwrap().pending.clear();
         assert_eq!(found(&reports, &[1, 3, 4].map(NodeId)).unwrap().floor.index, 10);
+    }
+
+    #[test]
+    fn a_learner_reports_if_only_its_log_shows_that_its_promotion_came_to_nothing() {
+        let mut hellos = reports_after_a_replacement(&[], 4);
+        let mut second = hellos[&NodeId(1)].clone();
+        second.id = ReplicaId::absent(NodeId(2));
+        hellos.insert(NodeId(2), second);
+        let learner = hellos.get_mut(&NodeId(3)).unwrap();
+        (learner.last, learner.pending) = (Position { term: 3, index: 9 }, Vec::new());
+
+        let wished = [1, 3, 4].map(NodeId);
+        let mut called = who_counts(&hellos, &wished).1;
+        assert_eq!(called, [1, 2, 4].map(NodeId).into());
+        add_missed(&mut called, &hellos, &wished);
+        assert_eq!(called, [1, 2, 3, 4].map(NodeId).into());
     }
 
     #[test]
