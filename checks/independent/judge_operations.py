@@ -97,6 +97,7 @@ class Sequel(History):
         # run the same task without answering, and that run may remain.
         behind = self.kind == "recover" and past.events["options"][0][2]["recover"] == "behind"
         parted = past.events["victims"][-1][0] if behind else math.inf
+        lost = past.events["abandoned"][0][1] if behind else []
         self.reach = {}
         for session, tasks in past.session_tasks.items():
             kept = [task.seq for task in tasks if task.answered < self.began or task.tag in self.places]
@@ -105,7 +106,8 @@ class Sequel(History):
                 if task.tag and task.seq <= self.reach[session]:
                     task = self.by_tag[task.tag] = self.tasks[f"past {session}", task.seq] = copy.copy(task)
                     task.session = f"past {session}"
-                    if task.answered > parted:
+                    only_by_lost = all(link.node in lost for _, link, _ in task.answers)
+                    if task.answered > parted and only_by_lost and len(task.copies) > 1:
                         task.answers = []
                         task.conclude()
 
