@@ -51,7 +51,8 @@ write the change checks it. These verdicts come from reading the changes to test
 - Seed 2750100367 fails through the simulator's own workload. After a long fault with a crowd, a list is too long for `read_whole` to
   return, and the node rightly rejects the task as `too_large`. The seed has not been excused: the workload should read in pieces.
 - Seed 9000000803 fails, since the excuse for a slow drain was narrowed: after 100 s under load, a new replica is still 8,000 entries behind
-  and has not got its seat. The cell serves throughout. We have not found out why it is slow, and the seed has not been excused.
+  and has not got its seat. It takes one snapshot after another, each longer than the last. The seed retains 12 bytes of log, so we suspect
+  that the allowance for a replica that is catching up is too small. The cell has its leader and all its voters. The seed has not been excused.
 - If no node that knows of a new cell answers the backup tool, it leaves that cell out. The backup is then refused if slots are missing, or
   if a copied cell has open dealings with it. We have not proved that this covers a closing cell, and the second refusal has no test of its own.
 
