@@ -22,7 +22,7 @@ from features import Features
 from fleet import Fleet, amended, run
 from observers import LONGEST_TIMER, Observers, damaged_copies, repeat_ids, resume_sessions
 from operations import BLOWS, OPERATIONS, Operations, Stuck
-from run import ROOT, finishes
+from run import ROOT, finishes, isolate
 from workload import ACCOUNTS, Workload
 
 
@@ -249,9 +249,6 @@ async def main(options):
 
 if __name__ == "__main__":
     options = parse()
-    if not os.environ.get("INDEPENDENT_ISOLATED"):
-        os.environ["INDEPENDENT_ISOLATED"] = "1"
-        unshare = ["unshare", "-nm"] if os.geteuid() == 0 else ["unshare", "-rnm"]
-        os.execvp("unshare", [*unshare, sys.executable, *sys.argv])
+    isolate()
     logging.getLogger("asyncio").setLevel(logging.ERROR)
     sys.exit(judge_operations.report(options.out, asyncio.run(main(options))))

@@ -118,12 +118,17 @@ async def main(options):
             record.file.close()
 
 
-if __name__ == "__main__":
-    options = parse()
+def isolate():
+    """Starts this program again in a network and mounts of its own, unless it has them."""
     if not os.environ.get("INDEPENDENT_ISOLATED"):
         os.environ["INDEPENDENT_ISOLATED"] = "1"
         unshare = ["unshare", "-nm"] if os.geteuid() == 0 else ["unshare", "-rnm"]
         os.execvp("unshare", [*unshare, sys.executable, *sys.argv])
+
+
+if __name__ == "__main__":
+    options = parse()
+    isolate()
     logging.getLogger("asyncio").setLevel(logging.ERROR)
     asyncio.run(main(options))
     sys.exit(judge.report(f"{options.out}/record.jsonl"))
