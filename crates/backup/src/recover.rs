@@ -15,7 +15,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use unzoned_cell::planted::{self, Bug};
 use unzoned_cell::query::{Decree, Looks, Order, Query, Reply};
-use unzoned_cell::{CellId, Era, NodeId};
+use unzoned_cell::{CellId, Era, NodeId, Wish};
 
 use crate::Reach;
 use crate::reach::{AT_ONCE, Cluster, RETRY};
@@ -66,7 +66,7 @@ pub async fn survey(reach: &impl Reach, lost: &[NodeId], patience: Duration) -> 
         loop {
             let looked = look(&cluster, cell, &layout.nodes).await;
             match looked.values().flatten().find_map(|looks| looks.leader).filter(|_| !has_leader(&looked)) {
-                None => return judge(reach, cell, &looked, lost, layout.replicas(cell)),
+                None => return judge(reach, cell, &looked, lost, layout.cells.get(&cell)),
                 Some(_) if reach.now() < began + LEADERLESS_FOR => reach.sleep(RETRY).await,
                 Some(node) => {
                     bail!("cell {cell} has a leader, {}, whose admin port does not answer", reach.name(node))
@@ -112,11 +112,13 @@ fn judge(
     cell: CellId,
     looked: &Looked,
     lost: &[NodeId],
-    wished: &[NodeId],
+    wish: Option<&Wish>,
 ) -> Result<Option<Wreck>> {
     if has_leader(looked) {
         return Ok(None);
     }
+    let wished =
+        &Vec::from_iter(wish.into_iter().flat_map(|it| it.seats.iter().chain(&it.roll.nodes)).copied());
     let replicas = looked.iter().filter_map(|(&node, looks)| Some((node, looks.as_ref()?)));
     let best = replicas.clone().map(|(_, looks)| looks).max_by_key(|looks| looks.last);
     // What is left of the replicas that an earlier recovery gave up does not count.
@@ -145,7 +147,7 @@ fn judge(
         survivors.values().flat_map(|looks| &looks.seats).chain(wished).all(|node| looked.contains_key(node));
     ensure!(
         !(is_whole && waits_for_none) || is_half_done,
-        "cell {cell} has all the nodes that it needs, and should recover by itself. Can they reach each other?"
+        "cell {cell} has all the nodes that it needs, and should recover by itself. Can they reach each other, and etcd?"
     );
     let newest = survivors.values().map(|looks| Era::of(looks.term)).fold(era, Era::max);
     Ok(Some(Wreck { cell, survivors: survivors.into_keys().collect(), is_whole, era: newest.next() }))

@@ -113,6 +113,9 @@ pub struct Stored {
 /// What a disk held when its replica started. The default is an empty disk.
 #[derive(Clone, Debug, Default)]
 pub struct Recovered {
+    /// Stays the same from one start to the next only if the disk is proved to have lost nothing that it has
+    /// answered for. A value that has once been replaced never comes back.
+    pub lineage: u64,
     pub checkpoint: Option<Checkpoint>,
     pub state: Option<Bytes>,
     pub entries: Vec<Entry>,

@@ -1,15 +1,15 @@
 //! What cells and gateways need of the cluster map.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
-use crate::{CellId, NodeId, Position, SlotMap};
+use crate::{CellId, NodeId, Roll, SlotMap};
 
 /// What the planner wants of each cell. It is a wish and a hint: who really votes in a cell, and which slots it
-/// really holds, is in that cell's log.
+/// really holds, is in that cell's log. Only a [`Roll`] is more than that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// Every node, including those that hold no replica.
@@ -36,15 +36,31 @@ pub struct Wish {
     /// The nodes that should hold its replicas. The first should lead.
     pub seats: Vec<NodeId>,
     pub stage: Stage,
-    /// The cell's membership when a seat was last given to another node. Seats can move away and back,
-    /// so their names alone do not show that a disk is from before.
-    #[serde(default)]
-    pub since: Position,
+    pub roll: Roll,
+    /// The nodes that have lost their seats, and may still have votes.
+    pub leaving: BTreeSet<NodeId>,
+    /// The nodes that have lost touch with etcd. The cell may stop counting those that it does not hear either.
+    pub away: BTreeSet<NodeId>,
+    /// The nonces of the musters that last asked for the roll. A caller that finds its own here has a roll that is
+    /// no older than its question.
+    pub musters: Vec<u64>,
 }
 
 impl Wish {
     pub fn new(seats: Vec<NodeId>, stage: Stage) -> Wish {
-        Wish { seats, stage, since: Position::default() }
+        let roll = Roll { edition: 0, nodes: seats.iter().copied().collect() };
+        let (leaving, away, musters) = Default::default();
+        Wish { seats, stage, roll, leaving, away, musters }
+    }
+
+    /// The nodes that the cell may begin to count. They are always on the roll.
+    pub fn enrolled(&self) -> impl Iterator<Item = NodeId> {
+        self.seats.iter().chain(&self.leaving).copied().filter(|node| !self.away.contains(node))
+    }
+
+    /// Whether the node should run a replica. One that is only on the roll is still needed for a muster.
+    pub fn needs(&self, node: NodeId) -> bool {
+        self.seats.contains(&node) || self.leaving.contains(&node) || self.roll.nodes.contains(&node)
     }
 }
 
@@ -104,6 +120,11 @@ impl Layout {
         self.cells.iter().filter(move |(_, wish)| wish.seats.contains(&node)).map(|(&cell, _)| cell)
     }
 
+    /// The cells of which this node should run a replica, even an empty one.
+    pub fn cells_that_need(&self, node: NodeId) -> impl Iterator<Item = CellId> {
+        self.cells.iter().filter(move |(_, wish)| wish.needs(node)).map(|(&cell, _)| cell)
+    }
+
     /// The nodes that should hold this cell's replicas. Empty if there is no such cell.
     pub fn replicas(&self, cell: CellId) -> &[NodeId] {
         self.cells.get(&cell).map_or(&[], |wish| &wish.seats)
@@ -114,8 +135,9 @@ impl Layout {
         self.cells.get(&cell).map(|wish| wish.stage)
     }
 
-    pub(crate) fn since(&self, cell: CellId) -> Position {
-        self.cells.get(&cell).map(|wish| wish.since).unwrap_or_default()
+    /// One with no seats, if there is no such cell.
+    pub(crate) fn wish(&self, cell: CellId) -> Wish {
+        self.cells.get(&cell).cloned().unwrap_or_else(|| Wish::new(Vec::new(), Stage::Open))
     }
 
     pub fn is_gone(&self, cell: CellId) -> bool {

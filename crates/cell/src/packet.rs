@@ -16,7 +16,7 @@ pub struct Packet {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Body {
-    /// For the node's replica of this cell. Dropped if it has none, but see [`CellMessage::summons`].
+    /// For the node's replica of this cell. Dropped if it has none.
     Cell { cell: CellId, message: CellMessage },
     /// For one of the node's gateways.
     Gateway { shard: u16, responses: Vec<Response> },
@@ -84,12 +84,6 @@ impl CellMessage {
     /// driver that must drop or delay something should pick the others.
     pub fn is_replication(&self) -> bool {
         matches!(self.0, Message::Replication(_))
-    }
-
-    /// Whether the cell has no leader, and may need to hear from this node. A driver that has no replica of
-    /// the cell must then start one, whatever the layout says: the node may have lost its disk but not its seat.
-    pub fn summons(&self, node: NodeId) -> bool {
-        matches!(&self.0, Message::Replication(replication::Message::Hello(report)) if report.wished.contains(&node) || report.nodes().any(|named| named == node))
     }
 }
 

@@ -41,8 +41,20 @@ pub enum Bug {
     TrustSurvivors,
     /// Replicas that were given up for lost are heard, and not erased, when they return.
     WelcomeTheLost,
-    /// A replica is erased before all voters know that its seat has moved, and a muster does not ask where to.
-    ForgetMoves,
+    /// A muster goes by the caller's own copy of the roll, and does not ask etcd.
+    TrustOldRoll,
+    /// A cell asks for the votes and acknowledgements of nodes that are off its roll.
+    CountOffRoll,
+    /// A cell enrols nodes from a wish that is older than its roll.
+    HeedOldWish,
+    /// etcd strikes nodes off a roll on a report of an earlier edition.
+    StrikeOnOldReport,
+    /// A muster founds the cell without asking whether all who reported are still there.
+    SkipConfirmation,
+    /// A replica takes up its old identity, whatever has become of its disk.
+    TrustAnyDisk,
+    /// A replica that takes up its old identity has forgotten whom it voted for.
+    ForgetVote,
 }
 
 #[cfg(debug_assertions)]

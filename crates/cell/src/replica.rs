@@ -22,10 +22,10 @@ use crate::packet::{Body, CellMessage, Input, LeaderNews, Message, Packet};
 use crate::page::Page;
 use crate::query::Reply;
 use crate::replay::Replay;
-use crate::replication::{self, Chore, Committed, Position, ReplicaId, Replication, Setting};
+use crate::replication::{self, Chore, Committed, ReplicaId, Replication, Setting};
 use crate::{
     CellId, Census, Config, Counters, Era, Estate, Event, Latencies, Layout, NodeId, Now, Role, Routes,
-    Stage, Status, Time,
+    Stage, Status, Time, Wish,
 };
 
 /// How many inputs are kept for a leader that is about to start, here or on another node.
@@ -47,7 +47,7 @@ pub struct Replica {
     node: NodeId,
     cell: CellId,
     turn: u32,
-    since: Position,
+    wish: Wish,
     logic: Arc<dyn Logic>,
     rng: SmallRng,
     replication: Replication,
@@ -75,8 +75,7 @@ macro_rules! setting {
         &Setting {
             now: $replica.cx.now.time,
             config: &$replica.cx.config,
-            wished: $replica.cx.layout.replicas($replica.cell),
-            since: $replica.since,
+            wish: &$replica.wish,
             turn: $replica.turn,
             stopping: $replica.stopping,
             world_opened: $replica.cx.layout.opened
@@ -89,7 +88,7 @@ macro_rules! setting {
 mod queries;
 
 impl Replica {
-    /// Starts a new incarnation on what the disk held. `seed` must differ at every start.
+    /// Starts on what the disk held. `seed` must differ at every start.
     #[allow(clippy::too_many_arguments)]
     pub fn new(
         now: Now,
@@ -108,7 +107,7 @@ impl Replica {
             node,
             cell,
             turn: layout.turn(cell),
-            since: layout.since(cell),
+            wish: layout.wish(cell),
             logic,
             replication: Replication::new(node, rng.random(), disk)?,
             replay: Replay::default(),
@@ -227,7 +226,7 @@ impl Replica {
 
     pub fn handle_layout(&mut self, layout: Arc<Layout>) {
         self.cx.routes.set_layout(layout.clone());
-        (self.turn, self.since) = (layout.turn(self.cell), layout.since(self.cell));
+        (self.turn, self.wish) = (layout.turn(self.cell), layout.wish(self.cell));
         self.cx.layout = layout;
         if let Some(leader) = &mut self.leader {
             leader.handle_layout(&self.cx);
@@ -286,7 +285,8 @@ impl Replica {
             return now.time + self.cx.config.election_timeout;
         }
         let (from, cell) = (self.node, self.cell);
-        output.packets.extend(self.replication.drain_messages(now.time).map(|(to, message)| Packet {
+        let messages = self.replication.drain_messages(setting!(self), &mut self.cx.counters);
+        output.packets.extend(messages.into_iter().map(|(to, message)| Packet {
             from,
             to,
             body: Body::Cell { cell, message: CellMessage(Message::Replication(message)) },
@@ -453,8 +453,8 @@ impl Replica {
             leader: self.replication.leader(),
             term: self.replication.term(),
             voters: self.replication.voters(),
-            membership: self.replication.membership_version(),
-            needs: self.replication.roll().unwrap_or_else(|| self.cx.layout.nodes.clone()),
+            roll: self.replication.committed_roll(),
+            muster: self.replication.muster(),
             applied: self.replication.applied().index,
             is_handing_over: self.successor.is_some() || self.replication.is_handing_over(),
             estate: leader.map(|_| Estate::of(&self.cx.committed_books, &self.cx.layout)),

@@ -147,6 +147,8 @@ pub enum Event {
     LeadershipsHandedOver,
     /// A leader proposed a change of its cell's replicas.
     MembershipChanges,
+    /// Raft was kept from asking something of a node that is off the cell's roll.
+    PacketsOffTheRoll,
     /// A replica joined a muster, because its cell could not elect a leader.
     MustersJoined,
     /// A muster got a cell going again.

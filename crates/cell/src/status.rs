@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
 use crate::books::Books;
-use crate::{CellId, Census, Layout, NodeId, Position, Run, Stage};
+use crate::{CellId, Census, Layout, NodeId, Roll, Run, Stage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -28,12 +28,12 @@ pub struct Status {
     pub term: u64,
     /// The nodes whose replicas vote.
     pub voters: Vec<NodeId>,
-    /// The entry that made them the voters.
+    /// From a leader: the roll that the cell has committed.
     #[serde(skip)]
-    pub membership: Position,
-    /// The nodes that a muster might wait for, if this replica lost power now.
+    pub roll: Option<Roll>,
+    /// The nonce of a muster that this replica has called, and that waits for etcd's roll.
     #[serde(skip)]
-    pub needs: Vec<NodeId>,
+    pub muster: Option<u64>,
     pub applied: u64,
     /// Whether the cell knows that the world's first handler has run. Until then it opens no sessions.
     pub begun: bool,
@@ -51,14 +51,6 @@ pub struct Status {
     /// The last one that was asked for.
     #[serde(skip)]
     pub census: Option<Arc<Census>>,
-}
-
-impl Status {
-    /// Whether it has started with a disk that gives `node` a seat, and its cell has neither taken it in nor dismissed
-    /// it. That disk may be old, and could join others that are in a muster, even if the seat has moved.
-    pub fn is_unconfirmed(&self, node: NodeId) -> bool {
-        self.role == Role::Recovering && self.voters.contains(&node)
-    }
 }
 
 /// What the planner must know of a cell to move slots and retire cells. It seldom changes.

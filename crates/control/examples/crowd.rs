@@ -66,7 +66,13 @@ async fn join(settings: Settings) -> Control {
     let control = Control::join(settings).await.expect("the node is welcome");
     let (mut report, map) = (Report::default(), control.map());
     for (&cell, wish) in map.cells.iter().filter(|(_, wish)| wish.seats.contains(&control.id())) {
-        let led = LedCell { cell, term: 1, voters: wish.seats.clone(), membership: wish.since, estate: None };
+        let led = LedCell {
+            cell,
+            term: 1,
+            voters: wish.seats.clone(),
+            roll: Some(wish.roll.clone()),
+            estate: None,
+        };
         report.led.extend((wish.seats[0] == control.id()).then_some(led));
         report.voting.push(cell);
     }

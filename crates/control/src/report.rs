@@ -1,9 +1,9 @@
 //! What nodes tell the planner.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use unzoned_cell::{CellId, Estate, NodeId, Position, Role, Status};
+use unzoned_cell::{CellId, Estate, NodeId, Role, Roll, Status};
 
 /// The latest report of each node that is alive. A node that is missing here is away.
 pub type Health = BTreeMap<NodeId, Report>;
@@ -15,8 +15,8 @@ pub struct Report {
     pub led: Vec<LedCell>,
     /// The cells in which this node's replica has caught up, and votes.
     pub voting: Vec<CellId>,
-    /// The nodes that those replicas might wait for after a power cut.
-    pub needs: BTreeSet<NodeId>,
+    /// The musters that this node has called, and that wait for their cells' rolls, with their nonces.
+    pub musters: Vec<(CellId, u64)>,
 }
 
 /// A cell, as its leader sees it.
@@ -26,9 +26,8 @@ pub struct LedCell {
     /// When two nodes claim a cell, the higher term is the newer news.
     pub term: u64,
     pub voters: Vec<NodeId>,
-    /// The entry that made them the voters.
-    #[serde(default)]
-    pub membership: Position,
+    /// The one that the cell has committed. `None` until the leader knows it.
+    pub roll: Option<Roll>,
     /// `None` until the leader is at work.
     pub estate: Option<Estate>,
 }
@@ -40,7 +39,8 @@ impl Report {
         let votes = |status: &&&Status| matches!(status.role, Role::Follower | Role::Leader);
         let mut voting: Vec<CellId> = replicas.iter().filter(votes).map(|status| status.cell).collect();
         voting.sort();
-        let needs = replicas.iter().filter(votes).flat_map(|status| &status.needs).copied().collect();
+        let mut musters = Vec::from_iter(replicas.iter().filter_map(|it| Some((it.cell, it.muster?))));
+        musters.sort();
         let mut led: Vec<LedCell> = replicas
             .into_iter()
             .filter(|status| status.role == Role::Leader)
@@ -48,13 +48,13 @@ impl Report {
                 cell: status.cell,
                 term: status.term,
                 voters: status.voters.clone(),
-                membership: status.membership,
+                roll: status.roll.clone(),
                 estate: status.estate.clone(),
             })
             .collect();
         led.sort_by_key(|led| led.cell);
         led.iter_mut().for_each(|led| led.voters.sort());
-        Report { led, voting, needs }
+        Report { led, voting, musters }
     }
 }
 

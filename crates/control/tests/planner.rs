@@ -78,7 +78,7 @@ impl World {
                     cell,
                     term: 1,
                     voters: voters.clone(),
-                    membership: Default::default(),
+                    roll: Some(self.map.cells[&cell].roll.clone()),
                     estate,
                 });
             }

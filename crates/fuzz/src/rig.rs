@@ -138,7 +138,7 @@ pub struct Disk {
 
 impl Disk {
     fn serve(&mut self, request: DiskRequest) -> Option<DiskReply> {
-        let Recovered { checkpoint, state, entries } = &mut self.recovered;
+        let Recovered { checkpoint, state, entries, .. } = &mut self.recovered;
         Some(match request {
             DiskRequest::List { ticket, slots, .. } => DiskReply::Listed { ticket, slots, keys: Vec::new() },
             DiskRequest::Append(append) => {

@@ -104,7 +104,11 @@ impl Admin {
                 && status.voters.contains(&id)
                 && status.begun
         };
-        let is_leftover = |it: &&Status| it.is_unconfirmed(id) && !layout.replicas(it.cell).contains(&id);
+        // A muster would still hear it, and its disk may be old.
+        let is_leftover = |it: &&Status| {
+            let is_on_roll = layout.cells.get(&it.cell).is_some_and(|wish| wish.roll.nodes.contains(&id));
+            it.role == Role::Recovering && is_on_roll && !layout.replicas(it.cell).contains(&id)
+        };
         if let Some(Status { cell, .. }) = replicas.values().find(is_leftover) {
             return Some(format!("cell {cell} to dismiss the replica that it had here"));
         }

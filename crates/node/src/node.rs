@@ -142,8 +142,7 @@ async fn serve(
     };
     let links = Links::new(caller, process::reactor("peers-out")?);
     let board = admin.board.clone();
-    let (replicas, summoned) = Default::default();
-    let router = Arc::new(Router { id: control.id(), links, gateways, replicas, summoned, board });
+    let router = Arc::new(Router { id: control.id(), links, gateways, replicas: Default::default(), board });
     admin.router.get_or_init(|| router.clone());
     let bans = Arc::new(Bans::new(cluster));
     let rollout = Rollout::follow(&profile.build, control.maps());

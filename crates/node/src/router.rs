@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use parking_lot::{Mutex, RwLock};
-use rustc_hash::{FxHashMap, FxHashSet};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
 use unzoned_cell::packet::{Body, Packet};
 use unzoned_cell::{CellId, NodeId};
 
@@ -18,8 +18,6 @@ pub struct Router {
     pub links: Links,
     pub gateways: Vec<Arc<Mailbox>>,
     pub replicas: RwLock<FxHashMap<CellId, Arc<Inbox>>>,
-    /// Cells that have no replica here, and have asked for one.
-    pub summoned: Mutex<FxHashSet<CellId>>,
     pub board: Arc<Board>,
 }
 
@@ -45,9 +43,6 @@ impl Router {
         let fitted = match packet.body {
             Body::Cell { cell, message } => {
                 let replicas = self.replicas.read();
-                if !replicas.contains_key(&cell) && message.summons(self.id) {
-                    self.summoned.lock().insert(cell);
-                }
                 replicas.get(&cell).is_none_or(|inbox| inbox.push_message(packet.from, message, bytes))
             }
             Body::Gateway { shard, responses } => {

@@ -58,7 +58,8 @@ impl World {
             drop(doomed);
             if dice.chance(0.5) {
                 let node = dice.pick(survivors);
-                [Fault::Crash(node), Fault::Start(node)].into_iter().for_each(|it| self.cluster.apply(it));
+                let crash = dice.pick(&[Fault::Crash(node), Fault::PowerCut(node)]);
+                [crash, Fault::Start(node)].into_iter().for_each(|it| self.cluster.apply(it));
             }
             let second = self.start_tool(async move |terminal| survey(&terminal, &lost, ENDLESS).await);
             wrecks = self.await_tool("second survey", second);
@@ -98,13 +99,17 @@ impl World {
             self.run_for(dice.scale(MS..=2 * SECOND));
         }
         for &node in victims {
-            let fault =
-                dice.pick(&[Fault::Crash(node), Fault::Pause(node), Fault::Damage(node, Damage::Empty)]);
+            let fault = dice.pick(&[
+                Fault::Crash(node),
+                Fault::PowerCut(node),
+                Fault::Pause(node),
+                Fault::Damage(node, Damage::Empty),
+            ]);
             self.cluster.apply(fault);
         }
         self.cluster.apply(Fault::Heal(u64::MAX));
         if victims.len() == 1 || dice.chance(0.3) {
-            let restart = survivors.iter().flat_map(|&node| [Fault::Crash(node), Fault::Start(node)]);
+            let restart = survivors.iter().flat_map(|&node| [Fault::PowerCut(node), Fault::Start(node)]);
             restart.for_each(|fault| self.cluster.apply(fault));
         }
     }

@@ -98,9 +98,9 @@ impl Disk {
 }
 
 impl Volume {
-    pub fn recovered(&self) -> Recovered {
+    pub fn recovered(&self, lineage: u64) -> Recovered {
         let Log { entries, state } = self.log.clone();
-        Recovered { checkpoint: self.checkpoint.clone(), state, entries }
+        Recovered { lineage, checkpoint: self.checkpoint.clone(), state, entries }
     }
 
     /// Takes a request. Returns the job that will answer it, if it has an answer.

@@ -10,6 +10,8 @@ use crate::network::{Cut, CutId, Weather};
 pub enum Fault {
     /// The process dies, and unsynced writes may be lost. A failed sync or a full disk ends the same way.
     Crash(NodeId),
+    /// A crash that takes the machine's memory with it, and so the proof that its disk is current.
+    PowerCut(NodeId),
     /// Does nothing to a node that is running.
     Start(NodeId),
     /// The node hands over its leads and sends its players away, as it does before a planned crash.

@@ -15,6 +15,7 @@ mod disaster;
 mod disk;
 mod env;
 mod etcd;
+mod fairness;
 mod farewells;
 mod faults;
 mod game;

@@ -1,8 +1,6 @@
 //! Decides which fault strikes next, where, and for how long.
 //!
-//! It stays within the promises in two ways only. Nodes that may have lost acknowledged data are never more
-//! than a minority of a cell's replicas. And while a node that will never return still has a seat, no other
-//! node dies, since a cell that needs a muster then waits for an operator.
+//! It stays within the promises: see [`fairness`](crate::fairness).
 
 use strum::IntoEnumIterator;
 use unzoned_cell::NodeId;
@@ -166,6 +164,9 @@ impl Nemesis {
         };
         let lasts = lasts.unwrap_or(span(&mut dice));
         let (fault, undo) = match menace {
+            Menace::Crash if dice.chance(0.5) && cluster.may_lose_power(node) => {
+                (Fault::PowerCut(node), Fault::Start(node))
+            }
             Menace::Crash => (Fault::Crash(node), Fault::Start(node)),
             Menace::Pause => (Fault::Pause(node), Fault::Resume(node)),
             Menace::EmptyDisk => (Fault::Damage(node, Damage::Empty), Fault::Start(node)),
@@ -231,10 +232,13 @@ impl Nemesis {
             }
             Menace::ZoneLoss | Menace::PowerLoss => {
                 let zone = |id: NodeId| usize::from(id.0) % setup.zones.max(2);
-                for &other in
-                    nodes.iter().filter(|&&id| menace == Menace::PowerLoss || zone(id) == zone(node))
-                {
-                    cluster.apply(Fault::Crash(other));
+                let is_hit = |&id: &NodeId| menace == Menace::PowerLoss || zone(id) == zone(node);
+                let victims = Vec::from_iter(nodes.into_iter().filter(is_hit));
+                // On the others only the process dies, as when a bad build is rolled out.
+                let unpowered = dice.pick(&[0.0, 0.5, 1.0, 1.0]);
+                for other in victims {
+                    let loses_power = dice.chance(unpowered) && cluster.may_lose_power(other);
+                    cluster.apply(if loses_power { Fault::PowerCut(other) } else { Fault::Crash(other) });
                     self.later(cluster, lasts + dice.pick(&[0, 0, 1]) * span(&mut dice), Fault::Start(other));
                 }
                 return;
@@ -322,21 +326,9 @@ impl Nemesis {
 }
 
 fn is_fair(cluster: &Cluster, menace: Menace, node: NodeId) -> bool {
-    let awaits_rebuild = cluster.nodes.iter().any(|node| node.retired && node.forgetful);
-    let others_forgetful =
-        cluster.nodes.iter().filter(|other| other.forgetful && other.machine.id != node).count();
-    let may_forget = others_forgetful < cluster.setup.policy.replicas / 2 && !cluster.node(node).retired;
     match menace {
-        Menace::Crash | Menace::ZoneLoss | Menace::PowerLoss => !awaits_rebuild,
-        Menace::EmptyDisk | Menace::OldDisk | Menace::ShortLog => may_forget && !awaits_rebuild,
-        Menace::Reshape | Menace::Restart | Menace::Reseat => !cluster.nodes.iter().any(|node| node.retired),
-        Menace::Retirement => {
-            let is_whole = cluster
-                .nodes
-                .iter()
-                .all(|node| node.vitals.process.as_ref().is_some_and(|it| !it.stopping) && !node.forgetful);
-            may_forget && is_whole && cluster.unhealthy().is_none()
-        }
+        Menace::EmptyDisk | Menace::OldDisk | Menace::ShortLog => cluster.may_lose_data(node),
+        Menace::Retirement => cluster.may_retire(node),
         _ => true,
     }
 }

@@ -23,6 +23,8 @@ pub struct Node {
     pub backups: Vec<Disk>,
     /// It may be missing data that it acknowledged, and has not caught up since.
     pub forgetful: bool,
+    /// It has lost its votes, and does not have them all back.
+    pub rebooted: bool,
     /// It will never start again.
     pub retired: bool,
     /// It has been drained, and starts only if it is added again.
@@ -44,6 +46,7 @@ impl Node {
             life: 0,
             clock,
             disk,
+            lineage: 0,
             latency,
             disk_busy_until: 0,
             lag: USUAL_LAG,
@@ -55,6 +58,7 @@ impl Node {
             vitals: Vitals::default(),
             backups: Vec::new(),
             forgetful: false,
+            rebooted: false,
             retired: false,
             departed: false,
         }
@@ -70,6 +74,11 @@ impl Node {
             .any(|status| status.cell == cell && matches!(status.role, Role::Follower | Role::Leader))
     }
 
+    pub fn reboot(&mut self) {
+        self.machine.lineage += 1;
+        self.rebooted = true;
+    }
+
     pub fn damage(&mut self, env: &mut Env, damage: Damage) {
         let backup = (!self.backups.is_empty()).then(|| &self.backups[env.dice.below(self.backups.len())]);
         let disk = &mut self.machine.disk;
@@ -82,6 +91,7 @@ impl Node {
                 self.machine.corrupted = true;
             }
         }
+        self.reboot();
         self.forgetful = true;
     }
 }

@@ -53,6 +53,8 @@ pub struct Machine {
     pub life: Life,
     pub clock: Clock,
     pub disk: Disk,
+    /// Changes whenever the machine loses its memory, or its disk anything that was synced.
+    pub lineage: u64,
     pub latency: Latency,
     /// When the disk will have finished every step that it has begun.
     pub disk_busy_until: Micros,
@@ -267,12 +269,6 @@ impl Process {
                 if let Some(hosted) = self.replicas.get_mut(&cell) {
                     trace::enter_cell(cell);
                     hosted.receive(around, cell, packet.from, message);
-                } else if let Some(map) = around.machine.disk.map.clone()
-                    && map.cells.contains_key(&cell)
-                    && message.summons(around.machine.id)
-                {
-                    around.env.coverage.count("sim_replicas_summoned");
-                    self.start_replica(around, cell, Arc::new(map.layout()));
                 }
                 return;
             }
@@ -318,7 +314,7 @@ impl Process {
         }
         let layout = Arc::new(map.layout());
         self.map_version = map.version;
-        self.wished = layout.cells_on(around.machine.id).collect();
+        self.wished = layout.cells_that_need(around.machine.id).collect();
         let is_draining = map.member(around.machine.id).is_none_or(|member| member.draining);
         around.machine.disk.map = Some(map);
         for (&cell, hosted) in &mut self.replicas {
@@ -354,8 +350,8 @@ impl Process {
 
     fn start_replica(&mut self, around: &mut Around<'_>, cell: CellId, layout: Arc<Layout>) {
         trace::enter_cell(cell);
-        let disk =
-            around.machine.disk.volumes.get(&cell).map(|volume| volume.recovered()).unwrap_or_default();
+        let volume = around.machine.disk.volumes.entry(cell).or_default();
+        let disk = volume.recovered(around.machine.lineage);
         let (node, run) = (around.machine.id, around.env.dice.seed());
         let (config, logic) = (around.setup.cell.clone(), around.logic.clone());
         match Replica::new(around.now(), node, cell, run, config, layout, logic, disk) {

@@ -82,7 +82,7 @@ impl Cluster {
         for id in self.node_ids() {
             if self.etcd.map.member(id).is_none() && !self.etcd.down && !self.node(id).departed {
                 self.env.coverage.count("sim_nodes_drained");
-                self.apply(Fault::Crash(id));
+                self.apply(Fault::PowerCut(id));
                 let node = self.node_mut(id);
                 (node.machine.disk, node.backups, node.departed) = (Disk::default(), Vec::new(), true);
                 if self.setup.departure == Departure::Spare {

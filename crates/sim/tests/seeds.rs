@@ -95,7 +95,9 @@ fn every_planted_bug_is_caught() {
             Bug::KeepCutToItself | Bug::ForgetLoans | Bug::TrustSurvivors | Bug::WelcomeTheLost => {
                 unzoned_sim::FIRST_SEED_WITH_BACKUPS
             }
-            Bug::ForgetMoves => unzoned_sim::FIRST_SEED_WITH_PLOTS,
+            Bug::TrustOldRoll | Bug::HeedOldWish | Bug::StrikeOnOldReport => {
+                unzoned_sim::FIRST_SEED_WITH_PLOTS
+            }
             _ => 0,
         };
         let mut caught = None;

@@ -105,7 +105,12 @@ impl Store {
         self.vacate(cell, tenants.remove(&cell));
         let recovered = self.alarm.guard(|| {
             let (state, entries) = self.engines.log.read(cell)?;
-            Ok(Recovered { checkpoint: self.engines.objects.last_checkpoint(cell)?, state, entries })
+            Ok(Recovered {
+                lineage: rand::random(),
+                checkpoint: self.engines.objects.last_checkpoint(cell)?,
+                state,
+                entries,
+            })
         })?;
         let (tenant, disk) = Tenant::admit(cell, self.queues.clone(), reply);
         tenants.insert(cell, tenant);

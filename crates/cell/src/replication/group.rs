@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::Message;
-use super::log::{self, Log, Position};
+use super::log::{self, Identity, Log, Position};
 use super::membership::{Membership, ReplicaId};
 use super::writer::Writer;
 use crate::disk::{Checkpoint, Damaged};
@@ -41,8 +41,10 @@ pub(super) struct Group {
     raft: RawNode<Log>,
     pub writer: Writer,
     pub rng: SmallRng,
-    /// No log that ends before this gets our vote. See [`muster`](super::muster).
-    floor: Position,
+    lineage: u64,
+    /// The leader's commit, as of its last heartbeat.
+    leaders_commit: Option<u64>,
+    has_caught_up: bool,
     /// Raft would draw this from the system's randomness, and no run could be replayed.
     timeout_ticks: usize,
     heard: BTreeMap<ReplicaId, Time>,
@@ -70,15 +72,24 @@ fn start_raft(id: ReplicaId, log: Log) -> Result<RawNode<Log>, Damaged> {
 }
 
 impl Group {
-    pub fn new(node: NodeId, seed: u64, log: Log) -> Result<Group, Damaged> {
+    /// Takes up the identity on the disk if it is of this `lineage`, and makes a new one otherwise.
+    pub fn new(node: NodeId, seed: u64, mut log: Log, lineage: u64) -> Result<Group, Damaged> {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let id = ReplicaId::fresh(node, &mut rng);
+        let is_proved = |it: &Identity| it.lineage == lineage || planted::is(Bug::TrustAnyDisk);
+        let kept = log.state.identity.filter(|it| it.id.node() == node && is_proved(it));
+        let mut identity = kept.unwrap_or_else(|| Identity::new(ReplicaId::fresh(node, &mut rng), lineage));
+        if planted::is(Bug::ForgetVote) {
+            identity.vote = raft::INVALID_ID;
+        }
+        log.state.identity = Some(identity);
         Ok(Group {
-            id,
-            raft: start_raft(id, log)?,
+            id: identity.id,
+            raft: start_raft(identity.id, log)?,
             writer: Writer::default(),
             rng,
-            floor: Position::default(),
+            lineage,
+            leaders_commit: None,
+            has_caught_up: false,
             timeout_ticks: ELECTION_TICKS,
             heard: BTreeMap::new(),
             leader_heard_at: None,
@@ -86,19 +97,34 @@ impl Group {
         })
     }
 
-    /// Ends this incarnation, as a crash would, and starts another on the same log.
+    /// Ends this identity for good. The new one is not saved, and must not be used, until [`Group::begin`].
     pub fn reincarnate(&mut self) {
         self.id = ReplicaId::fresh(self.id.node(), &mut self.rng);
-        self.leader_heard_at = None;
-        self.restart(Position::default());
+        (self.leader_heard_at, self.leaders_commit, self.has_caught_up) = (None, None, false);
+        self.log_mut().state.identity = None;
+        self.restart();
     }
 
-    /// Starts Raft afresh from the log's state. Only for an incarnation that has not yet taken part.
-    pub fn restart(&mut self, floor: Position) {
+    /// Has a new identity take part, with the membership and term that the log's state now has.
+    pub fn begin(&mut self, floor: Position) {
+        self.log_mut().state.identity = Some(Identity { floor, ..Identity::new(self.id, self.lineage) });
+        self.restart();
+    }
+
+    fn restart(&mut self) {
+        self.save_state();
         let log = std::mem::take(self.raft.mut_store());
         self.raft = start_raft(self.id, log).expect("Raft has run with this membership, or a muster made it");
         self.writer.forget_readies();
-        self.floor = floor;
+    }
+
+    pub fn floor(&self) -> Position {
+        self.log().state.identity.map(|identity| identity.floor).unwrap_or_default()
+    }
+
+    /// Whether, since it started, it has once had all that its leader had committed.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up
     }
 
     pub fn log(&self) -> &Log {
@@ -171,14 +197,17 @@ impl Group {
         let kind = message.get_msg_type();
         let candidates_log = Position { term: message.log_term, index: message.index };
         if message.to != self.id.0
-            || matches!(kind, MsgRequestVote | MsgRequestPreVote) && candidates_log < self.floor
+            || matches!(kind, MsgRequestVote | MsgRequestPreVote) && candidates_log < self.floor()
             || kind == MsgTimeoutNow && self.is_installing()
         {
             return;
         }
         match kind {
             MsgAppend | MsgHeartbeat | MsgSnapshot if message.term >= self.term() => {
-                self.leader_heard_at = Some(now)
+                self.leader_heard_at = Some(now);
+                if kind == MsgHeartbeat {
+                    self.leaders_commit = Some(message.index);
+                }
             }
             MsgAppendResponse | MsgHeartbeatResponse => drop(self.heard.insert(ReplicaId(message.from), now)),
             _ => {}
@@ -255,11 +284,14 @@ impl Group {
             return Ok(());
         }
         let mut ready = self.raft.ready();
-        self.outbox.extend(ready.take_messages().into_iter().map(address));
-        if self.log().state.term != self.term() {
-            self.log_mut().state.term = self.term();
-            self.save_state();
+        for mut message in ready.take_messages() {
+            // A heartbeat's own commit is capped at what its receiver has, and Raft leaves this field unused.
+            if message.get_msg_type() == MessageType::MsgHeartbeat {
+                message.index = self.committed();
+            }
+            self.outbox.push(address(message));
         }
+        self.save_term_and_vote();
         let mut memberships = Vec::new();
         if !ready.snapshot().is_empty() {
             let (checkpoint, membership) = super::decode_snapshot(&ready.snapshot().data)?;
@@ -298,8 +330,20 @@ impl Group {
         Ok(())
     }
 
+    fn save_term_and_vote(&mut self) {
+        let (term, vote) = (self.term(), self.raft.raft.vote);
+        let state = &mut self.log_mut().state;
+        let identity = state.identity.map(|identity| Identity { vote, ..identity });
+        if (state.term, state.identity) != (term, identity) {
+            (state.term, state.identity) = (term, identity);
+            self.save_state();
+        }
+    }
+
     /// A snapshot counts as applied only once it is on disk.
     fn tell_raft_of_applied(&mut self) {
+        self.has_caught_up |=
+            self.is_leader() || self.leaders_commit.is_some_and(|it| self.log().applied.index >= it);
         let applied = self.log().applied.index.min(self.raft.raft.raft_log.persisted);
         if applied > self.raft.raft.raft_log.applied {
             self.raft.advance_apply_to(applied);

@@ -26,11 +26,31 @@ impl Position {
     }
 }
 
-/// What a replica syncs beside its entries. Its vote is not here, since no identity outlives a restart.
+/// What a replica syncs beside its entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct State {
     pub term: u64,
     pub membership: Membership,
+    /// `None` while it has one that must not outlive the process.
+    pub identity: Option<Identity>,
+}
+
+/// Who a replica is to Raft, and what it has promised under that name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub id: ReplicaId,
+    /// The disk's, when the id was made. With any other, the disk may have lost some of the promises.
+    pub lineage: u64,
+    /// In the state's term.
+    pub vote: u64,
+    /// No log that ends before this gets its vote. See [`muster`](super::muster).
+    pub floor: Position,
+}
+
+impl Identity {
+    pub fn new(id: ReplicaId, lineage: u64) -> Identity {
+        Identity { id, lineage, vote: raft::INVALID_ID, floor: Position::default() }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -42,6 +62,8 @@ pub(crate) struct Log {
     /// The place just before the first of `entries`.
     base: Position,
     entries: VecDeque<Entry>,
+    /// The memberships among the entries.
+    memberships: Vec<Membership>,
     bytes: usize,
 }
 
@@ -79,9 +101,6 @@ impl Log {
         if numbers.flatten().chain([state.term]).any(|number| number > MAX_TERM_OR_INDEX) {
             return Err(Damaged("the log has a term or an index that no cell could reach".into()));
         }
-        if !state.membership.is_sound() {
-            return Err(Damaged(format!("the log's membership is impossible: {:?}", state.membership)));
-        }
         let mut log = Log { state, ..Log::default() };
         if let Some(checkpoint) = checkpoint {
             log.restore(checkpoint);
@@ -101,8 +120,18 @@ impl Log {
             }
             log.append(entries.as_slice());
         }
-        log.state.term = log.state.term.max(log.last().term);
+        if log.last().term > log.state.term {
+            (log.state.term, log.state.identity) =
+                (log.last().term, log.state.identity.map(|it| Identity { vote: 0, ..it }));
+        }
         log.entries.iter().try_for_each(|entry| membership_in(entry).map(drop))?;
+        // A leader proposes a change only when the last one has committed. Raft is safe if a replica is one
+        // change behind its own log, and no more.
+        let committed = log.pending_memberships().nth_back(1).cloned();
+        log.state.membership = committed.unwrap_or(log.state.membership);
+        if !log.state.membership.is_sound() || log.state.identity.is_some_and(|it| it.id.0 == 0) {
+            return Err(Damaged(format!("the log's state is impossible: {:?}", log.state)));
+        }
         let reset = log.entries.is_empty();
         Ok((log, reset))
     }
@@ -121,9 +150,13 @@ impl Log {
     }
 
     /// The memberships in the log that have not taken effect, oldest first.
-    pub fn pending_memberships(&self) -> impl Iterator<Item = Membership> {
-        let memberships = self.entries.iter().filter_map(|entry| membership_in(entry).ok().flatten());
-        memberships.filter(|membership| membership.version > self.state.membership.version)
+    fn pending_memberships(&self) -> impl DoubleEndedIterator<Item = &Membership> {
+        self.memberships.iter().filter(|membership| membership.version > self.state.membership.version)
+    }
+
+    /// A membership's voters count from when it has committed, but its roll counts at once.
+    pub fn newest_membership(&self) -> &Membership {
+        self.pending_memberships().next_back().unwrap_or(&self.state.membership)
     }
 
     pub fn append(&mut self, entries: &[Entry]) {
@@ -133,6 +166,8 @@ impl Log {
         self.bytes -= replaced.map(|entry| size_of(&entry)).sum::<usize>();
         self.bytes += entries.iter().map(size_of).sum::<usize>();
         self.entries.extend(entries.iter().cloned());
+        self.memberships.retain(|it| (self.base.index + 1..first.index).contains(&it.version.index));
+        self.memberships.extend(entries.iter().filter_map(|entry| membership_in(entry).ok().flatten()));
     }
 
     /// Starts over from a checkpoint.
@@ -141,6 +176,7 @@ impl Log {
         self.applied = self.base;
         self.checkpoint = Some(checkpoint);
         self.entries.clear();
+        self.memberships.clear();
         self.bytes = 0;
     }
 
@@ -162,8 +198,12 @@ impl Log {
 
 impl Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let hard_state =
-            HardState { term: self.state.term, commit: self.applied.index, ..Default::default() };
+        // Raft tells of its commit when it asks for votes. A learner may find out in no other way that it has one.
+        let made = self.state.membership.version;
+        let has_entry = self.term(made.index).is_ok_and(|term| term == made.term);
+        let commit = self.applied.index.max(if has_entry { made.index } else { 0 });
+        let vote = self.state.identity.map_or(raft::INVALID_ID, |identity| identity.vote);
+        let hard_state = HardState { term: self.state.term, vote, commit, ..Default::default() };
         Ok(RaftState::new(hard_state, self.conf_state()))
     }
 

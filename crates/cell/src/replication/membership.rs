@@ -1,7 +1,7 @@
 //! Who belongs to a cell, and the one step that brings that closer to what the layout wishes.
 //!
-//! A replica that starts cannot tell whether its disk is whole, so it never takes up its old Raft identity.
-//! It makes a new one, joins as a learner, and replaces the old one by an ordinary change of membership.
+//! A replica takes up its old Raft identity only if its machine proves that the disk has lost nothing. Otherwise
+//! it makes a new one, joins as a learner, and replaces the old one by an ordinary change of membership.
 //! To Raft the old identity has simply crashed for good, and a crashed member forgets nothing.
 
 use std::collections::BTreeSet;
@@ -10,7 +10,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::log::Position;
-use crate::NodeId;
+use crate::{NodeId, Roll, Wish};
 
 /// One incarnation of a replica: 48 random bits, and its node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,23 +35,22 @@ impl ReplicaId {
 pub(crate) struct Membership {
     /// The entry that made it. A membership made by a muster has that muster's term, and index 0.
     pub version: Position,
-    /// The nodes that hold the cell's data. A seat stays while its voter is being replaced.
-    pub seats: Vec<NodeId>,
-    /// Further nodes that a muster must hear, until the group that the last muster founded has committed.
-    pub witnesses: Vec<NodeId>,
+    pub roll: Roll,
     /// Oldest first.
     pub voters: Vec<ReplicaId>,
     pub learners: Vec<ReplicaId>,
 }
 
 /// What a leader knows of another replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     /// Answers, and holds the current membership's entry and nearly all after it.
     CaughtUp,
     Behind,
     /// Has not answered for an election timeout.
     Silent,
+    /// Has not answered for longer than a restart takes.
+    Absent,
     /// Has not answered for much longer.
     Gone,
 }
@@ -64,29 +63,37 @@ impl Membership {
     /// Raft panics at a start with an id of 0, or with one that is there twice.
     pub fn is_sound(&self) -> bool {
         let mut seen = BTreeSet::from([ReplicaId(0)]);
-        self.voters.iter().chain(&self.learners).all(|&id| seen.insert(id))
+        self.members().all(|id| seen.insert(id))
     }
 
-    /// Whether a muster would wait for this node.
-    pub fn names(&self, node: NodeId) -> bool {
-        self.seats.contains(&node) || self.witnesses.contains(&node)
+    pub fn members(&self) -> impl Iterator<Item = ReplicaId> {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    /// The nodes that have a member, or are on the roll. Some may come twice.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.members().map(ReplicaId::node).chain(self.roll.nodes.iter().copied())
     }
 
     pub fn quorum(&self) -> usize {
         self.voters.len() / 2 + 1
     }
 
-    /// The next membership, if any change is due. It differs by one voter at most, and its quorum is
-    /// always at least a majority of the seats. `applicants` have said hello; `leader` is never removed.
+    /// The next membership, if any change is due. It differs by one voter at most, and no change takes its quorum
+    /// below a majority of the seats. `applicants` have said hello; `leader` is never removed.
     pub fn next(
         &self,
         leader: ReplicaId,
-        wished: &[NodeId],
+        wish: &Wish,
         applicants: &[ReplicaId],
         health: impl Fn(ReplicaId) -> Health,
     ) -> Option<Membership> {
-        let mut next = Membership { witnesses: Vec::new(), ..self.clone() };
-        let welcome = |id: ReplicaId| wished.contains(&id.node()) || self.seats.contains(&id.node());
+        let seats = &wish.seats;
+        let mut next = Membership { roll: self.next_roll(wish, &health), ..self.clone() };
+        let old_self = |id: ReplicaId| self.voters.iter().copied().find(|voter| voter.node() == id.node());
+        let has_vacancy = self.voters.len() < seats.len();
+        let is_wanted = |id: ReplicaId| seats.contains(&id.node()) || old_self(id).is_some() || has_vacancy;
+        let welcome = |id: ReplicaId| next.roll.nodes.contains(&id.node()) && is_wanted(id);
         next.learners.retain(|&id| welcome(id) && health(id) != Health::Gone);
         for &id in
             applicants.iter().filter(|&&id| welcome(id) && !self.contains(id) && id.node() != leader.node())
@@ -94,46 +101,43 @@ impl Membership {
             next.learners.retain(|learner| learner.node() != id.node());
             next.learners.push(id);
         }
-        if next != *self || self.version.index == 0 {
+        if next != *self {
             return Some(next);
         }
 
-        let answers = |id: ReplicaId| matches!(health(id), Health::CaughtUp | Health::Behind);
-        let unwished = self.voters.iter().copied().filter(|&id| id != leader && !wished.contains(&id.node()));
-        let unwished = unwished.min_by_key(|&id| answers(id));
-        let ready = self.learners.iter().copied().find(|&id| health(id) == Health::CaughtUp);
-
-        if let Some(old) = self.superseded().and_then(|old| self.without(old, leader, answers)) {
-            return Some(old);
+        let answers = |id: ReplicaId| health(id) < Health::Silent;
+        let can_commit = |it: &Membership| it.voters.iter().filter(|&&id| answers(id)).count() >= it.quorum();
+        let without = |voter: ReplicaId| {
+            let mut next = self.clone();
+            next.voters.retain(|&id| id != voter);
+            (voter != leader && next.quorum() > seats.len() / 2 && can_commit(&next)).then_some(next)
+        };
+        if let Some(next) = self.superseded().and_then(without) {
+            return Some(next);
         }
-        if self.seats.len() > wished.len() && self.voters.len() >= self.seats.len() {
-            let leaving = unwished?;
-            next.seats.retain(|&seat| seat != leaving.node());
-            return next.without(leaving, leader, answers);
+        let unwished = self.voters.iter().copied().filter(|&id| id != leader && !seats.contains(&id.node()));
+        if self.voters.len() > seats.len() && self.superseded().is_none() {
+            return without(unwished.min_by_key(|&id| answers(id))?);
         }
-        // A dead voter goes before its successor is promoted, where that keeps the quorum a majority of the
-        // seats. A live one goes after. Either way the cell can bear as many faults as it could before.
-        let learner = ready?;
-        let old_self = self.voters.iter().copied().find(|voter| voter.node() == learner.node());
-        let dead = old_self.or(unwished.filter(|&id| !answers(id)));
-        let has_vacancy = self.voters.len() < self.seats.len();
-        dead.filter(|_| !has_vacancy).and_then(|dead| self.without(dead, leader, answers)).or_else(|| {
-            next.promote(learner, wished);
-            (next.voters.iter().filter(|&&id| answers(id)).count() >= next.quorum()).then_some(next)
+        // A learner's old self is dead for certain, and goes first where that keeps the quorum. Any other voter
+        // may yet be of use, and goes after. Either way the cell can bear as many faults as it could before.
+        let learner = self.learners.iter().copied().find(|&id| health(id) == Health::CaughtUp)?;
+        old_self(learner).filter(|_| !has_vacancy).and_then(without).or_else(|| {
+            next.learners.retain(|&id| id != learner);
+            next.voters.push(learner);
+            Some(next).filter(can_commit)
         })
     }
 
-    /// The membership without a voter, if the rest are enough and can still commit.
-    fn without(
-        &self,
-        voter: ReplicaId,
-        leader: ReplicaId,
-        answers: impl Fn(ReplicaId) -> bool,
-    ) -> Option<Membership> {
-        let mut next = self.clone();
-        next.voters.retain(|&id| id != voter);
-        let alive = next.voters.iter().filter(|&&id| answers(id)).count();
-        (voter != leader && next.quorum() > next.seats.len() / 2 && alive >= next.quorum()).then_some(next)
+    /// Adds those whom etcd has enrolled. Drops those that have no member, or that neither we nor etcd hear.
+    fn next_roll(&self, wish: &Wish, health: impl Fn(ReplicaId) -> Health) -> Roll {
+        if !self.roll.heeds(wish) {
+            return self.roll.clone();
+        }
+        let is_missed = |id: ReplicaId| wish.away.contains(&id.node()) && health(id) >= Health::Absent;
+        let present = self.members().filter(|&id| !is_missed(id)).map(ReplicaId::node);
+        let nodes = present.filter(|node| self.roll.nodes.contains(node)).chain(wish.enrolled()).collect();
+        Roll { edition: wish.roll.edition, nodes }
     }
 
     /// A voter whose node has a newer one.
@@ -141,19 +145,6 @@ impl Membership {
         let has_newer =
             |at: usize| self.voters[at + 1..].iter().any(|id| id.node() == self.voters[at].node());
         (0..self.voters.len()).find(|&at| has_newer(at)).map(|at| self.voters[at])
-    }
-
-    fn promote(&mut self, learner: ReplicaId, wished: &[NodeId]) {
-        if !self.seats.contains(&learner.node()) {
-            let vacant =
-                self.seats.iter_mut().filter(|seat| self.voters.iter().all(|id| id.node() != **seat));
-            match vacant.min_by_key(|seat| wished.contains(seat)) {
-                Some(seat) => *seat = learner.node(),
-                None => self.seats.push(learner.node()),
-            }
-        }
-        self.learners.retain(|&id| id != learner);
-        self.voters.push(learner);
     }
 }
 
@@ -166,20 +157,24 @@ mod tests {
         ReplicaId((short % 10) << 16 | (short / 10))
     }
 
+    fn wish(seats: &[u16]) -> Wish {
+        Wish::new(seats.iter().copied().map(NodeId).collect(), crate::Stage::Open)
+    }
+
     /// The voters after each step that changes them, with 11 leading.
     fn check(voters: &[u64], wished: &[u16], applicants: &[u64], dead: &[u64], expected: &[&[u64]]) {
         let ids = |shorts: &[u64]| shorts.iter().copied().map(id).collect::<Vec<_>>();
-        let wished: Vec<_> = wished.iter().copied().map(NodeId).collect();
+        let wish = wish(wished);
         let health = |replica| if ids(dead).contains(&replica) { Health::Silent } else { Health::CaughtUp };
         let mut now = Membership {
             version: Position { term: 1, index: 1 },
-            seats: ids(voters).iter().map(|voter| voter.node()).collect(),
+            roll: Roll { edition: 0, nodes: ids(voters).iter().map(|voter| voter.node()).collect() },
             voters: ids(voters),
             ..Membership::default()
         };
         let mut steps = Vec::new();
-        while let Some(next) = now.next(id(11), &wished, &ids(applicants), health) {
-            assert_eq!(next.quorum(), next.seats.len() / 2 + 1);
+        while let Some(next) = now.next(id(11), &wish, &ids(applicants), health) {
+            assert!(next.quorum() > wished.len() / 2);
             steps.extend((next.voters != now.voters).then(|| next.voters.clone()));
             now = next;
         }
@@ -193,7 +188,7 @@ mod tests {
 
     #[test]
     fn a_lost_node_is_replaced_by_the_one_that_the_layout_names() {
-        check(&[11, 21, 31], &[1, 2, 4], &[41], &[31], &[&[11, 21], &[11, 21, 41]]);
+        check(&[11, 21, 31], &[1, 2, 4], &[41], &[31], &[&[11, 21, 31, 41], &[11, 21, 41]]);
     }
 
     #[test]
@@ -209,6 +204,22 @@ mod tests {
     #[test]
     fn with_an_even_number_of_seats_the_successor_is_promoted_first() {
         check(&[11, 21, 31, 41], &[1, 2, 3, 4], &[42], &[41], &[&[11, 21, 31, 41, 42], &[11, 21, 31, 42]]);
+    }
+
+    #[test]
+    fn a_node_leaves_the_roll_only_if_neither_etcd_nor_the_leader_hears_it_and_keeps_its_vote() {
+        let mut wish = wish(&[1, 2, 3]);
+        let now = Membership {
+            roll: wish.roll.clone(),
+            voters: [11, 21, 31].map(id).into(),
+            ..Membership::default()
+        };
+        let third_is = |it| move |replica| if replica == id(31) { it } else { Health::CaughtUp };
+        assert_eq!(now.next(id(11), &wish, &[], third_is(Health::Gone)), None);
+        wish.away.insert(NodeId(3));
+        assert_eq!(now.next(id(11), &wish, &[], third_is(Health::Silent)), None);
+        let next = now.next(id(11), &wish, &[], third_is(Health::Absent)).unwrap();
+        assert_eq!((next.roll.nodes, next.voters), ([1, 2].map(NodeId).into(), now.voters));
     }
 
     #[test]

@@ -5,9 +5,10 @@ use raft::eraftpb;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
+use super::founding::Founding;
 use super::log::Position;
 use super::membership::ReplicaId;
-use super::muster::{Founding, Report};
+use super::report::Report;
 use crate::Era;
 use crate::disk::Stored;
 
@@ -53,8 +54,6 @@ pub(crate) enum Message {
     Staging,
     /// The sender's node is about to stop, so it must not be handed the lead.
     Stopping,
-    /// From a leader to a node that should have a seat, and may not know whom to say hello to.
-    Invitation,
     /// The cell has gone on from its survivors, in this era.
     Succeeded(Era),
 }

@@ -1,16 +1,17 @@
 //! Keeping a cell's replicas in step. It knows of entries and checkpoints, and nothing of what is in them.
 //!
 //! Raft itself is a library, which [`group`] drives. The rest is what Raft leaves to its user, and the rule
-//! that lets a replica come back with any disk: see [`membership`] and [`muster`].
+//! that lets a replica come back with any disk: see [`membership`], [`Roll`] and [`muster`].
 
+mod founding;
 mod group;
 mod log;
 mod membership;
 mod message;
-mod moved;
 mod muster;
 mod reading;
 mod recovery;
+mod report;
 mod retention;
 mod snapshot;
 mod steward;
@@ -29,25 +30,22 @@ pub(crate) use self::log::{decode_snapshot, size_of};
 use self::membership::Membership;
 pub(crate) use self::membership::ReplicaId;
 pub(crate) use self::message::Message;
-use self::muster::Report;
 use self::reading::Bookmarks;
 use self::recovery::{Recovery, is_leaderless};
+use self::report::Report;
 use self::retention::Retention;
 use self::snapshot::{Download, Uploads};
 use self::steward::{GONE_AFTER, Steward, Survey};
 use crate::disk::{Checkpoint, Damaged, DiskRequest, Garbage, Recovered, Stored};
-use crate::planted::{self, Bug};
-use crate::{Config, Counters, Era, Event, NodeId, Role, Time};
+use crate::{Config, Counters, Era, Event, NodeId, Role, Roll, Time, Wish};
 
 /// The circumstances of one call.
 #[derive(Clone, Copy)]
 pub(crate) struct Setting<'a> {
     pub now: Time,
     pub config: &'a Config,
-    /// Where the layout wants this cell's replicas.
-    pub wished: &'a [NodeId],
-    /// See [`Wish::since`](crate::Wish::since).
-    pub since: Position,
+    /// This node's copy, which may be of any age.
+    pub wish: &'a Wish,
     /// This cell's place among those that the layout wants led by the same node.
     pub turn: u32,
     pub world_opened: bool,
@@ -60,8 +58,12 @@ pub(crate) struct Setting<'a> {
 impl Setting<'_> {
     /// How many replicas the layout would rather see take over than this one.
     fn rank(&self, group: &Group) -> usize {
-        let rivals = self.wished.iter().filter(|&&node| Some(node) != group.leader());
+        let rivals = self.wish.seats.iter().filter(|&&node| Some(node) != group.leader());
         rivals.take_while(|&&node| node != group.id.node()).count()
+    }
+
+    fn counts(&self, group: &Group, node: NodeId) -> bool {
+        group.log().newest_membership().roll.counts(self.wish, node)
     }
 }
 
@@ -92,7 +94,7 @@ impl Replication {
         let state = disk.state.map_or(Ok(State::default()), |state| postcard::from_bytes(&state));
         let state = state.map_err(|error| Damaged(format!("the log's state: {error}")))?;
         let (log, reset) = Log::recover(state, disk.checkpoint, disk.entries)?;
-        let mut group = Group::new(node, seed, log)?;
+        let mut group = Group::new(node, seed, log, disk.lineage)?;
         if reset {
             group.writer.reset_log();
         }
@@ -130,15 +132,15 @@ impl Replication {
             Message::Hello(report) => self.handle_hello(setting, *report),
             Message::Dismissed { id, as_of } => {
                 self.dismissed |= id == group.id
-                    && as_of >= group.membership().version
+                    && as_of >= group.log().newest_membership().version
                     && is_leaderless(setting, group)
-                    && !setting.wished.contains(&id.node());
+                    && !setting.wish.needs(id.node());
             }
             Message::Muster { nonce, of } => {
                 recovery.handle_muster(setting, group, (from, nonce), of, counters)
             }
             Message::Report { nonce, report } => {
-                group.outbox.extend(recovery.caller.handle_report(nonce, *report, setting.wished));
+                group.outbox.extend(recovery.caller.handle_report(setting, nonce, *report));
             }
             Message::Roster { nonce, founding } => recovery.handle_roster(group, (from, nonce), founding),
             Message::Confirmed { nonce } => {
@@ -160,7 +162,6 @@ impl Replication {
             Message::Succeeded(era) => self.handle_successor(era),
             Message::Staging => self.uploads.note_activity(setting.now, from),
             Message::Stopping => self.steward.note_stopping(setting.now, from),
-            Message::Invitation => recovery.invited_by = Some(from),
             Message::Chunk { ticket, objects } => {
                 let bytes_per_s = setting.config.snapshot_bytes_per_s;
                 self.disk.extend(self.download.handle_chunk(setting.now, ticket, objects, bytes_per_s));
@@ -194,17 +195,8 @@ impl Replication {
     fn handle_hello(&mut self, setting: &Setting, report: Report) {
         self.note_term(setting, report.id.node(), report.term);
         let (id, membership) = (report.id, self.group.membership());
-        let has_a_place = setting.wished.contains(&id.node()) || membership.names(id.node());
-        // Until every voter knows of the move, this replica may be the only old one that would still know after we
-        // had lost our disk.
-        let knows = |&id: &ReplicaId| {
-            self.group.progress(id).is_some_and(|it| it.matched >= membership.version.index)
-        };
-        // Once it is erased, only its layout says where the cell has gone.
-        let shows_the_way = report.wished.iter().all(|&node| membership.names(node));
-        let may_forget =
-            shows_the_way && membership.voters.iter().all(knows) || planted::is(Bug::ForgetMoves);
-        if self.group.is_in_office() && !has_a_place && may_forget {
+        let has_a_place = setting.wish.needs(id.node()) || membership.nodes().any(|node| node == id.node());
+        if self.group.is_in_office() && !has_a_place {
             self.group.outbox.push((id.node(), Message::Dismissed { id, as_of: membership.version }));
         }
         self.recovery.caller.handle_hello(setting.now, report);
@@ -262,7 +254,7 @@ impl Replication {
     /// The members that need entries up to `index` and are worth waiting for, with how far each has come.
     fn lagging(&self, setting: &Setting, index: u64) -> impl Iterator<Item = (NodeId, u64)> {
         let (group, membership) = (&self.group, self.group.membership());
-        membership.voters.iter().chain(&membership.learners).filter_map(move |&id| {
+        membership.members().filter_map(move |id| {
             // A moment's silence should not waste a whole snapshot.
             let patience = if self.retention.is_catching_up(id.node()) { GONE_AFTER } else { 1 };
             let is_heard = group.silent_for(setting.now, id) <= patience * setting.config.election_timeout;
@@ -274,7 +266,7 @@ impl Replication {
 
     /// Runs timeouts, and returns what the leader should see to.
     pub fn tick(&mut self, setting: &Setting) -> Option<Chore> {
-        let Setting { now, wished, config, .. } = *setting;
+        let Setting { now, wish, config, .. } = *setting;
         self.group.outbox.extend(self.download.poll_pull(now, config.election_timeout));
         if now < self.next_tick {
             return None;
@@ -301,19 +293,14 @@ impl Replication {
             return None;
         }
         // A layout that does not know the cell is no wish to be rid of its replicas.
-        if self.group.is_changing_membership() || wished.is_empty() {
+        if self.group.is_changing_membership() || wish.seats.is_empty() {
             return None;
-        }
-        if !wished.contains(&self.group.id.node()) {
-            let absent = wished.iter().filter(|node| !self.group.membership().seats.contains(node));
-            let invitations: Vec<_> = absent.map(|&node| (node, Message::Invitation)).collect();
-            self.group.outbox.extend(invitations);
         }
         let era = Era::of(self.group.term());
         let heard = self.recovery.caller.heard(now, config.election_timeout / 2);
         let applicants: Vec<_> =
             heard.filter(|report| !report.is_before(era)).map(|report| report.id).collect();
-        let survey = Survey { now, group: &self.group, wished, election_timeout: config.election_timeout };
+        let survey = Survey { now, group: &self.group, wish, election_timeout: config.election_timeout };
         let change = self.steward.next_membership(&survey, &applicants).map(Chore::ChangeMembership);
         change
             .or_else(|| self.steward.successor(&survey, setting.turn, setting.stopping).map(Chore::HandOver))
@@ -321,7 +308,7 @@ impl Replication {
 
     fn retry_snapshots(&mut self, &Setting { now, config, .. }: &Setting) {
         let membership = self.group.membership();
-        for id in membership.voters.iter().chain(&membership.learners).copied().collect::<Vec<_>>() {
+        for id in membership.members().collect::<Vec<_>>() {
             let awaits_snapshot = self.group.progress(id).is_some_and(|progress| progress.snapshot.is_some());
             if awaits_snapshot && self.uploads.idle_for(now, id.node()) > 4 * config.election_timeout {
                 self.group.snapshot_failed(id);
@@ -350,14 +337,20 @@ impl Replication {
         self.disk.drain(..).chain(self.group.writer.poll_request())
     }
 
-    pub fn drain_messages(&mut self, now: Time) -> impl Iterator<Item = (NodeId, Message)> {
-        let uploads = &mut self.uploads;
-        self.group.outbox.drain(..).inspect(move |(node, message)| {
-            if matches!(message, Message::Raft(message) if message.get_msg_type() == MessageType::MsgSnapshot)
-            {
-                uploads.note_activity(now, *node);
+    /// Raft asks nothing of a node that is off the roll, or on behalf of one, so no majority can be made of them.
+    pub fn drain_messages(&mut self, setting: &Setting, counters: &mut Counters) -> Vec<(NodeId, Message)> {
+        let mut messages = std::mem::take(&mut self.group.outbox);
+        messages.retain(|(to, message)| {
+            let Message::Raft(message) = message else { return true };
+            let is_counted = |node| setting.counts(&self.group, node);
+            let may_go = is_answer(message) || is_counted(*to) && is_counted(self.group.id.node());
+            counters.add(Event::PacketsOffTheRoll, (!may_go).into());
+            if message.get_msg_type() == MessageType::MsgSnapshot {
+                self.uploads.note_activity(setting.now, *to);
             }
-        })
+            may_go
+        });
+        messages
     }
 
     pub fn wake_at(&self) -> Time {
@@ -402,7 +395,10 @@ impl Replication {
         let (group, membership) = (&self.group, self.group.membership());
         if self.dismissed {
             Role::Dismissed
-        } else if !membership.voters.contains(&group.id) || group.log().applied < membership.version {
+        } else if !membership.voters.contains(&group.id)
+            || group.log().applied < membership.version
+            || !group.has_caught_up()
+        {
             Role::Recovering
         } else if group.is_leader() {
             Role::Leader
@@ -415,17 +411,24 @@ impl Replication {
         self.group.membership().voters.iter().map(|id| id.node()).collect()
     }
 
-    pub fn membership_version(&self) -> Position {
-        self.group.membership().version
+    /// Only a leader in office knows that its membership has committed: a muster's is in no log.
+    pub fn committed_roll(&self) -> Option<Roll> {
+        self.group.is_in_office().then(|| self.group.membership().roll.clone())
     }
 
-    /// The nodes that the membership on disk names. `None` while another is on its way there.
-    pub fn roll(&self) -> Option<Vec<NodeId>> {
-        let Membership { seats, witnesses, .. } = self.group.membership();
-        self.group.writer.is_settled().then(|| [&seats[..], witnesses].concat())
+    pub fn muster(&self) -> Option<u64> {
+        self.recovery.caller.awaits_roll()
     }
 
     pub fn trouble(&self) -> Option<String> {
         self.recovery.caller.trouble.clone()
     }
+}
+
+fn is_answer(message: &eraftpb::Message) -> bool {
+    use MessageType::*;
+    matches!(
+        message.get_msg_type(),
+        MsgAppendResponse | MsgHeartbeatResponse | MsgRequestVoteResponse | MsgRequestPreVoteResponse
+    )
 }

@@ -4,29 +4,30 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 
+use super::founding::Founding;
 use super::group::Group;
 use super::log::Position;
 use super::membership::ReplicaId;
-use super::muster::{Caller, Founding, Report, Timeouts};
+use super::muster::{Caller, PATIENCE};
+use super::report::Report;
 use super::{Message, Setting};
 use crate::{Counters, Event, NodeId, Time};
 
 #[derive(Debug, Default)]
 pub(super) struct Recovery {
     pub caller: Caller,
-    pub invited_by: Option<NodeId>,
     pledge: Option<Pledge>,
     next_hello: Time,
 }
 
-/// This incarnation was made for one muster. Until that ends, it takes no part in Raft.
+/// This identity was made for one muster. Until that ends, it takes no part in Raft.
 #[derive(Debug)]
 struct Pledge {
     nonce: u64,
     expires: Time,
     report: Report,
     /// Known once the roster has come.
-    floor: Option<Position>,
+    founding: Option<Founding>,
 }
 
 pub(super) fn is_leaderless(setting: &Setting, group: &Group) -> bool {
@@ -39,16 +40,15 @@ impl Recovery {
         self.pledge.is_some()
     }
 
-    /// The muster that this incarnation was made for, while it lasts.
+    /// The muster that this identity was made for, while it lasts.
     pub fn pledged_to(&self) -> Option<u64> {
         self.pledge.as_ref().map(|pledge| pledge.nonce)
     }
 
     pub fn tick(&mut self, setting: &Setting, group: &mut Group) {
-        let Setting { now, wished, .. } = *setting;
-        let timeouts = Timeouts::new(setting.config.election_timeout);
+        let (now, timeout) = (setting.now, setting.config.election_timeout);
         if self.pledge.take_if(|pledge| now >= pledge.expires).is_some() {
-            group.reincarnate();
+            start_over(group);
         }
         let leaderless = is_leaderless(setting, group);
         if !leaderless && group.leader().is_some() {
@@ -57,21 +57,19 @@ impl Recovery {
         if now < self.next_hello {
             return;
         }
-        self.next_hello = now + timeouts.hello / 4;
-        let own = (leaderless && !self.is_pledged()).then(|| Report::new(group.id, group.log(), setting));
+        self.next_hello = now + timeout / 4;
+        let own = (leaderless && !self.is_pledged()).then(|| Report::new(setting, group));
         if let Some(own) = &own {
-            // Those who have said hello may know of seats that we do not.
-            let theirs = self
-                .caller
-                .heard(now, timeouts.hello)
-                .flat_map(|heard| heard.nodes().chain([heard.id.node()]));
-            let mut audience: BTreeSet<NodeId> =
-                own.nodes().chain(theirs).chain(wished.iter().copied()).chain(self.invited_by).collect();
+            // Without etcd, only those who have said hello may know where the cell has moved.
+            let heard = self.caller.heard(now, timeout);
+            let theirs = heard.flat_map(|it| it.membership.nodes().chain([it.id.node()]));
+            let wished = setting.wish.roll.nodes.iter().chain(&setting.wish.seats).copied();
+            let mut audience: BTreeSet<NodeId> = own.membership.nodes().chain(theirs).chain(wished).collect();
             audience.remove(&group.id.node());
             group.outbox.extend(audience.into_iter().map(|node| (node, Message::Hello(own.clone().into()))));
         }
         let nonce = group.rng.random();
-        group.outbox.extend(self.caller.poll(now, own, wished, timeouts, nonce));
+        group.outbox.extend(self.caller.poll(setting, own, nonce));
     }
 
     pub fn handle_muster(
@@ -82,29 +80,26 @@ impl Recovery {
         of: ReplicaId,
         counters: &mut Counters,
     ) {
+        let expires = setting.now + PATIENCE * setting.config.election_timeout;
         if of == group.id && !self.is_pledged() && is_leaderless(setting, group) {
             counters.count(Event::MustersJoined);
             group.reincarnate();
-            let report = Report::new(group.id, group.log(), setting);
-            let expires = setting.now + Timeouts::new(setting.config.election_timeout).round;
-            self.pledge = Some(Pledge { nonce, expires, report, floor: None });
+            self.pledge =
+                Some(Pledge { nonce, expires, report: Report::new(setting, group), founding: None });
         }
-        if let Some(pledge) = self.pledge.as_ref().filter(|pledge| pledge.nonce == nonce) {
+        if let Some(pledge) = self.pledge.as_mut().filter(|pledge| pledge.nonce == nonce) {
+            pledge.expires = expires;
+            // Until the disk has forgotten the old identity, a restart would bring it back.
             let report = Message::Report { nonce, report: pledge.report.clone().into() };
             group.writer.after_sync().messages.push((caller, report));
         }
     }
 
     pub fn handle_roster(&mut self, group: &mut Group, (caller, nonce): (NodeId, u64), founding: Founding) {
-        let Some(pledge) = self.pledge.as_mut().filter(|pledge| pledge.nonce == nonce) else { return };
-        if pledge.floor.replace(founding.floor).is_none() {
-            let state = &mut group.log_mut().state;
-            state.term = state.term.max(founding.membership.version.term);
-            group.adopt(founding.membership);
-            group.save_state();
-            group.restart(founding.floor);
+        if let Some(pledge) = self.pledge.as_mut().filter(|pledge| pledge.nonce == nonce) {
+            pledge.founding = Some(founding);
+            group.outbox.push((caller, Message::Confirmed { nonce }));
         }
-        group.writer.after_sync().messages.push((caller, Message::Confirmed { nonce }));
     }
 
     pub fn handle_found(
@@ -114,15 +109,26 @@ impl Recovery {
         nonce: u64,
         counters: &mut Counters,
     ) {
-        let Some(pledge) = self.pledge.take_if(|pledge| pledge.nonce == nonce && pledge.floor.is_some())
-        else {
-            return;
-        };
+        let pledge = self.pledge.take_if(|pledge| pledge.nonce == nonce && pledge.founding.is_some());
+        let Some(Founding { membership, floor }) = pledge.and_then(|pledge| pledge.founding) else { return };
+        if !membership.voters.contains(&group.id) {
+            return start_over(group);
+        }
         counters.count(Event::MustersFounded);
-        tracing::info!(seats = ?group.membership().seats, term = group.term(), "founded the cell in a muster");
+        tracing::info!(roll = ?membership.roll, term = membership.version.term, "founded the cell in a muster");
+        let state = &mut group.log_mut().state;
+        state.term = state.term.max(membership.version.term);
+        group.adopt(membership);
+        group.begin(floor);
         group.leader_heard_at = Some(setting.now);
-        if pledge.floor <= Some(group.log().last()) {
+        if floor <= group.log().last() {
             group.hasten_election(setting.rank(group));
         }
     }
+}
+
+/// The pledged identity may be in a roster, so it is given up as well.
+fn start_over(group: &mut Group) {
+    group.reincarnate();
+    group.begin(Position::default());
 }

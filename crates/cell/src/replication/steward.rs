@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use super::group::Group;
 use super::membership::{Health, Membership, ReplicaId};
-use crate::{NodeId, Time};
+use crate::{NodeId, Time, Wish};
 
 /// A replica this many entries behind the commit counts as caught up.
 const NEARLY: u64 = 64;
+/// In election timeouts: how long a voter must be silent before it may be taken off the roll.
+const ABSENT_AFTER: u32 = 10;
 /// In election timeouts: how long a silent learner is waited for.
 pub(super) const GONE_AFTER: u32 = 30;
 /// In election timeouts: how long a replica must have been caught up before it is handed the lead.
@@ -31,7 +33,7 @@ pub(super) struct Steward {
 pub(super) struct Survey<'a> {
     pub now: Time,
     pub group: &'a Group,
-    pub wished: &'a [NodeId],
+    pub wish: &'a Wish,
     pub election_timeout: Duration,
 }
 
@@ -39,10 +41,10 @@ impl Steward {
     pub fn next_membership(&mut self, survey: &Survey, applicants: &[ReplicaId]) -> Option<Membership> {
         let membership = survey.group.membership();
         self.first_seen.retain(|&id, _| membership.contains(id));
-        for &id in membership.voters.iter().chain(&membership.learners) {
+        for id in membership.members() {
             self.first_seen.entry(id).or_insert(survey.now);
         }
-        membership.next(survey.group.id, survey.wished, applicants, |id| self.health(survey, id))
+        membership.next(survey.group.id, survey.wish, applicants, |id| self.health(survey, id))
     }
 
     pub fn note_stopping(&mut self, now: Time, node: NodeId) {
@@ -56,7 +58,7 @@ impl Steward {
     /// The replica that the layout would rather see leading, once it has been fit for a while. If our own node
     /// is `stopping`, any that is fit will do.
     pub fn successor(&mut self, survey: &Survey, turn: u32, stopping: bool) -> Option<ReplicaId> {
-        let Survey { now, group, wished, election_timeout } = *survey;
+        let Survey { now, group, wish: Wish { seats: wished, .. }, election_timeout } = *survey;
         self.stopping.retain(|_, at| now - *at < STEADY_FOR * election_timeout);
         let fit_on = |node: NodeId| {
             let voter = group.membership().voters.iter().rfind(|id| id.node() == node).copied();
@@ -85,6 +87,7 @@ impl Steward {
         let needed = group.membership().version.index.max(group.committed().saturating_sub(NEARLY));
         match group.progress(id) {
             _ if silent_for.min(known_for) > GONE_AFTER * election_timeout => Health::Gone,
+            _ if silent_for.min(known_for) > ABSENT_AFTER * election_timeout => Health::Absent,
             _ if silent_for > election_timeout => Health::Silent,
             // After a snapshot Raft streams again only with the next entry, and an idle cell has none.
             Some(progress) if progress.matched == group.last_index() => Health::CaughtUp,

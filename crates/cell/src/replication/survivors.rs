@@ -8,7 +8,6 @@
 //! first be shown to have acted on nothing that it has lost. From the release on, a replica of an earlier era
 //! that turns up is told to erase itself. Its log may differ from ours in entries that both call committed.
 
-use super::muster::Report;
 use super::recovery::is_leaderless;
 use super::{Message, Position, Replication, Setting};
 use crate::planted::{self, Bug};
@@ -21,7 +20,11 @@ const DECREE_LASTS: u32 = 20;
 impl Replication {
     pub fn looks(&self, setting: &Setting) -> Looks {
         let (group, log) = (&self.group, self.group.log());
-        let mut seats: Vec<NodeId> = Report::new(group.id, log, setting).nodes().collect();
+        let mut seats: Vec<NodeId> = [group.membership(), log.newest_membership()]
+            .iter()
+            .flat_map(|it| &it.voters)
+            .map(|id| id.node())
+            .collect();
         seats.sort();
         seats.dedup();
         let leader = group.leader().filter(|_| !is_leaderless(setting, group));

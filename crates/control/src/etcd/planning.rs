@@ -63,6 +63,9 @@ fn log_change(old: &ClusterMap, new: &ClusterMap) {
     for (cell, wish) in new.cells.iter().filter(|_| old.is_founded()) {
         match old.cells.get(cell) {
             Some(before) if before == wish => {}
+            Some(before) if (&before.seats, before.stage) == (&wish.seats, wish.stage) => {
+                info!(%cell, roll = ?wish.roll.nodes, away = ?wish.away, "a cell's roll has a new edition")
+            }
             Some(before) if before.stage == wish.stage => {
                 info!(%cell, from = ?before.seats, to = ?wish.seats, "moving a cell's replica or its lead")
             }

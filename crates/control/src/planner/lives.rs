@@ -32,22 +32,9 @@ pub(super) fn advance(survey: &Survey, next: &mut ClusterMap) {
 }
 
 /// Takes out of the map the draining nodes that no cell needs.
-pub(super) fn release(survey: &Survey, next: &mut ClusterMap) {
-    if !next.nodes.iter().any(|member| member.draining) {
-        return;
-    }
-    let mut needed = BTreeSet::<NodeId>::new();
-    for (cell, Wish { seats, .. }) in &next.cells {
-        // A cell that has not caught up with the map may still have a seat anywhere.
-        let Some(led) = survey.led.get(cell).filter(|led| seats.iter().all(|id| led.voters.contains(id)))
-        else {
-            return;
-        };
-        needed.extend(&led.voters);
-    }
-    // A change of membership takes effect before it is on disk, and a muster goes by the disks.
-    needed.extend(survey.takers().iter().flat_map(|member| &survey.health[&member.id].needs));
-    let released = next.nodes.extract_if(.., |member| member.draining && !needed.contains(&member.id));
+pub(super) fn release(_: &Survey, next: &mut ClusterMap) {
+    let is_needed = |id| next.cells.values().any(|wish| wish.needs(id));
+    let released = next.nodes.extract_if(.., |member| member.draining && !is_needed(member.id));
     next.departed.extend(released.map(|member| member.profile.name));
     next.departed.drain(..next.departed.len().saturating_sub(DEPARTED));
 }

@@ -5,13 +5,15 @@
 //! ```
 //!
 //! From then on, a lost node's replicas come first. While no node is missing, cells are born and retired
-//! ([`lives`]), [`slots`] follow, and replicas and leaders are evened out ([`balance`]).
+//! ([`lives`]), [`slots`] follow, and replicas and leaders are evened out ([`balance`]). The cells'
+//! [`rolls`] are kept at all times.
 //!
 //! It has no I/O, clock or randomness, and remembers nothing that matters: a new planner can take over
 //! at any moment, and is only slower to conclude that a node is lost.
 
 mod balance;
 mod lives;
+mod rolls;
 mod slots;
 mod survey;
 
@@ -95,6 +97,7 @@ impl Planner {
         } else {
             self.tend(now, &survey, &mut next);
         }
+        rolls::keep(&survey, |node| map.opened && self.away_since.contains_key(&node), &mut next);
         (next != *map).then(|| ClusterMap { version: map.version.saturating_add(1), ..next })
     }
 
@@ -121,7 +124,7 @@ impl Planner {
         let away: BTreeSet<NodeId> = map
             .cells
             .values()
-            .flat_map(|wish| &wish.seats)
+            .flat_map(|wish| wish.seats.iter().chain(&wish.leaving))
             .copied()
             .filter(|id| !health.contains_key(id))
             .collect();
@@ -185,8 +188,7 @@ impl Planner {
 /// Puts `newcomer` in a seat. If that was the leader's, the live replica that leads least is to lead.
 fn reseat(next: &mut ClusterMap, survey: &Survey, cell: CellId, seat: usize, newcomer: NodeId) {
     let burdens = Burdens::of(next);
-    let Some(Wish { seats, since, .. }) = next.cells.get_mut(&cell) else { return };
-    *since = survey.led.get(&cell).map_or(*since, |led| led.membership.max(*since));
+    let Some(Wish { seats, .. }) = next.cells.get_mut(&cell) else { return };
     seats[seat] = newcomer;
     if seat == 0 {
         let takers = survey.takers();

@@ -211,13 +211,7 @@ fn map() {
     let mut map = planner.plan(Time(0), &map, &health).unwrap();
     for (cell, Wish { seats: voters, .. }) in map.cells.clone() {
         let estate = Some(Estate { slots: map.homes.runs_of(cell).collect(), ..Estate::default() });
-        health.entry(voters[0]).or_default().led.push(LedCell {
-            cell,
-            term: 1,
-            voters,
-            membership: Default::default(),
-            estate,
-        });
+        health.entry(voters[0]).or_default().led.push(LedCell { cell, term: 1, voters, roll: None, estate });
     }
     map.opened = true;
     health.pop_last();

@@ -36,7 +36,7 @@ pub fn recovered(input: &[u8]) -> bool {
     let state = parts.next().filter(|state| !state.is_empty()).map(Bytes::copy_from_slice);
     let checkpoint = parts.next().and_then(|checkpoint| postcard::from_bytes(checkpoint).ok());
     let entries = parts.filter_map(|entry| Entry::parse_from_bytes(entry).ok()).collect();
-    let (disk, layout) = (Recovered { checkpoint, state, entries }, rig::layout(3, true));
+    let (disk, layout) = (Recovered { lineage: 0, checkpoint, state, entries }, rig::layout(3, true));
     let (node, cell) = (NodeId(1), CellId(0));
     let Ok(mut replica) =
         Replica::new(rig::START, node, cell, 1, Config::default(), layout, GAME.clone(), disk)

@@ -101,7 +101,7 @@ impl Supervisor {
         self.running.values().for_each(|running| running.inbox.push_certain(Input::Layout(layout.clone())));
         self.shared.router.gateways.iter().for_each(|mailbox| mailbox.push_layout(layout.clone()));
         *self.shared.router.board.layout.lock() = Some(layout.clone());
-        self.wished = layout.cells_on(self.shared.router.id).collect();
+        self.wished = layout.cells_that_need(self.shared.router.id).collect();
         self.layout = layout;
     }
 
@@ -135,9 +135,7 @@ impl Supervisor {
     fn start_wished(&mut self) -> anyhow::Result<()> {
         let now = clock::time();
         self.not_before.retain(|_, time| *time > now);
-        let summoned = std::mem::take(&mut *self.shared.router.summoned.lock());
-        let summoned = summoned.into_iter().filter(|&cell| self.layout.stage(cell).is_some());
-        for cell in Vec::from_iter(self.wished.iter().copied().chain(summoned)) {
+        for cell in self.wished.clone() {
             if !self.running.contains_key(&cell) && !self.not_before.contains_key(&cell) {
                 self.start(cell)?;
             }

@@ -47,7 +47,7 @@ fn a_slow_notice_of_a_keep_does_not_leave_the_home_pointing_at_a_former_owner() 
         stage.run_for(SECOND);
 
         // With every hint forgotten, only the home's record can find it.
-        stage.cluster.node_ids().into_iter().for_each(|node| stage.apply(Fault::Crash(node)));
+        stage.cluster.node_ids().into_iter().for_each(|node| stage.apply(Fault::PowerCut(node)));
     });
 }
 
@@ -117,7 +117,7 @@ fn an_entry_outlives_a_replica_that_acknowledged_it_late_and_then_lost_it() {
             stage.run_for(20 * MS);
 
             // The two that remain are a majority, and neither has the entry.
-            stage.apply(Fault::Crash(leader));
+            stage.apply(Fault::PowerCut(leader));
             stage.apply(Fault::Start(forgetful));
             stage.apply(Fault::Heal(gap));
             let reader = stage.add_player(Some(behind));

@@ -15,7 +15,7 @@ fn a_muster_hears_a_seat_that_has_neither_its_disk_nor_a_place_in_the_layout() {
         stage.cut(Cut::between(&spare, &seats));
         stage.apply(Fault::Damage(seats[2], Damage::Empty));
         stage.until("a new layout", |world| !world.cluster.layout().replicas(A).contains(&seats[2]));
-        stage.apply(Fault::Crash(seats[1]));
+        stage.apply(Fault::PowerCut(seats[1]));
     });
 }
 
@@ -25,8 +25,8 @@ fn the_leftovers_of_a_cell_that_has_moved_do_not_found_a_second_one() {
         let old = stage.cluster.layout().replicas(A).to_vec();
         stage.apply(Fault::BackUp(old[1]));
         // Two come back with data from before the move. The third is dismissed, and erases its own.
-        for fault in [Fault::Crash(old[0]), Fault::Crash(old[1]), Fault::Pause(old[2])] {
-            let (Fault::Crash(node) | Fault::Pause(node)) = fault else { unreachable!() };
+        for fault in [Fault::PowerCut(old[0]), Fault::PowerCut(old[1]), Fault::Pause(old[2])] {
+            let (Fault::PowerCut(node) | Fault::Pause(node)) = fault else { unreachable!() };
             stage.apply(fault);
             stage.await_new_layout(node);
             stage.settle();

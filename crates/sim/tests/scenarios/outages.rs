@@ -54,7 +54,7 @@ fn leaders_fail_over_and_nodes_rejoin_while_etcd_is_down() {
         let (x, player) = (&stage.list_in(A, "x"), stage.player_in(B));
         let node = stage.leader(A);
         stage.apply(Fault::EtcdDown(true));
-        stage.apply(Fault::Crash(node));
+        stage.apply(Fault::PowerCut(node));
         stage.commit(player, &[], &[x]);
         stage.apply(Fault::Start(node));
         stage.settle();
@@ -99,7 +99,7 @@ fn an_id_still_commits_only_once_after_every_node_lost_power() {
         let answer = stage.await_answer(original);
 
         let nodes = stage.cluster.node_ids();
-        nodes.iter().for_each(|&node| stage.apply(Fault::Crash(node)));
+        nodes.iter().for_each(|&node| stage.apply(Fault::PowerCut(node)));
         nodes.iter().for_each(|&node| stage.apply(Fault::Start(node)));
         let repeat = stage.send(second, &[], &[x], Some("gift"));
         assert_eq!(stage.await_answer(repeat), answer);
@@ -164,7 +164,7 @@ fn a_muster_does_not_wait_for_a_replaced_node_though_only_the_leader_knew_of_tha
         assert_eq!(stage.cluster.statuses().filter(knowing).count(), 1, "only the leader should know");
 
         let living = stage.others(gone);
-        living.iter().for_each(|&node| stage.apply(Fault::Crash(node)));
+        living.iter().for_each(|&node| stage.apply(Fault::PowerCut(node)));
         stage.apply(Fault::Heal(cut));
         living.iter().for_each(|&node| stage.apply(Fault::Start(node)));
         stage.until("a leader", |world| world.cluster.leader(A).is_some());

@@ -2,37 +2,42 @@
 
 use std::time::Duration;
 
-use unzoned_cell::NodeId;
+use unzoned_cell::{CellId, NodeId};
 use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup};
 
-use crate::stage::{A, Stage, play_on};
+use crate::stage::{A, B, Stage, play_on};
 
 const LEADER: NodeId = NodeId(1);
 const IGNORANT: NodeId = NodeId(2);
 const OLD: NodeId = NodeId(3);
 const NEW: NodeId = NodeId(4);
 
+fn with_a_newcomer(seed: u64) -> Setup {
+    let mut setup = Setup { nodes: 4, ..Setup::quiet(seed, 3, 3) };
+    setup.policy.reshape_after = Duration::from_millis(100);
+    setup
+}
+
+fn move_the_seat(stage: &mut Stage, cell: CellId) {
+    stage.apply(Fault::Start(NEW));
+    stage.run_for(SECOND);
+    [Fault::Resize(NEW, 1), Fault::Drain(OLD, true)].into_iter().for_each(|fault| stage.apply(fault));
+    stage.until("the move", |world| {
+        world.cluster.leader(cell).is_some_and(|(_, it)| !it.voters.contains(&OLD))
+    });
+    // Ample for the old replica to be erased, if it is going to be.
+    stage.run_for(3 * SECOND);
+}
+
 /// The three old seats are all there for a muster, and none has the commit or knows who does.
 fn forget_a_move(meanwhile: impl Fn(&mut Stage)) {
-    let setup = |seed| {
-        let mut setup = Setup { nodes: 4, ..Setup::quiet(seed, 3, 3) };
-        setup.policy.reshape_after = Duration::from_millis(100);
-        setup
-    };
-    play_on(setup, |stage| {
+    play_on(with_a_newcomer, |stage| {
         let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
         stage.commit(player, &[], &[x]);
         stage.run_for(SECOND);
         [LEADER, OLD].into_iter().for_each(|node| stage.apply(Fault::BackUp(node)));
         let cut = stage.isolate(IGNORANT);
-        stage.apply(Fault::Start(NEW));
-        stage.run_for(SECOND);
-        [Fault::Resize(NEW, 1), Fault::Drain(OLD, true)].into_iter().for_each(|fault| stage.apply(fault));
-        stage.until("the move", |world| {
-            world.cluster.leader(A).is_some_and(|(_, it)| !it.voters.contains(&OLD))
-        });
-        // Ample for the old replica to be erased, if it is going to be.
-        stage.run_for(3 * SECOND);
+        move_the_seat(stage, A);
         stage.commit(player, &[], &[x]);
         meanwhile(stage);
         for fault in [Fault::Crash(NEW), Fault::Damage(LEADER, Damage::OldCopy), Fault::Start(LEADER)] {
@@ -91,4 +96,38 @@ fn wish_the_seat_back(stage: &mut Stage) {
     [Fault::Drain(OLD, false), Fault::Drain(NEW, true)].into_iter().for_each(|fault| stage.apply(fault));
     stage.run_for(3 * SECOND);
     stage.apply(Fault::Heal(cut));
+}
+
+#[test]
+fn late_hellos_from_the_new_node_do_not_stand_in_for_it() {
+    play_on(with_a_newcomer, |stage| {
+        // The lowest node calls the muster, so that is the one to keep ignorant.
+        let (ignorant, leader) = (LEADER, stage.leader(B));
+        let (player, x) = (stage.player_in(B), &stage.list_in(B, "x"));
+        stage.commit(player, &[], &[x]);
+        stage.run_for(SECOND);
+        stage.apply(Fault::BackUp(leader));
+        let hellos =
+            stage.cut(Cut { holds: true, only: Some("Hello".into()), ..Cut::one_way(&[NEW], &[ignorant]) });
+        let cut = stage.isolate(ignorant);
+        move_the_seat(stage, B);
+        stage.commit(player, &[], &[x]);
+        stage.until("the drain", |world| world.cluster.map().member(OLD).is_some_and(|it| !it.draining));
+
+        stage.cut(Cut::between(&[NEW], &[leader, OLD]));
+        stage.cut(Cut::one_way(&[ignorant], &[NEW]));
+        stage.apply(Fault::Pause(NEW));
+        for fault in [Fault::Damage(leader, Damage::OldCopy), Fault::Start(leader), Fault::Heal(cut)] {
+            stage.apply(fault);
+        }
+        stage.run_for(3 * SECOND);
+        assert!(stage.held(hellos) > 0);
+        stage.apply(Fault::Heal(hellos));
+        let reader = stage.add_player(Some(leader));
+        stage.send(reader, &[x], &[], None);
+        stage.run_for(15 * SECOND);
+        assert!(
+            stage.cluster.statuses().all(|(node, it)| it.cell != B || node == NEW || it.leader.is_none())
+        );
+    });
 }

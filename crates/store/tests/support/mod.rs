@@ -57,7 +57,7 @@ impl Node {
                     "a load disagrees with a scan"
                 );
             }
-            let Recovered { checkpoint, state, entries } = replica.recovered;
+            let Recovered { checkpoint, state, entries, .. } = replica.recovered;
             Ok((cell, Contents { checkpoint, state, entries, objects }))
         };
         self.store.cells().into_iter().map(read).collect()

@@ -1,0 +1,69 @@
+//! What a replica without a leader tells the others about itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::Setting;
+use super::group::Group;
+use super::log::Position;
+use super::membership::{Membership, ReplicaId};
+use crate::{Era, NodeId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub id: ReplicaId,
+    pub term: u64,
+    /// The end of its log.
+    pub last: Position,
+    pub floor: Position,
+    pub membership: Membership,
+    /// Those of its voters that are on its roll.
+    pub counted: BTreeSet<ReplicaId>,
+}
+
+pub(super) type Reports = BTreeMap<NodeId, Report>;
+
+impl Report {
+    pub(super) fn new(setting: &Setting, group: &Group) -> Report {
+        let (log, membership) = (group.log(), group.membership().clone());
+        let counted =
+            membership.voters.iter().copied().filter(|id| setting.counts(group, id.node())).collect();
+        Report {
+            id: group.id,
+            term: log.state.term,
+            last: log.last(),
+            floor: group.floor(),
+            membership,
+            counted,
+        }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.last.index == 0
+    }
+
+    /// Whether its data is of an earlier era, and so of no use in this one.
+    pub fn is_before(&self, era: Era) -> bool {
+        !self.is_blank() && Era::of(self.term) < era
+    }
+
+    /// Whether `other` is a later word from the same replica.
+    pub fn is_overtaken_by(&self, other: &Report) -> bool {
+        let age = |it: &Report| (it.term, it.membership.version, it.last);
+        self.id == other.id && age(self) < age(other)
+    }
+
+    /// Whether these replicas would elect it, given time.
+    pub(super) fn could_win(&self, others: &Reports) -> bool {
+        let would_vote = |it: &&Report| self.counted.contains(&it.id) && self.last >= it.last.max(it.floor);
+        self.counted.contains(&self.id)
+            && others.values().filter(would_vote).count() >= self.membership.quorum()
+    }
+}
+
+/// The reports without those that `recover` has left behind.
+pub(super) fn of_newest_era(reports: &Reports) -> Reports {
+    let era = Era::of(reports.values().map(|report| report.term).max().unwrap_or(0));
+    reports.iter().filter(|(_, it)| !it.is_before(era)).map(|(&node, it)| (node, it.clone())).collect()
+}

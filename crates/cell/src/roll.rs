@@ -1,0 +1,42 @@
+//! The roll: the nodes whose word a cell may count.
+//!
+//! etcd keeps it, since any replica's disk may be old. A node goes on etcd's roll before the cell counts it, and
+//! comes off only after the cell has committed that it no longer does. So every commit and every election has
+//! its majority on that roll, and a muster that hears all who are on it has missed nothing.
+//!
+//! ```text
+//!   etcd enrols n ──> the cell counts n ──> the cell commits a roll without n ──> etcd strikes n off
+//! ```
+//!
+//! A node that is off the roll keeps its vote in Raft. It is asked nothing, which Raft takes for lost packets.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::planted::{self, Bug};
+use crate::{NodeId, Wish};
+
+/// One version of a cell's roll: etcd's own, or the one that a membership carries in the cell's log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Roll {
+    /// etcd raises it at every change. A membership has that of the wish that it was made from.
+    pub edition: u64,
+    pub nodes: BTreeSet<NodeId>,
+}
+
+impl Roll {
+    /// Whether this node's copy of the wish may be acted on. An older one may name nodes that have been struck off.
+    pub(crate) fn heeds(&self, wish: &Wish) -> bool {
+        wish.roll.edition >= self.edition || planted::is(Bug::HeedOldWish)
+    }
+
+    /// Whether a replica whose newest membership has this roll counts `node`. A node that comes back is counted as
+    /// soon as etcd enrols it, because the cell may need its vote to commit anything at all.
+    pub(crate) fn counts(&self, wish: &Wish, node: NodeId) -> bool {
+        self.nodes.contains(&node)
+            || self.heeds(wish) && wish.enrolled().any(|enrolled| enrolled == node)
+            || planted::is(Bug::CountOffRoll)
+    }
+}

@@ -1,0 +1,53 @@
+//! Keeps each cell's [`Roll`](unzoned_cell::Roll). This is the one part of the map that commits depend on.
+
+use std::collections::BTreeSet;
+
+use unzoned_cell::planted::{self, Bug};
+use unzoned_cell::{NodeId, Wish};
+
+use super::Survey;
+use crate::ClusterMap;
+
+/// Comes after every other step, so that a node is on the roll in the very map that gives it a seat.
+pub(super) fn keep(survey: &Survey, is_away: impl Fn(NodeId) -> bool, next: &mut ClusterMap) {
+    let musters = Vec::from_iter(survey.health.values().flat_map(|report| &report.musters));
+    for (cell, wish) in &mut next.cells {
+        let Some(old) = survey.map.cells.get(cell) else { continue };
+        let mut edition = old.roll.edition;
+
+        // A report of an earlier edition says nothing: the cell may have counted other nodes since. One of a later
+        // edition means that etcd has lost data.
+        match survey.led.get(cell).and_then(|led| Some((led.roll.as_ref()?, &led.voters))) {
+            Some((roll, _)) if roll.edition > edition => {
+                edition = roll.edition;
+                wish.roll.nodes.extend(&roll.nodes);
+            }
+            Some((roll, voters)) if roll.edition == edition || planted::is(Bug::StrikeOnOldReport) => {
+                wish.roll.nodes = roll.nodes.clone();
+                wish.leaving.retain(|node| voters.contains(node));
+            }
+            _ => {}
+        }
+        wish.leaving.extend(&old.seats);
+        wish.leaving.retain(|node| !wish.seats.contains(node));
+
+        // A new planner has seen nobody leave, so only a sign of life ends an absence.
+        let is_still_away = |node: &NodeId| old.away.contains(node) && !survey.health.contains_key(node);
+        let known = wish.seats.iter().chain(&wish.leaving).copied();
+        wish.away = known.filter(|node| is_away(*node) || is_still_away(node)).collect();
+        wish.roll.nodes.extend(Vec::from_iter(wish.enrolled()));
+
+        let asking = Vec::from_iter(musters.iter().filter(|(of, _)| of == cell).map(|&&(_, nonce)| nonce));
+        if asking.iter().any(|nonce| !old.musters.contains(nonce)) {
+            wish.musters = asking;
+        }
+        if edition != old.roll.edition || !is_same_roll(old, wish) {
+            wish.roll.edition = edition.saturating_add(1);
+        }
+    }
+}
+
+fn is_same_roll(old: &Wish, new: &Wish) -> bool {
+    let enrolled = |wish: &Wish| BTreeSet::from_iter(wish.enrolled());
+    enrolled(old) == enrolled(new) && old.roll == new.roll && old.musters == new.musters
+}

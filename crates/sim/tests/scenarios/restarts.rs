@@ -1,0 +1,127 @@
+//! One node is gone for good, and another restarts. Or a muster is held, or should not be.
+
+use unzoned_cell::{CellId, NodeId};
+use unzoned_sim::{Damage, Fault, Latency, MS, SECOND};
+
+use crate::stage::{A, Stage, play};
+
+fn seats(stage: &Stage, cell: CellId) -> [NodeId; 3] {
+    stage.cluster.layout().replicas(cell).try_into().expect("it has three replicas")
+}
+
+fn await_strike(stage: &mut Stage, node: NodeId) {
+    let is_struck = |it: &unzoned_cell::Wish| !it.roll.nodes.contains(&node);
+    stage.until("a strike", |world| world.cluster.map().cells.values().all(is_struck));
+}
+
+/// Commits to a list before and after the faults, with nobody to mend them.
+fn survives(nodes: usize, faults: impl Fn(&mut Stage, [NodeId; 3])) {
+    play(nodes, 3, |stage| {
+        let (player, x) = (stage.add_player(None), &stage.list_in(A, "x"));
+        stage.commit(player, &[], &[x]);
+        faults(stage, seats(stage, A));
+        stage.until("a leader for each cell", |world| {
+            world.cluster.layout().cell_ids().all(|cell| world.cluster.leader(cell).is_some())
+        });
+        stage.run_for(2 * SECOND);
+        stage.commit(player, &[], &[x]);
+    });
+}
+
+#[test]
+fn a_process_that_restarts_just_as_another_node_dies_keeps_its_vote() {
+    for (dead, restarted) in [(0, 1), (1, 0), (1, 2)] {
+        survives(3, |stage, seats| {
+            stage.apply(Fault::EtcdDown(true));
+            stage.apply(Fault::Crash(seats[restarted]));
+            stage.apply(Fault::PowerCut(seats[dead]));
+            stage.apply(Fault::Start(seats[restarted]));
+        });
+    }
+}
+
+#[test]
+fn a_node_that_has_been_dead_for_seconds_is_not_waited_for_after_a_power_cut() {
+    survives(3, |stage, [dead, second, third]| {
+        let died_at = stage.now();
+        stage.apply(Fault::PowerCut(dead));
+        await_strike(stage, dead);
+        assert!(stage.now() - died_at < 5 * SECOND);
+        [second, third].into_iter().for_each(|node| stage.apply(Fault::PowerCut(node)));
+        [second, third].into_iter().for_each(|node| stage.apply(Fault::Start(node)));
+    });
+}
+
+#[test]
+fn with_a_node_off_the_roll_the_two_others_can_still_bear_an_old_disk() {
+    survives(3, |stage, [leader, dead, third]| {
+        stage.apply(Fault::BackUp(leader));
+        stage.apply(Fault::PowerCut(dead));
+        await_strike(stage, dead);
+        let (player, y) = (stage.add_player(Some(third)), &stage.list_in(A, "y"));
+        stage.commit(player, &[], &[y]);
+        [Fault::Damage(leader, Damage::OldCopy), Fault::Start(leader)]
+            .into_iter()
+            .for_each(|it| stage.apply(it));
+    });
+}
+
+#[test]
+fn a_node_that_is_off_the_roll_can_stand_in_at_once_for_one_that_dies() {
+    survives(3, |stage, [leader, paused, _]| {
+        stage.apply(Fault::Pause(paused));
+        await_strike(stage, paused);
+        stage.apply(Fault::PowerCut(leader));
+        stage.apply(Fault::Resume(paused));
+    });
+}
+
+#[test]
+fn a_node_whose_seat_has_been_given_away_can_stand_in_until_its_successor_votes() {
+    survives(4, |stage, [leader, paused, third]| {
+        let newcomer = stage.cluster.node_ids().into_iter().find(|it| ![leader, paused, third].contains(it));
+        let newcomer = newcomer.expect("there are four nodes");
+        stage.apply(Fault::Pause(paused));
+        stage.until("a new seat", |world| world.cluster.layout().replicas(A).contains(&newcomer));
+        stage.apply(Fault::PowerCut(leader));
+        stage.apply(Fault::Resume(paused));
+    });
+}
+
+#[test]
+fn no_muster_is_held_while_a_slow_majority_could_still_elect() {
+    survives(4, |stage, seats| {
+        let musters = stage.coverage().times("musters_joined");
+        seats.into_iter().for_each(|node| stage.apply(Fault::DiskLatency(node, Latency(500 * MS))));
+        stage.apply(Fault::Pause(seats[0]));
+        stage.run_for(SECOND);
+        stage.apply(Fault::Resume(seats[0]));
+        stage.run_for(60 * SECOND);
+        assert_eq!(stage.coverage().times("musters_joined"), musters);
+        seats.into_iter().for_each(|node| stage.apply(Fault::DiskLatency(node, Latency(500))));
+        stage.apply(Fault::PowerCut(seats[0]));
+    });
+}
+
+#[test]
+fn a_muster_waits_for_etcd_however_long_that_takes() {
+    survives(3, |stage, seats| {
+        stage.apply(Fault::EtcdDown(true));
+        seats.into_iter().for_each(|node| stage.apply(Fault::PowerCut(node)));
+        seats.into_iter().for_each(|node| stage.apply(Fault::Start(node)));
+        stage.run_for(20 * SECOND);
+        let mut troubles = stage.cluster.statuses().filter_map(|(_, status)| status.trouble);
+        assert!(stage.cluster.leader(A).is_none() && troubles.any(|it| it.contains("needs etcd")));
+        drop(troubles);
+        stage.apply(Fault::EtcdDown(false));
+    });
+}
+
+#[test]
+fn every_process_can_restart_at_once_without_etcd() {
+    survives(3, |stage, seats| {
+        stage.apply(Fault::EtcdDown(true));
+        seats.into_iter().for_each(|node| stage.apply(Fault::Crash(node)));
+        seats.into_iter().for_each(|node| stage.apply(Fault::Start(node)));
+    });
+}
