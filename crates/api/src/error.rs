@@ -33,6 +33,10 @@ pub mod code {
     pub const BAD_VALUE: &str = "bad_value";
     /// The handler panicked.
     pub const PANICKED: &str = "panicked";
+    /// The task would take an account over its limit of scheduled tasks, or of ids for tasks.
+    pub const OVER_QUOTA: &str = "over_quota";
+    /// Each attempt at the task asked for other objects than the last.
+    pub const UNSETTLED: &str = "unsettled";
 }
 
 /// Rejections are stored in sessions, and may quote what a client sent.

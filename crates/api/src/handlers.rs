@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::hooks::Hooks;
-use crate::host::{Call, Effects, Host, Logic, MAX_OBJECTS, Origin, Patience, Rejection};
+use crate::host::{CANCEL_TASK, Call, Effects, Host, Logic, MAX_OBJECTS, Origin, Patience, Rejection};
 use crate::shape::{Shape, Signature};
 use crate::watch::Views;
 use crate::{Handler, Key, Object, Ref, Result, Task, Tx};
@@ -217,6 +217,9 @@ impl Handlers {
             return match call.origin {
                 Origin::Timer if name == channels::SWEEP => {
                     Tx::attempt(self, call, host, |tx| tx.sweep(str::from_utf8(call.args)?))
+                }
+                Origin::Operator if name == CANCEL_TASK => {
+                    Tx::attempt(self, call, host, |tx| timers::cancel_by_name(tx, call.args))
                 }
                 Origin::Timer => Err(timers::outdated(name, "it has no such task")),
                 _ => Err(reject!(

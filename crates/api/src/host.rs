@@ -26,10 +26,18 @@ pub const MAX_NAME_BYTES: usize = 256;
 /// The kind of the objects that hold a [`Timer`].
 pub const TIMER_KIND: &str = "$timer";
 
+/// The runtime's task by which an operator deletes a timer. It takes `{"timer": NAME}`, and says whether there was one.
+pub const CANCEL_TASK: &str = "$cancel";
+
 /// The account of the operator with this name. No player's name has a `#`, so the two never share an inbox,
 /// or anything else that is named after the caller.
 pub fn operator_account(name: &str) -> SmolStr {
     smol_str::format_smolstr!("operator#{name}")
+}
+
+/// Whether an account is neither an operator's, nor the empty one of the world's own tasks.
+pub fn is_player(account: &str) -> bool {
+    !account.is_empty() && !account.contains('#')
 }
 
 /// A game, as a cell sees it.
@@ -88,7 +96,7 @@ pub struct Call<'a> {
     pub origin: Origin,
     /// Milliseconds since the Unix epoch.
     pub now_ms: u64,
-    /// The seed of the attempt's random numbers.
+    /// The seed of the random numbers. All attempts at one task should have the same.
     pub seed: u64,
 }
 

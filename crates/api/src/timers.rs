@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smol_str::SmolStr;
 
-use crate::host::{MAX_NAME_BYTES, MAX_OBJECT_BYTES, TIMER_KIND, Timer, Value};
-use crate::{Error, Key, Result, Storable, Task, code, encoding, reject, schema};
+use crate::host::{CANCEL_TASK, MAX_NAME_BYTES, MAX_OBJECT_BYTES, TIMER_KIND, Timer, Value};
+use crate::{Error, Key, Result, Storable, Task, Tx, code, encoding, reject, schema};
 
 /// Names a scheduled task. Store it in an object, to [`cancel`](crate::Tx::cancel) the task later.
 ///
@@ -47,6 +47,17 @@ pub(crate) fn encode<T: Task>(task: &T, caller: &str, due_ms: u64, period_ms: Op
 pub(crate) fn once(name: &'static str, args: Bytes, caller: &str, due_ms: u64) -> Timer {
     let (name, caller) = (SmolStr::new_static(name), caller.into());
     Timer { name, args, caller, due_ms, period_ms: None, first_try_ms: None }
+}
+
+pub(crate) fn cancel_by_name(tx: &Tx<'_>, args: &[u8]) -> Result<bool> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Cancel {
+        timer: TimerHandle,
+    }
+    let Cancel { timer } = rmp_serde::from_slice(args)
+        .map_err(|error| reject!(code = code::BAD_ARGUMENTS, "`{CANCEL_TASK}` takes one `timer`: {error}"))?;
+    tx.cancel(&timer)
 }
 
 /// A call that has been stored, perhaps by another build.

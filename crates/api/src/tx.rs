@@ -30,6 +30,9 @@ pub struct Tx<'a> {
     random: Stream,
     /// The host has answered [`Missing`].
     abandoned: Cell<bool>,
+    /// It has done so for an object that was being created. The handler runs on as if the name were free, to show
+    /// what else it needs, and what it does is thrown away.
+    is_rehearsal: Cell<bool>,
     /// The handler has asked for the time or for random numbers.
     pub(crate) is_fickle: Cell<bool>,
 }
@@ -81,7 +84,7 @@ impl Tx<'_> {
     }
 
     /// Makes an object with a name of your choice. Fails with `already_exists` if the name is taken, and
-    /// with `bad_name` if it starts with `~`.
+    /// with `bad_name` if it starts with `~`. A task that creates many waits once for all their names.
     pub fn create<T: Object>(&self, name: impl AsRef<Ref<T>>, object: T) -> Result<()> {
         let name = name.as_ref();
         if name.key().name().starts_with('~') {
@@ -157,7 +160,7 @@ impl<'a> Tx<'a> {
         SystemTime::UNIX_EPOCH + Duration::from_millis(self.now_ms())
     }
 
-    /// Random numbers. Every call continues the same stream.
+    /// Random numbers. Every call continues the same stream, and every attempt at the task starts it afresh.
     ///
     /// ```
     /// # use unzoned_api::prelude::*;
@@ -241,6 +244,7 @@ impl<'a> Tx<'a> {
             touched: RefCell::default(),
             random: Stream::new(call.seed),
             abandoned: Cell::new(false),
+            is_rehearsal: Cell::new(false),
             is_fickle: Cell::new(false),
         };
         let name = if call.origin == Origin::NewWorld { "on_new_world" } else { call.name };
@@ -252,7 +256,7 @@ impl<'a> Tx<'a> {
         });
         // An `unwrap` of the error that ended the attempt is no reason to report a panic.
         tx.check_alive()?;
-        outcome
+        if tx.is_rehearsal.get() { Err(Error::MISSING) } else { outcome }
     }
 
     pub(crate) fn insert_as<T: Object>(&self, kind: &str, object: T) -> Result<Key> {
@@ -277,8 +281,8 @@ impl<'a> Tx<'a> {
         self.check_alive().map(|()| place)
     }
 
-    /// As `touch`, but carries on after `Missing`. The entry that stands in for a missing object is never
-    /// looked at: it is there so that the limit on objects also bounds what the host is asked to fetch.
+    /// As `touch`, but carries on after `Missing`. A missing object gets an entry too, as if it did not exist,
+    /// so that the limit on objects also bounds what the host is asked to fetch.
     fn ask(&self, key: &Key, access: Access) -> Result<Place> {
         let mut touched = self.touched.borrow_mut();
         let get = || {
@@ -312,7 +316,9 @@ impl<'a> Tx<'a> {
 
     /// As `create`, under any name.
     pub(crate) fn put<T: Object>(&self, key: &Key, object: T) -> Result<()> {
-        let place = self.touch(key, Access::Write)?;
+        self.check_alive()?;
+        let place = self.ask(key, Access::Write)?;
+        self.is_rehearsal.set(self.is_rehearsal.get() | self.abandoned.take());
         self.touched.borrow_mut()[place].create(object)
     }
 

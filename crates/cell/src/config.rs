@@ -32,6 +32,12 @@ pub struct Config {
     pub task_deadline: Duration,
     /// A session that is not used for this long expires.
     pub session_ttl: Duration,
+    /// A cell with more timers and sessions than this keeps the alarms of the later ones on disk. At least 16.
+    pub alarms_in_memory: usize,
+    /// How many scheduled tasks one player's account may have pending. Each KiB of arguments counts as one more.
+    pub account_timers: u64,
+    /// How many new ids for tasks it may use in a day. Each KiB of a reply counts as one more.
+    pub account_ids_per_day: u64,
     /// An object that is not used for this long goes home.
     pub drift_after: Duration,
     /// Read copies are recalled after this long, so that the owner's list of holders stays short.
@@ -60,6 +66,9 @@ impl Default for Config {
             gathering: 64,
             task_deadline: Duration::from_secs(5),
             session_ttl: Duration::from_secs(3600),
+            alarms_in_memory: 16_384,
+            account_timers: 100_000,
+            account_ids_per_day: 100_000,
             drift_after: Duration::from_secs(300),
             copy_ttl: Duration::from_secs(60),
             linger: Duration::from_millis(20),

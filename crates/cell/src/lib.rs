@@ -34,6 +34,7 @@ mod routes;
 mod slots;
 mod stats;
 mod status;
+mod stuck;
 
 pub use census::Census;
 pub use config::Config;
@@ -50,3 +51,4 @@ pub use routes::Routes;
 pub use slots::{Run, SlotMap};
 pub use stats::{Counters, Counts, Event};
 pub use status::{Estate, Role, Status};
+pub use stuck::Stuck;

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 use unzoned_api::Key;
 
-use crate::CellId;
+use crate::{CellId, Stuck};
 
 /// A stretch of one replica's diary, or of many that have been merged. Each list has its leaders first.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,6 +21,7 @@ pub struct Page {
     pub most_moved: Vec<MovedObject>,
     /// The heaviest objects that were given to another cell for good.
     pub gifts: Vec<Gift>,
+    pub stuck: Vec<Stuck>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +112,7 @@ impl Page {
         self.hottest.extend_from_slice(&other.hottest);
         self.most_moved.extend_from_slice(&other.most_moved);
         self.gifts.extend_from_slice(&other.gifts);
+        self.stuck.extend_from_slice(&other.stuck);
         self.trim();
     }
 
@@ -129,6 +131,9 @@ impl Page {
         keep_first(&mut self.hottest, |kept, object| kept.iter().all(|other| other.key != object.key));
         self.gifts.sort_by(|a, b| b.weight.total_cmp(&a.weight));
         keep_first(&mut self.gifts, |kept, gift| kept.iter().all(|other| other.key != gift.key));
+
+        self.stuck.sort_by_key(|stuck| (stuck.due_ms, Reverse(stuck.tried_ms)));
+        keep_first(&mut self.stuck, |kept, stuck| kept.iter().all(|other| other.anchor != stuck.anchor));
 
         self.most_moved.sort_by(|a, b| a.key.cmp(&b.key));
         self.most_moved.dedup_by(|later, first| {

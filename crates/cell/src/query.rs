@@ -10,7 +10,7 @@ use unzoned_api::Key;
 
 use crate::books::Books;
 use crate::disk::{Checkpoint, Stored};
-use crate::{CellId, Era, NodeId, Position, SlotMap};
+use crate::{CellId, Era, NodeId, Position, SlotMap, Stuck};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
@@ -26,6 +26,8 @@ pub enum Query {
     Order(Order),
     /// Found the cell again from these replicas alone. Answered by `Looks`.
     Refound(Decree),
+    /// For the leader. Answered by `Stuck`.
+    Stuck,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,6 +95,8 @@ pub enum Reply {
     NotHome,
     /// In words for an operator.
     Refused(String),
+    /// The longest overdue first, and about a thousand at most.
+    Stuck(Vec<Stuck>),
 }
 
 /// One replica's own view, which nobody has confirmed.

@@ -120,6 +120,7 @@ impl Replica {
             cx: Context {
                 now,
                 diary: Diary::new(cell, &config),
+                stuck: Default::default(),
                 commit_latencies: Latencies::default(),
                 config,
                 routes: Routes::new(layout.clone(), 0),
@@ -479,7 +480,9 @@ impl Replica {
     /// What its leaders have noted since the last call. Meant for about once a second.
     pub fn turn_page(&mut self) -> Page {
         self.leader.iter().for_each(|leader| leader.note_heat(&mut self.cx));
-        self.cx.diary.turn_page()
+        let mut stuck = self.cx.stuck.list(self.cx.now);
+        stuck.truncate(Page::TOP);
+        Page { stuck, ..self.cx.diary.turn_page() }
     }
 
     /// Asks about an object. False if the replica does not lead, or has too many questions. A leader that is

@@ -64,6 +64,17 @@ pub enum Event {
     /// A hook panicked, or one that cannot refuse was rejected.
     HooksFailed,
 
+    /// A task or a hook was given up, because each attempt asked for other objects.
+    TasksUnsettled,
+    /// A task was rejected, because it would have taken an account over a quota.
+    TasksOverQuota,
+    /// Work was given up at once, because it needed a cell that is silent.
+    NeedsOutOfReach,
+    /// An alarm was not answered in time, and will ring again later.
+    AlarmsPutOff,
+    /// Some alarms were moved from memory into an object.
+    AlarmSheetsFilled,
+
     /// A backup's cut reached this cell by mail, before the order did.
     CutsPassedOn,
     /// Mail came from replicas that an operator has given up for lost.

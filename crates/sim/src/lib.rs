@@ -6,6 +6,7 @@
 //! `docs/simulator.md` is the guide.
 
 mod backups;
+pub mod blast;
 mod clock;
 mod cluster;
 mod collections;
@@ -41,6 +42,7 @@ pub mod trace;
 mod traffic;
 mod trap;
 mod trial;
+mod unruly;
 mod watching;
 mod workload;
 mod world;
@@ -62,6 +64,7 @@ pub use society::Society;
 pub use sweep::sweep;
 pub use talk::{Chatter, FIRST_SEED_WITH_SWEEPS, FIRST_SEED_WITH_TALK};
 pub use trial::{Outcome, run};
+pub use unruly::Unruly;
 pub use watching::FIRST_SEED_WITH_WATCHERS;
 pub use workload::{Kind, Workload};
 pub use world::World;

@@ -8,7 +8,6 @@ use unzoned_check::{Answer, Heard, History, Key, Mark, Task, Turn};
 use unzoned_client::Call;
 use unzoned_protocol::{Seq, ServerMessage, code};
 
-use crate::Setup;
 use crate::env::Env;
 use crate::farewells::Farewells;
 use crate::game::{GENESIS, MARK_STEP, PURSES, REFUSED, named};
@@ -17,6 +16,7 @@ use crate::lines::{Line, LineId};
 use crate::talk::Transcripts;
 use crate::watching::Watches;
 use crate::workload::Order;
+use crate::{Setup, unruly};
 
 pub struct Record {
     pub history: History,
@@ -125,6 +125,7 @@ impl Record {
                         env.coverage.count("sim_heard_unavailable");
                         Vec::new()
                     }
+                    code if unruly::may_be_rejected(&self.calls[&(session, *seq)].1.name, code) => Vec::new(),
                     _ => panic!("{} was rejected as {code}: {message}", self.task(session, *seq)),
                 };
                 (seq, Answer::Rejected { code: code.clone(), reads })

@@ -150,6 +150,12 @@ impl Setup {
         } else if seed >= FIRST_SEED_WITH_BACKUPS {
             setup.chores = Some(Chores::draw(&mut Dice::new(seed.rotate_left(40)), &mut setup));
         }
+        let dice = &mut Dice::new(seed.rotate_left(56));
+        setup.cell.alarms_in_memory = shrunk(dice, 16, 32, setup.cell.alarms_in_memory);
+        // The judge of a drain under load does not count these new keys.
+        if dice.chance(0.2) && !setup.reshapes_under_load {
+            setup.workload.mix.push((Kind::Christen, dice.scale(1..=8)));
+        }
         setup
     }
 

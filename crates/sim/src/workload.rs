@@ -8,6 +8,7 @@ use unzoned_client::Call;
 
 use crate::dice::Dice;
 use crate::game::{self, Ending, List, MARK_STEP, PURSES, Schedule, named};
+use crate::unruly::{self, Unruly};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumIter)]
 pub enum Kind {
@@ -39,6 +40,8 @@ pub enum Kind {
     Auction,
     /// Maps and a queue that grow and shrink.
     Collections,
+    /// Objects that are named after minted keys, random numbers and the time.
+    Christen,
 }
 
 #[derive(Clone, Debug)]
@@ -92,7 +95,12 @@ impl Workload {
     pub(crate) fn draw(dice: &mut Dice, skew_ms: Option<u64>) -> Workload {
         let share = dice.pick(&[0.15, 0.5, 1.0]);
         let kinds: Vec<_> = Kind::iter()
-            .filter(|kind| !matches!(kind, Kind::Roam | Kind::Market | Kind::Auction | Kind::Collections))
+            .filter(|kind| {
+                !matches!(
+                    kind,
+                    Kind::Roam | Kind::Market | Kind::Auction | Kind::Collections | Kind::Christen
+                )
+            })
             .collect();
         let mut mix: Vec<_> = kinds.iter().copied().filter(|_| dice.chance(share)).collect();
         mix.push(dice.pick(&kinds));
@@ -136,6 +144,7 @@ impl Workload {
             }
             Kind::Auction => return Order::new(mark, game::bid(mark, self.many as u64), &[]),
             Kind::Collections => return crate::collections::order(dice, mark, self.many),
+            Kind::Christen => return unruly::order(mark, Unruly::Christen(dice.pick(&[1, 3, 6]))),
             Kind::Flag => return flag(dice, mark, self.few),
             Kind::Shelf => return shelf(dice, mark, self.few),
             Kind::Timer => return self.timer(dice, mark, armed),

@@ -11,7 +11,7 @@ mod op;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use indexmap::IndexMap;
@@ -45,7 +45,8 @@ pub(crate) struct Books {
     /// Few enough to stay in the processor's cache.
     claims: IndexMap<Key, Claim, FxBuildHasher>,
     channels: BTreeMap<CellId, Channel>,
-    alarms: BTreeSet<Alarm>,
+    /// With the time at which each rings next.
+    alarms: BTreeMap<Alarm, u64>,
     begun: bool,
     notes: Box<Notes>,
 }
@@ -161,7 +162,7 @@ impl Books {
         self.channel(peer).map_or(LetterNo(0), |channel| channel.taken)
     }
 
-    pub fn alarms(&self) -> &BTreeSet<Alarm> {
+    pub fn alarms(&self) -> &BTreeMap<Alarm, u64> {
         &self.alarms
     }
 
@@ -262,7 +263,10 @@ impl Books {
             Op::Keep { key, value, home } => self.keep(key, value, home, effects),
             Op::Take { from, letter } => self.take(from, letter, effects),
             Op::Acknowledged { by, through } => self.acknowledged(by, through, effects),
-            Op::SetAlarm(alarm) => drop(self.alarms.insert(alarm)),
+            Op::SetAlarm { alarm, delay_ms } => {
+                let ring_ms = alarm.due_ms.saturating_add(delay_ms);
+                self.alarms.insert(alarm, ring_ms);
+            }
             Op::ClearAlarm(alarm) => drop(self.alarms.remove(&alarm)),
             Op::Begun => self.begun = true,
             Op::HandOver { slots, to, keys } => {
@@ -339,7 +343,7 @@ impl Books {
                 home => _ = post(&mut self.channels, home, Letter::Moved { key, owner, stamp }, effects),
             },
             Letter::Slots(handover) => self.take_over(*handover),
-            Letter::Alarms(alarms) => self.alarms.extend(alarms),
+            Letter::Alarms(alarms) => self.alarms.extend(alarms.iter().map(|it| (it.clone(), it.due_ms))),
             Letter::Farewell => channel.closed_by_peer = true,
         }
     }

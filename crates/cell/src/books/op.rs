@@ -70,7 +70,11 @@ pub(crate) enum Op {
         by: CellId,
         through: LetterNo,
     },
-    SetAlarm(Alarm),
+    /// It rings this long after it is due, if it has been put off.
+    SetAlarm {
+        alarm: Alarm,
+        delay_ms: u64,
+    },
     ClearAlarm(Alarm),
     /// The world's first handler has run, here or elsewhere.
     Begun,

@@ -3,9 +3,6 @@
 //! An alarm rings again and again until it is cleared. The timer that it names is consumed in the same
 //! record as the task that it starts, so that task runs exactly once.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
-
 use bytes::Bytes;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Origin, Timer, Value};
@@ -13,54 +10,23 @@ use unzoned_api::host::{Access, Origin, Timer, Value};
 use super::draft::Draft;
 use super::job::Needs;
 use super::mail::Hint;
-use super::presence;
 use super::requests::Serving;
+use super::ringer::{SHEET_KIND, open_sheet};
 use super::runner::Order;
 use super::session::Session;
+use super::{Context, Desk, presence};
 use crate::books::{Alarm, Op};
 use crate::query::Step;
 use crate::request::SESSION_KIND;
-use crate::{CellId, Event, Now, Time};
+use crate::{CellId, Event, Stuck};
 
-const RING_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Exists once the world's first handler has run.
 pub(super) const WORLD: &str = "$world";
 /// An empty MessagePack map.
 const NO_ARGS: &[u8] = &[0x80];
 
-#[derive(Debug)]
-pub(super) struct Ringer {
-    upcoming: BTreeSet<Alarm>,
-    rung: VecDeque<(Time, Alarm)>,
-}
-
-impl Ringer {
-    pub fn new(draft: &Draft) -> Ringer {
-        Ringer { upcoming: draft.books().alarms().clone(), rung: VecDeque::new() }
-    }
-
-    pub fn poll(&mut self, now: Now, draft: &mut Draft) -> Option<Alarm> {
-        self.upcoming.extend(draft.new_alarms.drain(..));
-        loop {
-            let again = self.rung.pop_front_if(|(at, _)| *at <= now.time).map(|(_, alarm)| alarm);
-            let is_due = self.upcoming.first().is_some_and(|alarm| alarm.due_ms <= now.wall_ms());
-            let alarm = again.or_else(|| is_due.then(|| self.upcoming.pop_first()).flatten())?;
-            if draft.books().alarms().contains(&alarm) {
-                self.rung.push_back((now.time + RING_AGAIN_AFTER, alarm.clone()));
-                return Some(alarm);
-            }
-        }
-    }
-
-    pub fn wake_at(&self, now: Now, draft: &Draft) -> Option<Time> {
-        let due_ms =
-            self.upcoming.first().into_iter().chain(&draft.new_alarms).map(|alarm| alarm.due_ms).min()?;
-        Some(now.time + Duration::from_micros(due_ms.saturating_mul(1000).saturating_sub(now.wall_us)))
-    }
-}
-
 pub(super) fn clear(draft: &mut Draft, alarm: Alarm) {
-    if draft.books().alarms().contains(&alarm) {
+    if draft.books().alarms().contains_key(&alarm) {
         draft.record(Op::ClearAlarm(alarm));
     }
 }
@@ -73,10 +39,17 @@ pub(super) fn answer(serving: &mut Serving, alarm: &Alarm, set_by: CellId) -> Re
         if alarm.key.kind() == SESSION_KIND {
             let session = Session::from_value(&value).filter(|session| session.alarm_ms == alarm.due_ms);
             session.map_or(Ok(()), |session| presence::look_in(serving, &alarm.key, session, now_ms))?;
-        } else if let Some(timer) = Timer::from_value(&value).filter(|timer| timer.due_ms == alarm.due_ms) {
-            fire(serving, &alarm.key, timer, now_ms)?;
+        } else if alarm.key.kind() == SHEET_KIND {
+            open_sheet(&mut serving.desk.holdings.draft, &value);
+            rewind(serving, &alarm.key, None);
+        } else if let Some(timer) = Timer::from_value(&value).filter(|timer| timer.due_ms == alarm.due_ms)
+            && let Err(why) = fire(serving, &alarm.key, timer, now_ms)?
+        {
+            note_stuck(serving.cx, serving.desk, alarm, why);
+            return Ok(());
         }
     }
+    serving.cx.stuck.forget(&alarm.key);
     let draft = &mut serving.desk.holdings.draft;
     if set_by == draft.here() {
         clear(draft, alarm.clone());
@@ -86,18 +59,33 @@ pub(super) fn answer(serving: &mut Serving, alarm: &Alarm, set_by: CellId) -> Re
     Ok(())
 }
 
-fn fire(serving: &mut Serving, key: &Key, timer: Timer, now_ms: u64) -> Result<(), Needs> {
+/// The alarm will ring again, later each time.
+pub(super) fn note_stuck(cx: &mut Context, desk: &Desk, Alarm { due_ms, key }: &Alarm, why: String) {
+    let value = desk.holdings.get(key, Access::Read).and_then(Option::as_ref);
+    let of_session = |value| Session::from_value(value).map(|it| ("(hook)".into(), it.identity.account));
+    let of_timer = |value| Timer::from_value(value).map(|it| (it.name, it.caller));
+    let names = value.and_then(|it| if key.kind() == SESSION_KIND { of_session(it) } else { of_timer(it) });
+    let (task, caller) = names.unwrap_or(("(unknown)".into(), "".into()));
+    let (cell, tried_ms) = (desk.here(), cx.now.wall_ms());
+    cx.stuck.note(Stuck { anchor: key.clone(), task, caller, due_ms: *due_ms, cell, tried_ms, why });
+}
+
+/// Leaves the timer as it is, and says why, if its task never settles on its objects.
+fn fire(serving: &mut Serving, key: &Key, timer: Timer, now_ms: u64) -> Result<Result<(), String>, Needs> {
     let Serving { cx, desk, runner, age, turn } = serving;
-    let Timer { name, args, caller, .. } = &timer;
-    let (origin, waited, story) = (Origin::Timer, turn.waited, &turn.story);
-    let order = Order { name, args, caller, origin, now_ms, age: *age, anchor: key, id: None, waited, story };
-    if let Err(rejection) = runner.run(cx, desk, order)?.answer {
+    let (Timer { name, args, caller, .. }, origin) = (&timer, Origin::Timer);
+    let order =
+        Order { name, args, caller, origin, now_ms, age: *age, anchor: key, id: None, timer: Some(&timer) };
+    if let Err(rejection) = runner.run(cx, desk, turn, order)?.answer {
+        if turn.is_unsettled() {
+            return Ok(Err(rejection.message));
+        }
         if let Some(later) = timer.put_off(&rejection, now_ms) {
             if timer.first_try_ms.is_none() {
                 tracing::warn!(task = %name, "a scheduled task is put off: {}", rejection.message);
             }
             rewind(serving, key, Some((later.due_ms, later.to_value())));
-            return Ok(());
+            return Ok(Ok(()));
         }
         tracing::warn!(task = %name, code = %rejection.code, "a scheduled task was rejected: {}", rejection.message);
     }
@@ -107,7 +95,7 @@ fn fire(serving: &mut Serving, key: &Key, timer: Timer, now_ms: u64) -> Result<(
     let next =
         due_ms.filter(|_| !cancelled_itself).map(|due_ms| (due_ms, Timer { due_ms, ..timer }.to_value()));
     rewind(serving, key, next);
-    Ok(())
+    Ok(Ok(()))
 }
 
 /// Writes an object with its next alarm, or deletes it.
@@ -142,10 +130,9 @@ pub(super) fn begin(Serving { cx, desk, runner, age, turn }: &mut Serving) -> Re
             age: *age,
             anchor: &key,
             id: None,
-            waited: false,
-            story: &turn.story,
+            timer: None,
         };
-        if let Err(rejection) = runner.run(cx, desk, order)?.answer {
+        if let Err(rejection) = runner.run(cx, desk, turn, order)?.answer {
             tracing::error!(
                 "nobody can log in until the new world's handler succeeds: {}",
                 rejection.message

@@ -13,7 +13,9 @@ pub(super) struct Attempt<'a> {
     age: Age,
     /// In the order of first use.
     pub touched: Needs,
-    minted: Vec<Key>,
+    /// Those of this attempt, and then the rest of those that earlier attempts were given.
+    minted: &'a mut Vec<Key>,
+    mints: usize,
     pub missed: bool,
 }
 
@@ -54,19 +56,29 @@ impl Mint {
 
 impl<'a> Attempt<'a> {
     /// `touched` is what the runtime has already used for this task.
-    pub fn new(desk: &'a Desk, mint: &'a mut Mint, age: Age, touched: Needs) -> Attempt<'a> {
-        Attempt { desk, mint, age, touched, minted: Vec::new(), missed: false }
+    pub fn new(
+        desk: &'a Desk,
+        mint: &'a mut Mint,
+        minted: &'a mut Vec<Key>,
+        age: Age,
+        touched: Needs,
+    ) -> Attempt<'a> {
+        Attempt { desk, mint, age, touched, minted, mints: 0, missed: false }
+    }
+
+    fn has_minted(&self, key: &Key) -> bool {
+        self.minted[..self.mints].contains(key)
     }
 
     pub fn may_write(&self, key: &Key) -> bool {
         self.touched.iter().any(|need| need.key == *key && need.access == Access::Write)
-            || self.minted.contains(key)
+            || self.has_minted(key)
     }
 }
 
 impl Host for Attempt<'_> {
     fn get(&mut self, key: &Key, access: Access) -> Result<Option<Value>, Missing> {
-        if self.minted.contains(key) {
+        if self.has_minted(key) {
             return Ok(None);
         }
         match self.touched.iter_mut().find(|need| need.key == *key) {
@@ -79,8 +91,15 @@ impl Host for Attempt<'_> {
     }
 
     fn mint(&mut self, kind: &str) -> Key {
-        let key = self.mint.key(self.desk, kind);
-        self.minted.push(key.clone());
-        key
+        // Since the last attempt the slot may have gone, or somebody may have come to rely on the key's absence.
+        let books = self.desk.holdings.draft.books();
+        let is_free = |key: &Key| key.kind() == kind && books.is_home(key) && !books.has_record(key);
+        match self.minted.get_mut(self.mints) {
+            Some(earlier) if is_free(earlier) => {}
+            Some(earlier) => *earlier = self.mint.key(self.desk, kind),
+            None => self.minted.push(self.mint.key(self.desk, kind)),
+        }
+        self.mints += 1;
+        self.minted[self.mints - 1].clone()
     }
 }

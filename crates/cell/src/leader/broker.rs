@@ -16,7 +16,7 @@ use super::job::Age;
 use super::mail::{Hint, Want};
 use super::placement::{Lending, MARGIN};
 use super::waiting::Demand;
-use super::{Context, Desk};
+use super::{Context, Desk, reach};
 use crate::books::{LoanId, Tenure};
 use crate::{CellId, Event, Stage, Time};
 
@@ -90,6 +90,9 @@ impl Broker {
         if want.by == desk.here() {
             return;
         }
+        if reach::is_lost(now, desk, key, want.access) {
+            return turn_down(desk, want);
+        }
         desk.holdings.cache.load(cx, key).heat.note_uses(now, want.access, 1);
         let sighting = desk.placement.sighting(now, &desk.holdings, key);
         let gets_copy =
@@ -116,6 +119,11 @@ impl Broker {
             };
             self.enqueue(Queued { want, at: now, gift: true });
         }
+    }
+
+    /// Whether a want of ours is under way, for a job of this age.
+    pub fn is_asking(&self, key: &Key, age: Age) -> bool {
+        self.asked.get(key).is_some_and(|asked| asked.age == age)
     }
 
     pub fn is_wanted(&self, key: &Key) -> bool {
@@ -314,7 +322,8 @@ impl Broker {
         // Either the sighting or the home may be the one that is dead, so they take turns.
         let tries = before.map_or(0, |before| before.tries.wrapping_add(overdue.is_some().into()));
         let by_sighting = tries.is_multiple_of(2);
-        let of = desk.placement.whom_to_ask(now, &desk.holdings, &key, by_sighting);
+        let ask = |by_sighting| reach::whom_to_ask(now, desk, &key, by_sighting);
+        let Some(of) = ask(by_sighting).or_else(|| ask(true)) else { return };
         // The job has heard what the object weighs, and is still here.
         let pull = before.and_then(|before| before.refused_at).map_or(pull, |weight| pull.max(1.25 * weight));
         self.asked.insert(key.clone(), Asked { at: now, of, age, access, tries, refused_at: None });
@@ -336,10 +345,16 @@ impl Broker {
 
 fn pass_on(now: Time, desk: &mut Desk, want: Want) {
     if want.hops < MAX_HOPS {
-        let to = desk.placement.whom_to_ask(now, &desk.holdings, &want.key, want.hops < HOPS_BY_SIGHTING);
+        let Some(to) = reach::whom_to_ask(now, desk, &want.key, want.hops < HOPS_BY_SIGHTING) else {
+            return turn_down(desk, want);
+        };
         if want.overdue {
             desk.post.doubt(now, to);
         }
         desk.post.hint(to, Hint::Want(Want { hops: want.hops + 1, ..want }));
     }
+}
+
+fn turn_down(desk: &mut Desk, Want { key, by, access, age, .. }: Want) {
+    desk.post.hint(by, Hint::OutOfReach { key, access, age });
 }

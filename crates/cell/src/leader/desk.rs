@@ -9,6 +9,7 @@ use super::holdings::Holdings;
 use super::job::{Age, Need, Needs};
 use super::placement::{Lending, Placement};
 use super::post::Post;
+use super::reach::Hearsay;
 use super::shedding::Shedding;
 use super::trail::Trails;
 use super::waiting::Waiting;
@@ -23,6 +24,7 @@ pub(super) struct Desk {
     pub post: Post,
     pub shedding: Shedding,
     pub trails: Trails,
+    pub hearsay: Hearsay,
     /// Objects that should go to another cell for good, until the broker takes them.
     pub gifts: Vec<(Key, CellId)>,
     /// How often each object has been lent since the count was last taken.

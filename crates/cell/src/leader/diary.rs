@@ -33,6 +33,10 @@ impl Story {
         Story { retries, travels, waited_for: drawn_by.into_iter().cloned().collect() }
     }
 
+    pub fn last_wait(&self) -> &str {
+        self.waited_for.last().map_or("an object", Key::as_str)
+    }
+
     pub fn note_wait(&mut self, key: &Key) {
         self.waited_for.retain(|known| known != key);
         if self.waited_for.len() == self.waited_for.inline_size() {
@@ -72,6 +76,7 @@ impl Diary {
         &mut self,
         now: Now,
         order: &Order,
+        story: &Story,
         touched: &[Need],
         rejection: Option<&Rejection>,
     ) {
@@ -83,7 +88,8 @@ impl Diary {
             self.sampled.extend(used.take(SAMPLED_USES).cloned());
         }
         let name = if order.name.is_empty() { "(new world)" } else { order.name };
-        let is_games = || !touched.is_empty() && rejection.is_none_or(|why| why.code != code::UNKNOWN_TASK);
+        let has_run = !touched.is_empty() || rejection.is_some_and(|why| why.code == code::UNSETTLED);
+        let is_games = || has_run && rejection.is_none_or(|why| why.code != code::UNKNOWN_TASK);
         let has_room = self.names.len() < Page::MAX_NAMES;
         let (name, column) = match self.names.get_mut(name) {
             Some(column) => (name, column),
@@ -91,7 +97,7 @@ impl Diary {
             None => (Page::OTHER, &mut self.other),
         };
 
-        let Story { retries, travels, waited_for } = order.story;
+        let Story { retries, travels, waited_for } = story;
         let took_us = now.wall_us.saturating_sub(order.age.born_us);
         let tale = || Tale {
             task: name.into(),

@@ -56,8 +56,8 @@ pub(super) struct Draft {
     unproposed: VecDeque<(u64, Vec<u8>)>,
     in_flight: VecDeque<InFlight>,
     in_flight_bytes: usize,
-    /// Alarms set since somebody last looked.
-    pub new_alarms: Vec<Alarm>,
+    /// Alarms set since somebody last looked, by when they ring.
+    pub new_alarms: Vec<(u64, Alarm)>,
 }
 
 #[derive(Debug)]
@@ -144,8 +144,13 @@ impl Draft {
     }
 
     pub fn set_alarm(&mut self, alarm: Alarm) {
-        self.new_alarms.push(alarm.clone());
-        self.record(Op::SetAlarm(alarm));
+        self.ring_at(alarm.due_ms, alarm);
+    }
+
+    /// Sets an alarm, or puts it off. It never rings before it is due.
+    pub fn ring_at(&mut self, ring_ms: u64, alarm: Alarm) {
+        self.new_alarms.push((ring_ms, alarm.clone()));
+        self.record(Op::SetAlarm { delay_ms: ring_ms - alarm.due_ms, alarm });
     }
 
     pub fn respond(&mut self, gateway: GatewayId, response: Response) {

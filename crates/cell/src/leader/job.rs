@@ -15,6 +15,8 @@ use crate::{CellId, Time};
 const PATIENCE: Duration = Duration::from_millis(250);
 /// A job reserves what it has read once its needs have changed under it this often.
 const CHANGES_BEFORE_RESERVING: u8 = 2;
+/// A task is given up after this many attempts in a row that got no further than the best before them.
+const FUTILE_ATTEMPTS: u8 = 100;
 const COPIES_LOST_BEFORE_BORROWING: u8 = 4;
 
 /// The lesser is the older, and wins conflicts. Two cells' jobs are never equally old.
@@ -129,6 +131,8 @@ pub(super) struct Turn {
     pub waited: bool,
     pub stage: Stage,
     pub story: Story,
+    pub luck: Luck,
+    futile_attempts: u8,
     changes: u8,
     /// How many copies have been revoked while it waited.
     pub copies_lost: u8,
@@ -137,6 +141,17 @@ pub(super) struct Turn {
     furthest: usize,
     /// The most that any attempt has touched. Each new record starts the deadline afresh.
     record: usize,
+}
+
+/// What a handler gets from outside the world. It may name objects after these, and if each attempt got others,
+/// each would ask for an object that the last had not fetched.
+#[derive(Debug, Default)]
+pub(super) struct Luck {
+    pub seed: Option<u64>,
+    /// The time stands still only once an attempt has been in vain, so that other tasks see a fresh one.
+    pub now_ms: Option<u64>,
+    /// In the order in which they were asked for.
+    pub minted: Vec<Key>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -159,6 +174,8 @@ impl Turn {
             waited: false,
             stage,
             story: Story::default(),
+            luck: Luck::default(),
+            futile_attempts: 0,
             changes: 0,
             copies_lost: 0,
             stalls: 0,
@@ -176,7 +193,17 @@ impl Turn {
 
     /// It has come through the turnstile.
     pub fn start_over(&mut self, now: Time) {
-        *self = Turn { story: std::mem::take(&mut self.story), ..Turn::new(now, self.seq) };
+        let (story, luck) = (std::mem::take(&mut self.story), std::mem::take(&mut self.luck));
+        *self = Turn { story, luck, ..Turn::new(now, self.seq) };
+    }
+
+    /// Whether an attempt that has touched so many objects has got further than any before it.
+    pub fn is_record(&self, touched: usize) -> bool {
+        touched > self.record
+    }
+
+    pub fn is_unsettled(&self) -> bool {
+        self.futile_attempts >= FUTILE_ATTEMPTS
     }
 
     pub fn is_out_of_patience(&self, now: Time) -> bool {
@@ -233,8 +260,10 @@ impl Job {
         if goes_on {
             (self.turn.stage, self.turn.furthest) = (Stage::Gathering { since: now }, touched);
         }
-        if goes_on && touched > self.turn.record {
-            (self.turn.since, self.turn.record) = (now, touched);
+        if goes_on && self.turn.is_record(touched) {
+            (self.turn.since, self.turn.record, self.turn.futile_attempts) = (now, touched, 0);
+        } else {
+            self.turn.futile_attempts = self.turn.futile_attempts.saturating_add(1);
         }
         self.turn.story.retries = self.turn.story.retries.saturating_add(1);
         self.needs = needs;

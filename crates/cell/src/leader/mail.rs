@@ -65,6 +65,12 @@ pub(super) enum Hint {
         key: Key,
         sighting: Sighting,
     },
+    /// Answers the want of a task of this age: the way to the object leads through a cell that is silent.
+    OutOfReach {
+        key: Key,
+        access: Access,
+        age: Age,
+    },
     Visit(Box<Visit>),
     /// A letter came before one that precedes it.
     Gap,
@@ -113,6 +119,8 @@ pub(super) struct Visit {
     pub needs: Needs,
     pub travels: u8,
     pub forwards: u8,
+    /// That of its random numbers, once it has made an attempt.
+    pub seed: Option<u64>,
     /// How many attempts it has made, for the diary.
     pub retries: u8,
     /// The heaviest object that drew the job, with the weight that the sender believes it has.

@@ -119,7 +119,9 @@ impl Mailroom<'_> {
                     waiting.wake_all(now, &key);
                 }
             }
-            Letter::Alarms(alarms) => holdings.draft.new_alarms.extend_from_slice(alarms),
+            Letter::Alarms(alarms) => {
+                holdings.draft.new_alarms.extend(alarms.iter().map(|it| (it.due_ms, it.clone())))
+            }
             _ => {}
         }
         holdings.draft.record(Op::Take { from, letter });
@@ -141,6 +143,12 @@ impl Mailroom<'_> {
                 broker.handle_sighting(&key, sighting.weight);
                 desk.waiting.wake_all(now, &key);
                 desk.placement.note_sighting(key, sighting);
+            }
+            Hint::OutOfReach { key, access, age } => {
+                if broker.is_asking(&key, age) {
+                    desk.waiting.wake_all(now, &key);
+                    desk.hearsay.note(now, key, access);
+                }
             }
             Hint::Visit(visit) => self.scheduler.handle_visit(cx, desk, from, *visit),
             Hint::Gap => desk.post.handle_gap(cx, &desk.holdings, from),

@@ -39,7 +39,10 @@ mod post;
 mod presence;
 mod publisher;
 mod pulse;
+mod quota;
+mod reach;
 mod requests;
+mod ringer;
 mod runner;
 mod scheduler;
 mod session;
@@ -59,7 +62,6 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::Logic;
 
-use self::alarms::Ringer;
 use self::dateline::Dateline;
 use self::desk::Desk;
 pub(crate) use self::diary::Diary;
@@ -75,6 +77,7 @@ use self::mover::Mover;
 use self::post::Post;
 use self::publisher::Publisher;
 use self::pulse::Pulse;
+use self::ringer::Ringer;
 use self::runner::Runner;
 use self::scheduler::{MAX_UNCOMMITTED_BYTES, Scheduler};
 pub(crate) use self::session::Session;
@@ -86,6 +89,7 @@ use crate::packet::{Body, Input, LeaderNews, Packet};
 use crate::postmark::Seen;
 use crate::query::{Order, Reply};
 use crate::request::Work;
+use crate::stuck::StuckTasks;
 use crate::{Config, Counters, Event, Latencies, Layout, Now, Output, Routes, Time};
 
 /// How often timeouts are looked for, and ops that nobody waits for are committed.
@@ -107,6 +111,7 @@ pub(crate) struct Context {
     pub counters: Counters,
     pub commit_latencies: Latencies,
     pub diary: Diary,
+    pub stuck: StuckTasks,
     pub output: Output,
     /// The driver's queue is too long.
     pub congested: bool,
@@ -155,6 +160,7 @@ impl Leader {
                 post: Post::new(cx, here, seed),
                 shedding: Default::default(),
                 trails: Default::default(),
+                hearsay: Default::default(),
                 gifts: Vec::new(),
                 moves: Default::default(),
             },
@@ -270,14 +276,15 @@ impl Leader {
         }
         for _ in 0..ALARMS_AT_A_TIME {
             // Alarms go on at a trickle under overload, as long as there is room for them.
-            if !self.may_ring(cx) || !sweeps && self.scheduler.is_congested(cx, &self.desk) {
+            if !self.may_ring(cx) || !sweeps && !self.scheduler.has_time_to_spare(cx, &self.desk) {
                 break;
             }
-            let Some(alarm) = self.ringer.poll(cx.now, &mut self.desk.holdings.draft) else { break };
+            let Some(alarm) = self.ringer.poll(cx.now, &self.desk.holdings.draft) else { break };
             let (born_us, set_by) = (alarm.due_ms.saturating_mul(1000), self.desk.here());
             self.scheduler.enqueue(cx, &mut self.desk, Errand::Alarm { alarm, set_by }, born_us);
         }
         self.scheduler.work(cx, &mut self.desk);
+        self.ringer.tidy(cx, &mut self.desk, self.scheduler.mint());
         self.publisher.work(cx, &mut self.desk);
         self.inspector.work(cx, &mut self.desk);
         // What came in time for a beat should not miss it for being late in the queue.
@@ -304,6 +311,7 @@ impl Leader {
         self.flush_due = true;
         desk.post.sweep(cx, &desk.holdings);
         desk.trails.sweep(now);
+        desk.hearsay.sweep(now);
         self.publisher.sweep(cx, &mut desk.holdings.subjects);
         scheduler.sweep(cx, desk);
         housekeeping.tidy(cx, desk);
@@ -346,8 +354,8 @@ impl Leader {
         let draft = &self.desk.holdings.draft;
         let alarm = self
             .ringer
-            .wake_at(cx.now, draft)
-            .filter(|_| self.may_ring(cx) && !self.scheduler.is_congested(cx, &self.desk));
+            .wake_at(cx.now)
+            .filter(|_| self.may_ring(cx) && self.scheduler.has_time_to_spare(cx, &self.desk));
         let jobs = self.scheduler.has_work(&self.desk).then_some(cx.now.time);
         let loans = self.scheduler.broker.wake_at().map(|at| at.max(self.listens_from(cx.now)));
         let pass = self.publisher.wake_at(&self.desk).map(|at| at.max(self.listens_from(cx.now)));

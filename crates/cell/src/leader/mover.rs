@@ -212,7 +212,7 @@ fn next_move(cx: &Context, desk: &Desk) -> Option<Move> {
 
 fn hand_over_alarms(cx: &mut Context, desk: &mut Desk) {
     let (draft, mut heirs) = (&mut desk.holdings.draft, BTreeMap::<CellId, Vec<Alarm>>::new());
-    for alarm in draft.books().alarms().iter().take(ALARMS_AT_A_TIME) {
+    for alarm in draft.books().alarms().keys().take(ALARMS_AT_A_TIME) {
         heirs.entry(draft.home(&alarm.key)).or_default().push(alarm.clone());
     }
     for (to, alarms) in heirs {

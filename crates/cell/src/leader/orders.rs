@@ -7,6 +7,7 @@ use unzoned_api::host::{TIMER_KIND, Timer, Value};
 use super::Context;
 use super::alarms::WORLD;
 use super::draft::Draft;
+use super::ringer::SHEET_KIND;
 use super::scheduler::MAX_UNCOMMITTED_BYTES;
 use super::session::Session;
 use crate::books::{Alarm, Note, Op, Tenure};
@@ -79,8 +80,9 @@ fn load(cx: &Context, draft: &mut Draft, objects: Vec<(Key, Bytes)>) -> Result<(
     if cx.congested || draft.uncommitted_bytes() > MAX_UNCOMMITTED_BYTES {
         return Err(None);
     }
-    // Writing this one is what begins the world.
-    let objects: Vec<_> = objects.into_iter().filter(|(key, _)| key.as_str() != WORLD).collect();
+    // Writing the first is what begins the world. Alarms are set afresh, below.
+    let is_wanted = |key: &Key| key.as_str() != WORLD && key.kind() != SHEET_KIND;
+    let objects: Vec<_> = objects.into_iter().filter(|(key, _)| is_wanted(key)).collect();
     let books = draft.books();
     let rests_here = |key| books.tenure(key) == Tenure::Owned && !books.has_record(key);
     if !objects.iter().all(|(key, _)| rests_here(key)) {

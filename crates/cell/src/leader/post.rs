@@ -20,6 +20,9 @@ const LAST_RESEND: Duration = Duration::from_millis(1200);
 const QUIET_AFTER: Duration = Duration::from_millis(200);
 /// ...or has talked of other things for this long.
 const DEAF_AFTER: Duration = Duration::from_secs(2);
+/// A cell that we doubt is probed three times in each election timeout. It is silent once it has missed this many,
+/// which is ample for a failover.
+const PROBES_TO_SILENCE: u32 = 15;
 /// Busy cells write to each other many times in this long.
 const MISSED_AFTER: Duration = Duration::from_millis(50);
 /// How long a cell's word that it is congested counts.
@@ -34,6 +37,8 @@ pub(super) struct Post {
     peers: BTreeMap<CellId, Peer>,
     /// Includes every peer that is not [settled](Peer::is_settled), so that a sweep need not look at the others.
     unsettled: BTreeSet<CellId>,
+    /// The cells that have left something unanswered, and not written since: how often each has been probed, and when last.
+    doubted: BTreeMap<CellId, (u32, Time)>,
     /// The mail that the next [`Post::send`] sends, even if it is empty.
     bags: BTreeMap<CellId, Bag>,
     responses: BTreeMap<GatewayId, Vec<Response>>,
@@ -84,11 +89,13 @@ impl Post {
         );
         let (routes, peers) = (cx.routes.fork(seed), BTreeMap::from_iter(peers));
         let unsettled = peers.keys().copied().collect();
-        Post { here, routes, peers, unsettled, bags: BTreeMap::new(), responses: BTreeMap::new() }
+        let (doubted, bags, responses) = Default::default();
+        Post { here, routes, peers, unsettled, doubted, bags, responses }
     }
 
     pub fn set_layout(&mut self, layout: Arc<Layout>) {
         self.peers.retain(|&cell, _| !layout.is_gone(cell));
+        self.doubted.retain(|&cell, _| !layout.is_gone(cell));
         self.routes.set_layout(layout);
     }
 
@@ -141,6 +148,7 @@ impl Post {
     }
 
     pub fn note_mail(&mut self, now: Time, mail: &Mail) {
+        self.doubted.remove(&mail.from.cell);
         let peer = self.peers.entry(mail.from.cell).or_default();
         peer.heard = Some((now, mail.load));
         if mail.taken > peer.acknowledged {
@@ -161,9 +169,19 @@ impl Post {
 
     /// Something sent to the cell has gone unanswered. Unless it has written since, try another replica.
     pub fn doubt(&mut self, now: Time, cell: CellId) {
-        if !self.is_awake(now, cell) {
+        if !self.is_awake(now, cell) && cell != self.here.cell && !self.routes.layout().is_gone(cell) {
             self.routes.doubt(now, cell);
+            self.doubted.entry(cell).or_insert((0, now));
         }
+    }
+
+    /// Whether the cell has answered nothing for longer than a failover takes.
+    pub fn is_silent(&self, cell: CellId) -> bool {
+        self.doubted.get(&cell).is_some_and(|&(probes, _)| probes > PROBES_TO_SILENCE)
+    }
+
+    pub fn any_silent(&self) -> bool {
+        self.doubted.keys().any(|&cell| self.is_silent(cell))
     }
 
     /// Whether the cell leaves our letters unanswered. Whatever is lent to it may be gone for a long time.
@@ -193,9 +211,16 @@ impl Post {
         self.peers.get(&cell)?.heard
     }
 
-    /// Resends letters that are overdue, and sends the receipts that found no mail to go with.
+    /// Probes the cells that we doubt, resends letters that are overdue, and sends the receipts that found no mail to go with.
     pub fn sweep(&mut self, cx: &mut Context, holdings: &Holdings) {
         let now = cx.now.time;
+        for (&cell, (probes, at)) in &mut self.doubted {
+            if now - *at >= cx.config.election_timeout / 3 {
+                (*probes, *at) = (probes.saturating_add(1), now);
+                self.routes.doubt(now, cell);
+                self.bags.entry(cell).or_default().hints.push(Hint::HowBusy);
+            }
+        }
         let mut overdue = Vec::new();
         self.unsettled.retain(|&cell| {
             let Some(peer) = self.peers.get(&cell) else { return false };

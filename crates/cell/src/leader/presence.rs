@@ -17,7 +17,7 @@ use unzoned_api::host::{Hook, Origin};
 use unzoned_api::{Key, Leaving, code};
 
 use super::alarms;
-use super::job::Needs;
+use super::job::{Needs, Turn};
 use super::requests::Serving;
 use super::runner::Order;
 use super::session::Session;
@@ -153,7 +153,7 @@ fn enter(serving: &mut Serving, key: &Key, session: &mut Session, presence: Pres
 fn set_alarm(serving: &mut Serving, key: &Key, session: &mut Session, due_ms: u64) {
     let (draft, mut alarm) = (&mut serving.desk.holdings.draft, Alarm { due_ms, key: key.clone() });
     // After a clock has gone back, an older alarm may have this very time, and be about to be cleared.
-    while draft.books().alarms().contains(&alarm) {
+    while draft.books().alarms().contains_key(&alarm) {
         alarm.due_ms += 1;
     }
     session.alarm_ms = alarm.due_ms;
@@ -171,10 +171,11 @@ fn run(serving: &mut Serving, key: &Key, session: &Session, hook: Hook) -> Resul
         age: *age,
         anchor: key,
         id: None,
-        waited: turn.waited,
-        story: &turn.story,
+        timer: None,
     };
-    let answer = runner.run(cx, desk, order)?.answer;
+    let answer = runner.run(cx, desk, turn, order)?.answer;
+    // The job may have another hook to run.
+    **turn = Turn::new(cx.now.time, None);
     if let Err(rejection) = &answer
         && (hook != Hook::Login || rejection.code == code::PANICKED)
     {

@@ -187,18 +187,22 @@ impl Serving<'_> {
             age: self.age,
             anchor: key,
             id: task.id.as_ref().map(|id| session.key_of_id(id)),
-            waited: self.turn.waited,
-            story: &self.turn.story,
+            timer: None,
         };
         if self.turn.stage == Stage::Expired {
             self.cx.counters.count(Event::TasksRejected);
             self.cx.counters.count(Event::TasksUnavailable);
             let message = "an object that the task needs could not be reached in time; nothing changed, so try again later";
             let rejection = Rejection::new("unavailable", message);
-            self.cx.diary.note_task(self.cx.now, &order, &[], Some(&rejection));
+            self.cx.stuck.complain(
+                &task.name,
+                key,
+                &format!("{} cannot be reached", self.turn.story.last_wait()),
+            );
+            self.cx.diary.note_task(self.cx.now, &order, &self.turn.story, &[], Some(&rejection));
             return Ok(Finished { answer: Err(rejection), wrote: false });
         }
-        self.runner.run(self.cx, self.desk, order)
+        self.runner.run(self.cx, self.desk, self.turn, order)
     }
 
     pub fn save(&mut self, key: Key, session: &mut Session) {

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use smallvec::SmallVec;
-use unzoned_api::Key;
-use unzoned_api::host::{Access, Call, Host, Logic, Origin, Patience, Value};
+use unzoned_api::host::{
+    Access, Call, Effects, Host, Logic, Missing, Origin, Patience, Rejection, Timer, Value,
+};
+use unzoned_api::{Key, code};
 
 use super::attempt::{Attempt, Mint};
-use super::diary::Story;
 use super::habits::{self, Habits};
 use super::heat::HEAVY;
-use super::job::{Age, Need, Needs};
+use super::job::{Age, Need, Needs, Turn};
+use super::quota::{self, Bill, Receipts};
 use super::trail::LEAVES_TRAIL;
 use super::{Context, Desk, household};
 use crate::books::Alarm;
@@ -40,9 +42,8 @@ pub(super) struct Order<'a> {
     pub anchor: &'a Key,
     /// The object for the caller's own id, if it gave one.
     pub id: Option<Key>,
-    /// It has needed another cell.
-    pub waited: bool,
-    pub story: &'a Story,
+    /// The anchor, if it is a timer.
+    pub timer: Option<&'a Timer>,
 }
 
 pub(super) struct Finished {
@@ -62,12 +63,23 @@ impl Runner {
     }
 
     /// Finishes the task, or says what it needs first.
-    pub fn run(&mut self, cx: &mut Context, desk: &mut Desk, order: Order) -> Result<Finished, Needs> {
-        let Order { name, args, caller, origin, now_ms, age, anchor, waited, .. } = order;
-        let call = Call { name, args, caller, origin, now_ms, seed: self.rng.random() };
+    pub fn run(
+        &mut self,
+        cx: &mut Context,
+        desk: &mut Desk,
+        turn: &mut Turn,
+        order: Order,
+    ) -> Result<Finished, Needs> {
+        let Order { name, args, caller, origin, age, anchor, .. } = order;
+        let seed = *turn.luck.seed.get_or_insert_with(|| self.rng.random());
+        let call =
+            Call { name, args, caller, origin, now_ms: turn.luck.now_ms.unwrap_or(order.now_ms), seed };
+        if turn.is_unsettled() {
+            return Ok(Finished { answer: Err(give_up(cx, turn, &order)), wrote: false });
+        }
         let mut touched = Needs::with_capacity(8);
         touched.push(Need::sure(anchor, Access::Write));
-        let mut attempt = Attempt::new(desk, &mut self.mint, age, touched);
+        let mut attempt = Attempt::new(desk, &mut self.mint, &mut turn.luck.minted, age, touched);
 
         let first_reply = order.id.as_ref().map_or(Ok(None), |id| attempt.get(id, Access::Write));
         let result = match first_reply {
@@ -78,14 +90,20 @@ impl Runner {
             Ok(None) => Some(self.logic.run(&call, &mut attempt)),
             Err(_) => None,
         };
+        let charged =
+            result.filter(|_| !attempt.missed).and_then(|it| charge(cx, &order, it, &mut attempt).ok());
         for need in &mut attempt.touched[1..] {
             need.own = habits::is_own(&call, &need.key);
         }
-        let Some(result) = result.filter(|_| !attempt.missed) else {
+        let Some((result, receipts)) = charged else {
             cx.counters.count(Event::AttemptsAbandoned);
             let mut needs = attempt.touched;
+            if !turn.is_record(needs.len()) {
+                turn.luck.now_ms = Some(call.now_ms);
+            }
             self.habits.learn(&call, &needs, false);
-            self.habits.guess(&call, self.logic.references(name, args), &mut needs);
+            let usage = order.id.as_ref().and_then(|_| quota::key_of(caller));
+            self.habits.guess(&call, self.logic.references(name, args), usage, &mut needs);
             return Err(needs);
         };
         for (key, _) in result.iter().flat_map(|effects| &effects.writes) {
@@ -93,14 +111,15 @@ impl Runner {
         }
 
         let (now, touched) = (cx.now.time, attempt.touched);
-        if waited {
+        if turn.waited {
             tracing::trace!(target: "placement", task = name, "waited");
             cx.counters.count(Event::TasksWaited);
             self.habits.learn(&call, &touched, result.is_ok());
         }
         desk.placement.load.count_task();
-        cx.diary.note_task(cx.now, &order, &touched, result.as_ref().err());
+        cx.diary.note_task(cx.now, &order, &turn.story, &touched, result.as_ref().err());
         self.note_uses(cx, desk, &call, &touched);
+        receipts.into_iter().for_each(|(key, value)| desk.holdings.write(now, key, value));
         let effects = match result {
             Ok(effects) => effects,
             Err(rejection) => {
@@ -111,7 +130,12 @@ impl Runner {
         cx.counters.count(Event::TasksCommitted);
         let id = order.id.map(|id| (id, Some(Value::new(effects.reply.clone()))));
         let wrote = !effects.writes.is_empty();
-        effects.writes.into_iter().chain(id).for_each(|(key, value)| desk.holdings.write(now, key, value));
+        for (key, value) in effects.writes.into_iter().chain(id) {
+            if value.is_none() {
+                cx.stuck.forget(&key);
+            }
+            desk.holdings.write(now, key, value);
+        }
         effects
             .alarms
             .into_iter()
@@ -164,4 +188,47 @@ impl Runner {
             desk.gifts.extend(belongings.into_iter().chain([anchor.clone()]).map(|key| (key, to)));
         }
     }
+}
+
+/// Counts what the task leaves behind against the quotas, which may turn it into a rejection.
+fn charge(
+    cx: &mut Context,
+    order: &Order,
+    result: Result<Effects, Rejection>,
+    attempt: &mut Attempt,
+) -> Result<(Result<Effects, Rejection>, Receipts), Missing> {
+    let mut bill = Bill::default();
+    if let Ok(effects) = &result {
+        bill.add_timers(effects, attempt)?;
+        order.id.iter().for_each(|_| bill.add_id(order.caller, &effects.reply));
+    }
+    let is_used_up = |timer: &&Timer| match &result {
+        _ if timer.period_ms.is_some() => false,
+        Ok(effects) => effects.writes.iter().all(|(key, _)| key != order.anchor),
+        Err(rejection) => timer.put_off(rejection, order.now_ms).is_none(),
+    };
+    order.timer.filter(is_used_up).into_iter().for_each(|timer| bill.add_timer(timer, -1));
+    match bill.settle(&cx.config, cx.now.wall_ms(), attempt)? {
+        Ok(receipts) => Ok((result, receipts)),
+        Err(rejection) => {
+            cx.counters.count(Event::TasksOverQuota);
+            charge(cx, order, Err(rejection), attempt)
+        }
+    }
+}
+
+fn give_up(cx: &mut Context, turn: &Turn, order: &Order) -> Rejection {
+    cx.counters.count(Event::TasksRejected);
+    cx.counters.count(Event::TasksUnsettled);
+    let message = format!(
+        "each attempt at `{}` asked for other objects, the last for {}: take names only from its arguments and `tx`",
+        order.name,
+        turn.story.last_wait(),
+    );
+    if order.timer.is_none() {
+        cx.stuck.complain(order.name, order.anchor, &message);
+    }
+    let rejection = Rejection::new(code::UNSETTLED, message);
+    cx.diary.note_task(cx.now, order, &turn.story, &[], Some(&rejection));
+    rejection
 }

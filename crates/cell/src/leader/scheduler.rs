@@ -8,7 +8,7 @@
 //!                waiting ──> travels to a cell with more of its weight
 //!                 │   ^
 //!   patience ends v   │ the missing objects come
-//!                stalled ──> deadline: rejected as `unavailable`
+//!                stalled ──> deadline: rejected as `unavailable`, as it is at once if it needs a silent cell
 //! ```
 
 use std::collections::VecDeque;
@@ -18,6 +18,7 @@ use rand::Rng;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
+use super::attempt::Mint;
 use super::broker::Broker;
 use super::diary::Story;
 use super::heat::HOT;
@@ -28,7 +29,7 @@ use super::runner::Runner;
 use super::travel::{travel, visit};
 use super::turnstile::Turnstile;
 use super::waiting::JobId;
-use super::{Context, Desk, alarms};
+use super::{Context, Desk, alarms, reach};
 use crate::books::Tenure;
 use crate::request::{Request, Work};
 use crate::{CellId, Event, Time};
@@ -80,6 +81,15 @@ impl Scheduler {
 
     pub fn rng(&mut self) -> &mut impl Rng {
         &mut self.runner.rng
+    }
+
+    pub fn mint(&mut self) -> &mut Mint {
+        &mut self.runner.mint
+    }
+
+    /// Whether more work of the cell's own would keep no player waiting.
+    pub fn has_time_to_spare(&self, cx: &Context, desk: &Desk) -> bool {
+        self.turnstile.len() == 0 && !self.is_congested(cx, desk)
     }
 
     /// Whether new work is being refused.
@@ -145,7 +155,7 @@ impl Scheduler {
 
     pub fn handle_visit(&mut self, cx: &mut Context, desk: &mut Desk, from: CellId, visit: Visit) {
         let now = cx.now.time;
-        let Visit { errand, born_us, needs, travels, forwards, retries, drawn_by } = visit;
+        let Visit { errand, born_us, needs, travels, forwards, seed, retries, drawn_by } = visit;
         let story = Story::of_visitor(retries, travels, drawn_by.as_ref().map(|(key, _)| key));
         if let Some((key, believed)) = drawn_by
             && let Some(sighting) = desk.placement.correction(now, &desk.holdings, &key, believed)
@@ -161,7 +171,8 @@ impl Scheduler {
             return refuse(cx, desk, &errand);
         }
         let mut job = Box::new(Job { needs, ..Job::new(now, errand, age(cx, desk, born_us)) });
-        (job.turn.travels, job.turn.waited, job.turn.story) = (travels, true, story);
+        (job.turn.travels, job.turn.waited, job.turn.story, job.turn.luck.seed) =
+            (travels, true, story, seed);
         self.visitors.push_back(job);
     }
 
@@ -217,7 +228,7 @@ impl Scheduler {
         };
         let sighted = desk.placement.whom_to_ask(now, &desk.holdings, anchor, true);
         let by_sighting = job.forwards == 0 && (desk.post.is_awake(now, sighted) || self.runner.rng.random());
-        let to = desk.placement.whom_to_ask(now, &desk.holdings, anchor, by_sighting);
+        let to = reach::whom_to_ask(now, desk, anchor, by_sighting).unwrap_or(sighted);
         cx.counters.count(Event::RequestsForwarded);
         if cx.now.wall_us.saturating_sub(job.age.born_us) > 100_000 {
             // It has been sent before, and perhaps went to a replica that is dead.
@@ -264,6 +275,13 @@ impl Scheduler {
         let now = cx.now.time;
         let Some(errand) = merge(desk, job.errand) else { return };
         job.errand = errand;
+        let is_lost = |need: &Need| reach::is_lost(now, desk, &need.key, need.access);
+        job.needs.retain(|need| need.sure || !is_lost(need));
+        if let Some(lost) = job.needs.iter().find(|need| is_lost(need)) {
+            cx.counters.count(Event::NeedsOutOfReach);
+            job.turn.story.note_wait(&lost.key);
+            return give_up(cx, desk, job);
+        }
         for need in &mut job.needs {
             match desk.holdings.tenure(&need.key) {
                 Tenure::Owned => _ = desk.holdings.cache.load(cx, &need.key),
@@ -328,18 +346,16 @@ impl Scheduler {
                 cx.counters.count(Event::TasksStalled);
                 job.turn.stall();
                 job.needs.retain(|need| need.sure);
-            } else if let Errand::Request(Request { work: Work::Tasks { session, .. }, .. }) = &job.errand
-                && job.turn.stage != Stage::Expired
-                && (job.turn.seq.is_some() || job.turn.travels > 0)
-            {
-                job.turn.stage = Stage::Expired;
-                job.needs = vec![Need::sure(session, Access::Write)];
+                let id = desk.waiting.park(job);
+                desk.waiting.wake(now, id);
             } else {
-                // There is no session to reject it in. Whoever sent it will try again, or give up.
-                continue;
+                give_up(cx, desk, job);
             }
-            let id = desk.waiting.park(job);
-            desk.waiting.wake(now, id);
+        }
+        if desk.post.any_silent() {
+            let is_lost = |need: &Need| reach::is_lost(now, desk, &need.key, need.access);
+            let hopeless = desk.waiting.iter().filter(|(_, job)| job.needs.iter().any(is_lost));
+            Vec::from_iter(hopeless.map(|(id, _)| id)).into_iter().for_each(|id| desk.waiting.wake(now, id));
         }
         self.turnstile.sweep(cx, desk);
         while let Some(job) = self.turnstile.pop_stale(now) {
@@ -352,6 +368,24 @@ impl Scheduler {
         let job = desk.waiting.take(now, id);
         job.needs.iter().for_each(|need| self.broker.touch(need.key.clone()));
         job
+    }
+}
+
+/// Has a task rejected in its session. Any other job is dropped: whoever sent it will try again, or give up.
+fn give_up(cx: &mut Context, desk: &mut Desk, mut job: Box<Job>) {
+    match &job.errand {
+        Errand::Request(Request { work: Work::Tasks { session, .. }, .. })
+            if job.turn.stage != Stage::Expired && (job.turn.seq.is_some() || job.turn.travels > 0) =>
+        {
+            job.turn.stage = Stage::Expired;
+            job.needs = vec![Need::sure(session, Access::Write)];
+            let id = desk.waiting.park(job);
+            desk.waiting.wake(cx.now.time, id);
+        }
+        Errand::Alarm { alarm, .. } => {
+            alarms::note_stuck(cx, desk, alarm, format!("{} cannot be reached", job.turn.story.last_wait()))
+        }
+        _ => {}
     }
 }
 

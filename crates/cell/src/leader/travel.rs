@@ -59,6 +59,7 @@ pub(super) fn visit(job: Job) -> Visit {
         needs: Vec::new(),
         travels: 0,
         forwards: 0,
+        seed: job.turn.luck.seed,
         retries: job.turn.story.retries,
         drawn_by: None,
     }

@@ -19,16 +19,22 @@ pub(super) fn judge(
     who: &Identity,
     key: &Key,
 ) -> Result<Verdict, Needs> {
-    let Serving { cx, desk, runner, age, .. } = serving;
+    let Serving { cx, desk, runner, age, turn } = serving;
     let call = Call {
         name: &name_for(key),
         args: key.as_str().as_bytes(),
         caller: &who.account,
         origin: Origin::Watcher { operator: who.operator },
         now_ms: cx.now.wall_ms(),
-        seed: rand::Rng::random(&mut runner.rng),
+        seed: *turn.luck.seed.get_or_insert_with(|| rand::Rng::random(&mut runner.rng)),
     };
-    let mut attempt = Attempt::new(desk, &mut runner.mint, *age, vec![Need::sure(session, Access::Write)]);
+    let mut attempt = Attempt::new(
+        desk,
+        &mut runner.mint,
+        &mut turn.luck.minted,
+        *age,
+        vec![Need::sure(session, Access::Write)],
+    );
     let result = runner.logic.run(&call, &mut attempt);
     if attempt.missed {
         return Err(attempt.touched);

@@ -40,8 +40,10 @@ impl Replica {
 
     fn answer(&mut self, ticket: u64, query: Query) -> Option<Reply> {
         let (here, max_bytes) = (Era::of(self.replication.term()), self.cx.config.snapshot_chunk_bytes / 2);
+        let now = self.cx.now;
         let reply = match query {
             Query::Look => Some(Reply::Looks(self.replication.looks(setting!(self)))),
+            Query::Stuck => self.leader.as_ref().map(|_| Reply::Stuck(self.cx.stuck.list(now))),
             Query::Refound(decree) => {
                 self.replication.handle_decree(setting!(self), decree);
                 Some(Reply::Looks(self.replication.looks(setting!(self))))

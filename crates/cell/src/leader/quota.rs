@@ -1,0 +1,143 @@
+//! What one account may leave behind in the runtime's own objects: pending timers, and its ids for tasks.
+//!
+//! The counts are in an object named after the account, which the task that changes them writes too. So they are
+//! exact, wherever the task runs. A task that only puts one timer in another's place does not need that object.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use smol_str::SmolStr;
+use unzoned_api::host::{Access, Effects, Host, Missing, Rejection, TIMER_KIND, Timer, Value, is_player};
+use unzoned_api::{Key, code};
+
+use crate::Config;
+
+const USAGE_KIND: &str = "$usage";
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Usage {
+    timers: u64,
+    /// Since the Unix epoch.
+    day: u64,
+    ids_that_day: u64,
+}
+
+/// What one task adds to each account's usage.
+#[derive(Debug, Default)]
+pub(super) struct Bill(SmallVec<[Line; 1]>);
+
+#[derive(Debug)]
+struct Line {
+    account: SmolStr,
+    timers: i64,
+    ids: u64,
+}
+
+/// The objects to write.
+pub(super) type Receipts = Vec<(Key, Option<Value>)>;
+
+pub(super) fn key_of(account: &str) -> Option<Key> {
+    is_player(account).then(|| Key::new(USAGE_KIND, account))
+}
+
+/// Large arguments and replies count as several.
+fn units(bytes: usize) -> u64 {
+    1 + bytes as u64 / 1024
+}
+
+impl Bill {
+    /// For the timers that a task has set and cancelled. `host` must be the attempt that made the effects.
+    pub fn add_timers(&mut self, effects: &Effects, host: &mut dyn Host) -> Result<(), Missing> {
+        for (key, after) in
+            effects.writes.iter().filter(|(key, _)| key.is_internal() && key.kind() == TIMER_KIND)
+        {
+            let before = host.get(key, Access::Write)?;
+            for (value, sign) in [(&before, -1), (after, 1)] {
+                value.iter().filter_map(Timer::from_value).for_each(|timer| self.add_timer(&timer, sign));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn add_timer(&mut self, timer: &Timer, sign: i64) {
+        self.line(&timer.caller).timers += sign * units(timer.args.len()) as i64;
+    }
+
+    pub fn add_id(&mut self, account: &str, reply: &[u8]) {
+        self.line(account).ids += units(reply.len());
+    }
+
+    fn line(&mut self, account: &str) -> &mut Line {
+        let at = self.0.iter().position(|line| line.account == account).unwrap_or_else(|| {
+            self.0.push(Line { account: account.into(), timers: 0, ids: 0 });
+            self.0.len() - 1
+        });
+        &mut self.0[at]
+    }
+
+    pub fn settle(
+        self,
+        config: &Config,
+        now_ms: u64,
+        host: &mut dyn Host,
+    ) -> Result<Result<Receipts, Rejection>, Missing> {
+        let mut receipts = Receipts::new();
+        for line in self.0.iter().filter(|line| line.timers != 0 || line.ids != 0) {
+            let Some(key) = key_of(&line.account) else { continue };
+            let usage = host.get(&key, Access::Write)?.and_then(|it| postcard::from_bytes(it.bytes()).ok());
+            let usage = match line.charge(usage.unwrap_or_default(), config, now_ms / DAY_MS) {
+                Ok(usage) => usage,
+                Err(message) => return Ok(Err(Rejection::new(code::OVER_QUOTA, message))),
+            };
+            let value = || Value::new(postcard::to_stdvec(&usage).expect("it is plain data").into());
+            receipts.push((key, (usage.timers > 0 || usage.ids_that_day > 0).then(value)));
+        }
+        Ok(Ok(receipts))
+    }
+}
+
+impl Line {
+    fn charge(&self, before: Usage, config: &Config, day: u64) -> Result<Usage, String> {
+        let (account, timers) = (&self.account, before.timers.saturating_add_signed(self.timers));
+        let ids_that_day = self.ids + if before.day == day { before.ids_that_day } else { 0 };
+        if self.timers > 0 && timers > config.account_timers {
+            return Err(format!(
+                "account {account} may have at most {} scheduled tasks pending: wait for some to run, or cancel some",
+                config.account_timers
+            ));
+        }
+        if self.ids > 0 && ids_that_day > config.account_ids_per_day {
+            return Err(format!(
+                "account {account} may use at most {} new ids for tasks in a day: send the task without an id, or \
+                 after midnight UTC",
+                config.account_ids_per_day
+            ));
+        }
+        Ok(Usage { timers, day, ids_that_day })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn charge(before: (u64, u64), timers: i64, ids: u64, day: u64) -> Option<(u64, u64)> {
+        let config = Config { account_timers: 3, account_ids_per_day: 5, ..Config::default() };
+        let before = Usage { timers: before.0, day: 0, ids_that_day: before.1 };
+        let after = Line { account: "7".into(), timers, ids }.charge(before, &config, day).ok()?;
+        Some((after.timers, after.ids_that_day))
+    }
+
+    #[test]
+    fn an_account_that_is_over_one_quota_may_still_cancel_and_use_the_other() {
+        assert_eq!(charge((3, 0), 1, 0, 0), None);
+        assert_eq!(charge((9, 0), -1, 1, 0), Some((8, 1)));
+        assert_eq!(charge((0, 9), 1, 0, 0), Some((1, 9)));
+    }
+
+    #[test]
+    fn ids_are_counted_afresh_each_day_and_timers_are_not() {
+        assert_eq!(charge((2, 5), 0, 1, 0), None);
+        assert_eq!(charge((2, 5), 0, 1, 1), Some((2, 1)));
+    }
+}

@@ -1,0 +1,68 @@
+//! The scheduled tasks and hooks that get nowhere, for operators. A player's task is rejected instead.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+use unzoned_api::Key;
+
+use crate::{CellId, Now};
+
+/// How many one replica remembers.
+const MAX_STUCK: usize = 1024;
+/// Twice the longest pause between two tries. One that has not been tried for so long is in another cell, or gone.
+const LAPSES_MS: u64 = 60_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stuck {
+    /// Its timer, or the session whose hook it is.
+    pub anchor: Key,
+    pub task: SmolStr,
+    pub caller: SmolStr,
+    pub due_ms: u64,
+    /// Where and when it was last tried.
+    pub cell: CellId,
+    pub tried_ms: u64,
+    /// In words for an operator.
+    pub why: String,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct StuckTasks {
+    by_anchor: BTreeMap<Key, Stuck>,
+    /// How many tasks have got nowhere, players' among them.
+    count: u64,
+}
+
+impl StuckTasks {
+    pub fn note(&mut self, stuck: Stuck) {
+        if let Some(known) = self.by_anchor.get_mut(&stuck.anchor) {
+            *known = stuck;
+            return;
+        }
+        self.complain(&stuck.task, &stuck.anchor, &stuck.why);
+        if self.by_anchor.len() < MAX_STUCK {
+            self.by_anchor.insert(stuck.anchor.clone(), stuck);
+        }
+    }
+
+    /// Logs the first few, and then the 32nd, 64th and so on, so that an outage cannot flood the log.
+    pub fn complain(&mut self, task: &str, anchor: &Key, why: &str) {
+        self.count += 1;
+        if self.count < 16 || self.count.is_power_of_two() {
+            tracing::warn!(task = ?task, of = %anchor, count = self.count, "a task gets nowhere: {why}");
+        }
+    }
+
+    pub fn forget(&mut self, anchor: &Key) {
+        self.by_anchor.remove(anchor);
+    }
+
+    /// The longest overdue first.
+    pub fn list(&mut self, now: Now) -> Vec<Stuck> {
+        self.by_anchor.retain(|_, stuck| stuck.tried_ms.abs_diff(now.wall_ms()) < LAPSES_MS);
+        let mut all = Vec::from_iter(self.by_anchor.values().cloned());
+        all.sort_by_key(|stuck| stuck.due_ms);
+        all
+    }
+}

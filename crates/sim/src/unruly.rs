@@ -1,0 +1,118 @@
+//! Tasks that are hard on the runtime: they make up names as they go, never settle, or set timers by the thousand.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use unzoned_api::prelude::*;
+use unzoned_api::{Handlers, code};
+use unzoned_check::{Mark, Reply};
+
+use crate::World;
+use crate::game::{Witness, named, require};
+use crate::workload::Order;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Unruly {
+    /// Creates this many objects, named after a minted key, random numbers and the time.
+    Christen(usize),
+    /// Asks for another object at each attempt.
+    Wander,
+    WanderLater,
+    /// Sets this many timers, spread over so many milliseconds after the first.
+    Flood {
+        timers: u64,
+        after_ms: u64,
+        spread_ms: u64,
+    },
+    /// Commits only if that many of the account's timers have run.
+    Count(u64),
+}
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Token;
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Tally(u64);
+
+pub(crate) fn add_to(handlers: Handlers) -> Handlers {
+    handlers.task(christen).task(wander).task(wander_later).task(flood).task(count).scheduled(tick)
+}
+
+/// Whether a correct runtime may reject this task so.
+pub(crate) fn may_be_rejected(task: &str, why: &str) -> bool {
+    matches!((task, why), ("wander", code::UNSETTLED) | ("flood", code::OVER_QUOTA))
+}
+
+pub(crate) fn order(mark: Mark, task: Unruly) -> Order {
+    match task {
+        Unruly::Christen(names) => Order::new(mark, christen(mark, names), &[named("font", 0)]),
+        Unruly::Wander => Order::new(mark, wander(mark), &[]),
+        Unruly::WanderLater => Order::new(mark, wander_later(mark), &[]),
+        Unruly::Flood { timers, after_ms, spread_ms } => {
+            Order::new(mark, flood(mark, timers, after_ms, spread_ms), &[])
+        }
+        Unruly::Count(expected) => Order::new(mark, count(mark, expected), &[]),
+    }
+}
+
+impl World {
+    pub fn send_unruly(&mut self, player: usize, task: Unruly) -> Mark {
+        self.submit(player, |mark| order(mark, task))
+    }
+}
+
+/// If a minted key were ever given out twice, the second task would find its token's name taken.
+#[task]
+fn christen(tx: &mut Tx, mark: Mark, names: usize) -> Result<Reply> {
+    let minted = tx.insert(Token)?;
+    for n in 0..names {
+        let name = match n % 3 {
+            0 => format!("{n}-{}", minted.name()),
+            1 => format!("{mark}-{}", tx.rng().random::<u64>()),
+            _ => format!("{mark}-{n}-{}", tx.now_ms()),
+        };
+        tx.create(Ref::named(name), Token)?;
+    }
+    let mut witness = Witness::new(tx, mark);
+    witness.append(&named("font", 0), |_| ())?;
+    Ok(witness.notes)
+}
+
+#[task]
+fn wander(tx: &mut Tx, mark: Mark) -> Result<Reply> {
+    thread_local!(static ATTEMPTS: Cell<u64> = const { Cell::new(0) });
+    tx.exists(Ref::<Token>::named(ATTEMPTS.replace(ATTEMPTS.get() + 1)))?;
+    Ok(Witness::new(tx, mark).notes)
+}
+
+#[task]
+fn wander_later(tx: &mut Tx, mark: Mark) -> Result<Reply> {
+    tx.schedule(wander(mark))?;
+    Ok(Witness::new(tx, mark).notes)
+}
+
+#[task]
+fn flood(tx: &mut Tx, mark: Mark, timers: u64, after_ms: u64, spread_ms: u64) -> Result<Reply> {
+    for _ in 0..timers {
+        let delay = Duration::from_millis(after_ms + tx.rng().random_range(0..=spread_ms));
+        tx.schedule_after(delay, tick())?;
+    }
+    Ok(Witness::new(tx, mark).notes)
+}
+
+#[task]
+fn tick(tx: &mut Tx) -> Result<()> {
+    let tally = Ref::<Tally>::named(tx.caller());
+    match tx.try_write(&tally)? {
+        Some(mut tally) => tally.0 += 1,
+        None => tx.create(tally.clone(), Tally(1))?,
+    }
+    Ok(())
+}
+
+#[task]
+fn count(tx: &mut Tx, mark: Mark, expected: u64) -> Result<Reply> {
+    let runs = tx.try_read(Ref::<Tally>::named(tx.caller()))?.map_or(0, |tally| tally.0);
+    require(runs == expected, || format!("{runs} timers have run, and not {expected}"))?;
+    Ok(Witness::new(tx, mark).notes)
+}

@@ -1,0 +1,97 @@
+//! Tasks that make up their objects' names, never settle, or set timers by the thousand.
+
+use unzoned_cell::Config;
+use unzoned_check::Answer;
+use unzoned_sim::{Fault, MS, SECOND, Unruly};
+
+use crate::stage::{A, B, Stage, play, play_with};
+
+fn answer(stage: &mut Stage, player: usize, task: Unruly) -> String {
+    let mark = stage.send_unruly(player, task);
+    match stage.await_answer(mark) {
+        Answer::Rejected { code, .. } => code.into(),
+        _ => "committed".into(),
+    }
+}
+
+#[test]
+fn a_thousand_objects_with_made_up_names_are_created_in_a_few_attempts() {
+    play(5, 3, |stage| {
+        let player = stage.player_in(A);
+        for names in [1, 2, 3, 1000] {
+            let before = stage.coverage().times("attempts_abandoned");
+            assert_eq!(answer(stage, player, Unruly::Christen(names)), "committed");
+            let attempts = stage.coverage().times("attempts_abandoned") - before;
+            assert!(attempts <= 8, "{names} names took {attempts} attempts");
+        }
+    });
+}
+
+#[test]
+fn a_players_task_that_never_settles_is_rejected_and_the_session_goes_on() {
+    play(3, 3, |stage| {
+        let player = stage.player_in(A);
+        assert_eq!(answer(stage, player, Unruly::Wander), "unsettled");
+        stage.commit(player, &[], &["x"]);
+    });
+}
+
+#[test]
+fn a_scheduled_task_that_never_settles_is_named_and_backs_off_even_through_a_restart() {
+    play(3, 3, |stage| {
+        let (player, node) = (stage.player_in(A), stage.leader(A));
+        assert_eq!(answer(stage, player, Unruly::WanderLater), "committed");
+        stage.run_for(70 * SECOND);
+        assert_eq!(Vec::from_iter(stage.cluster.diaries().stuck.iter().map(|it| &*it.task)), ["wander"]);
+
+        let tries = stage.coverage().times("tasks_unsettled");
+        [Fault::Crash(node), Fault::Start(node)].into_iter().for_each(|fault| stage.apply(fault));
+        stage.run_for(60 * SECOND);
+        assert!((1..=3).contains(&(stage.coverage().times("tasks_unsettled") - tries)));
+    });
+}
+
+#[test]
+fn far_more_timers_than_a_cell_keeps_in_memory_each_run_once_and_hold_up_nobody() {
+    for spread_ms in [0, 3000] {
+        play_with(Config { alarms_in_memory: 512, ..Config::default() }, 3, 3, |stage| {
+            let ([flooder, _, bystander], x) =
+                ([A; 3].map(|cell| stage.player_in(cell)), &stage.list_in(A, "x"));
+            for _ in 0..10 {
+                let flood = Unruly::Flood { timers: 1000, after_ms: 5000, spread_ms };
+                assert_eq!(answer(stage, flooder, flood), "committed");
+            }
+            let node = stage.leader(A);
+            [Fault::PowerCut(node), Fault::Start(node)].into_iter().for_each(|fault| stage.apply(fault));
+            stage.run_for(4 * SECOND);
+            for _ in 0..400 {
+                let began = stage.now();
+                stage.commit(bystander, &[], &[x]);
+                assert!(stage.now() - began < 50 * MS);
+                stage.run_for(20 * MS);
+            }
+            assert_eq!(answer(stage, flooder, Unruly::Count(10_000)), "committed");
+            // Each alarm goes to disk a few times, and not once for each sheet that is opened.
+            let sheets = stage.coverage().times("alarm_sheets_filled");
+            assert!((1000..10_000).contains(&sheets), "{sheets} sheets of 8");
+        });
+    }
+}
+
+#[test]
+fn an_account_has_one_quota_of_timers_in_all_cells_and_gets_it_back_as_they_run() {
+    play_with(Config { account_timers: 100, ..Config::default() }, 3, 3, |stage| {
+        let flood = |timers| Unruly::Flood { timers, after_ms: 3000, spread_ms: 1000 };
+        // The first two players share an account.
+        let [first, second] = [A, B].map(|cell| stage.leader(cell)).map(|node| stage.add_player(Some(node)));
+        let other = stage.add_player(None);
+        for _ in 0..2 {
+            assert_eq!(answer(stage, first, flood(60)), "committed");
+            assert_eq!(answer(stage, second, flood(41)), "over_quota");
+            assert_eq!(answer(stage, second, flood(40)), "committed");
+            assert_eq!(answer(stage, other, flood(100)), "committed");
+            stage.run_for(6 * SECOND);
+        }
+        assert_eq!(answer(stage, first, Unruly::Count(200)), "committed");
+    });
+}
