@@ -9,11 +9,20 @@ use serde_json::Value;
 use tempfile::TempDir;
 use unzoned_client::{Client, Options, Trust};
 use unzoned_control::local::{Addresses, ClusterFile, EtcdEntry, NodeEntry, SecretsFolder};
-use unzoned_node::{AdminAccess, AdminClient, Signer};
+use unzoned_node::{AdminAccess, AdminClient, NodeConfig, Signer, drop_proof};
 
 use crate::{PATIENCE, Program, Running, until};
 
 const LOG_LINES_SHOWN: usize = 40;
+
+/// How a node dies.
+#[derive(Clone, Copy, Debug)]
+pub enum Crash {
+    /// The process alone. Its machine can prove to the next one that the disk is current.
+    Kill,
+    /// The machine's memory goes too, and with it that proof. Writes that were not synced still survive.
+    PowerCut,
+}
 
 /// Stopped and removed when it is dropped. If the test failed, the ends of its logs are printed first.
 pub struct Cluster {
@@ -101,6 +110,15 @@ impl Cluster {
     pub async fn kill(&self, node: usize) {
         let node = self.node(node);
         self.kill_listener(node.pid, &node.admin).await;
+    }
+
+    pub async fn crash(&self, nodes: &[usize], crash: Crash) {
+        futures_util::future::join_all(nodes.iter().map(|&node| self.kill(node))).await;
+        if let Crash::PowerCut = crash {
+            for &node in nodes {
+                drop_proof(&NodeConfig { data: self.node(node).data, ..NodeConfig::default() }).unwrap();
+            }
+        }
     }
 
     pub async fn kill_etcd(&self) {

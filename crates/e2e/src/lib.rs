@@ -9,7 +9,7 @@ mod socket;
 
 use std::time::{Duration, Instant};
 
-pub use cluster::Cluster;
+pub use cluster::{Cluster, Crash};
 pub use program::{Program, Running};
 pub use socket::Socket;
 

@@ -36,6 +36,12 @@ pub struct NodeConfig {
     /// The folder for this node's log and objects
     #[arg(long, env = "UNZONED_DATA", default_value = "unzoned-data", value_name = "DIR")]
     pub data: PathBuf,
+    /// A folder on a tmpfs, for the note with which a restarted node proves that its disk is current
+    #[arg(long, env = "UNZONED_PROOF_DIR", default_value = unzoned_store::DEFAULT_PROOF_DIR, value_name = "DIR")]
+    pub proof_dir: PathBuf,
+    /// Keep no such note, and remove any that there is. Every restart then counts as a reboot
+    #[arg(long, env = "UNZONED_NO_PROOF")]
+    pub no_proof: bool,
     /// The failure domain that this node is in. A cell's replicas are spread over zones
     #[arg(long, env = "UNZONED_ZONE", default_value = "", hide_default_value = true)]
     pub zone: String,
@@ -343,6 +349,8 @@ impl NodeConfig {
     pub(crate) fn store(&self, identity: Identity, replicas: usize) -> unzoned_store::Options {
         let logs = (self.cell(replicas).checkpoint_bytes).saturating_mul(self.planned_replicas(replicas));
         unzoned_store::Options {
+            proof_dir: self.proof_dir.clone(),
+            proves: !self.no_proof,
             cache_bytes: self.budget().block_cache(),
             memtable_bytes: self.budget().memtable(),
             // Half as much again, so that a busy cell's entries are truncated before their file is wanted.

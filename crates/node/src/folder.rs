@@ -13,6 +13,13 @@ use unzoned_store::{Identity, OpenError};
 
 use crate::NodeConfig;
 
+/// Makes the machine forget a stopped node's disk, as a reboot would. For tests of power cuts.
+pub fn drop_proof(config: &NodeConfig) -> anyhow::Result<()> {
+    // Where the store cannot say whose it is, it starts empty, and so without a proof.
+    let Ok(Some(identity)) = Identity::read(&config.store_dir()) else { return Ok(()) };
+    Ok(unzoned_store::drop_proof(&config.proof_dir, &identity)?)
+}
+
 pub enum Contents {
     Nothing,
     Owned(Owner),

@@ -36,6 +36,7 @@ mod security;
 
 pub use admin::NodeStatus;
 pub use config::{NodeArgs, NodeConfig};
+pub use folder::drop_proof;
 pub use leaving::DrainOrder;
 pub use login::Signer;
 pub use node::run;

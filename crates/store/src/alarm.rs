@@ -3,18 +3,24 @@
 use std::sync::{Arc, OnceLock};
 
 use crate::Fault;
+use crate::engines::Synced;
 use crate::error::{Result, Trouble, contain};
 use crate::folder::{Folder, Mark};
 
 pub(crate) struct Alarm {
     folder: Arc<Folder>,
+    synced: Arc<Synced>,
     fault: OnceLock<Fault>,
     on_fault: Box<dyn Fn(Fault) + Send + Sync>,
 }
 
 impl Alarm {
-    pub(crate) fn new(folder: Arc<Folder>, on_fault: impl Fn(Fault) + Send + Sync + 'static) -> Alarm {
-        Alarm { folder, fault: OnceLock::new(), on_fault: Box::new(on_fault) }
+    pub(crate) fn new(
+        folder: Arc<Folder>,
+        synced: Arc<Synced>,
+        on_fault: impl Fn(Fault) + Send + Sync + 'static,
+    ) -> Alarm {
+        Alarm { folder, synced, fault: OnceLock::new(), on_fault: Box::new(on_fault) }
     }
 
     pub(crate) fn check(&self) -> Result<(), Fault> {
@@ -42,6 +48,10 @@ impl Alarm {
 
     /// Tells the next start, before the callback has a chance to end the process.
     fn record(&self, trouble: Trouble) -> Fault {
+        // After a failed sync, the next start may read from the kernel's cache what the disk does not have.
+        if let Err(error) = self.synced.witness.retract() {
+            tracing::warn!(%error, "could not withdraw the proof of the disk: reboot before the next start");
+        }
         let dir = self.folder.root().to_owned();
         let (fault, mark) = match trouble {
             Trouble::Io(cause) => (Fault::Io { dir, cause }, None),

@@ -10,6 +10,7 @@ use unzoned_cell::CellId;
 use crate::Options;
 use crate::error::{Result, Trouble, contain};
 use crate::folder::{Folder, Mark};
+use crate::lineage::{Verdict, Witness};
 use crate::log::{Change, Log};
 use crate::objects::Objects;
 use crate::record::sync_dir;
@@ -36,6 +37,8 @@ impl Pairing {
 pub(crate) struct Synced {
     pub(crate) log: AtomicU64,
     pub(crate) objects: AtomicU64,
+    /// Must be told of each before it is answered.
+    pub(crate) witness: Witness,
 }
 
 /// Whether an engine's folder is expected to hold anything.
@@ -48,6 +51,8 @@ pub(crate) enum Start {
 pub(crate) struct Engines {
     pub(crate) log: Log,
     pub(crate) objects: Objects,
+    pub(crate) synced: Arc<Synced>,
+    pub(crate) verdict: Verdict,
 }
 
 impl Engines {
@@ -98,11 +103,12 @@ impl Engines {
     fn start(folder: &Folder, options: &Options, start: Start) -> Result<Engines> {
         let synced = Arc::<Synced>::default();
         let log = Log::open(&folder.data().join("log"), options, start, synced.clone())?;
-        let objects = Objects::open(&folder.data().join("objects"), options, start, synced)?;
+        let objects = Objects::open(&folder.data().join("objects"), options, start, synced.clone())?;
         check_pair(log.pairing(), objects.pairing())?;
+        let verdict = synced.witness.begin(options, log.position(), objects.position())?;
         // If the last process was killed before its sync, the log's tail is so far only in memory.
         log.write([])?;
-        Ok(Engines { log, objects })
+        Ok(Engines { log, objects, synced, verdict })
     }
 
     pub(crate) fn cells(&self) -> Vec<CellId> {

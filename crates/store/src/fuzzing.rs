@@ -3,6 +3,7 @@
 use unzoned_cell::disk::{Checkpoint, Stored};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::lineage::Note;
 use crate::log::ledger::{Head, Seal};
 use crate::objects::tree::Receipt;
 use crate::objects::{keys, shelf};
@@ -15,6 +16,7 @@ pub fn records(body: &[u8]) -> bool {
     let record = [body, &record::checksum(b"name", body)].concat();
     let identity = [body, format!("checksum {:016x}\n", xxh3_64(body)).as_bytes()].concat();
     record::decode::<Seal>(b"name", &record).is_ok()
+        | record::decode::<Note>(b"name", &record).is_ok()
         | record::decode::<Head>(b"name", &record).is_ok()
         | record::decode::<Receipt>(b"name", &record).is_ok()
         | record::decode::<Checkpoint>(b"name", &record).is_ok()

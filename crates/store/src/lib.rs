@@ -13,6 +13,8 @@
 //! Neither engine promises that once its files are damaged, so the log seals every write with a summary of
 //! all that it should hold, the objects chain their batches, and each records how far the other had got.
 //!
+//! **A store keeps its lineage only if it is proved to be current,** by a note in the machine's memory.
+//!
 //! **A failed disk is never tried again.** The first error raises a [`Fault`], and no reply follows it.
 
 mod alarm;
@@ -23,6 +25,7 @@ mod folder;
 #[doc(hidden)]
 pub mod fuzzing;
 mod identity;
+mod lineage;
 mod log;
 mod objects;
 mod record;
@@ -32,4 +35,5 @@ mod workers;
 pub use disk::Disk;
 pub use error::{Fault, OpenError, contains_panic};
 pub use identity::Identity;
+pub use lineage::{DEFAULT_PROOF_DIR, Doubt, drop_proof};
 pub use store::{Options, Stats, Store};

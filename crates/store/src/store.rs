@@ -14,13 +14,17 @@ use crate::disk::Tenant;
 use crate::engines::Engines;
 use crate::folder::Folder;
 use crate::workers::{self, Queues};
-use crate::{Disk, Fault, Identity, OpenError};
+use crate::{DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError};
 
 /// Where a store is, and how much it may use. The sizes are for all of its cells together.
 #[derive(Clone, Debug)]
 pub struct Options {
     pub dir: PathBuf,
     pub identity: Identity,
+    /// A folder on a tmpfs, for the note that proves to the next start that the disk is current.
+    pub proof_dir: PathBuf,
+    /// Without this, any note in that folder is removed, and every start has a new lineage.
+    pub proves: bool,
     /// Memory for recently read blocks of objects.
     pub cache_bytes: u64,
     /// Memory for recently written objects. Up to three times this is used while the disk lags.
@@ -39,6 +43,8 @@ impl Options {
         Options {
             dir: dir.into(),
             identity,
+            proof_dir: DEFAULT_PROOF_DIR.into(),
+            proves: true,
             cache_bytes: 32 << 20,
             memtable_bytes: 16 << 20,
             log_bytes: 1 << 30,
@@ -81,12 +87,18 @@ impl Store {
         let folder = Arc::new(Folder::claim(&options.dir, &options.identity)?);
         let engines =
             Engines::open(&folder, &options).map_err(|error| OpenError::io(folder.root(), error))?;
+        engines.verdict.log();
         let engines = Arc::new(engines);
-        let alarm = Arc::new(Alarm::new(folder.clone(), on_fault));
+        let alarm = Arc::new(Alarm::new(folder.clone(), engines.synced.clone(), on_fault));
         let (queues, threads) = workers::start(&engines, &alarm, &options)
             .map_err(|error| OpenError::io(folder.root(), error))?;
         let tenants = Tenants::default();
         Ok(Store { tenants, queues, _threads: Threads(threads), engines, alarm, _folder: folder })
+    }
+
+    /// Why this start could not prove that the disk is current, and so has a new lineage.
+    pub fn doubt(&self) -> Option<&Doubt> {
+        self.engines.verdict.doubt.as_ref()
     }
 
     /// The cells that have data here, in order.
@@ -105,12 +117,8 @@ impl Store {
         self.vacate(cell, tenants.remove(&cell));
         let recovered = self.alarm.guard(|| {
             let (state, entries) = self.engines.log.read(cell)?;
-            Ok(Recovered {
-                lineage: rand::random(),
-                checkpoint: self.engines.objects.last_checkpoint(cell)?,
-                state,
-                entries,
-            })
+            let checkpoint = self.engines.objects.last_checkpoint(cell)?;
+            Ok(Recovered { lineage: self.engines.verdict.lineage, checkpoint, state, entries })
         })?;
         let (tenant, disk) = Tenant::admit(cell, self.queues.clone(), reply);
         tenants.insert(cell, tenant);

@@ -8,13 +8,14 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::{env, fs};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
 
 use parking_lot::Mutex;
 use support::workload::Workload;
 use support::{Node, append, checkpoint, entries, options};
 use tempfile::tempdir;
-use unzoned_store::{Fault, OpenError};
+use unzoned_store::{Fault, OpenError, Options};
 
 /// For an instant a new child shares every file lock of its parent, so these tests take turns.
 static TURN: Mutex<()> = Mutex::new(());
@@ -75,6 +76,60 @@ fn child_writes_until_it_is_killed() {
         workload.next_step().run(&node).unwrap();
         println!("{done}");
     }
+}
+
+/// Half of the children are killed while they open the store, and the rest while three cells write to it.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_process_that_is_killed_at_any_instant_keeps_its_lineage() {
+    let _turn = TURN.lock();
+    let (dir, memory) = (tempdir().unwrap(), tempfile::tempdir_in(unzoned_store::DEFAULT_PROOF_DIR).unwrap());
+    let lineage = || {
+        let node = Node::with(Options { proof_dir: memory.path().into(), ..options(dir.path()) }).unwrap();
+        (node.replica(1).unwrap().recovered.lineage, node.store.doubt().cloned())
+    };
+    let (first, _) = lineage();
+    let mut opening = Duration::ZERO;
+    for round in 0..env::var("UNZONED_KILL_SEEDS").map_or(30, |seeds| seeds.parse().unwrap()) {
+        let mut writer = child(&[], "child_writes_for_three_cells_at_once", dir.path());
+        let mut writer = writer.env("STORE_PROOF_DIR", memory.path()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(writer.stdout.take().unwrap()).lines().map(Result::unwrap);
+        lines.find(|line| line == "opening").unwrap();
+        if round % 2 == 0 {
+            let began = Instant::now();
+            lines.find(|line| line == "open").unwrap();
+            opening = began.elapsed();
+            lines.nth(round % 50).unwrap();
+        }
+        // This waits for nothing: it picks the instant.
+        thread::sleep(opening.mul_f64(rand::random()));
+        writer.kill().unwrap();
+        assert_eq!(writer.wait().unwrap().code(), None, "the child ended by itself");
+        // Or else the next child starts from what this one left.
+        if round % 3 == 2 {
+            assert_eq!(lineage(), (first, None), "round {round}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "run as a child"]
+fn child_writes_for_three_cells_at_once() {
+    let (Some(dir), Some(memory)) = (childs_dir(), env::var_os("STORE_PROOF_DIR")) else { return };
+    println!("opening");
+    let node = Node::with(Options { proof_dir: memory.into(), ..options(&dir) }).unwrap();
+    println!("open");
+    thread::scope(|scope| {
+        for replica in [1, 2, 3].map(|cell| node.replica(cell).unwrap()) {
+            scope.spawn(move || {
+                for term in 1..20_000 {
+                    replica.ask(append(1..=4, term)).unwrap();
+                    replica.ask(checkpoint(term, &["a", "b"], &[7; 600])).unwrap();
+                    println!("written");
+                }
+            });
+        }
+    });
 }
 
 /// The kernel refuses to write to `/dev/full`, and to sync `/dev/null`.

@@ -77,8 +77,10 @@ impl Disks {
         rig.whole().await?;
         act.say(format_args!("{} will lag, and then every node is killed", act.names(&laggards)));
         rig.stop(&laggards, Signal::KILL).await?;
-        sleep(act.time(1500, 4000)).await;
+        let lag = act.time(1500, 4000);
+        sleep(lag).await;
         rig.stop(&all, Signal::KILL).await?;
+        act.perhaps_cut_power(&all, lag).await?;
         for &node in victims {
             self.spoil(act, node).await?;
         }

@@ -5,7 +5,7 @@ use rand::Rng;
 use tokio::time::sleep;
 
 use super::{Act, Fault};
-use crate::rig::{Dial, Signal, Trouble};
+use crate::rig::{Crash, Dial, Signal, Trouble};
 
 /// Tidefall's check gives timers 90 s, and a clock that is put back makes them that much late.
 const LARGEST_CLOCK_JUMP_S: i64 = 40;
@@ -74,12 +74,22 @@ impl Act<'_> {
         let length = self.time(50, 8000);
         self.say(format_args!("{} for {length:?}", self.names(nodes)));
         self.rig.stop(nodes, signal).await?;
+        self.perhaps_cut_power(nodes, length).await?;
         sleep(length).await;
         for &node in nodes {
             self.rig.restart(&[node])?;
             sleep(self.time(1, 700)).await;
         }
         Ok(())
+    }
+
+    /// Half of the time, these stopped nodes' machines go down too. It draws nothing, so a seed keeps its faults.
+    pub async fn perhaps_cut_power(&self, nodes: &[usize], drawn: std::time::Duration) -> Result<()> {
+        if drawn.as_millis().is_multiple_of(2) {
+            return Ok(());
+        }
+        self.say("and the power is cut");
+        self.rig.crash(nodes, Crash::PowerCut).await
     }
 
     /// Kills nodes again while they read their logs, rejoin, or pull snapshots.

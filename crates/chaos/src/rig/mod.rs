@@ -23,6 +23,7 @@ pub use rustix::process::Signal;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use unzoned_control::local::{ClusterFile, NodeEntry};
+use unzoned_node::{NodeConfig, drop_proof};
 
 pub use self::health::{Health, Tally};
 pub use self::network::{Link, Network, Trouble};
@@ -71,6 +72,15 @@ impl Shape {
     pub fn minority(&self) -> usize {
         usize::from(self.replicas - 1) / 2
     }
+}
+
+/// How a node dies.
+#[derive(Clone, Copy, Debug)]
+pub enum Crash {
+    /// The process alone. Its machine can prove to the next one that the disk is current.
+    Kill,
+    /// The machine's memory goes too, and with it that proof. Writes that were not synced still survive.
+    PowerCut,
 }
 
 /// Its processes are killed when it is dropped. Its folder is left.
@@ -145,6 +155,16 @@ impl Rig {
         let children: Vec<_> = nodes.iter().filter_map(|&node| self.process(node).stop(signal)).collect();
         let wait = move || children.into_iter().try_for_each(|mut child| child.wait().map(drop));
         Ok(tokio::task::spawn_blocking(wait).await??)
+    }
+
+    /// The same, with SIGKILL.
+    pub async fn crash(&self, nodes: &[usize], crash: Crash) -> Result<()> {
+        self.stop(nodes, Signal::KILL).await?;
+        let config = |node| NodeConfig { data: self.process(node).data.clone(), ..NodeConfig::default() };
+        match crash {
+            Crash::Kill => Ok(()),
+            Crash::PowerCut => nodes.iter().try_for_each(|&node| drop_proof(&config(node))),
+        }
     }
 
     pub fn restart(&self, nodes: &[usize]) -> Result<()> {

@@ -4,7 +4,7 @@ use anyhow::{Context, bail};
 use unzoned_cell::NodeId;
 use unzoned_chaos::game::Order;
 use unzoned_chaos::lists::Round;
-use unzoned_chaos::rig::Signal;
+use unzoned_chaos::rig::Crash;
 use unzoned_chaos::within;
 use unzoned_check::Answer;
 
@@ -14,6 +14,15 @@ const FLAGS: &str = "--gateways 1 --task-deadline-ms 2000";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_world_carries_on_round_a_cell_that_has_lost_its_majority() {
+    lose_a_majority(Crash::Kill).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_world_carries_on_round_a_cell_whose_majority_has_lost_power() {
+    lose_a_majority(Crash::PowerCut).await;
+}
+
+async fn lose_a_majority(crash: Crash) {
     on_cluster(5, FLAGS, async |rig| {
         let health = rig.health().await;
         let (_, lost) = health.leaders().next().context("no cell has a leader")?;
@@ -27,7 +36,7 @@ async fn the_world_carries_on_round_a_cell_that_has_lost_its_majority() {
         let mut round = Round::new(&rig.urls());
         round.play(CROWD, 1);
         round.goes_on(300).await?;
-        rig.stop(&victims, Signal::KILL).await?;
+        rig.crash(&victims, crash).await?;
 
         let append = |key| Order { appends: vec![key], ..Order::default() };
         let (mut lost_lists, mut spared_lists) = (homed_in(rig, lost.cell), homed_in(rig, spared.cell));

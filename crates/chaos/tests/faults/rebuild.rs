@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use unzoned_cell::{CellId, Status};
 use unzoned_chaos::lists::Round;
-use unzoned_chaos::rig::{Dial, Rig, Signal, Trouble, disk};
+use unzoned_chaos::rig::{Crash, Dial, Rig, Signal, Trouble, disk};
 use unzoned_chaos::until;
 
 use crate::{CROWD, conclude, homed_in, on_cluster};
@@ -30,12 +30,12 @@ async fn crashes_during_a_rebuild_stop_a_cell_until_the_lost_node_is_back_and_lo
         rig.shims[newcomer].set(Dial::SyncDelayMs, i32::MAX.into());
         round.goes_on(100).await?;
 
-        rig.stop(&[staying[0], newcomer], Signal::KILL).await?;
+        rig.crash(&[staying[0], newcomer], Crash::PowerCut).await?;
         rig.shims[newcomer].set(Dial::SyncDelayMs, 0);
         rig.restart(&[staying[0], newcomer])?;
         await_plea(rig, &staying).await?;
         for nodes in [&[staying[1]][..], &[staying[0], staying[1], newcomer]] {
-            rig.stop(nodes, Signal::KILL).await?;
+            rig.crash(nodes, Crash::PowerCut).await?;
             rig.restart(nodes)?;
             await_plea(rig, &staying).await?;
         }
@@ -79,7 +79,7 @@ async fn a_muster_summons_a_node_that_has_neither_its_disk_nor_a_place_in_the_la
         rig.stop(&[lost], Signal::KILL).await?;
         disk::erase(&rig.process(lost).data)?;
         until("the rebuild to start", async || replica(rig, newcomer).await.is_some()).await?;
-        rig.stop(&[staying[0]], Signal::KILL).await?;
+        rig.crash(&[staying[0]], Crash::PowerCut).await?;
         rig.restart(&[staying[0]])?;
         await_plea(rig, &staying).await?;
 

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use unzoned_cell::Role;
 use unzoned_chaos::judge::{judge, judge_watches};
 use unzoned_chaos::lists::{self, Crowd, Legacy};
-use unzoned_chaos::rig::{Dial, Rig, Signal};
+use unzoned_chaos::rig::{Crash, Dial, Rig, Signal};
 use unzoned_chaos::{talk, until};
 use unzoned_check::Key;
 
@@ -118,9 +118,18 @@ async fn a_founder_is_drained_though_it_is_killed_halfway_and_stays_dead() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_drain_ends_though_every_node_is_killed_halfway_and_etcd_is_wiped() {
+    crash_all_and_wipe_etcd(Crash::Kill).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_ends_though_every_node_loses_power_halfway_and_etcd_is_wiped() {
+    crash_all_and_wipe_etcd(Crash::PowerCut).await;
+}
+
+async fn crash_all_and_wipe_etcd(crash: Crash) {
     drain_and("", async |rig, _| {
         let all = Vec::from_iter(rig.nodes().chain([rig.etcd()]));
-        rig.stop(&all, Signal::KILL).await?;
+        rig.crash(&all, crash).await?;
         unzoned_chaos::rig::disk::erase(&rig.process(rig.etcd()).data)?;
         rig.restart(&all)
     })

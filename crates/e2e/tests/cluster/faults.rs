@@ -3,7 +3,7 @@
 use std::fs;
 
 use serde_json::json;
-use unzoned_e2e::{Cluster, Program, until};
+use unzoned_e2e::{Cluster, Crash, Program, until};
 
 use crate::cluster;
 use crate::load::Load;
@@ -13,10 +13,19 @@ const SHORT_LOGS: [&str; 5] = ["--", "--checkpoint-after", "16KiB", "--retained-
 
 #[tokio::test]
 async fn killing_and_restarting_each_node_in_turn_loses_nothing() {
+    each_node_in_turn(Crash::Kill).await;
+}
+
+#[tokio::test]
+async fn a_power_cut_at_each_node_in_turn_loses_nothing() {
+    each_node_in_turn(Crash::PowerCut).await;
+}
+
+async fn each_node_in_turn(crash: Crash) {
     let cluster = cluster(&[]).await;
     let load = Load::start(&cluster).await;
     for node in 0..3 {
-        cluster.kill(node).await;
+        cluster.crash(&[node], crash).await;
         load.goes_on().await;
         cluster.up(&[]).await;
     }
@@ -35,14 +44,25 @@ async fn a_paused_node_does_no_harm_when_it_wakes() {
 
 #[tokio::test]
 async fn stopping_or_killing_the_whole_cluster_loses_nothing() {
+    the_whole_cluster(Crash::Kill).await;
+}
+
+#[tokio::test]
+async fn a_power_cut_of_the_whole_cluster_loses_nothing() {
+    the_whole_cluster(Crash::PowerCut).await;
+}
+
+async fn the_whole_cluster(crash: Crash) {
     let cluster = cluster(&SHORT_LOGS).await;
     let load = Load::start(&cluster).await;
     cluster.down().await;
     cluster.up(&[]).await;
     load.goes_on().await;
-    tokio::join!(cluster.kill(0), cluster.kill(1), cluster.kill(2), cluster.kill_etcd());
+    tokio::join!(cluster.crash(&[0, 1, 2], crash), cluster.kill_etcd());
     cluster.up(&[]).await;
     load.audit(&cluster).await;
+    let is_provable = cfg!(target_os = "linux") && matches!(crash, Crash::Kill);
+    (0..3).for_each(|node| assert_eq!(is_proved(&cluster, node), is_provable));
 }
 
 #[tokio::test]
@@ -75,6 +95,7 @@ async fn a_node_that_returns_with_an_old_disk_catches_up_before_it_counts() {
     fs::rename(copy, data).unwrap();
     cluster.up(&[]).await;
     load.audit(&cluster).await;
+    assert!(!is_proved(&cluster, 0));
 }
 
 #[tokio::test]
@@ -95,6 +116,12 @@ async fn a_node_that_never_returns_is_rebuilt_elsewhere() {
     // Cells that had both of these nodes would have no majority now, had nothing been rebuilt.
     cluster.kill(1).await;
     load.audit(&cluster).await;
+}
+
+/// Whether the node proved its disk at its last start.
+fn is_proved(cluster: &Cluster, node: usize) -> bool {
+    let log = fs::read_to_string(cluster.log(&cluster.node(node).name)).unwrap();
+    log.rsplit_once("the disk is ").unwrap().1.starts_with("proved")
 }
 
 async fn all_cells_have(cluster: &Cluster, voters: [&str; 3]) -> bool {

@@ -1,7 +1,7 @@
 //! Nodes are lost for good, with a cell's majority, and an operator goes on without them.
 
 use serde_json::Value;
-use unzoned_e2e::{Cluster, Program};
+use unzoned_e2e::{Cluster, Crash, Program};
 
 use crate::backups::{back_up, restore};
 use crate::load::Load;
@@ -16,7 +16,7 @@ async fn a_majority_that_restarted_goes_on_without_a_dead_machine_and_loses_noth
     let cluster = cluster(&[]).await;
     let load = Load::start(&cluster).await;
     recover(&cluster, "n3").args(&["--accept-data-loss"]).fails_saying(&["nothing to recover"]).await;
-    tokio::join!(cluster.kill(0), cluster.kill(1), cluster.kill(2));
+    cluster.crash(&[0, 1, 2], Crash::PowerCut).await;
     let _survivors = [cluster.start_by_hand(0), cluster.start_by_hand(1)];
     await_trouble(&cluster, 2).await;
     tokio::join!(

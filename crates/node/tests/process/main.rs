@@ -4,5 +4,6 @@ mod bad_input;
 mod game;
 mod hooks;
 mod login;
+mod proof;
 mod runaways;
 mod world;

@@ -8,7 +8,6 @@
 //! sees a gap or a step backwards, at which it would panic after having written it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use raft_engine::{Command, LogBatch, MessageExt};
@@ -18,8 +17,9 @@ use unzoned_cell::disk::{Append, Entry};
 
 use super::outline::Outline;
 use super::{Change, Engine};
-use crate::engines::Pairing;
+use crate::engines::{Pairing, Synced};
 use crate::error::{Result, Trouble};
+use crate::lineage::{Position, run_if_any};
 use crate::record;
 
 const SEAL_REGION: u64 = 0;
@@ -33,6 +33,8 @@ pub(crate) struct Seal {
     last_region: u64,
     /// The exclusive-or of the outlines' digests.
     digest: u64,
+    #[serde(deserialize_with = "run_if_any")]
+    run: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,6 +81,10 @@ impl Ledger {
         self.seal.pairing
     }
 
+    pub(super) fn position(&self) -> Position {
+        Position { run: self.seal.run, write: self.seal.pairing.own }
+    }
+
     pub(super) fn outlines(&self) -> &BTreeMap<CellId, Outline> {
         &self.outlines
     }
@@ -102,8 +108,9 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn seal(&mut self, batch: &mut LogBatch, objects_synced: &AtomicU64) -> Result<()> {
-        self.seal.pairing = self.seal.pairing.next(objects_synced);
+    pub(super) fn seal(&mut self, batch: &mut LogBatch, synced: &Synced) -> Result<()> {
+        self.seal.pairing = self.seal.pairing.next(&synced.objects);
+        self.seal.run = synced.witness.run();
         Ok(batch.put(SEAL_REGION, SEAL.into(), record::encode(SEAL, &self.seal))?)
     }
 

@@ -23,6 +23,7 @@ use self::files::{Files, Meter};
 use self::ledger::Ledger;
 use crate::engines::{Pairing, Start, Synced};
 use crate::error::{Result, Trouble, contain, contain_with_pool};
+use crate::lineage::Position;
 use crate::record::{if_present, sync_dir};
 use crate::{Options, Stats};
 
@@ -95,6 +96,10 @@ impl Log {
         self.ledger.lock().pairing()
     }
 
+    pub(crate) fn position(&self) -> Position {
+        self.ledger.lock().position()
+    }
+
     pub(crate) fn cells(&self) -> Vec<CellId> {
         self.ledger.lock().outlines().keys().copied().collect()
     }
@@ -110,12 +115,12 @@ impl Log {
         for (cell, change) in changes {
             ledger.record(&mut batch, cell, change)?;
         }
-        ledger.seal(&mut batch, &self.synced.objects)?;
+        ledger.seal(&mut batch, &self.synced)?;
         let began = Instant::now();
         checked(&self.meter, || Ok(self.engine.write(&mut batch, true)?))?;
         self.meter.latencies.lock().record(began.elapsed());
         self.synced.log.store(ledger.pairing().own, Ordering::Release);
-        Ok(())
+        self.synced.witness.log_synced(ledger.pairing().own)
     }
 
     /// The state and the entries of a cell that is not being written.

@@ -1,0 +1,246 @@
+//! Proves at a start that the disk has lost nothing that it answered for.
+//!
+//! A disk cannot say whether it is old, but the machine's memory can. A *note* there outlives the process,
+//! and names the last write that each engine has synced. It is rewritten after every sync, before anybody is
+//! answered. The next start keeps the note's lineage only if both engines have those writes.
+//!
+//! A write's number is not enough to name it: two copies of a folder that have each been run both have a write
+//! number 100. So each write also carries the random number of its *run*, from one opening to the next.
+
+mod folder;
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+
+use parking_lot::Mutex;
+use postcard::fixint;
+use serde::{Deserialize, Deserializer, Serialize};
+use tracing::{info, warn};
+
+pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
+use crate::error::{Result, Trouble};
+use crate::{Options, record};
+
+const NOTE: &[u8] = b"note";
+/// More than any note has.
+const MAX_NOTE_BYTES: u64 = 256;
+
+/// Names one write of one engine, and with it all that came before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Position {
+    #[serde(with = "fixint::le")]
+    pub(crate) run: u64,
+    #[serde(with = "fixint::le")]
+    pub(crate) write: u64,
+}
+
+/// For the last field of a record. Builds that keep no note neither write nor read it.
+pub(crate) fn run_if_any<'a, D: Deserializer<'a>>(field: D) -> Result<u64, D::Error> {
+    Ok(u64::deserialize(field).unwrap_or(0))
+}
+
+/// Always the same size, so that one small write replaces it. A kill cannot tear that.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Note {
+    #[serde(with = "fixint::le")]
+    boot: u64,
+    #[serde(with = "fixint::le")]
+    lineage: u64,
+    /// The run that keeps this note. It is named here before it writes anything.
+    #[serde(with = "fixint::le")]
+    run: u64,
+    log: Position,
+    objects: Position,
+}
+
+/// Why a disk is not proved.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Doubt {
+    #[error("the proof is turned off")]
+    TurnedOff,
+    #[error("no note can be kept in memory: {0}")]
+    NoPlace(String),
+    #[error("the machine has no note of it, as after a reboot, a disk fault or a first start")]
+    NoNote,
+    #[error("its note is damaged")]
+    DamagedNote,
+    #[error("its note is from before the machine's last reboot")]
+    OtherBoot,
+    #[error("another process is running as this node, with another data folder")]
+    Twin,
+    #[error("it lacks writes to the {0} that this node had synced: it is an old copy, or has been damaged")]
+    Behind(&'static str),
+    #[error("it is not the one that this node last wrote to on this machine, or has been used since")]
+    OtherHistory,
+}
+
+impl Note {
+    fn vouch(&self, boot: u64, log: Position, objects: Position) -> Result<u64, Doubt> {
+        if self.boot != boot {
+            return Err(Doubt::OtherBoot);
+        }
+        for (engine, noted, found) in [("log", self.log, log), ("objects", self.objects, objects)] {
+            if found.write < noted.write {
+                return Err(Doubt::Behind(engine));
+            }
+            // The last run may have been killed between a write and its note.
+            if found != noted && found.run != self.run {
+                return Err(Doubt::OtherHistory);
+            }
+        }
+        Ok(self.lineage)
+    }
+}
+
+/// What a start has found.
+pub(crate) struct Verdict {
+    pub(crate) lineage: u64,
+    pub(crate) doubt: Option<Doubt>,
+}
+
+impl Verdict {
+    pub(crate) fn log(&self) {
+        const COST: &str = "Its replicas will catch up before they count";
+        match &self.doubt {
+            None => info!("the disk is proved to be current"),
+            Some(doubt @ (Doubt::TurnedOff | Doubt::NoNote | Doubt::OtherBoot)) => {
+                info!("the disk is not proved to be current: {doubt}. {COST}");
+            }
+            Some(doubt) => warn!("the disk is not proved to be current: {doubt}. {COST}"),
+        }
+    }
+}
+
+/// Keeps the note for one run. **A note is either up to date or gone,** since one that had fallen behind
+/// would vouch for an old copy.
+pub(crate) struct Witness {
+    run: u64,
+    kept: Mutex<Option<(File, Note)>>,
+}
+
+impl Default for Witness {
+    fn default() -> Witness {
+        Witness { run: rand::random(), kept: Mutex::new(None) }
+    }
+}
+
+impl Witness {
+    pub(crate) fn run(&self) -> u64 {
+        self.run
+    }
+
+    /// Judges what the engines were found to hold, and takes over the note. Call it before the run's first
+    /// write to an existing store, which the old note would take for a stranger's.
+    pub(crate) fn begin(&self, options: &Options, log: Position, objects: Position) -> Result<Verdict> {
+        let attempt = if options.proves {
+            self.take_over(options, log, objects).map_err(|error| Doubt::NoPlace(error.to_string()))
+        } else {
+            Err(Doubt::TurnedOff)
+        };
+        attempt.or_else(|doubt| {
+            drop_proof(&options.proof_dir, &options.identity)?;
+            Ok(Verdict { lineage: rand::random(), doubt: Some(doubt) })
+        })
+    }
+
+    fn take_over(&self, options: &Options, log: Position, objects: Position) -> io::Result<Verdict> {
+        let boot = folder::boot()?;
+        let (file, was_in_use) = folder::claim(&options.proof_dir, &options.identity)?;
+        let mut bytes = Vec::new();
+        (&file).take(MAX_NOTE_BYTES).read_to_end(&mut bytes)?;
+        let proved = match record::decode::<Note>(NOTE, &bytes) {
+            _ if was_in_use => Err(Doubt::Twin),
+            Ok(note) => note.vouch(boot, log, objects),
+            Err(_) if bytes.is_empty() => Err(Doubt::NoNote),
+            Err(_) => Err(Doubt::DamagedNote),
+        };
+        if proved.is_err() {
+            file.set_len(0)?;
+        }
+        let lineage = proved.clone().unwrap_or_else(|_| rand::random());
+        let note = Note { boot, lineage, run: self.run, log, objects };
+        file.write_all_at(&record::encode(NOTE, &note), 0)?;
+        *self.kept.lock() = Some((file, note));
+        Ok(Verdict { lineage, doubt: proved.err() })
+    }
+
+    pub(crate) fn log_synced(&self, write: u64) -> Result<()> {
+        self.update(|note| note.log = Position { run: self.run, write })
+    }
+
+    pub(crate) fn objects_synced(&self, write: u64) -> Result<()> {
+        self.update(|note| note.objects = Position { run: self.run, write })
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Note)) -> Result<()> {
+        let mut kept = self.kept.lock();
+        let Some((file, note)) = &mut *kept else { return Ok(()) };
+        change(note);
+        let Err(error) = file.write_all_at(&record::encode(NOTE, note), 0) else { return Ok(()) };
+        drop(kept);
+        warn!(%error, "cannot update the note in memory, so the next start will not prove the disk");
+        self.retract()
+    }
+
+    /// Makes sure that the next start draws a new lineage.
+    pub(crate) fn retract(&self) -> Result<()> {
+        let mut kept = self.kept.lock();
+        if let Some((file, _)) = &*kept {
+            file.set_len(0).map_err(|error| Trouble::Io(format!("emptying the note in memory: {error}")))?;
+        }
+        *kept = None;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: Position = Position { run: 1, write: 1 };
+    const A_NOTE: Note = Note { boot: 7, lineage: 9, run: 2, log: FIRST, objects: FIRST };
+
+    #[test]
+    fn a_note_from_another_boot_proves_nothing() {
+        assert_eq!(A_NOTE.vouch(7, FIRST, FIRST), Ok(9));
+        assert_eq!(A_NOTE.vouch(8, FIRST, FIRST), Err(Doubt::OtherBoot));
+    }
+
+    #[test]
+    fn a_write_that_is_not_noted_must_be_the_last_runs() {
+        let second = |run| Position { run, write: 2 };
+        assert_eq!(A_NOTE.vouch(7, second(2), second(2)), Ok(9));
+        assert_eq!(A_NOTE.vouch(7, second(3), FIRST), Err(Doubt::OtherHistory));
+        assert_eq!(A_NOTE.vouch(7, FIRST, second(1)), Err(Doubt::OtherHistory));
+    }
+
+    #[test]
+    fn a_note_that_cannot_be_updated_is_emptied_or_else_the_write_fails() {
+        let path = tempfile::NamedTempFile::new().unwrap();
+        let keeping = |file| Witness { run: 2, kept: Mutex::new(Some((file, A_NOTE))) };
+        let read_only = keeping(File::open(&path).unwrap());
+        assert!(read_only.log_synced(2).is_err() && read_only.objects_synced(2).is_err());
+
+        // A file that can shrink, but not take a whole note.
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+            let file = File::from(memfd_create("note", MemfdFlags::ALLOW_SEALING).unwrap());
+            file.set_len(8).unwrap();
+            fcntl_add_seals(&file, SealFlags::GROW).unwrap();
+            keeping(file.try_clone().unwrap()).log_synced(2).unwrap();
+            assert_eq!(file.metadata().unwrap().len(), 0);
+        }
+    }
+
+    #[test]
+    fn a_record_reads_the_same_with_or_without_its_run() {
+        #[derive(Deserialize)]
+        struct Record(u64, #[serde(deserialize_with = "run_if_any")] u64);
+        let (without, with) = (record::encode(b"r", &5u64), record::encode(b"r", &(5u64, 6u64)));
+        assert!(matches!(record::decode(b"r", &without), Ok(Record(5, 0))));
+        assert!(matches!(record::decode(b"r", &with), Ok(Record(5, 6))));
+        assert!(matches!(record::decode(b"r", &with), Ok(5u64)));
+    }
+}
