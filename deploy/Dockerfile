@@ -26,5 +26,6 @@ ENV UNZONED_DATA=/var/lib/unzoned/data \
 EXPOSE 7001 7002 7003
 
 # A node takes up to 20 s to hand over its cells, so stop it with `docker stop --timeout 30`.
+# Docker empties /dev/shm at each start. README.md says how to keep the node's note through a restart.
 ENTRYPOINT ["game"]
 CMD ["node"]

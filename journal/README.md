@@ -41,6 +41,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 
 - [14](14-one-log-and-one-tree.md) One log and one tree for all of a node's cells
 - [15](15-damage-is-detected.md) A damaged store comes back as it once was, or empty
+- [91](91-proving-a-disk-is-current.md) A note in memory proves that a disk is current
 - [33](33-checkpoints-write-what-changed.md) Checkpoints write what has changed
 - [34](34-fjall-against-rocksdb.md) fjall against RocksDB
 - [35](35-encodings-and-deltas.md) The encoding of values, and the format of deltas

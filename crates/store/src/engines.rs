@@ -10,7 +10,7 @@ use unzoned_cell::CellId;
 use crate::Options;
 use crate::error::{Result, Trouble, contain};
 use crate::folder::{Folder, Mark};
-use crate::lineage::{Verdict, Witness};
+use crate::lineage::{Position, Verdict, Witness};
 use crate::log::{Change, Log};
 use crate::objects::Objects;
 use crate::record::sync_dir;
@@ -20,6 +20,8 @@ use crate::record::sync_dir;
 pub(crate) struct Pairing {
     /// Drawn when the pair was made.
     pub(crate) id: u64,
+    /// Drawn when the store was opened by the process that made this write.
+    pub(crate) run: u64,
     /// The number of this write.
     pub(crate) own: u64,
     /// The last write that the other engine had synced by then.
@@ -27,8 +29,12 @@ pub(crate) struct Pairing {
 }
 
 impl Pairing {
-    pub(crate) fn next(self, other: &AtomicU64) -> Pairing {
-        Pairing { id: self.id, own: self.own + 1, other: other.load(Ordering::Acquire) }
+    pub(crate) fn next(self, run: u64, other: &AtomicU64) -> Pairing {
+        Pairing { id: self.id, run, own: self.own + 1, other: other.load(Ordering::Acquire) }
+    }
+
+    fn position(self) -> Position {
+        Position { run: self.run, write: self.own }
     }
 }
 
@@ -105,7 +111,8 @@ impl Engines {
         let log = Log::open(&folder.data().join("log"), options, start, synced.clone())?;
         let objects = Objects::open(&folder.data().join("objects"), options, start, synced.clone())?;
         check_pair(log.pairing(), objects.pairing())?;
-        let verdict = synced.witness.begin(options, log.position(), objects.position())?;
+        let verdict =
+            synced.witness.begin(options, log.pairing().position(), objects.pairing().position())?;
         // If the last process was killed before its sync, the log's tail is so far only in memory.
         log.write([])?;
         Ok(Engines { log, objects, synced, verdict })

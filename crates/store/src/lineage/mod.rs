@@ -15,7 +15,7 @@ use std::os::unix::fs::FileExt;
 
 use parking_lot::Mutex;
 use postcard::fixint;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
 pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
@@ -33,11 +33,6 @@ pub(crate) struct Position {
     pub(crate) run: u64,
     #[serde(with = "fixint::le")]
     pub(crate) write: u64,
-}
-
-/// For the last field of a record. Builds that keep no note neither write nor read it.
-pub(crate) fn run_if_any<'a, D: Deserializer<'a>>(field: D) -> Result<u64, D::Error> {
-    Ok(u64::deserialize(field).unwrap_or(0))
 }
 
 /// Always the same size, so that one small write replaces it. A kill cannot tear that.
@@ -232,15 +227,5 @@ mod tests {
             keeping(file.try_clone().unwrap()).log_synced(2).unwrap();
             assert_eq!(file.metadata().unwrap().len(), 0);
         }
-    }
-
-    #[test]
-    fn a_record_reads_the_same_with_or_without_its_run() {
-        #[derive(Deserialize)]
-        struct Record(u64, #[serde(deserialize_with = "run_if_any")] u64);
-        let (without, with) = (record::encode(b"r", &5u64), record::encode(b"r", &(5u64, 6u64)));
-        assert!(matches!(record::decode(b"r", &without), Ok(Record(5, 0))));
-        assert!(matches!(record::decode(b"r", &with), Ok(Record(5, 6))));
-        assert!(matches!(record::decode(b"r", &with), Ok(5u64)));
     }
 }

@@ -19,7 +19,6 @@ use super::outline::Outline;
 use super::{Change, Engine};
 use crate::engines::{Pairing, Synced};
 use crate::error::{Result, Trouble};
-use crate::lineage::{Position, run_if_any};
 use crate::record;
 
 const SEAL_REGION: u64 = 0;
@@ -33,8 +32,6 @@ pub(crate) struct Seal {
     last_region: u64,
     /// The exclusive-or of the outlines' digests.
     digest: u64,
-    #[serde(deserialize_with = "run_if_any")]
-    run: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,10 +78,6 @@ impl Ledger {
         self.seal.pairing
     }
 
-    pub(super) fn position(&self) -> Position {
-        Position { run: self.seal.run, write: self.seal.pairing.own }
-    }
-
     pub(super) fn outlines(&self) -> &BTreeMap<CellId, Outline> {
         &self.outlines
     }
@@ -109,8 +102,7 @@ impl Ledger {
     }
 
     pub(super) fn seal(&mut self, batch: &mut LogBatch, synced: &Synced) -> Result<()> {
-        self.seal.pairing = self.seal.pairing.next(&synced.objects);
-        self.seal.run = synced.witness.run();
+        self.seal.pairing = self.seal.pairing.next(synced.witness.run(), &synced.objects);
         Ok(batch.put(SEAL_REGION, SEAL.into(), record::encode(SEAL, &self.seal))?)
     }
 

@@ -23,7 +23,6 @@ use self::files::{Files, Meter};
 use self::ledger::Ledger;
 use crate::engines::{Pairing, Start, Synced};
 use crate::error::{Result, Trouble, contain, contain_with_pool};
-use crate::lineage::Position;
 use crate::record::{if_present, sync_dir};
 use crate::{Options, Stats};
 
@@ -94,10 +93,6 @@ impl Log {
 
     pub(crate) fn pairing(&self) -> Pairing {
         self.ledger.lock().pairing()
-    }
-
-    pub(crate) fn position(&self) -> Position {
-        self.ledger.lock().position()
     }
 
     pub(crate) fn cells(&self) -> Vec<CellId> {

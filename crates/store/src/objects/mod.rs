@@ -24,7 +24,6 @@ use self::tree::{Batch, Tree, View};
 use crate::Options;
 use crate::engines::{Pairing, Start, Synced};
 use crate::error::{Result, Trouble};
-use crate::lineage::Position;
 use crate::record;
 
 const KEYS_PER_VIEW: usize = 64;
@@ -53,10 +52,6 @@ impl Objects {
 
     pub(crate) fn pairing(&self) -> Pairing {
         self.tree.pairing()
-    }
-
-    pub(crate) fn position(&self) -> Position {
-        self.tree.position()
     }
 
     pub(crate) fn cells(&self) -> Vec<CellId> {

@@ -22,26 +22,23 @@ use super::keys::{self, Generation, Section};
 use crate::Options;
 use crate::engines::{Pairing, Start, Synced};
 use crate::error::{Result, Trouble};
-use crate::lineage::{Position, run_if_any};
 use crate::record;
 
 /// A batch is synced when it reaches this size, so the log's syncs never queue behind much.
 const BATCH_BYTES: usize = 256 << 10;
 const BACKLOG_POLL: Duration = Duration::from_millis(2);
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Receipt {
     pairing: Pairing,
     generations: u64,
-    #[serde(deserialize_with = "run_if_any")]
-    run: u64,
 }
 
 pub(super) struct Tree {
     keyspace: Keyspace,
     database: Database,
     /// That of the last batch. Held while a batch is written.
-    receipt: Mutex<Receipt>,
+    pairing: Mutex<Pairing>,
     generations: AtomicU64,
     synced: Arc<Synced>,
     max_unflushed_bytes: u64,
@@ -51,15 +48,15 @@ impl Tree {
     pub(super) fn open(dir: &Path, options: &Options, start: Start, synced: Arc<Synced>) -> Result<Tree> {
         let (database, keyspace) = engine::open(dir, options)?;
         let view = View { snapshot: database.snapshot(), keyspace: &keyspace };
-        let receipt = match start {
-            Start::New(pairing) => Receipt { pairing, generations: 0, run: 0 },
+        let Receipt { pairing, generations } = match start {
+            Start::New(pairing) => Receipt { pairing, generations: 0 },
             Start::Existing => view.only_receipt()?,
         };
         // The engine has synced whatever it recovered.
-        synced.objects.store(receipt.pairing.own, Ordering::Release);
+        synced.objects.store(pairing.own, Ordering::Release);
         let max_unflushed_bytes = 3 * options.memtable_bytes;
-        let (generations, receipt) = (AtomicU64::new(receipt.generations), Mutex::new(receipt));
-        let tree = Tree { keyspace, database, receipt, generations, synced, max_unflushed_bytes };
+        let (pairing, generations) = (Mutex::new(pairing), AtomicU64::new(generations));
+        let tree = Tree { keyspace, database, pairing, generations, synced, max_unflushed_bytes };
         if let Start::New(_) = start {
             let mut batch = tree.batch();
             batch.put(Section::Anchor.key(0u64), &());
@@ -73,12 +70,7 @@ impl Tree {
     }
 
     pub(super) fn pairing(&self) -> Pairing {
-        self.receipt.lock().pairing
-    }
-
-    pub(super) fn position(&self) -> Position {
-        let Receipt { pairing, run, .. } = *self.receipt.lock();
-        Position { run, write: pairing.own }
+        *self.pairing.lock()
     }
 
     pub(super) fn new_generation(&self) -> Generation {
@@ -92,7 +84,7 @@ impl Tree {
     /// A view between two batches. Any other may see into one, since the end of a flush or a compaction makes the
     /// engine publish a number beyond the batch that it is still inserting.
     pub(super) fn settled_view(&self) -> View<'_> {
-        let _no_batch = self.receipt.lock();
+        let _no_batch = self.pairing.lock();
         self.view()
     }
 
@@ -200,18 +192,17 @@ impl Batch<'_> {
     pub(super) fn commit(mut self) -> Result<()> {
         let tree = self.tree;
         tree.wait_for_room()?;
-        let mut last = tree.receipt.lock();
-        let pairing = last.pairing.next(&tree.synced.log);
+        let mut last = tree.pairing.lock();
+        let pairing = last.next(tree.synced.witness.run(), &tree.synced.log);
         let generations = tree.generations.load(Ordering::Relaxed);
-        let receipt = Receipt { pairing, generations, run: tree.synced.witness.run() };
-        self.delete(&Section::Receipt.key(last.pairing.own));
-        self.put(Section::Receipt.key(pairing.own), &receipt);
+        self.delete(&Section::Receipt.key(last.own));
+        self.put(Section::Receipt.key(pairing.own), &Receipt { pairing, generations });
         self.writes.durability(Some(PersistMode::SyncData)).commit().map_err(|error| match error {
             // Nothing is read here, so no kind of error speaks of damage.
             fjall::Error::Io(error) => Trouble::Io(format!("writing the objects: {error}")),
             other => other.into(),
         })?;
-        *last = receipt;
+        *last = pairing;
         tree.synced.objects.store(pairing.own, Ordering::Release);
         tree.synced.witness.objects_synced(pairing.own)
     }
