@@ -22,6 +22,13 @@ cached as a release build caches them. Only debug builds look at that switch.
 **What it lets pass.** Equal `HashSet`s are encoded in different orders, and break no promise, so comparing bytes would fail good
 handlers at random. The comparison ignores order. The price is that a deck shuffled with `rand::rng()` is not noticed.
 
+**Later: every object elsewhere.** One abandoned attempt, whose result was thrown away, never showed whether a handler would *finish* that way. A task that
+named an object after a minted key passed the kit, and never committed on a cluster. The first two starts are now one loop: each miss abandons
+the attempt, and the next has that object. It replaced them, and did not become an option, since a mode that must be asked for would not have been.
+A task gets 2,049 attempts, two for each object that it may touch, and keeps all that was fetched. To fail it as soon as an attempt drops a key would be
+quicker, but a handler that walks a `HashSet` does that, and settles. The cost is quadratic: a test of two tasks that each read and then
+write 1,024 objects took 2.4 s, in one run on a busy machine.
+
 **Hosts that stay.** The tests of `api` sit below the kit, and look at each request that an attempt makes. The tests of Tidefall's
 checker break the world on purpose, as by keeping a timer whose task was undone, which the kit cannot do.
 

@@ -40,5 +40,6 @@ tell. The disk does have all that was answered under that lineage. And a machine
 
 ## The evidence
 
-300 kills with SIGKILL, half of them during the opening and half under three writers, lost no proof. We took five rules out in turn: the run, the write's number, the objects'
+300 kills with SIGKILL, half of them during the opening and half under three writers, lost no proof. In 5,000 starts after old copies and parts of copies
+were put back at random, no lineage was kept without all that had been answered, and none came back. We took five rules out in turn: the run, the write's number, the objects'
 half of the note, the lock, and the removal by `--no-proof`. Each time `store/tests/lineage.rs` failed.

@@ -1,27 +1,47 @@
 //! Starts a handler in the ways that a cluster might, and insists that they come to the same.
 //!
-//! Each attempt has the same arguments, clock and random numbers, so any difference comes from something
-//! that is not in the world's bytes. In a cluster, that would show only when an object moved or a node failed.
+//! Each attempt has the same arguments, clock, random numbers and minted keys, so any difference comes from
+//! something that is not in the world's bytes. In a cluster, that would show only when an object moved or a
+//! node failed.
 
 use std::collections::BTreeMap;
 
 use rmpv::Value as Packed;
-use unzoned_api::host::{Call, Effects, Logic, Rejection};
+use unzoned_api::host::{Call, Effects, Logic, MAX_OBJECTS, Rejection};
 
 use super::shelf::{Attempt, Scene, Shelf};
 
 type Outcome = Result<Effects, Rejection>;
 
+/// Enough for a task to miss each object that it may touch twice: to read it, and then to write it.
+const MAX_ATTEMPTS: usize = 2 * MAX_OBJECTS + 1;
 const SHOWN_CHARS: usize = 600;
+const SHOWN_KEYS: usize = 4;
 
 /// Makes the attempts that do not count, and returns the outcome that the one which counts must match.
-pub(super) fn rehearse(logic: &dyn Logic, call: &Call<'_>, shelf: &Shelf) -> Outcome {
-    let mut whole = Attempt::new(shelf, Scene::Stored);
-    let outcome = logic.run(call, &mut whole);
-    if let Some(found) = (call.seed as usize).checked_rem(whole.asked) {
-        drop(logic.run(call, &mut Attempt::new(shelf, Scene::MissingAfter(found))));
+///
+/// Every object begins elsewhere. An attempt that misses one is abandoned, and the next has it.
+#[track_caller]
+pub(super) fn rehearse(task: &str, logic: &dyn Logic, call: &Call<'_>, shelf: &Shelf) -> Outcome {
+    let (mut fetched, mut misses) = (BTreeMap::new(), Vec::new());
+    for _ in 0..MAX_ATTEMPTS {
+        let mut attempt = Attempt::new(shelf, Scene::Elsewhere { fetched: &fetched });
+        let outcome = logic.run(call, &mut attempt);
+        let missed = attempt.missed;
+        let Some((first, _)) = missed.first() else { return outcome };
+        misses.push(first.to_string());
+        for (key, access) in missed {
+            fetched.entry(key).and_modify(|granted| *granted = access.max(*granted)).or_insert(access);
+        }
     }
-    outcome
+    panic!(
+        "`{task}` never settles, so on a cluster it would never commit. It was started {MAX_ATTEMPTS} times, and \
+         each time it wanted an object that it had not wanted before. The last were: {}\n\
+         A handler starts again whenever an object has to be fetched, and must then name the same objects. Take \
+         names from the arguments, from objects or from `tx`, and never from a global variable, the system's \
+         clock or `rand::rng()`.",
+        misses[MAX_ATTEMPTS - SHOWN_KEYS..].join(", ")
+    );
 }
 
 #[track_caller]

@@ -23,27 +23,29 @@ impl Shelf {
 }
 
 /// Where an attempt finds its objects.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Scene {
+#[derive(Clone, Copy)]
+pub(super) enum Scene<'a> {
     /// In the cell that last wrote them, which still has their Rust values.
     Cached,
     /// In another cell, or under a new leader, which has only their bytes.
     Stored,
-    /// All but the first few are elsewhere, so the attempt is abandoned.
-    MissingAfter(usize),
+    /// These have been fetched, as bytes. To touch any other abandons the attempt, and so does writing one
+    /// that was fetched only to be read.
+    Elsewhere { fetched: &'a BTreeMap<Key, Access> },
 }
 
 pub(super) struct Attempt<'a> {
     shelf: &'a Shelf,
-    scene: Scene,
-    pub asked: usize,
+    scene: Scene<'a>,
+    /// What it asked for in vain.
+    pub missed: Vec<(Key, Access)>,
     pub minted: u64,
     writable: BTreeSet<Key>,
 }
 
-impl Attempt<'_> {
-    pub fn new(shelf: &Shelf, scene: Scene) -> Attempt<'_> {
-        Attempt { shelf, scene, asked: 0, minted: shelf.minted, writable: BTreeSet::new() }
+impl<'a> Attempt<'a> {
+    pub fn new(shelf: &'a Shelf, scene: Scene<'a>) -> Attempt<'a> {
+        Attempt { shelf, scene, missed: Vec::new(), minted: shelf.minted, writable: BTreeSet::new() }
     }
 
     /// A cell asserts the same.
@@ -56,13 +58,15 @@ impl Attempt<'_> {
 
 impl Host for Attempt<'_> {
     fn get(&mut self, key: &Key, access: Access) -> Result<Option<Value>, Missing> {
-        self.asked += 1;
         self.writable.extend((access == Access::Write).then(|| key.clone()));
         let value = self.shelf.objects.get(key);
         match self.scene {
-            Scene::MissingAfter(found) if self.asked > found => Err(Missing),
+            Scene::Elsewhere { fetched } if fetched.get(key).is_none_or(|&granted| granted < access) => {
+                self.missed.push((key.clone(), access));
+                Err(Missing)
+            }
             Scene::Cached => Ok(value.cloned()),
-            Scene::Stored | Scene::MissingAfter(_) => {
+            Scene::Stored | Scene::Elsewhere { .. } => {
                 Ok(value.map(|value| Value::new(value.bytes().clone())))
             }
         }

@@ -79,12 +79,14 @@ impl Stage {
     pub fn run(&mut self, Order { name, args, caller, origin }: Order<'_>) -> Result<Bytes, Rejection> {
         let Stage { game, state, rehearse, .. } = self;
         let call = Call { name, args, caller, origin, now_ms: state.now_ms, seed: state.rng.random() };
-        let rehearsed = rehearse.then(|| rehearsal::rehearse(game, &call, &state.shelf));
+        let name = if origin == Origin::NewWorld { "on_new_world" } else { name };
+        // Not in a closure, which would hide the test's line from a failure.
+        let rehearsed =
+            if *rehearse { Some(rehearsal::rehearse(name, game, &call, &state.shelf)) } else { None };
 
         let mut attempt = Attempt::new(&state.shelf, if *rehearse { Scene::Cached } else { Scene::Stored });
         let outcome = host::caching_as_written(|| game.run(&call, &mut attempt));
         if let Some(rehearsed) = rehearsed {
-            let name = if origin == Origin::NewWorld { "on_new_world" } else { name };
             rehearsal::insist_on_same(name, &rehearsed, &outcome);
         }
         let effects = outcome?;

@@ -22,8 +22,9 @@ pub struct Options {
     pub seed: u64,
     /// The clock, in milliseconds since the Unix epoch. The default is the start of 2030, in UTC.
     pub now_ms: u64,
-    /// Whether each handler is started three times, and must do the same each time. On by default. Turn it
-    /// off to make a long test faster, or to step through a handler in a debugger.
+    /// Whether each task is first tried with every object elsewhere, so that it starts again at each one that
+    /// it touches. It must settle, and do the same as with all of them at hand. On by default. Turn it off to
+    /// make a long test faster, or to step through a handler in a debugger.
     pub rehearse: bool,
 }
 

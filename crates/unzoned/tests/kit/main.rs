@@ -1,6 +1,7 @@
 //! The test kit, as `docs/testing.md` specifies it.
 
 mod clock;
+mod elsewhere;
 mod messages;
 mod objects;
 mod players;
