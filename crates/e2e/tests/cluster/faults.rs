@@ -66,6 +66,21 @@ async fn the_whole_cluster(crash: Crash) {
 }
 
 #[tokio::test]
+#[cfg(target_os = "linux")]
+async fn with_one_node_dead_the_others_come_back_from_a_kill_by_themselves() {
+    let cluster = cluster(&[]).await;
+    let load = Load::start(&cluster).await;
+    cluster.kill(2).await;
+    let mut restarted = Vec::new();
+    for node in 0..2 {
+        load.goes_on().await;
+        cluster.kill(node).await;
+        restarted.push(cluster.start_by_hand(node));
+    }
+    load.audit(&cluster).await;
+}
+
+#[tokio::test]
 async fn every_disk_can_be_emptied_in_turn() {
     let cluster = cluster(&SHORT_LOGS).await;
     let load = Load::start(&cluster).await;
