@@ -8,7 +8,6 @@
 //! sees a gap or a step backwards, at which it would panic after having written it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use raft_engine::{Command, LogBatch, MessageExt};
@@ -18,7 +17,7 @@ use unzoned_cell::disk::{Append, Entry};
 
 use super::outline::Outline;
 use super::{Change, Engine};
-use crate::engines::Pairing;
+use crate::engines::{Pairing, Synced};
 use crate::error::{Result, Trouble};
 use crate::record;
 
@@ -102,8 +101,8 @@ impl Ledger {
         Ok(())
     }
 
-    pub(super) fn seal(&mut self, batch: &mut LogBatch, objects_synced: &AtomicU64) -> Result<()> {
-        self.seal.pairing = self.seal.pairing.next(objects_synced);
+    pub(super) fn seal(&mut self, batch: &mut LogBatch, synced: &Synced) -> Result<()> {
+        self.seal.pairing = self.seal.pairing.next(synced.witness.run(), &synced.objects);
         Ok(batch.put(SEAL_REGION, SEAL.into(), record::encode(SEAL, &self.seal))?)
     }
 

@@ -110,12 +110,12 @@ impl Log {
         for (cell, change) in changes {
             ledger.record(&mut batch, cell, change)?;
         }
-        ledger.seal(&mut batch, &self.synced.objects)?;
+        ledger.seal(&mut batch, &self.synced)?;
         let began = Instant::now();
         checked(&self.meter, || Ok(self.engine.write(&mut batch, true)?))?;
         self.meter.latencies.lock().record(began.elapsed());
         self.synced.log.store(ledger.pairing().own, Ordering::Release);
-        Ok(())
+        self.synced.witness.log_synced(ledger.pairing().own)
     }
 
     /// The state and the entries of a cell that is not being written.

@@ -193,7 +193,7 @@ impl Batch<'_> {
         let tree = self.tree;
         tree.wait_for_room()?;
         let mut last = tree.pairing.lock();
-        let pairing = last.next(&tree.synced.log);
+        let pairing = last.next(tree.synced.witness.run(), &tree.synced.log);
         let generations = tree.generations.load(Ordering::Relaxed);
         self.delete(&Section::Receipt.key(last.own));
         self.put(Section::Receipt.key(pairing.own), &Receipt { pairing, generations });
@@ -204,7 +204,7 @@ impl Batch<'_> {
         })?;
         *last = pairing;
         tree.synced.objects.store(pairing.own, Ordering::Release);
-        Ok(())
+        tree.synced.witness.objects_synced(pairing.own)
     }
 }
 
