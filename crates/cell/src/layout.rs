@@ -41,16 +41,15 @@ pub struct Wish {
     pub leaving: BTreeSet<NodeId>,
     /// The nodes that have lost touch with etcd. The cell may stop counting those that it does not hear either.
     pub away: BTreeSet<NodeId>,
-    /// The nonces of the musters that last asked for the roll. A caller that finds its own here has a roll that is
-    /// no older than its question.
-    pub musters: Vec<u64>,
+    /// The nonce of the last muster that was granted.
+    pub granted: Option<u64>,
 }
 
 impl Wish {
     pub fn new(seats: Vec<NodeId>, stage: Stage) -> Wish {
         let roll = Roll { edition: 0, nodes: seats.iter().copied().collect() };
-        let (leaving, away, musters) = Default::default();
-        Wish { seats, stage, roll, leaving, away, musters }
+        let (leaving, away, granted) = Default::default();
+        Wish { seats, stage, roll, leaving, away, granted }
     }
 
     /// The nodes that the cell may begin to count. They are always on the roll.

@@ -46,7 +46,7 @@ pub use layout::{Layout, Move, Stage, Wish};
 pub use postmark::Postmark;
 pub use replica::{Output, Replica};
 pub use replication::Position;
-pub use roll::Roll;
+pub use roll::{Petition, Roll};
 pub use routes::Routes;
 pub use slots::{Run, SlotMap};
 pub use stats::{Counters, Counts, Event};

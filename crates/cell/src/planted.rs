@@ -49,8 +49,8 @@ pub enum Bug {
     HeedOldWish,
     /// etcd strikes nodes off a roll on a report of an earlier edition.
     StrikeOnOldReport,
-    /// A muster founds the cell without asking whether all who reported are still there.
-    SkipConfirmation,
+    /// etcd grants a muster that has heard an earlier edition of the roll.
+    GrantOldPetition,
     /// A replica takes up its old identity, whatever has become of its disk.
     TrustAnyDisk,
     /// A replica that takes up its old identity has forgotten whom it voted for.

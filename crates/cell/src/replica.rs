@@ -455,7 +455,7 @@ impl Replica {
             term: self.replication.term(),
             voters: self.replication.voters(),
             roll: self.replication.committed_roll(),
-            muster: self.replication.muster(),
+            petition: self.replication.petition(),
             applied: self.replication.applied().index,
             is_handing_over: self.successor.is_some() || self.replication.is_handing_over(),
             estate: leader.map(|_| Estate::of(&self.cx.committed_books, &self.cx.layout)),

@@ -26,6 +26,13 @@ pub struct Roll {
     pub nodes: BTreeSet<NodeId>,
 }
 
+/// Asks etcd to grant a muster, which has heard everybody on this edition of the roll.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Petition {
+    pub nonce: u64,
+    pub edition: u64,
+}
+
 impl Roll {
     /// Whether this node's copy of the wish may be acted on. An older one may name nodes that have been struck off.
     pub(crate) fn heeds(&self, wish: &Wish) -> bool {

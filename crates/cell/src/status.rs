@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
 use crate::books::Books;
-use crate::{CellId, Census, Layout, NodeId, Roll, Run, Stage};
+use crate::{CellId, Census, Layout, NodeId, Petition, Roll, Run, Stage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -31,9 +31,9 @@ pub struct Status {
     /// From a leader: the roll that the cell has committed.
     #[serde(skip)]
     pub roll: Option<Roll>,
-    /// The nonce of a muster that this replica has called, and that waits for etcd's roll.
+    /// For a muster that this replica has called.
     #[serde(skip)]
-    pub muster: Option<u64>,
+    pub petition: Option<Petition>,
     pub applied: u64,
     /// Whether the cell knows that the world's first handler has run. Until then it opens no sessions.
     pub begun: bool,

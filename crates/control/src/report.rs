@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use unzoned_cell::{CellId, Estate, NodeId, Role, Roll, Status};
+use unzoned_cell::{CellId, Estate, NodeId, Petition, Role, Roll, Status};
 
 /// The latest report of each node that is alive. A node that is missing here is away.
 pub type Health = BTreeMap<NodeId, Report>;
@@ -15,8 +15,8 @@ pub struct Report {
     pub led: Vec<LedCell>,
     /// The cells in which this node's replica has caught up, and votes.
     pub voting: Vec<CellId>,
-    /// The musters that this node has called, and that wait for their cells' rolls, with their nonces.
-    pub musters: Vec<(CellId, u64)>,
+    /// For the musters that this node has called.
+    pub petitions: Vec<(CellId, Petition)>,
 }
 
 /// A cell, as its leader sees it.
@@ -39,8 +39,8 @@ impl Report {
         let votes = |status: &&&Status| matches!(status.role, Role::Follower | Role::Leader);
         let mut voting: Vec<CellId> = replicas.iter().filter(votes).map(|status| status.cell).collect();
         voting.sort();
-        let mut musters = Vec::from_iter(replicas.iter().filter_map(|it| Some((it.cell, it.muster?))));
-        musters.sort();
+        let mut petitions = Vec::from_iter(replicas.iter().filter_map(|it| Some((it.cell, it.petition?))));
+        petitions.sort();
         let mut led: Vec<LedCell> = replicas
             .into_iter()
             .filter(|status| status.role == Role::Leader)
@@ -54,7 +54,7 @@ impl Report {
             .collect();
         led.sort_by_key(|led| led.cell);
         led.iter_mut().for_each(|led| led.voters.sort());
-        Report { led, voting, musters }
+        Report { led, voting, petitions }
     }
 }
 

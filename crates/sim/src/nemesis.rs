@@ -74,7 +74,7 @@ impl Menace {
 }
 
 /// What the censor looks for, in a packet's `Debug` text.
-const CENSORED: &str = "Loan Return Kept Moved Copy Revoke Visit News Finished Opened Hello Roster Found Chunk \
+const CENSORED: &str = "Loan Return Kept Moved Copy Revoke Visit News Finished Opened Hello Muster Found Chunk \
                         MsgAppendResponse MsgHeartbeat MsgRequestVote MsgSnapshot MsgTimeoutNow";
 
 /// The faults of one run.

@@ -20,27 +20,16 @@ pub(crate) struct Founding {
 }
 
 impl Founding {
-    /// Fails, with words for an operator, unless these reports are sure to include every committed entry.
+    /// Fails, with words for an operator, if these reports show that commits may have been lost.
     pub(super) fn new(
         &Setting { wish, world_opened, .. }: &Setting,
         reports: &Reports,
     ) -> Result<Founding, String> {
-        let roll = &wish.roll;
-        let missing = Vec::from_iter(roll.nodes.iter().filter(|it| !reports.contains_key(it)).map(|it| it.0));
-        let excused =
-            if planted::is(Bug::VoteFromOldDisk) { roll.nodes.len().saturating_sub(1) / 2 } else { 0 };
-        if missing.len() > excused {
-            return Err(format!(
-                "it has lost its majority, and waits for the nodes with ids {missing:?}: start them, or see `recover`"
-            ));
-        }
-        let mut heard = reports.clone();
-        heard.retain(|node, _| roll.nodes.contains(node));
-        let heard = of_newest_era(&heard);
+        let heard = of_newest_era(reports);
         if world_opened {
             check_not_emptied(&heard)?;
         }
-        let mut founding = Founding::of(&heard, roll.clone(), 0);
+        let mut founding = Founding::of(&heard, wish.roll.clone(), 0);
         // The seats that are off the roll get voters that never answer, so that a majority is one of all the
         // seats. There are too few others for that only just after `recover`.
         let voters = &mut founding.membership.voters;
@@ -78,6 +67,17 @@ impl Founding {
             Membership { version: Position { term, index: 0 }, roll, voters, learners: Vec::new() };
         Founding { membership, floor: floor.unwrap_or_default() }
     }
+}
+
+pub(super) fn check_all_heard(roll: &Roll, reports: &Reports) -> Result<(), String> {
+    let missing = Vec::from_iter(roll.nodes.iter().filter(|it| !reports.contains_key(it)).map(|it| it.0));
+    let excused = if planted::is(Bug::VoteFromOldDisk) { roll.nodes.len().saturating_sub(1) / 2 } else { 0 };
+    if missing.len() > excused {
+        return Err(format!(
+            "it has lost its majority, and waits for the nodes with ids {missing:?}: start them, or see `recover`"
+        ));
+    }
+    Ok(())
 }
 
 /// More has been lost than the promises allow. This much can be seen, so the cell stops instead of forgetting.

@@ -22,23 +22,19 @@ pub(crate) enum Message {
         id: ReplicaId,
         as_of: Position,
     },
+    /// Names the identity that is to be given up, with its term, so that a late copy ends no other. Without
+    /// one, it only keeps those who have reported waiting.
     Muster {
         nonce: u64,
-        of: ReplicaId,
+        of: Option<(ReplicaId, u64)>,
     },
     Report {
         nonce: u64,
         report: Box<Report>,
     },
-    Roster {
-        nonce: u64,
-        founding: Founding,
-    },
-    Confirmed {
-        nonce: u64,
-    },
     Found {
         nonce: u64,
+        founding: Founding,
     },
     /// Asks for the next piece of a snapshot.
     Pull {

@@ -37,7 +37,7 @@ use self::retention::Retention;
 use self::snapshot::{Download, Uploads};
 use self::steward::{GONE_AFTER, Steward, Survey};
 use crate::disk::{Checkpoint, Damaged, DiskRequest, Garbage, Recovered, Stored};
-use crate::{Config, Counters, Era, Event, NodeId, Role, Roll, Time, Wish};
+use crate::{Config, Counters, Era, Event, NodeId, Petition, Role, Roll, Time, Wish};
 
 /// The circumstances of one call.
 #[derive(Clone, Copy)]
@@ -142,11 +142,9 @@ impl Replication {
             Message::Report { nonce, report } => {
                 group.outbox.extend(recovery.caller.handle_report(setting, nonce, *report));
             }
-            Message::Roster { nonce, founding } => recovery.handle_roster(group, (from, nonce), founding),
-            Message::Confirmed { nonce } => {
-                group.outbox.extend(recovery.caller.handle_confirmed(nonce, from))
+            Message::Found { nonce, founding } => {
+                recovery.handle_found(setting, group, nonce, founding, counters)
             }
-            Message::Found { nonce } => recovery.handle_found(setting, group, nonce, counters),
             Message::Pull { of, ticket, after } => {
                 if of == group.id && self.uploads.handle_pull(setting.now, from, ticket) {
                     if after.is_none() {
@@ -173,10 +171,6 @@ impl Replication {
         let now = setting.now;
         if message.to != self.group.id.0 {
             return self.note_term(setting, ReplicaId(message.from).node(), message.term);
-        }
-        // Only a group that has been founded knows a pledged identity, so this is as good as a lost `Found`.
-        if let Some(nonce) = self.recovery.pledged_to() {
-            self.recovery.handle_found(setting, &mut self.group, nonce, counters);
         }
         if self.recovery.is_pledged() {
             return;
@@ -416,8 +410,8 @@ impl Replication {
         self.group.is_in_office().then(|| self.group.membership().roll.clone())
     }
 
-    pub fn muster(&self) -> Option<u64> {
-        self.recovery.caller.awaits_roll()
+    pub fn petition(&self) -> Option<Petition> {
+        self.recovery.caller.petition()
     }
 
     pub fn trouble(&self) -> Option<String> {

@@ -5,23 +5,22 @@
 //!
 //! ```text
 //!   Muster ──> each gives up its Raft identity, and makes one for this muster only ──> Report
-//!              the caller has etcd show it the roll, and all on it must have reported
-//!   Roster ──> each that is still waiting says so                                  ──> Confirmed
+//!              etcd grants the muster, if the roll still has the edition that was called, and raises that
 //!   Found  ──> each starts Raft, and votes for no log worse than the best reported
 //! ```
 //!
-//! The second round shows that all were stopped at the moment when the roll was read. No other group could commit
-//! then, so the reports were final. This is no second consensus: an ordinary election follows.
+//! The grant shows that the roll did not change, and that no other muster was granted, since before the first report.
+//! So nothing has committed that the reports lack. This is no second consensus: an ordinary election follows.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::founding::Founding;
+use super::founding::{self, Founding};
 use super::report::{Report, Reports, of_newest_era};
 use super::{Message, Setting};
 use crate::planted::{self, Bug};
 use crate::query::Decree;
-use crate::{NodeId, Time};
+use crate::{NodeId, Petition, Time};
 
 /// In election timeouts: how long either side of a muster waits for the other.
 pub(super) const PATIENCE: u32 = 10;
@@ -38,20 +37,23 @@ pub(crate) struct Caller {
 
 #[derive(Debug)]
 struct Round {
-    nonce: u64,
+    petition: Petition,
     deadline: Time,
-    /// What each node has yet to answer.
-    unanswered: BTreeMap<NodeId, Message>,
+    /// What is sent to each node at every poll, until it has reported.
+    repeated: BTreeMap<NodeId, Message>,
     reports: Reports,
-    /// All have reported, so a roll that etcd shows from now on will do.
-    awaits_roll: bool,
+    /// All have reported.
+    awaits_grant: bool,
     decree: Option<Decree>,
 }
 
 impl Round {
-    fn ask_all(&mut self, question: impl Fn(&Report) -> Message) -> Vec<(NodeId, Message)> {
-        self.unanswered = self.reports.iter().map(|(&node, report)| (node, question(report))).collect();
-        self.unanswered.clone().into_iter().collect()
+    fn tell_all(&mut self, message: Message) {
+        self.repeated = self.reports.keys().map(|&node| (node, message.clone())).collect();
+    }
+
+    fn messages(&self) -> Vec<(NodeId, Message)> {
+        self.repeated.clone().into_iter().collect()
     }
 }
 
@@ -69,9 +71,8 @@ impl Caller {
         self.hellos.values().map(|(_, report)| report)
     }
 
-    /// The nonce that etcd should write beside the roll.
-    pub fn awaits_roll(&self) -> Option<u64> {
-        self.round.as_ref().filter(|round| round.awaits_roll).map(|round| round.nonce)
+    pub fn petition(&self) -> Option<Petition> {
+        self.round.as_ref().filter(|round| round.awaits_grant).map(|round| round.petition)
     }
 
     /// Called at intervals while the cell has no leader. Returns what to send. `own` is this replica's
@@ -81,7 +82,7 @@ impl Caller {
         if let (None, Some(own)) = (&self.round, own) {
             self.round = self.call(setting, own, nonce);
         }
-        self.round.as_ref().map_or(Vec::new(), |round| round.unanswered.clone().into_iter().collect())
+        self.round.as_ref().map_or(Vec::new(), Round::messages)
     }
 
     fn call(&mut self, setting: &Setting, own: Report, nonce: u64) -> Option<Round> {
@@ -89,82 +90,70 @@ impl Caller {
         let mut hellos: Reports = self.heard(now, timeout).map(|it| (it.id.node(), it.clone())).collect();
         hellos.insert(here, own);
         self.decree.take_if(|(_, until)| now >= *until);
-        let decree = self.decree.as_ref().map(|(decree, _)| decree.clone());
+        let (decree, roll) = (self.decree.as_ref().map(|(decree, _)| decree.clone()), &setting.wish.roll);
 
-        // A muster ends the identities that are left, and a crash in the middle of it would leave none.
-        let electors = of_newest_era(&hellos);
-        if decree.is_none() && electors.values().any(|report| report.could_win(&electors)) {
-            self.trouble = None;
-            return None;
-        }
-        self.trouble = found(setting, &hellos, decree.as_ref()).err();
-        match &decree {
-            Some(decree) => hellos.retain(|node, _| decree.survivors.contains(node)),
-            None => hellos.retain(|node, _| setting.wish.roll.nodes.contains(node)),
+        if let Some(decree) = &decree {
+            hellos.retain(|node, _| decree.survivors.contains(node));
+            self.trouble = Founding::by_decree(setting.wish, &hellos, decree).err();
+        } else {
+            // A muster ends the identities that are left, and a crash in the middle of it would leave none.
+            let electors = of_newest_era(&hellos);
+            if electors.values().any(|report| report.could_win(&electors)) {
+                self.trouble = None;
+                return None;
+            }
+            hellos.retain(|node, _| roll.nodes.contains(node));
+            self.trouble =
+                founding::check_all_heard(roll, &hellos).and_then(|()| Founding::new(setting, &hellos)).err();
         }
         if self.trouble.is_some() || hellos.keys().next() != Some(&here) {
             return None;
         }
-        let unanswered =
-            hellos.iter().map(|(&node, it)| (node, Message::Muster { nonce, of: it.id })).collect();
-        let deadline = now + PATIENCE * timeout;
-        Some(Round { nonce, deadline, unanswered, reports: Reports::new(), awaits_roll: false, decree })
+        let summons = |report: &Report| Message::Muster { nonce, of: Some((report.id, report.term)) };
+        Some(Round {
+            petition: Petition { nonce, edition: roll.edition },
+            deadline: now + PATIENCE * timeout,
+            repeated: hellos.iter().map(|(&node, report)| (node, summons(report))).collect(),
+            reports: Reports::new(),
+            awaits_grant: false,
+            decree,
+        })
     }
 
     pub fn handle_report(&mut self, setting: &Setting, nonce: u64, report: Report) -> Vec<(NodeId, Message)> {
         let node = report.id.node();
-        let Some(round) = self.answered(nonce, node, |asked| matches!(asked, Message::Muster { .. })) else {
+        let Some(round) = self.round.as_mut().filter(|round| {
+            round.petition.nonce == nonce && matches!(round.repeated.get(&node), Some(Message::Muster { .. }))
+        }) else {
             return Vec::new();
         };
+        round.repeated.remove(&node);
         round.reports.insert(node, report);
-        if !round.unanswered.is_empty() {
+        if !round.repeated.is_empty() {
             return Vec::new();
         }
+        // After a founding too the round stays until then, so that stale hellos do not call another at once.
         round.deadline = setting.now + PATIENCE * setting.config.election_timeout;
-        let has_roll = setting.wish.musters.contains(&nonce) || planted::is(Bug::TrustOldRoll);
-        round.awaits_roll = !has_roll && round.decree.is_none();
-        if round.awaits_roll {
-            // Asking again, at the next poll, keeps them all waiting for as long as etcd takes.
-            round.ask_all(|report| Message::Muster { nonce, of: report.id });
-            self.trouble = Some("it has lost its majority, and needs etcd to found itself again".into());
-            return Vec::new();
-        }
-        let Ok(founding) = found(setting, &round.reports, round.decree.as_ref()) else { return Vec::new() };
-        let mut rosters = round.ask_all(|_| Message::Roster { nonce, founding: founding.clone() });
-        if planted::is(Bug::SkipConfirmation) {
-            rosters.extend(round.ask_all(|_| Message::Found { nonce }));
-        }
-        rosters
-    }
-
-    pub fn handle_confirmed(&mut self, nonce: u64, node: NodeId) -> Vec<(NodeId, Message)> {
-        let answered = self.answered(nonce, node, |asked| matches!(asked, Message::Roster { .. }));
-        let Some(round) = answered.filter(|round| round.unanswered.is_empty()) else { return Vec::new() };
-        // The round stays until its deadline, so that stale hellos do not call another at once.
-        round.ask_all(|_| Message::Found { nonce })
+        round.awaits_grant = false;
+        let founding = match &round.decree {
+            Some(decree) => Founding::by_decree(setting.wish, &round.reports, decree),
+            None if setting.wish.granted == Some(nonce) || planted::is(Bug::TrustOldRoll) => {
+                Founding::new(setting, &round.reports)
+            }
+            None if setting.wish.roll.edition == round.petition.edition => {
+                round.awaits_grant = true;
+                round.tell_all(Message::Muster { nonce, of: None });
+                self.trouble = Some("it has lost its majority, and needs etcd to found itself again".into());
+                return Vec::new();
+            }
+            None => return Vec::new(),
+        };
+        founding.into_iter().for_each(|founding| round.tell_all(Message::Found { nonce, founding }));
+        round.messages()
     }
 
     /// The cell has a leader.
     pub fn stand_down(&mut self) {
         (self.round, self.trouble, self.decree) = (None, None, None);
-    }
-
-    fn answered(
-        &mut self,
-        nonce: u64,
-        node: NodeId,
-        is_question: fn(&Message) -> bool,
-    ) -> Option<&mut Round> {
-        let round = self.round.as_mut().filter(|round| round.nonce == nonce)?;
-        round.unanswered.get(&node).filter(|asked| is_question(asked))?;
-        round.unanswered.remove(&node);
-        Some(round)
-    }
-}
-
-fn found(setting: &Setting, reports: &Reports, decree: Option<&Decree>) -> Result<Founding, String> {
-    match decree {
-        Some(decree) => Founding::by_decree(setting.wish, reports, decree),
-        None => Founding::new(setting, reports),
     }
 }

@@ -26,8 +26,6 @@ struct Pledge {
     nonce: u64,
     expires: Time,
     report: Report,
-    /// Known once the roster has come.
-    founding: Option<Founding>,
 }
 
 pub(super) fn is_leaderless(setting: &Setting, group: &Group) -> bool {
@@ -38,11 +36,6 @@ pub(super) fn is_leaderless(setting: &Setting, group: &Group) -> bool {
 impl Recovery {
     pub fn is_pledged(&self) -> bool {
         self.pledge.is_some()
-    }
-
-    /// The muster that this identity was made for, while it lasts.
-    pub fn pledged_to(&self) -> Option<u64> {
-        self.pledge.as_ref().map(|pledge| pledge.nonce)
     }
 
     pub fn tick(&mut self, setting: &Setting, group: &mut Group) {
@@ -77,15 +70,14 @@ impl Recovery {
         setting: &Setting,
         group: &mut Group,
         (caller, nonce): (NodeId, u64),
-        of: ReplicaId,
+        of: Option<(ReplicaId, u64)>,
         counters: &mut Counters,
     ) {
         let expires = setting.now + PATIENCE * setting.config.election_timeout;
-        if of == group.id && !self.is_pledged() && is_leaderless(setting, group) {
+        if of == Some((group.id, group.term())) && !self.is_pledged() && is_leaderless(setting, group) {
             counters.count(Event::MustersJoined);
             group.reincarnate();
-            self.pledge =
-                Some(Pledge { nonce, expires, report: Report::new(setting, group), founding: None });
+            self.pledge = Some(Pledge { nonce, expires, report: Report::new(setting, group) });
         }
         if let Some(pledge) = self.pledge.as_mut().filter(|pledge| pledge.nonce == nonce) {
             pledge.expires = expires;
@@ -95,22 +87,17 @@ impl Recovery {
         }
     }
 
-    pub fn handle_roster(&mut self, group: &mut Group, (caller, nonce): (NodeId, u64), founding: Founding) {
-        if let Some(pledge) = self.pledge.as_mut().filter(|pledge| pledge.nonce == nonce) {
-            pledge.founding = Some(founding);
-            group.outbox.push((caller, Message::Confirmed { nonce }));
-        }
-    }
-
     pub fn handle_found(
         &mut self,
         setting: &Setting,
         group: &mut Group,
         nonce: u64,
+        Founding { membership, floor }: Founding,
         counters: &mut Counters,
     ) {
-        let pledge = self.pledge.take_if(|pledge| pledge.nonce == nonce && pledge.founding.is_some());
-        let Some(Founding { membership, floor }) = pledge.and_then(|pledge| pledge.founding) else { return };
+        if self.pledge.take_if(|pledge| pledge.nonce == nonce).is_none() {
+            return;
+        }
         if !membership.voters.contains(&group.id) {
             return start_over(group);
         }
@@ -127,7 +114,7 @@ impl Recovery {
     }
 }
 
-/// The pledged identity may be in a roster, so it is given up as well.
+/// The pledged identity may be in a founding, so it is given up as well.
 fn start_over(group: &mut Group) {
     group.reincarnate();
     group.begin(Position::default());

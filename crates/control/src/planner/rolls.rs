@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use unzoned_cell::planted::{self, Bug};
-use unzoned_cell::{NodeId, Wish};
+use unzoned_cell::{NodeId, Petition, Wish};
 
 use super::Survey;
 use crate::ClusterMap;
 
 /// Comes after every other step, so that a node is on the roll in the very map that gives it a seat.
 pub(super) fn keep(survey: &Survey, is_away: impl Fn(NodeId) -> bool, next: &mut ClusterMap) {
-    let musters = Vec::from_iter(survey.health.values().flat_map(|report| &report.musters));
+    let petitions = BTreeSet::from_iter(survey.health.values().flat_map(|report| &report.petitions).copied());
     for (cell, wish) in &mut next.cells {
         let Some(old) = survey.map.cells.get(cell) else { continue };
         let mut edition = old.roll.edition;
@@ -37,10 +37,9 @@ pub(super) fn keep(survey: &Survey, is_away: impl Fn(NodeId) -> bool, next: &mut
         wish.away = known.filter(|node| is_away(*node) || is_still_away(node)).collect();
         wish.roll.nodes.extend(Vec::from_iter(wish.enrolled()));
 
-        let asking = Vec::from_iter(musters.iter().filter(|(of, _)| of == cell).map(|&&(_, nonce)| nonce));
-        if asking.iter().any(|nonce| !old.musters.contains(nonce)) {
-            wish.musters = asking;
-        }
+        let is_current = |it: &Petition| it.edition == edition || planted::is(Bug::GrantOldPetition);
+        let asking = petitions.range((*cell, Petition::default())..).take_while(|(of, _)| of == cell);
+        wish.granted = asking.map(|(_, it)| *it).find(is_current).map(|it| it.nonce).or(old.granted);
         if edition != old.roll.edition || !is_same_roll(old, wish) {
             wish.roll.edition = edition.saturating_add(1);
         }
@@ -49,5 +48,5 @@ pub(super) fn keep(survey: &Survey, is_away: impl Fn(NodeId) -> bool, next: &mut
 
 fn is_same_roll(old: &Wish, new: &Wish) -> bool {
     let enrolled = |wish: &Wish| BTreeSet::from_iter(wish.enrolled());
-    enrolled(old) == enrolled(new) && old.roll == new.roll && old.musters == new.musters
+    enrolled(old) == enrolled(new) && old.roll == new.roll && old.granted == new.granted
 }

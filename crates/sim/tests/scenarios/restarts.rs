@@ -1,7 +1,7 @@
 //! One node is gone for good, and another restarts. Or a muster is held, or should not be.
 
 use unzoned_cell::{CellId, NodeId};
-use unzoned_sim::{Damage, Fault, Latency, MS, SECOND};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, Latency, MS, SECOND};
 
 use crate::stage::{A, Stage, play};
 
@@ -124,4 +124,76 @@ fn every_process_can_restart_at_once_without_etcd() {
         seats.into_iter().for_each(|node| stage.apply(Fault::Crash(node)));
         seats.into_iter().for_each(|node| stage.apply(Fault::Start(node)));
     });
+}
+
+#[test]
+fn a_node_that_is_back_counts_for_nothing_until_etcd_has_it_on_the_roll_again() {
+    play(3, 3, |stage| {
+        let ([leader, struck, third], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.player_in(A);
+        stage.cut(Cut::between(&[struck], &[ETCD]));
+        stage.apply(Fault::Pause(struck));
+        await_strike(stage, struck);
+        [Fault::BackUp(leader), Fault::Resume(struck)].into_iter().for_each(|fault| stage.apply(fault));
+        stage.run_for(SECOND);
+
+        // If this committed, the next muster would not hear the only sound disk that has it.
+        let cut = stage.isolate(third);
+        stage.send(player, &[], &[x], None);
+        stage.run_for(100 * MS);
+        for fault in [Fault::Pause(struck), Fault::Damage(leader, Damage::OldCopy), Fault::Start(leader)] {
+            stage.apply(fault);
+        }
+        stage.apply(Fault::Heal(cut));
+        stage.run_for(5 * SECOND);
+    });
+}
+
+#[test]
+fn a_replica_that_restarts_does_not_vote_twice_in_one_term() {
+    play(3, 3, |stage| {
+        let [leader, first, second] = seats(stage, A);
+        // Both followers stand in the same term, and only the old leader can choose between them.
+        stage.cut(Cut::between(&[first], &[second]));
+        let only = |text: &str| Some(text.into());
+        let [to_first, to_second] = [first, second].map(|candidate| {
+            stage.cut(Cut {
+                holds: true,
+                only: only("MsgRequestVote "),
+                ..Cut::one_way(&[candidate], &[leader])
+            })
+        });
+        let pre_votes = Cut::one_way(&[leader], &[first, second]);
+        let pre_votes = stage.cut(Cut { holds: true, only: only("MsgRequestPreVoteResponse"), ..pre_votes });
+        stage.cut(Cut { only: only("MsgRequestPreVote "), ..Cut::one_way(&[leader], &[first, second]) });
+        stage.cut(Cut { only: only("MsgAppend "), ..Cut::one_way(&[first], &[leader]) });
+        stage.cut(Cut { only: only("MsgHeartbeat "), ..Cut::one_way(&[first], &[leader]) });
+        restart(stage, leader);
+        stage.run_for(2 * SECOND);
+        stage.apply(Fault::Heal(pre_votes));
+        stage.run_for(5 * MS);
+        assert!(stage.held(to_first) > 0 && stage.held(to_second) > 0);
+
+        stage.apply(Fault::Heal(to_first));
+        stage.run_for(10 * MS);
+        restart(stage, leader);
+        stage.apply(Fault::Heal(to_second));
+        stage.run_for(SECOND);
+    });
+}
+
+fn restart(stage: &mut Stage, node: NodeId) {
+    [Fault::Crash(node), Fault::Start(node)].into_iter().for_each(|fault| stage.apply(fault));
+}
+
+/// A change of timing could otherwise leave a scenario passing without reaching its point.
+#[cfg(debug_assertions)]
+#[test]
+fn these_scenarios_fail_without_the_rules_that_they_guard() {
+    use unzoned_cell::planted::Bug;
+
+    use crate::stage::fails_with;
+
+    fails_with(Bug::CountOffRoll, a_node_that_is_back_counts_for_nothing_until_etcd_has_it_on_the_roll_again);
+    fails_with(Bug::ForgetVote, a_replica_that_restarts_does_not_vote_twice_in_one_term);
 }
