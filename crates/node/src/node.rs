@@ -140,8 +140,8 @@ async fn serve(
         lock: Lock(certificate),
         maps: control.maps(),
     };
-    let links = Links::new(caller, process::reactor("peers-out")?);
     let board = admin.board.clone();
+    let links = Links::new(caller, process::reactor("peers-out")?, board.clone());
     let router = Arc::new(Router { id: control.id(), links, gateways, replicas: Default::default(), board });
     admin.router.get_or_init(|| router.clone());
     let bans = Arc::new(Bans::new(cluster));

@@ -3,6 +3,7 @@
 #![cfg(target_os = "linux")]
 
 mod big_owner;
+mod bridge;
 mod long_pause;
 mod lost_majority;
 mod messages;

@@ -18,6 +18,7 @@ use unzoned_cell::packet::Packet;
 use super::frame::{Kind, MAX_BODY_BYTES, Reader};
 use super::hello::{self, Accord, Call};
 use super::stream::Stream;
+use super::succession::Succession;
 use super::{isolation, relay};
 use crate::clock::Throttle;
 use crate::process;
@@ -27,7 +28,7 @@ use crate::runaway::Bans;
 use crate::security::{self, Known, Lobby};
 
 /// One receipt covers all that arrives in this long.
-const RECEIPT_DELAY: Duration = Duration::from_millis(200);
+pub const RECEIPT_DELAY: Duration = Duration::from_millis(100);
 const MAX_HANDSHAKES: usize = 512;
 
 static COMPLAINTS: Throttle = Throttle::new();
@@ -39,13 +40,21 @@ pub struct Receiver {
     pub rollout: Arc<Rollout>,
 }
 
+/// What they know of each other.
+#[derive(Default)]
+struct Inbound {
+    /// Something has come from some node since [`isolation`] last looked.
+    heard: Arc<AtomicBool>,
+    succession: Succession,
+}
+
 /// Takes connections from other nodes, for ever. Handshakes run on `greeter`, since a stranger can ask for them.
 pub async fn serve(listener: TcpListener, receiver: Receiver, greeter: Handle, election_timeout: Duration) {
     let (router, receiver) = (receiver.router.clone(), Arc::new(receiver));
-    let (id, any_heard) = (router.id, Arc::new(AtomicBool::new(false)));
-    tokio::spawn(isolation::watch(router.clone(), any_heard.clone(), election_timeout));
+    let (id, inbound) = (router.id, Arc::<Inbound>::default());
+    tokio::spawn(isolation::watch(router.clone(), inbound.heard.clone(), election_timeout));
     let (mut handshakes, mut lobby) = (JoinSet::new(), Lobby::new(MAX_HANDSHAKES));
-    let mut current: FxHashMap<Call, AbortHandle> = FxHashMap::default();
+    let mut relayed: FxHashMap<Call, AbortHandle> = FxHashMap::default();
     loop {
         tokio::select! {
             (socket, address) = process::accept(&listener), if handshakes.len() < 2 * MAX_HANDSHAKES => {
@@ -62,14 +71,14 @@ pub async fn serve(listener: TcpListener, receiver: Receiver, greeter: Handle, e
             }
             Some(handshake) = handshakes.join_next() => match handshake {
                 Err(_thrown_out) => {}
-                Ok((Ok((stream, call, accord)), _)) => {
-                    let task = if call.to == id {
-                        tokio::spawn(receive(stream, call.from, accord, receiver.clone(), any_heard.clone()))
-                    } else {
-                        tokio::spawn(relay::serve(stream, call.to, router.clone()))
-                    };
-                    // A sender has one connection, so it has given up on the last, perhaps unheard.
-                    if let Some(last) = current.insert(call, task.abort_handle()) {
+                Ok((Ok((stream, call, accord)), _)) if call.to == id => {
+                    let task = receive(stream, call.from, accord, receiver.clone(), inbound.clone());
+                    inbound.succession.add(call.from, tokio::spawn(task).abort_handle());
+                }
+                Ok((Ok((stream, call, _)), _)) => {
+                    let task = tokio::spawn(relay::serve(stream, call.to, router.clone()));
+                    // A sender asks again only when it has given up on the last, perhaps unheard.
+                    if let Some(last) = relayed.insert(call, task.abort_handle()) {
                         last.abort();
                     }
                 }
@@ -89,16 +98,20 @@ async fn receive(
     from: NodeId,
     accord: Accord,
     receiver: Arc<Receiver>,
-    heard: Arc<AtomicBool>,
+    inbound: Arc<Inbound>,
 ) {
     let router = &receiver.router;
     let distrust = router.links.caller.lock.distrust(&stream);
+    let mut was_used = false;
     let ended = tokio::select! {
         biased;
-        ended = read_frames(stream, from, accord, &receiver, &heard) => ended,
+        ended = read_frames(stream, from, accord, &receiver, &inbound, &mut was_used) => ended,
         error = distrust => return warn!("closed the connection from node {from}: {error}"),
     };
-    router.suspect(from);
+    // A sender hangs up on the connections that it made and did not need.
+    if was_used {
+        router.suspect(from);
+    }
     if let Err(error) = ended
         && (!error.is::<std::io::Error>() || security::explain(error.as_ref()).is_some())
     {
@@ -114,15 +127,20 @@ async fn read_frames(
     from: NodeId,
     accord: Accord,
     Receiver { router, bans, rollout }: &Receiver,
-    heard: &AtomicBool,
+    Inbound { heard, succession }: &Inbound,
+    was_used: &mut bool,
 ) -> anyhow::Result<()> {
     let mut reader = Reader::default();
     let mut receipt = std::pin::pin!(sleep(Duration::ZERO));
-    let mut owed = false;
+    let (mut owed, mut has_taken_over) = (false, false);
     loop {
         tokio::select! {
             biased;
             () = &mut receipt, if owed => {
+                // No sooner, so that what was on its way on the last connection still arrives.
+                if !std::mem::replace(&mut has_taken_over, true) {
+                    succession.take_over(from, tokio::task::id());
+                }
                 stream.write_all(&[0]).await?;
                 stream.flush().await?;
                 owed = false;
@@ -133,6 +151,7 @@ async fn read_frames(
             },
         }
         heard.store(true, Relaxed);
+        *was_used = true;
         if !accord.is_same_build {
             rollout.note_other_build();
         }

@@ -11,9 +11,10 @@
 //! ```
 //!
 //! Receipts are how a sender notices a link that swallows everything. An idle link carries nothing.
-//! While a node cannot be reached directly, its connection runs through a third: see [`relay`].
+//! While a node cannot be reached directly, its connection runs through a third: see [`search`] and [`relay`].
 
 mod caller;
+mod connection;
 pub(crate) mod frame;
 pub(crate) mod hello;
 mod inbound;
@@ -22,7 +23,9 @@ mod link;
 mod outbound;
 mod outbox;
 mod relay;
+mod search;
 mod stream;
+mod succession;
 
 pub use caller::Caller;
 pub use inbound::{Receiver, serve};

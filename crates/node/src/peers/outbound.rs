@@ -12,9 +12,9 @@ use unzoned_cell::packet::{Body, Packet};
 
 use super::Caller;
 use super::frame::{self, Kind};
-use super::hello::Call;
 use super::link::Link;
 use super::outbox::Outbox;
+use crate::board::Board;
 use crate::runaway::Offence;
 
 pub(super) type Outboxes = RwLock<FxHashMap<NodeId, Arc<Outbox>>>;
@@ -29,11 +29,12 @@ pub struct Links {
     pub(super) caller: Arc<Caller>,
     reactor: Handle,
     outboxes: Arc<Outboxes>,
+    board: Arc<Board>,
 }
 
 impl Links {
-    pub fn new(caller: Caller, reactor: Handle) -> Links {
-        Links { caller: caller.into(), reactor, outboxes: Arc::default() }
+    pub fn new(caller: Caller, reactor: Handle, board: Arc<Board>) -> Links {
+        Links { caller: caller.into(), reactor, outboxes: Arc::default(), board }
     }
 
     /// Sends packets, with one wake-up for each link. Returns how many were dropped at once. More may be later.
@@ -88,10 +89,11 @@ impl Links {
         let mut outboxes = self.outboxes.write();
         let outbox = outboxes.entry(to).or_insert_with(|| {
             let link = Link {
-                call: Call { from: self.caller.id, to },
+                to,
                 caller: self.caller.clone(),
                 outbox: Arc::default(),
                 others: self.outboxes.clone(),
+                board: self.board.clone(),
             };
             let outbox = link.outbox.clone();
             self.reactor.spawn(link.run());

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -19,6 +19,8 @@ const FIRST_BYTES: usize = 32 << 10;
 pub struct Outbox {
     /// The last connection failed, and no other has been made.
     pub is_down: AtomicBool,
+    /// The connection is relayed, or in doubt.
+    pub is_indirect: AtomicBool,
     lanes: Mutex<(Lane, Lane)>,
     arrival: Notify,
 }
@@ -50,6 +52,11 @@ impl Lane {
 }
 
 impl Outbox {
+    /// Whether a direct call to this node would probably fail.
+    pub fn is_troubled(&self) -> bool {
+        self.is_down.load(Relaxed) || self.is_indirect.load(Relaxed)
+    }
+
     /// False if the frame was dropped.
     pub fn push(&self, frame: &[u8], is_urgent: bool) -> bool {
         let mut lanes = self.lanes.lock();

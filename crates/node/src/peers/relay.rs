@@ -40,7 +40,6 @@ pub async fn serve(mut caller: Stream, to: NodeId, router: Arc<Router>) {
     };
     if let (Ok(mut called), Ok(())) = (called, answered) {
         let mut caller = caller.into_socket();
-        router.board.count("links_relayed");
         let copy =
             copy_bidirectional_with_sizes(&mut caller, &mut called, FRAME_BUFFER_BYTES, RECEIPT_BUFFER_BYTES);
         // Both ends see the connection close, and know what to do.

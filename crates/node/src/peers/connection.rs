@@ -1,0 +1,133 @@
+//! The sending end of one connection: it empties the outbox, and notices when receipts stop coming.
+//!
+//! Silence is judged twice. After a fifth of a second the connection is *in doubt*: nothing more is written to
+//! it, and its link looks for a better one. That loses nothing if the receiver was only busy, so it can be done
+//! early. Only after a second and a half is the connection given up with nothing to take its place.
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytes::Buf;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::{Notify, watch};
+use tokio::time::sleep;
+use unzoned_cell::NodeId;
+
+use super::inbound::RECEIPT_DELAY;
+use super::outbox::Outbox;
+use super::stream::{self, Lock, Stream};
+
+/// Silence is counted in waits of this length, so that a pause of our own is only one of them.
+const WAIT: Duration = Duration::from_millis(50);
+const DOUBT_AFTER: Duration = Duration::from_millis(200);
+/// Doubt comes later by as much as recent receipts were late, up to this. So a distant node is not doubted
+/// again and again.
+const MAX_LATENESS: Duration = Duration::from_millis(300);
+const DEAD_AFTER: Duration = Duration::from_millis(1500);
+
+/// True while a connection is in doubt.
+pub type Doubt = watch::Sender<bool>;
+
+pub struct Connection {
+    stream: Stream,
+    pub relay: Option<NodeId>,
+    /// Kept open until this one has had a receipt. Before that, the receiver would take its end for a crash.
+    predecessor: Option<Box<Connection>>,
+}
+
+/// What the two halves of a connection know between them.
+#[derive(Default)]
+struct Debt {
+    writing: AtomicBool,
+    /// Something was written that no receipt has followed.
+    owed: AtomicBool,
+    incurred: Notify,
+}
+
+impl Connection {
+    pub fn new(stream: Stream, relay: Option<NodeId>) -> Connection {
+        Connection { stream, relay, predecessor: None }
+    }
+
+    pub fn replacing(mut self, mut predecessor: Connection) -> Connection {
+        predecessor.predecessor = None;
+        self.predecessor = Some(predecessor.into());
+        self
+    }
+
+    /// Returns why the connection ended. If it is cancelled instead, it may have written half a frame.
+    pub async fn carry(&mut self, outbox: &Outbox, lock: &Lock, doubt: &Doubt) -> anyhow::Error {
+        let debt = Debt::default();
+        let distrust = lock.distrust(&self.stream);
+        let (receipts, frames) = tokio::io::split(&mut self.stream);
+        let Err(error) = tokio::select! {
+            ended = write(frames, outbox, &debt, doubt) => ended,
+            ended = expect_receipts(receipts, &debt, doubt, || self.predecessor = None) => ended,
+            error = distrust => Err(error),
+        };
+        stream::plainly(error)
+    }
+}
+
+impl Drop for Connection {
+    /// A reset, so that the kernel stops trying to deliver stale packets.
+    fn drop(&mut self) {
+        drop(socket2::SockRef::from(self.stream.socket()).set_linger(Some(Duration::ZERO)));
+    }
+}
+
+async fn write(
+    mut stream: impl AsyncWrite + Unpin,
+    outbox: &Outbox,
+    debt: &Debt,
+    doubt: &Doubt,
+) -> anyhow::Result<Infallible> {
+    let mut doubt = doubt.subscribe();
+    loop {
+        outbox.wait().await;
+        // Whoever lost a packet is about to send it again, and will wait twice as long if that is lost too.
+        doubt.wait_for(|is_in_doubt| !is_in_doubt).await?;
+        let (urgent, ordinary) = outbox.take();
+        if !debt.owed.swap(true, Relaxed) {
+            debt.incurred.notify_one();
+        }
+        debt.writing.store(true, Relaxed);
+        stream.write_all_buf(&mut Buf::chain(&urgent[..], &ordinary[..])).await?;
+        stream.flush().await?;
+        debt.writing.store(false, Relaxed);
+    }
+}
+
+async fn expect_receipts(
+    mut stream: impl AsyncRead + Unpin,
+    debt: &Debt,
+    doubt: &Doubt,
+    mut on_receipt: impl FnMut(),
+) -> anyhow::Result<Infallible> {
+    let (mut silence, mut lateness, mut receipts) = (Duration::ZERO, Duration::ZERO, [0; 64]);
+    loop {
+        let wait = async {
+            while !debt.owed.load(Relaxed) {
+                debt.incurred.notified().await;
+            }
+            sleep(WAIT).await;
+        };
+        tokio::select! {
+            biased;
+            read = stream.read(&mut receipts) => {
+                ensure!(read? > 0, "it hung up");
+                on_receipt();
+                debt.owed.store(debt.writing.load(Relaxed), Relaxed);
+                lateness = silence.saturating_sub(RECEIPT_DELAY).clamp(lateness * 7 / 8, MAX_LATENESS);
+                silence = Duration::ZERO;
+            }
+            () = wait => silence += WAIT,
+        }
+        ensure!(silence < DEAD_AFTER, "it has gone silent");
+        // Whole waits, or the last trace of an old delay would cost one more.
+        let is_in_doubt = silence + WAIT > DOUBT_AFTER + lateness;
+        doubt.send_if_modified(|was| std::mem::replace(was, is_in_doubt) != is_in_doubt);
+    }
+}

@@ -1,0 +1,117 @@
+//! One real sender, among nodes that are played by hand.
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use unzoned_cell::CellId;
+use unzoned_cell::packet::{Body, LeaderNews, Packet};
+use unzoned_control::{ClusterId, ClusterMap, Profile};
+
+use super::*;
+use crate::peers::Links;
+use crate::peers::hello::{self, Call, Card};
+
+const SENDER: NodeId = NodeId(99);
+
+struct Stage {
+    links: Links,
+    card: Card,
+    /// The first is the receiver.
+    nodes: Vec<(NodeId, TcpListener)>,
+}
+
+impl Stage {
+    async fn new(count: usize) -> Stage {
+        let (mut map, mut nodes) = (ClusterMap::new(ClusterId(1)), Vec::new());
+        for number in 0..count {
+            let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let (name, peer) = (format!("n{number}"), port.local_addr().unwrap().to_string());
+            nodes.push((map.register(Profile { name, peer, ..Profile::default() }), port));
+        }
+        let maps = watch::channel(Arc::new(map)).1;
+        let caller = Caller { id: SENDER, build: Default::default(), lock: Default::default(), maps };
+        Stage { card: caller.card(), links: Links::new(caller, Handle::current(), Arc::default()), nodes }
+    }
+
+    fn send(&self) {
+        let news = LeaderNews { cell: CellId(0), leader: SENDER, term: 1 };
+        self.links.send([&Packet { from: SENDER, to: self.nodes[0].0, body: Body::News(news) }]);
+    }
+
+    async fn accept(&self, node: usize) -> TcpStream {
+        self.nodes[node].1.accept().await.unwrap().0
+    }
+
+    /// Answers as the receiver.
+    async fn greet(&self, stream: &mut TcpStream) {
+        let to = self.nodes[0].0;
+        assert_eq!(hello::hear(stream, &self.card, to).await.unwrap().0, Call { from: SENDER, to });
+    }
+
+    /// A direct connection that has carried a packet, for which it owes a receipt.
+    async fn in_debt(&self) -> TcpStream {
+        self.send();
+        let mut stream = self.accept(0).await;
+        self.greet(&mut stream).await;
+        assert!(has_frames(&mut stream).await);
+        stream
+    }
+
+    /// A call that `node` has put through, and that the receiver has answered.
+    async fn relayed_by(&self, node: usize) -> TcpStream {
+        let mut stream = self.accept(node).await;
+        hello::hear(&mut stream, &self.card, self.nodes[node].0).await.unwrap();
+        hello::welcome(&mut stream, &self.card).await.unwrap();
+        self.greet(&mut stream).await;
+        stream
+    }
+}
+
+/// False if the sender hangs up instead.
+async fn has_frames(stream: &mut TcpStream) -> bool {
+    stream.read(&mut [0; 4096]).await.is_ok_and(|bytes| bytes > 0)
+}
+
+#[tokio::test]
+async fn a_connection_that_swallows_everything_is_replaced() {
+    let stage = Stage::new(1).await;
+    let mut silent = stage.in_debt().await;
+    let mut fresh = stage.accept(0).await;
+    stage.greet(&mut fresh).await;
+    stage.send();
+    assert!(has_frames(&mut fresh).await);
+    fresh.write_all(&[0]).await.unwrap();
+    assert!(!has_frames(&mut silent).await);
+}
+
+#[tokio::test]
+async fn a_silent_connection_is_given_up_even_if_no_other_can_be_made() {
+    let stage = Stage::new(1).await;
+    assert!(!has_frames(&mut stage.in_debt().await).await);
+}
+
+#[tokio::test]
+async fn silent_relays_hold_up_nobody_and_what_was_sent_meanwhile_takes_the_one_that_answers() {
+    let stage = Stage::new(4).await;
+    let mut cut = stage.in_debt().await;
+    let _unanswered = stage.accept(0).await;
+    stage.send();
+    let mut relayed = stage.relayed_by(3).await;
+    assert!(has_frames(&mut relayed).await);
+    // It was found before the old connection had been given up.
+    assert!(!stage.links.are_all_down());
+    assert!(cut.try_read(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock));
+    relayed.write_all(&[0]).await.unwrap();
+    assert!(!has_frames(&mut cut).await);
+}
+
+#[tokio::test]
+async fn a_node_that_was_only_late_keeps_its_connection_though_a_relay_got_through_first() {
+    let stage = Stage::new(2).await;
+    let mut late = stage.in_debt().await;
+    let mut relayed = stage.relayed_by(1).await;
+    stage.send();
+    late.write_all(&[0]).await.unwrap();
+    assert!(!has_frames(&mut relayed).await);
+    assert!(has_frames(&mut late).await);
+}
