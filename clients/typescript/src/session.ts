@@ -156,7 +156,7 @@ export class Session {
   #failed(code: string, message: string): void {
     // Only of a task that was sent twice, and whose answer has come.
     if (code === "forgotten") return;
-    if (code === "unavailable" || code === "login_timeout") return this.#leave(message);
+    if (["unavailable", "login_timeout", "too_many_connections"].includes(code)) return this.#leave(message);
     if (code === "superseded" && this.#strayResumes > 0) {
       this.#strayResumes -= 1;
       return this.#goDown(message);

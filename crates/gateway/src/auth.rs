@@ -16,6 +16,17 @@ pub enum Refusal {
     BadToken(String),
     /// The same token may do later, or at another node.
     NotNow(String),
+    /// The account has as many connections to this node as it may.
+    TooManyConnections(String),
+}
+
+/// How far a connection has got in showing who it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proof {
+    Missing,
+    /// Its token waits for a verdict.
+    BeingChecked,
+    Given,
 }
 
 /// Checks tokens. It is called on the gateway's thread, so it must be quick.

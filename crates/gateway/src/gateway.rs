@@ -24,7 +24,7 @@ use crate::limiter::Limiter;
 use crate::listeners::Listeners;
 use crate::pause::Pause;
 use crate::watches::Watches;
-use crate::{Authenticator, Config, ConnectionId, Counters, Event, Output, Status};
+use crate::{Authenticator, Config, ConnectionId, Counters, Event, Output, Proof, Status};
 
 const CUT_OFF: &str =
     "this node is cut off from the others; resume at another, and send unanswered tasks again";
@@ -165,6 +165,11 @@ impl Gateway {
             }
             _ => self.with(now, id, |connection, context| connection.handle_message(now, message, context)),
         }
+    }
+
+    /// A connection that has been closed is a stranger again.
+    pub fn proof(&self, id: ConnectionId) -> Proof {
+        self.connections.get(&id).map_or(Proof::Missing, |it| it.connection.proof())
     }
 
     /// Messages wait for the session, which the game may yet refuse.

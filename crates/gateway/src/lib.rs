@@ -29,7 +29,7 @@ mod stats;
 mod tests;
 mod watches;
 
-pub use auth::{Authenticator, DevTokens, Refusal, Verdict, identity};
+pub use auth::{Authenticator, DevTokens, Proof, Refusal, Verdict, identity};
 pub use config::Config;
 pub use gateway::Gateway;
 pub use listener::{Listener, Turn};

@@ -188,6 +188,12 @@ pub struct NodeConfig {
     /// The most players' connections that this node holds
     #[arg(long, env = "UNZONED_MAX_CONNECTIONS", default_value_t = 200_000, value_name = "N", help_heading = TUNING)]
     pub max_connections: usize,
+    /// The most connections that have not logged in yet. Further ones wait, and the slow are sent away
+    #[arg(long, env = "UNZONED_MAX_STRANGERS", default_value_t = 4096, value_name = "N", help_heading = TUNING)]
+    pub max_strangers: usize,
+    /// The memory for all players' unfinished frames and unread output [default: from --memory]
+    #[arg(long, env = "UNZONED_PLAYER_BUFFERS", value_name = "SIZE", help_heading = TUNING)]
+    pub player_buffers: Option<ByteSize>,
     /// A handler that computes for this long in one attempt is a runaway
     #[arg(long, env = "UNZONED_HANDLER_CPU_MS", default_value_t = 250, value_name = "MS", help_heading = TUNING)]
     pub handler_cpu_ms: u64,
@@ -281,6 +287,8 @@ impl NodeConfig {
             ("replicas", Some(self.replicas as u64), 1),
             ("gateways", self.gateways.map(u64::from), 1),
             ("max-connections", Some(self.max_connections as u64), 1),
+            ("max-strangers", Some(self.max_strangers as u64), 1),
+            ("player-buffers", bytes(self.player_buffers), 1 << 20),
             ("session-tasks-per-s", self.session_tasks_per_s.map(u64::from), 1),
             ("account-connections", Some(self.account_connections.into()), 1),
             ("address-connections", Some(self.address_connections.into()), 1),
@@ -323,6 +331,12 @@ impl NodeConfig {
 
     pub(crate) fn budget(&self) -> Budget {
         self.memory.map_or_else(|| Budget::of_machine(self.nodes_per_machine), |size| Budget(size.0))
+    }
+
+    /// Each gateway's part of `--player-buffers`.
+    pub(crate) fn gateway_buffer_bytes(&self, gateways: usize) -> usize {
+        let given = self.player_buffers.map(|size| size.0 / gateways as u64);
+        given.unwrap_or(self.budget().gateway_buffers(gateways)) as usize
     }
 
     /// The cache of each leader, on a node that has this many.

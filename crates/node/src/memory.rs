@@ -76,6 +76,11 @@ impl Budget {
         LogShare { checkpoint_bytes, retained_bytes }
     }
 
+    /// These come on top of the budget. The least is what one player may leave unread.
+    pub fn gateway_buffers(self, gateways: usize) -> u64 {
+        (self.0 / 8 / gateways as u64).clamp(16 << 20, 256 << 20)
+    }
+
     pub fn block_cache(self) -> u64 {
         self.0 / 16
     }

@@ -159,6 +159,7 @@ async fn serve(
             router.clone(),
             poll,
             round,
+            config.gateway_buffer_bytes(shards),
         );
         spawn(format!("gateway-{number}"), &fatal, move || shard.run())?;
     }
@@ -168,7 +169,8 @@ async fn serve(
     hand_over(peer_port, "peers-in", |port| peers::serve(port, receiver, greeter, election_timeout))?;
     let (gateways, board) = (router.gateways.clone(), router.board.clone());
     let drop_after = logic.patience().map(|patience| patience.drop_after);
-    let door = Door { gateways, greeters, login, board, max_files, drop_after };
+    let door =
+        Door { gateways, greeters, login, board, max_files, max_strangers: config.max_strangers, drop_after };
     hand_over(play_port, "door", |port| players::serve(port, door))?;
     let shared = replicas::Shared { config, logic, store, router, bans, rollout, fatal: fatal.clone() };
     let supervised = control.clone();

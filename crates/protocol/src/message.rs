@@ -124,6 +124,8 @@ pub mod code {
     pub const SUPERSEDED: &str = "superseded";
     /// The client did not log in soon enough. The connection is closed.
     pub const LOGIN_TIMEOUT: &str = "login_timeout";
+    /// The account has as many connections to this node as it may. The connection is closed.
+    pub const TOO_MANY_CONNECTIONS: &str = "too_many_connections";
     /// The frame is over the size limit. The connection is closed.
     pub const TOO_LARGE: &str = "too_large";
     /// The frame is not a message of the protocol, and was ignored.

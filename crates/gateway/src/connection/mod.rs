@@ -18,7 +18,7 @@ use crate::farewells::Farewell;
 use crate::flight::Flight;
 use crate::session::Session;
 use crate::watches::Asker;
-use crate::{Config, ConnectionId, Event, Refusal, ToClient, Verdict};
+use crate::{Config, ConnectionId, Event, Proof, Refusal, ToClient, Verdict};
 
 /// How many small tasks are held for a client that sends them without waiting for `opened`.
 const EARLY_TASKS: usize = 64;
@@ -70,6 +70,14 @@ impl Connection {
 
     pub fn has_logged_in(&self) -> bool {
         matches!(self.phase, Phase::Opening { .. } | Phase::Open(_))
+    }
+
+    pub fn proof(&self) -> Proof {
+        match self.phase {
+            Phase::New { .. } | Phase::Closed(_) => Proof::Missing,
+            Phase::Opening { identity: None, .. } => Proof::BeingChecked,
+            Phase::Opening { .. } | Phase::Open(_) => Proof::Given,
+        }
     }
 
     pub fn asker(&self) -> Option<Asker<'_>> {
@@ -165,6 +173,7 @@ impl Connection {
                 self.close(code::BAD_TOKEN, why, context);
             }
             Err(Refusal::NotNow(why)) => self.close(code::UNAVAILABLE, why, context),
+            Err(Refusal::TooManyConnections(why)) => self.close(code::TOO_MANY_CONNECTIONS, why, context),
             Ok(_) if !context.cells.layout().opened => {
                 self.close(
                     code::UNAVAILABLE,

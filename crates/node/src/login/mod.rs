@@ -94,6 +94,9 @@ impl Login {
             Ok(identity) if identity.operator => (Ok(identity), None),
             Ok(identity) => match self.accounts.take(clock::time(), identity.account.clone()) {
                 Ok(seat) => (Ok(identity), Some(seat)),
+                Err(excess @ Excess::TooMany) => {
+                    (Err(Refusal::TooManyConnections(excess.advice("account"))), None)
+                }
                 Err(excess) => (Err(Refusal::NotNow(excess.advice("account"))), None),
             },
         }

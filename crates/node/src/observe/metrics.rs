@@ -28,7 +28,10 @@ const RARE: &[(&str, &str)] = &[
     ("admin_connections_evicted", "A connection to the admin port was closed, to make room for another"),
     ("admin_refused", "A caller at the admin port lacked credentials, or failed its handshake"),
     ("connections_limited", "A player's connection was turned away, because its address had made too many"),
-    ("connections_shed", "A player's connection was closed, because it did not read what it was sent"),
+    (
+        "connections_shed",
+        "A player's connection was closed, because it did not read, or held too much memory",
+    ),
     ("isolations", "This node found itself cut off from the others, and sent its players away"),
     ("links_relayed", "A link to another node failed, and packets took a way round it"),
     ("packets_dropped_inbound", "A packet was dropped, because a replica's or a gateway's queue was full"),
@@ -37,6 +40,7 @@ const RARE: &[(&str, &str)] = &[
     ("peers_refused", "A connection to the peer port was turned away"),
     ("replicas_damaged", "A replica found its data damaged, and erased it to catch up from the others"),
     ("runaways", "A handler ran or blocked for too long, and its replica was restarted"),
+    ("strangers_evicted", "A connection that had not logged in was closed, to make room for another"),
 ];
 
 pub async fn serve(State(admin): State<Arc<Admin>>) -> impl IntoResponse {

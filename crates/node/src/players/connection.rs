@@ -18,6 +18,7 @@ use unzoned_protocol::{Encoding, MAX_FRAME_BYTES, Malformed, ServerMessage, code
 use super::conduct::Conduct;
 use super::frames::{self, End, Kind, Reader};
 use super::socket::{Gone, Socket};
+use super::strangers::{self, Place};
 use crate::login::Seat;
 
 /// A client with this much waiting for it is disconnected.
@@ -47,6 +48,10 @@ pub struct Connection {
     /// Since when the client has taken nothing, and what it had taken by then.
     stalled: Option<(Time, u64)>,
     closing_since: Option<Time>,
+    /// Until it has logged in.
+    pub place: Option<Place>,
+    /// How much more it may send before that.
+    ration_bytes: usize,
     pub conduct: Conduct,
     /// What it takes of the quotas of its address and its account.
     pub seats: (Option<Seat<IpAddr>>, Option<Seat<SmolStr>>),
@@ -56,7 +61,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(socket: Socket, encoding: Encoding, seat: Option<Seat<IpAddr>>) -> Connection {
+    pub fn new(socket: Socket, encoding: Encoding, seat: Option<Seat<IpAddr>>, place: Place) -> Connection {
         Connection {
             socket,
             seats: (seat, None),
@@ -65,6 +70,8 @@ impl Connection {
             unsent: Vec::new(),
             stalled: None,
             closing_since: None,
+            place: Some(place),
+            ration_bytes: strangers::MAX_BYTES,
             conduct: Conduct::default(),
             to_read: false,
             to_flush: false,
@@ -89,10 +96,19 @@ impl Connection {
         buffer: &mut [u8],
         mut receive: impl FnMut(Received),
     ) -> Result<(), Gone> {
-        let bytes = self.socket.read(buffer)?;
         if self.closing_since.is_some() {
+            return self.socket.read(buffer).map(drop);
+        }
+        let most = if self.place.is_some() { self.ration_bytes.min(buffer.len()) } else { buffer.len() };
+        if most == 0 {
+            let advice = format!("send `open` or `resume` within the first {} bytes", strangers::MAX_BYTES);
+            self.send(&ServerMessage::error(code::TOO_LARGE, advice))?;
+            self.close(now);
+            receive(Received::Ended);
             return Ok(());
         }
+        let bytes = self.socket.read(&mut buffer[..most])?;
+        self.ration_bytes = self.ration_bytes.saturating_sub(bytes.len());
         let read = self.reader.read(bytes, |kind, frame| match kind {
             Kind::Ping => frames::write(&mut self.unsent, Kind::Pong, |bytes| bytes.extend(frame)),
             Kind::Pong => {}
@@ -131,13 +147,17 @@ impl Connection {
     fn limit_backlog(&mut self) -> Result<(), Gone> {
         if self.unsent.len() >= WRITE_BYTES {
             self.socket.write(&mut self.unsent)?;
+            // One large value may go to every connection before the round ends.
+            if self.unsent.is_empty() {
+                self.unsent = Vec::new();
+            }
         }
         if self.unsent.len() > MAX_BACKLOG_BYTES { Err(Gone) } else { Ok(()) }
     }
 
     pub fn close(&mut self, now: Time) {
         if self.closing_since.is_none() {
-            self.closing_since = Some(now);
+            (self.closing_since, self.reader) = (Some(now), Reader::default());
             frames::write(&mut self.unsent, Kind::Close, |bytes| bytes.extend(NORMAL_CLOSURE.to_be_bytes()));
         }
     }
@@ -145,6 +165,10 @@ impl Connection {
     pub fn flush(&mut self, now: Time) -> Result<(), Gone> {
         self.socket.write(&mut self.unsent)?;
         if !self.unsent.is_empty() || !self.socket.is_flushed() {
+            // A stranger is sent nothing that would fill a socket, unless it asks for that.
+            if self.place.is_some() {
+                return Err(Gone);
+            }
             let written = self.socket.written_bytes();
             self.stalled = self.stalled.filter(|&(_, then)| then == written).or(Some((now, written)));
             return Ok(());
@@ -158,9 +182,15 @@ impl Connection {
         self.stalled.is_some()
     }
 
-    /// How much waits here to be sent.
-    pub fn backlog_bytes(&self) -> u64 {
-        self.unsent.len() as u64
+    /// Whether it has output that its socket was offered, and did not take.
+    pub fn is_backed_up(&self) -> bool {
+        self.is_stalled() || self.unsent.len() >= WRITE_BYTES
+    }
+
+    /// The memory that it takes of its gateway's buffers. Strangers have their own limits.
+    pub fn held_bytes(&self) -> usize {
+        let bytes = self.reader.held_bytes() + self.unsent.capacity() + self.socket.held_bytes();
+        if self.place.is_some() { 0 } else { bytes }
     }
 
     /// When to give up on a connection that is closing or stalled.

@@ -65,6 +65,10 @@ impl Reader {
         Ok(())
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.partial.capacity() + self.fragments.as_ref().map_or(0, |(_, message)| message.capacity())
+    }
+
     /// Returns how many bytes they took.
     fn read_whole_frames(
         &mut self,

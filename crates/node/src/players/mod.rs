@@ -1,11 +1,13 @@
 //! Players' WebSockets. Each is upgraded here, at the door, and then belongs to one gateway's thread.
 
+mod buffers;
 mod conduct;
 mod connection;
 pub(crate) mod frames;
 mod mailbox;
 mod shard;
 mod socket;
+mod strangers;
 
 use std::io::Write;
 use std::net::IpAddr;
@@ -14,10 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConnection;
@@ -32,14 +33,13 @@ use unzoned_protocol::Encoding;
 
 pub use self::mailbox::Mailbox;
 pub use self::shard::Shard;
+use self::strangers::{Place, Strangers};
 use crate::board::Board;
 use crate::clock::Throttle;
 use crate::login::{Excess, Login, Seat};
 use crate::process;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Further connections wait in the kernel's backlog.
-const MAX_HANDSHAKES: usize = 16_384;
 /// A gateway keeps an idle player's session alive, so it must learn when the player's machine is gone.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(120)).with_interval(Duration::from_secs(20));
@@ -60,16 +60,22 @@ pub struct Door {
     pub login: Arc<Login>,
     pub board: Arc<Board>,
     pub max_files: u64,
+    pub max_strangers: usize,
     /// If the game has hooks: how soon it wants to know that a player's machine has vanished.
     pub drop_after: Option<Duration>,
 }
 
 /// A connection whose handshakes are done.
 pub struct Arrival {
+    greeted: Greeted,
+    seat: Option<Seat<IpAddr>>,
+    place: Place,
+}
+
+struct Greeted {
     stream: std::net::TcpStream,
     tls: Option<Box<ServerConnection>>,
     encoding: Encoding,
-    seat: Option<Seat<IpAddr>>,
 }
 
 /// Deals new connections to the gateways in turn, for ever.
@@ -77,10 +83,9 @@ pub struct Arrival {
 /// This thread only accepts, and each gateway has a greeter's thread for its handshakes. When a node dies
 /// its players all come at once, and one who finds the kernel's backlog full is not heard for a second.
 pub async fn serve(listener: TcpListener, door: Door) {
-    let Door { gateways, greeters, login, board, max_files, drop_after } = door;
-    let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+    let Door { gateways, greeters, login, board, max_files, max_strangers, drop_after } = door;
+    let mut strangers = Strangers::new(max_strangers);
     for (gateway, greeter) in gateways.into_iter().zip(greeters).cycle() {
-        let permit = handshakes.clone().acquire_owned().await.expect("the semaphore is never closed");
         let (stream, from) = process::accept(&listener).await;
         let Ok(stream) = stream.into_std() else { continue };
         // A new file gets the lowest free number, so all below this one are taken.
@@ -92,12 +97,19 @@ pub async fn serve(listener: TcpListener, door: Door) {
             board.count("connections_limited");
             continue;
         };
-        let tls = login.tls();
+        // Meanwhile, further connections wait in the kernel's backlog.
+        let mut place = strangers.enter().await;
+        let (tls, board) = (login.tls(), board.clone());
         greeter.spawn(async move {
-            if let Ok(Some(arrival)) = timeout(HANDSHAKE_TIMEOUT, greet(stream, tls, drop_after)).await {
-                gateway.push_connection(Arrival { seat, ..arrival });
+            tokio::select! {
+                biased;
+                greeted = timeout(HANDSHAKE_TIMEOUT, greet(stream, tls, drop_after)) => {
+                    if let Ok(Some(greeted)) = greeted {
+                        gateway.push_connection(Arrival { greeted, seat, place });
+                    }
+                }
+                () = place.forfeited() => board.count("strangers_evicted"),
             }
-            drop(permit);
         });
     }
 }
@@ -129,13 +141,13 @@ async fn greet(
     stream: std::net::TcpStream,
     tls: Option<TlsAcceptor>,
     drop_after: Option<Duration>,
-) -> Option<Arrival> {
+) -> Option<Greeted> {
     let mut stream = TcpStream::from_std(stream).ok()?;
     stream.set_nodelay(true).ok()?;
     watch_over(&SockRef::from(&stream), drop_after).ok()?;
     let Some(acceptor) = tls else {
-        let encoding = shake_hands(&mut stream).await?;
-        return Some(Arrival { stream: stream.into_std().ok()?, tls: None, encoding, seat: None });
+        let encoding = shake_hands(&mut rationed(&mut stream)).await?;
+        return Some(Greeted { stream: stream.into_std().ok()?, tls: None, encoding });
     };
     let mut first = [0];
     if stream.peek(&mut first).await.is_err() || first != [TLS_HANDSHAKE] {
@@ -146,12 +158,18 @@ async fn greet(
     }
     // Boxed, so that a node without TLS does not make room for it in every greeting.
     Box::pin(async {
-        let mut sealed = acceptor.accept(stream).await.ok()?;
+        let mut sealed = acceptor.accept(rationed(&mut stream)).await.ok()?;
         let encoding = shake_hands(&mut sealed).await?;
-        let (stream, tls) = sealed.into_inner();
-        Some(Arrival { stream: stream.into_std().ok()?, tls: Some(Box::new(tls)), encoding, seat: None })
+        let tls = sealed.into_inner().1;
+        Some(Greeted { stream: stream.into_std().ok()?, tls: Some(Box::new(tls)), encoding })
     })
     .await
+}
+
+/// The stream, which seems to end after as much as a stranger may send. Each library would gather 64 KiB.
+fn rationed(stream: &mut TcpStream) -> impl AsyncRead + AsyncWrite + Unpin {
+    let (input, output) = stream.split();
+    tokio::io::join(input.take(strangers::MAX_BYTES as u64), output)
 }
 
 /// Has the kernel end the connection once the player's machine has stopped answering.

@@ -1,6 +1,5 @@
 //! A gateway's thread. In each round every connection gets at most one turn to read, and one write.
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -11,20 +10,19 @@ use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::{FxHashMap, FxHashSet};
 use unzoned_cell::{Now, Time};
-use unzoned_gateway::{ConnectionId, Gateway, Output, ToClient};
-use unzoned_protocol::ServerMessage;
+use unzoned_gateway::{ConnectionId, Gateway, Output, Proof, ToClient};
+use unzoned_protocol::{ServerMessage, code};
 
-use super::Arrival;
+use super::buffers::Buffers;
 use super::conduct::Lane;
 use super::connection::{Connection, Received};
 use super::mailbox::{Mail, Mailbox};
 use super::socket::{Gone, Socket};
+use super::{Arrival, Greeted};
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
 use crate::router::Router;
 
-/// When clients together leave this much unread, those furthest behind are disconnected.
-const MAX_BACKLOG_BYTES: u64 = 256 << 20;
 /// With fewer connections than this there is little to gather, so a round is not drawn out.
 const CROWD: usize = 32;
 /// The most that is read from one connection before the others have their turn.
@@ -64,13 +62,23 @@ pub struct Shard {
     to_flush: Vec<ConnectionId>,
     /// The connections that may have a deadline.
     lagging: FxHashSet<ConnectionId>,
+    /// Those that may not have logged in yet.
+    strangers: Vec<ConnectionId>,
+    buffers: Buffers,
     /// A stalled client has taken all that it was sent, so the gateway may have more for it.
     has_caught_up: bool,
 }
 
 impl Shard {
     /// `poll` is the one that came with the router's mailbox of this number.
-    pub fn new(number: u16, gateway: Gateway, router: Arc<Router>, poll: Poll, round: Duration) -> Shard {
+    pub fn new(
+        number: u16,
+        gateway: Gateway,
+        router: Arc<Router>,
+        poll: Poll,
+        round: Duration,
+        buffer_bytes: usize,
+    ) -> Shard {
         let (connections, to_read, fast_lane, slow_lane, flooding, to_flush, lagging) = Default::default();
         Shard {
             number,
@@ -87,6 +95,8 @@ impl Shard {
             flooding,
             to_flush,
             lagging,
+            strangers: Vec::new(),
+            buffers: Buffers::new(buffer_bytes),
             has_caught_up: false,
         }
     }
@@ -121,6 +131,7 @@ impl Shard {
             if now.time >= post_at {
                 post_at = now.time + POST_INTERVAL;
                 self.shed_laggards(now);
+                self.evict_strangers(now);
                 self.to_read.append(&mut self.flooding);
                 tally.post(&self.router.board, self.gateway.counters().iter());
                 tally.post_latencies(&self.router.board.task_latencies, self.gateway.latencies());
@@ -139,12 +150,14 @@ impl Shard {
 
     fn handle_mail(&mut self, now: Now, mail: Mail) {
         match mail {
-            Mail::Connection(Arrival { stream, tls, encoding, seat }) => {
+            Mail::Connection(Arrival { greeted: Greeted { stream, tls, encoding }, seat, place }) => {
                 self.last_id += 1;
                 let (mut stream, id) = (TcpStream::from_std(stream), ConnectionId(self.last_id));
                 let interest = Interest::READABLE | Interest::WRITABLE;
                 if self.poll.registry().register(&mut stream, Token(id.0 as usize), interest).is_ok() {
-                    self.connections.insert(id, Connection::new(Socket::new(stream, tls), encoding, seat));
+                    self.connections
+                        .insert(id, Connection::new(Socket::new(stream, tls), encoding, seat, place));
+                    self.strangers.push(id);
                     self.gateway.handle_connected(now, id);
                 }
             }
@@ -152,6 +165,10 @@ impl Shard {
                 if let Some(connection) = self.connections.get_mut(&id) {
                     connection.seats.1 = seat;
                     self.gateway.handle_verdict(now, id, verdict);
+                    connection.place.take_if(|_| self.gateway.proof(id) == Proof::Given);
+                    if connection.is_readable() {
+                        enlist(&mut self.to_read, id, &mut connection.to_read);
+                    }
                 }
             }
             Mail::Responses(responses) => self.gateway.handle_responses(now, responses),
@@ -207,6 +224,11 @@ impl Shard {
     /// Returns how much work it was. A connection that has more is listed again.
     fn take_turn(&mut self, now: Now, id: ConnectionId, lane: Lane) -> usize {
         let Some(connection) = self.connections.get_mut(&id) else { return 0 };
+        // What follows a token is not read until the verdict says which limits it has.
+        if connection.place.is_some() && self.gateway.proof(id) == Proof::BeingChecked {
+            connection.to_read = false;
+            return 0;
+        }
         let is_late = now.time - connection.conduct.unread_since > LATE_AFTER;
         let skims = is_late || lane == Lane::Slow;
         let buffer = &mut self.buffer[..if skims { SKIMMED_TURN_BYTES } else { TURN_BYTES }];
@@ -232,6 +254,7 @@ impl Shard {
             self.disconnect(now, id);
             return work;
         }
+        connection.place.take_if(|_| self.gateway.proof(id) == Proof::Given);
         // Reading may have queued a pong or a farewell. An empty flush costs no system call.
         enlist(&mut self.to_flush, id, &mut connection.to_flush);
         connection.to_read = connection.is_readable();
@@ -254,7 +277,12 @@ impl Shard {
                     }
                     _ => {}
                 }
-                connection.send(message).unwrap_or_else(|Gone| self.disconnect(now, id))
+                if let Err(Gone) = connection.send(message) {
+                    self.disconnect(now, id);
+                } else if connection.is_backed_up() {
+                    self.buffers.note(now.time, id, connection.held_bytes());
+                    self.shed(now, self.buffers.excess(now.time));
+                }
             }
             ToClient::Close => connection.close(now.time),
         }
@@ -273,35 +301,58 @@ impl Shard {
             }
             if let Err(Gone) = flushed {
                 self.disconnect(now, id);
-            } else if connection.deadline().is_some() {
+                continue;
+            }
+            self.buffers.note(now.time, id, connection.held_bytes());
+            if connection.deadline().is_some() {
                 self.lagging.insert(id);
             }
         }
         self.to_flush = to_flush;
+        self.shed(now, self.buffers.excess(now.time));
     }
 
-    /// Disconnects those past their deadline, and those that take more than the memory allows.
     fn shed_laggards(&mut self, now: Now) {
-        let mut laggards = Vec::new();
+        let mut late = Vec::new();
         self.lagging.retain(|id| {
-            let connection = self.connections.get(id);
-            let laggard = connection.and_then(|it| Some((*id, it.deadline()?, it.backlog_bytes())));
-            laggards.extend(laggard);
-            laggard.is_some()
+            let deadline = self.connections.get(id).and_then(Connection::deadline);
+            late.extend(deadline.filter(|&at| at <= now.time).map(|_| *id));
+            deadline.is_some()
         });
-        laggards.sort_by_key(|&(_, _, backlog)| Reverse(backlog));
-        let mut total: u64 = laggards.iter().map(|&(_, _, backlog)| backlog).sum();
-        for (id, deadline, backlog) in laggards {
-            if deadline <= now.time || total > MAX_BACKLOG_BYTES {
-                total -= backlog;
-                self.router.board.count("connections_shed");
-                self.disconnect(now, id);
-            }
+        self.shed(now, late);
+    }
+
+    fn shed(&mut self, now: Now, ids: Vec<ConnectionId>) {
+        for id in ids {
+            self.router.board.count("connections_shed");
+            self.disconnect(now, id);
+        }
+    }
+
+    /// Makes room for the newcomers who wait at the door, if there are any.
+    fn evict_strangers(&mut self, now: Now) {
+        // All are chosen first, since the first to go ends the wait at the door.
+        let mut going = Vec::new();
+        self.strangers.retain(|id| {
+            let place = self.connections.get(id).and_then(|it| it.place.as_ref());
+            going.extend(place.filter(|place| place.is_forfeit(now.time)).map(|_| *id));
+            place.is_some()
+        });
+        going.retain(|&id| self.gateway.proof(id) == Proof::Missing);
+        for id in going {
+            let connection = self.connections.get_mut(&id).expect("it has just been seen");
+            let advice = "others are waiting to log in: send `open` or `resume` right after connecting";
+            _ = connection.send(&ServerMessage::error(code::LOGIN_TIMEOUT, advice));
+            connection.close(now.time);
+            _ = connection.flush(now.time);
+            self.router.board.count("strangers_evicted");
+            self.disconnect(now, id);
         }
     }
 
     fn disconnect(&mut self, now: Now, id: ConnectionId) {
         self.connections.remove(&id);
+        self.buffers.note(now.time, id, 0);
         self.gateway.handle_disconnected(now, id);
     }
 }

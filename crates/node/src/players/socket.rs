@@ -11,6 +11,9 @@ use tokio_rustls::rustls::ServerConnection;
 /// The connection is of no more use.
 pub struct Gone;
 
+/// What rustls keeps at most, of what the kernel has not taken.
+const TLS_BUFFER_BYTES: usize = 64 << 10;
+
 pub struct Socket {
     wire: Wire,
     /// Past its handshake.
@@ -48,6 +51,11 @@ impl Socket {
     /// Whether all that it has taken has gone to the kernel.
     pub fn is_flushed(&self) -> bool {
         self.tls.as_ref().is_none_or(|tls| !tls.wants_write())
+    }
+
+    /// At most.
+    pub fn held_bytes(&self) -> usize {
+        if self.is_flushed() { 0 } else { TLS_BUFFER_BYTES }
     }
 
     pub fn written_bytes(&self) -> u64 {

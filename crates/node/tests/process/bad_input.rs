@@ -15,33 +15,33 @@ use crate::game::OPEN_FILES;
 use crate::world::{World, count, until, within};
 
 /// A client that speaks JSON by hand, and asks for no subprotocol.
-struct Raw(WebSocketStream<MaybeTlsStream<TcpStream>>);
+pub struct Raw(pub WebSocketStream<MaybeTlsStream<TcpStream>>);
 
 impl Raw {
-    async fn connect(world: &World) -> Raw {
+    pub async fn connect(world: &World) -> Raw {
         Raw(connect_async(world.url(0)).await.unwrap().0)
     }
 
-    async fn log_in(&mut self) -> Value {
+    pub async fn log_in(&mut self) -> Value {
         self.ask(json!({"type": "open", "token": "dev:2"}).to_string()).await
     }
 
-    async fn ask(&mut self, frame: impl Into<Message>) -> Value {
+    pub async fn ask(&mut self, frame: impl Into<Message>) -> Value {
         self.0.send(frame.into()).await.unwrap();
         self.answer().await
     }
 
-    async fn answer(&mut self) -> Value {
+    pub async fn answer(&mut self) -> Value {
         serde_json::from_str(within(self.0.next()).await.unwrap().unwrap().to_text().unwrap()).unwrap()
     }
 
-    async fn is_closed(&mut self) -> bool {
+    pub async fn is_closed(&mut self) -> bool {
         matches!(within(self.0.next()).await, Some(Ok(Message::Close(_))))
     }
 }
 
 /// Sends bytes, and returns all that comes back before the node hangs up.
-async fn exchange(address: SocketAddr, bytes: &[u8]) -> String {
+pub async fn exchange(address: SocketAddr, bytes: &[u8]) -> String {
     let mut stream = TcpStream::connect(address).await.unwrap();
     let mut answer = Vec::new();
     drop(stream.write_all(bytes).await);

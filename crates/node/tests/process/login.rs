@@ -156,6 +156,20 @@ async fn what_is_sent_while_the_token_is_checked_counts_for_its_account() {
 }
 
 #[tokio::test]
+async fn a_frame_that_follows_a_good_token_at_once_may_be_larger_than_a_strangers() {
+    let node = Secured::start(false, |_| {}).await;
+    let (mut socket, _) = connect_async(node.world.url(0)).await.unwrap();
+    for message in [
+        json!({"type": "open", "token": node.sign("secret", "ann", false)}),
+        json!({"type": "ping", "padding": "x".repeat(200_000)}),
+    ] {
+        socket.feed(message.to_string().into()).await.unwrap();
+    }
+    socket.flush().await.unwrap();
+    until(async || socket.next().await.unwrap().unwrap().to_text().unwrap().contains("pong")).await;
+}
+
+#[tokio::test]
 async fn a_new_secret_and_a_new_certificate_are_taken_up_without_a_restart() {
     let node = Secured::start(true, |_| {}).await;
     let old = node.sign("secret", "ann", false);
@@ -177,7 +191,10 @@ async fn an_account_and_an_address_have_only_so_many_connections() {
     let open = |account| node.open(node.sign("secret", account, false));
     let ann = open("ann").await.unwrap();
     let again = node.ask(json!({"type": "open", "token": node.sign("secret", "ann", false)})).await;
-    assert!(again["code"] == "unavailable" && again["message"].to_string().contains("account"), "{again}");
+    assert!(
+        again["code"] == "too_many_connections" && again["message"].to_string().contains("account"),
+        "{again}"
+    );
 
     let _others = [open("bob").await.unwrap(), open("cat").await.unwrap()];
     assert!(connect_async(node.world.url(0)).await.is_err());

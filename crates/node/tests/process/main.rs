@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod game;
+mod hoarders;
 mod hooks;
 mod login;
 mod proof;

@@ -1,0 +1,83 @@
+//! Bounds the connections that have not logged in, from the moment that they are accepted.
+//!
+//! Each needs one of a fixed number of places. If they could keep those until their deadlines, whoever took
+//! them all would lock players out. So while a newcomer waits, all who have had their place for two seconds
+//! must leave. Nobody leaves sooner, or a dead node's players, who come all at once, would evict each other.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use unzoned_cell::Time;
+
+use crate::clock;
+
+/// The most that is read of a stranger's handshakes, and again of its frames. A token may have 8 KiB.
+pub const MAX_BYTES: usize = 16 << 10;
+/// Enough for the four round trips of a login over TLS, from the other side of the world.
+const GRACE: Duration = Duration::from_secs(2);
+
+pub struct Strangers {
+    places: Arc<Semaphore>,
+    is_crowded: watch::Sender<bool>,
+}
+
+/// It is given back when dropped.
+pub struct Place {
+    _permit: OwnedSemaphorePermit,
+    safe_until: Time,
+    is_crowded: watch::Receiver<bool>,
+}
+
+impl Strangers {
+    pub fn new(places: usize) -> Strangers {
+        let places = Semaphore::new(places.min(Semaphore::MAX_PERMITS)).into();
+        Strangers { places, is_crowded: watch::Sender::new(false) }
+    }
+
+    pub async fn enter(&mut self) -> Place {
+        let permit = match self.places.clone().try_acquire_owned() {
+            Ok(permit) => permit,
+            Err(_) => {
+                self.is_crowded.send_replace(true);
+                let permit = self.places.clone().acquire_owned().await;
+                self.is_crowded.send_replace(false);
+                permit.expect("the semaphore is never closed")
+            }
+        };
+        Place { _permit: permit, safe_until: clock::time() + GRACE, is_crowded: self.is_crowded.subscribe() }
+    }
+}
+
+impl Place {
+    pub fn is_forfeit(&self, now: Time) -> bool {
+        now >= self.safe_until && *self.is_crowded.borrow()
+    }
+
+    /// Returns when [`Place::is_forfeit`].
+    pub async fn forfeited(&mut self) {
+        tokio::time::sleep(self.safe_until - clock::time()).await;
+        drop(self.is_crowded.wait_for(|&is_crowded| is_crowded).await);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_place_is_forfeit_only_after_its_grace_and_only_while_somebody_waits() {
+        let (mut strangers, early) = (Strangers::new(1), clock::time());
+        let first = strangers.enter().await;
+        let late = clock::time() + GRACE;
+        assert!(!first.is_forfeit(late));
+
+        let mut second = std::pin::pin!(strangers.enter());
+        assert!((&mut second).now_or_never().is_none());
+        assert!(first.is_forfeit(late) && !first.is_forfeit(early));
+        drop(first);
+        assert!(!second.await.is_forfeit(late + GRACE + GRACE));
+    }
+}
