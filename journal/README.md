@@ -94,3 +94,5 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [80](80-what-grows.md) What grows with the cluster
 - [81](81-checking-without-the-history.md) Checking a run without moving its history
 - [82](82-first-real-machines.md) The first runs on many machines
+- [93](93-routing-round-cuts-sooner.md) Routing round cut links sooner
+- [94](94-what-connections-can-hold.md) What connections can hold

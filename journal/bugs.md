@@ -141,3 +141,6 @@ write the change checks it. These verdicts come from reading the changes to test
 | A backup failed with "the cut does not add up" if cells were born and retired again while it made its cut, since the list of cells was the same before and after. Had such a cell held only loans at the cut, and no slots, it might have been left out unnoticed. That was not reproduced | The simulator, seed 6000100084 | The cut is made anew if any cell was born or retired, in `backup/src/cut.rs` |
 | Only the count of slots showed that a backup had left a cell out, so one with objects and no slots would not have been missed. That can still come about if no node that knows of a new cell answers the tool | Reading the cause of seed 6000100084. Without that fix, the new check refuses that seed's backup. A silent loss was not reproduced | A backup is refused if a cell has written to one that was not copied, and has not said farewell to it, in `backup/src/flatten.rs` |
 | A cell without a majority never started again if a learner had the best log, and a seat's log held that learner's promotion, which had come to nothing. The hellos said that the learner was not needed, and the reports, without it, that it was | The simulator, seed 2750000002 | It is called too, in `replication/muster.rs` |
+| With two nodes of five cut from two others, most players stalled for 3 to 8 s. A cut was noticed after 1.5 s, and then each useless relay cost 1 to 2 s more | An outside review, then five nodes with packets dropped by nftables | [A search that starts early and waits for nobody](93-routing-round-cuts-sooner.md), in `node/src/peers` |
+| `links_relayed` rose when a node was only paused, since it counted each request to a relay | Pausing nodes while measuring the above | The sender counts it, when it uses a relay |
+| 2,000 unfinished frames took 500 MiB, with or without a login. Unfinished HTTP and TLS handshakes took 60 KiB each | An outside review, then a script for each kind | [Limits for strangers, and a budget for players](94-what-connections-can-hold.md), in `node/src/players` |
