@@ -73,11 +73,16 @@ async fn a_relay_carries_tls_too() {
 }
 
 async fn cut_and_heal(cluster: Cluster) {
-    cluster.down().await;
+    cluster.kill_etcd().await;
     let (cut, is_cut) = watch::channel(false);
-    tap(&cluster, 0, 1, is_cut.clone()).await;
-    tap(&cluster, 1, 0, is_cut).await;
-    let nodes = [0, 1, 2].map(|node| cluster.start_by_hand(node));
+    // One at a time, since a cell that loses its majority needs etcd.
+    let mut restarted = Vec::new();
+    for (from, to) in [(0, 1), (1, 0)] {
+        cluster.kill(from).await;
+        tap(&cluster, from, to, is_cut.clone()).await;
+        restarted.push(cluster.start_by_hand(from));
+        until("the node to be ready", async || cluster.status().await["nodes"][from]["ready"] == true).await;
+    }
     let load = Load::start(&cluster).await;
     let leads = |node: &Value| node["replicas"].as_array().unwrap().iter().any(|it| it["role"] == "leader");
     until("every node to lead a cell", async || cluster.node_statuses().await.iter().all(leads)).await;
@@ -88,6 +93,6 @@ async fn cut_and_heal(cluster: Cluster) {
 
     cut.send_replace(false);
     both_go_back(&cluster).await;
-    cluster.signal(nodes[2].id().unwrap(), "KILL").await;
+    cluster.kill(2).await;
     load.audit(&cluster).await;
 }
