@@ -39,7 +39,7 @@ impl Caller {
     }
 
     pub async fn answer(&self, socket: TcpStream) -> anyhow::Result<(Stream, Call, Accord)> {
-        let mut stream = self.lock.answer(socket).await?;
+        let mut stream = self.lock.answer(socket).await.map_err(stream::plainly)?;
         let (call, accord) =
             hello::hear(&mut stream, &self.card(), self.id).await.map_err(stream::plainly)?;
         Ok((stream, call, accord))

@@ -146,7 +146,7 @@ async fn read(stream: &mut (impl AsyncRead + Unpin), expected: &[Kind]) -> anyho
             return Ok((kind, body));
         }
     }
-    bail!("it hung up during the handshake")
+    Err(std::io::Error::from(std::io::ErrorKind::UnexpectedEof).into())
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use unzoned_cell::packet::Packet;
 
 use super::frame::{Kind, MAX_BODY_BYTES, Reader};
 use super::hello::{self, Accord, Call};
-use super::stream::Stream;
+use super::stream::{self, Stream};
 use super::succession::Succession;
 use super::{isolation, relay};
 use crate::clock::Throttle;
@@ -82,6 +82,8 @@ pub async fn serve(listener: TcpListener, receiver: Receiver, greeter: Handle, e
                         last.abort();
                     }
                 }
+                // A sender that has found a way drops its other calls.
+                Ok((Err(error), _)) if stream::is_hang_up(&error) => {}
                 Ok((Err(error), address)) => {
                     router.board.count("peers_refused");
                     if COMPLAINTS.allows() {

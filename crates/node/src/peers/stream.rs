@@ -18,6 +18,8 @@ const READ_BYTES: usize = 64 << 10;
 /// Closing a socket that has unread bytes resets it, and the caller might never see why it was refused.
 const LAST_WORDS: Duration = Duration::from_millis(200);
 
+const HUNG_UP: &str = "it hung up";
+
 pub type Stream = Box<dyn Transport>;
 
 pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin {
@@ -111,11 +113,18 @@ impl Lock {
     }
 }
 
+/// Whether the other end left without a complaint.
+pub fn is_hang_up(error: &anyhow::Error) -> bool {
+    error.downcast_ref() == Some(&HUNG_UP)
+}
+
 /// Puts a failure of TLS into words for an operator.
 pub fn plainly(error: anyhow::Error) -> anyhow::Error {
     match (security::explain(error.as_ref()), error.downcast_ref().map(std::io::Error::kind)) {
         (Some(why), _) => anyhow!(why),
-        (None, Some(ErrorKind::UnexpectedEof)) => anyhow!("it hung up"),
+        (None, Some(ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe)) => {
+            anyhow!(HUNG_UP)
+        }
         (None, _) => error,
     }
 }

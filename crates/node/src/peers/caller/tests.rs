@@ -86,6 +86,19 @@ async fn both_ends_learn_why_a_certificate_is_refused() {
     }
 }
 
+#[tokio::test]
+async fn a_call_that_is_dropped_is_told_from_one_that_is_refused() {
+    for certificate in [None, member(&authority())] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let maps = watch::channel(Arc::new(ClusterMap::new(ClusterId(1)))).1;
+        let lock = Lock(certificate.map(Renewed::fixed));
+        let called = Caller { id: NodeId(1), build: Build::default(), lock, maps };
+        drop(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+        let error = called.answer(listener.accept().await.unwrap().0).await.err().unwrap();
+        assert!(stream::is_hang_up(&error), "{error}");
+    }
+}
+
 #[test]
 fn a_node_does_not_take_up_a_certificate_that_the_others_would_refuse() {
     let ours = authority();
