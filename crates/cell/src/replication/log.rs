@@ -180,14 +180,17 @@ impl Log {
         self.bytes = 0;
     }
 
-    /// Drops entries up to `through`, while more than `keep_bytes` remain. Their data goes to `dropped`.
-    pub fn truncate(&mut self, through: u64, keep_bytes: usize, dropped: &mut Vec<Bytes>) {
+    /// Drops entries up to `through`, while more than `keep_bytes` remain. Their data goes to `dropped`,
+    /// and their size is returned.
+    pub fn truncate(&mut self, through: u64, keep_bytes: usize, dropped: &mut Vec<Bytes>) -> usize {
+        let before = self.bytes;
         while self.base.index < through && self.bytes > keep_bytes {
             let entry = self.entries.pop_front().expect("bytes are counted");
             self.bytes -= size_of(&entry);
             self.base = Position::of(&entry);
             dropped.push(entry.data);
         }
+        before - self.bytes
     }
 
     fn conf_state(&self) -> ConfState {

@@ -148,7 +148,7 @@ impl Replication {
             Message::Pull { of, ticket, after } => {
                 if of == group.id && self.uploads.handle_pull(setting.now, from, ticket) {
                     if after.is_none() {
-                        self.retention.note_first_pull(from);
+                        self.retention.note_first_pull(setting.config, from);
                     }
                     self.disk.push(DiskRequest::Scan {
                         ticket,
@@ -238,7 +238,8 @@ impl Replication {
             reached.into_iter().chain(self.bookmarks.earliest(setting.now)).fold(through, u64::min);
         let (log, mut dropped) = (self.group.log_mut(), Vec::new());
         log.checkpoint = Some(checkpoint);
-        log.truncate(through, self.retention.allowance_bytes(config, &behind), &mut dropped);
+        let forced = log.truncate(through, self.retention.allowance_bytes(config, &behind), &mut dropped);
+        self.retention.note_dropped(forced);
         log.truncate(unneeded, config.retained_log_bytes, &mut dropped);
         // What is retained for others is read from memory. On disk it would only make a start slower.
         let before = unneeded.max(log.base().index);

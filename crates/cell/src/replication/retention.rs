@@ -1,14 +1,14 @@
 //! How much log a leader keeps for a replica that is catching up.
 //!
 //! A snapshot is of use only if the entries after it are still there when it has arrived. So the allowance grows
-//! with the snapshot, and doubles whenever one has been in vain.
+//! with the snapshot, and whenever one has been in vain, by twice the log that it fell short of.
 
 use std::collections::BTreeMap;
 
 use crate::{Config, NodeId};
 
-/// Doubling stops here. A replica that needs more is too slow to follow the cell at all.
-const MAX_DOUBLED_BYTES: usize = 1 << 30;
+/// That growth stops here. A replica that needs more is too slow to follow the cell at all.
+const MAX_GROWN_BYTES: usize = 1 << 30;
 
 #[derive(Debug, Default)]
 pub(super) struct Retention {
@@ -18,16 +18,24 @@ pub(super) struct Retention {
 /// A node that has pulled a snapshot, and not reached the log since.
 #[derive(Debug, Default)]
 struct Laggard {
-    /// How many snapshots it pulled to their end before this one.
-    in_vain: u32,
+    /// Earned by the snapshots that it pulled to their end before this one.
+    extra_bytes: usize,
+    /// The log that has been dropped since this one began, in spite of it.
+    dropped_bytes: usize,
     sent_bytes: usize,
     has_all: bool,
 }
 
 impl Retention {
-    pub fn note_first_pull(&mut self, node: NodeId) {
+    pub fn note_first_pull(&mut self, config: &Config, node: NodeId) {
         let laggard = self.laggards.entry(node).or_default();
-        *laggard = Laggard { in_vain: laggard.in_vain + u32::from(laggard.has_all), ..Laggard::default() };
+        let grown = 2 * (laggard.extra_bytes + laggard.dropped_bytes) + usual_bytes(config);
+        let extra_bytes = if laggard.has_all { grown.min(MAX_GROWN_BYTES) } else { laggard.extra_bytes };
+        *laggard = Laggard { extra_bytes, ..Laggard::default() };
+    }
+
+    pub fn note_dropped(&mut self, bytes: usize) {
+        self.laggards.values_mut().for_each(|laggard| laggard.dropped_bytes += bytes);
     }
 
     /// A chunk of no bytes is the last.
@@ -44,13 +52,15 @@ impl Retention {
     /// Forgets all but these, and returns the most log that may be kept for their sake.
     pub fn allowance_bytes(&mut self, config: &Config, behind: &[NodeId]) -> usize {
         self.laggards.retain(|node, _| behind.contains(node));
-        let usual = 4 * (config.checkpoint_bytes + config.retained_log_bytes);
-        let allowances = self.laggards.values().map(|laggard| {
-            let doubled = usual.saturating_mul(2_usize.saturating_pow(laggard.in_vain));
-            doubled.min(MAX_DOUBLED_BYTES).max(usual) + laggard.sent_bytes
-        });
-        allowances.max().unwrap_or(usual)
+        let usual = usual_bytes(config);
+        let allowance =
+            |it: &Laggard| (usual + it.extra_bytes).min(MAX_GROWN_BYTES).max(usual) + it.sent_bytes;
+        self.laggards.values().map(allowance).max().unwrap_or(usual)
     }
+}
+
+fn usual_bytes(config: &Config) -> usize {
+    4 * (config.checkpoint_bytes + config.retained_log_bytes)
 }
 
 #[cfg(test)]
@@ -63,13 +73,24 @@ mod tests {
         let (mut retention, node) = (Retention::default(), NodeId(2));
         let allowances: Vec<_> = (0..100)
             .map(|_| {
-                retention.note_first_pull(node);
+                retention.note_first_pull(&config, node);
                 [7, 0].into_iter().for_each(|bytes| retention.note_chunk(node, bytes));
                 retention.allowance_bytes(&config, &[node])
             })
             .collect();
         assert_eq!(allowances[..3], [1007, 2007, 4007]);
-        assert_eq!(allowances[99], MAX_DOUBLED_BYTES + 7);
+        assert_eq!(allowances[99], MAX_GROWN_BYTES + 7);
         assert_eq!(retention.allowance_bytes(&config, &[]), 1000);
+    }
+
+    #[test]
+    fn after_one_vain_snapshot_the_allowance_covers_all_that_it_fell_short_of() {
+        let config = Config { checkpoint_bytes: 200, retained_log_bytes: 50, ..Config::default() };
+        let (mut retention, node) = (Retention::default(), NodeId(2));
+        retention.note_first_pull(&config, node);
+        retention.note_dropped(500_000);
+        retention.note_chunk(node, 0);
+        retention.note_first_pull(&config, node);
+        assert!(retention.allowance_bytes(&config, &[node]) > 1_000_000);
     }
 }

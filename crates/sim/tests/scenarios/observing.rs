@@ -73,7 +73,9 @@ fn the_diaries_count_every_task_and_name_what_was_waited_for() {
         );
         let (hot, far) = (Key::new("list", hot), Key::new("list", far));
         assert_eq!((&page.hottest[0].key, page.hottest[0].owner), (&hot, A));
-        assert_eq!(page.most_moved[0].key, far);
+        // The purses are lent while the world is made, as often as its cells' first leaders race for them.
+        let mut moved = page.most_moved.iter().filter(|it| !it.key.name().starts_with("purse"));
+        assert_eq!((moved.next().map(|it| &it.key), moved.next()), (Some(&far), None));
         assert!(page.most_retried.iter().any(|tale| tale.waited_for.last() == Some(&far)), "{page:#?}");
     });
 }

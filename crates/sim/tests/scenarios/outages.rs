@@ -33,6 +33,37 @@ fn only_tasks_that_need_a_cell_without_a_majority_fail() {
 }
 
 #[test]
+fn a_lost_cell_stops_little_more_than_its_share_and_keeps_nobody_waiting() {
+    let blast = unzoned_sim::blast::measure(unzoned_sim::scale::Plan::of(12));
+    assert_eq!((blast.cells_lost, blast.cells), (2, 12));
+    assert!(blast.committed_within_tick > 0.6 && blast.answered_late < 0.02, "{blast:?}");
+}
+
+#[test]
+fn what_is_lent_to_a_silent_cell_is_refused_at_once_wherever_it_is_asked_for() {
+    play(7, 3, |stage| {
+        let layout = stage.cluster.layout();
+        let dead = &layout.replicas(A)[..2];
+        let is_spared = |&cell: &CellId| layout.replicas(cell).iter().all(|node| !dead.contains(node));
+        let spared = Vec::from_iter(layout.cell_ids().filter(is_spared));
+        let x = &stage.list_in(spared[0], "x");
+        let (borrower, askers) =
+            (stage.player_in(A), [spared[0], spared[1]].map(|cell| stage.player_in(cell)));
+        let hold = stage.hold(A, "Return {");
+        stage.provoke(hold, borrower, &[], &[x]);
+        dead.iter().for_each(|&node| stage.apply(Fault::Crash(node)));
+
+        for (patience, asker) in [(2 * SECOND, askers[0]), (20 * MS, askers[0]), (20 * MS, askers[1])] {
+            let doomed = stage.send(asker, &[], &[x], None);
+            stage.run_for(patience);
+            assert!(
+                matches!(stage.answer(doomed), Some(Answer::Rejected { code, .. }) if code == "unavailable")
+            );
+        }
+    });
+}
+
+#[test]
 fn the_smaller_side_of_a_split_commits_nothing_and_the_larger_goes_on() {
     play(3, 3, |stage| {
         let x = &stage.list_in(A, "x");

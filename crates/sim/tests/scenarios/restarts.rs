@@ -182,6 +182,69 @@ fn a_replica_that_restarts_does_not_vote_twice_in_one_term() {
     });
 }
 
+#[test]
+fn a_caller_with_an_old_disk_and_an_old_roll_is_not_granted_its_muster() {
+    play(4, 3, |stage| {
+        let cell = stage.cluster.layout().cell_ids().find(|&cell| stage.leader(cell) == NodeId(1)).unwrap();
+        let ([caller, behind, replaced], x) = (seats(stage, cell), &stage.list_in(cell, "x"));
+        let player = stage.player_in(cell);
+        stage.apply(Fault::BackUp(caller));
+        stage.apply(Fault::Crash(replaced));
+        stage.await_new_layout(replaced);
+        stage.settle();
+        let newcomer = seats(stage, cell)[2];
+
+        let cut = stage.isolate(behind);
+        stage.commit(player, &[], &[x]);
+        let [from_etcd, _] = [caller, replaced].map(|node| stage.cut(Cut::between(&[node], &[ETCD])));
+        stage.apply(Fault::Pause(newcomer));
+        stage.apply(Fault::Damage(caller, Damage::OldCopy));
+        [Fault::Start(caller), Fault::Start(replaced), Fault::Heal(cut)]
+            .into_iter()
+            .for_each(|it| stage.apply(it));
+        stage.run_for(5 * SECOND);
+        stage.apply(Fault::Heal(from_etcd));
+        stage.run_for(5 * SECOND);
+    });
+}
+
+#[test]
+fn a_new_leader_with_an_old_wish_does_not_count_a_node_that_has_been_struck_off() {
+    play(3, 3, |stage| {
+        let [leader, struck, heir] = seats(stage, A);
+        stage.apply(Fault::Pause(struck));
+        stage.run_for(SECOND);
+        // The heir never hears that the node is away, and the planner hears of no other leader.
+        let cut = stage.cut(Cut::between(&[heir], &[ETCD]));
+        stage.until("a strike", |world| !world.cluster.map().cells[&A].roll.nodes.contains(&struck));
+        stage.cut(Cut { only: Some("MsgRequestPreVote ".into()), ..Cut::one_way(&[leader], &[heir]) });
+        restart(stage, leader);
+        stage.until("the heir", |world| world.cluster.leader(A).is_some_and(|(node, _)| node == heir));
+        stage.run_for(SECOND);
+        stage.apply(Fault::Heal(cut));
+    });
+}
+
+#[test]
+fn a_report_from_before_a_node_came_back_does_not_strike_it_off_again() {
+    play(5, 3, |stage| {
+        // Node 1 is the planner, most likely.
+        let layout = stage.cluster.layout();
+        let cell = layout.cell_ids().find(|&cell| !layout.replicas(cell).contains(&NodeId(1))).unwrap();
+        let [leader, struck, _] = seats(stage, cell);
+        stage.apply(Fault::Pause(struck));
+        await_strike(stage, struck);
+        stage.run_for(SECOND);
+        stage.apply(Fault::Resume(struck));
+        stage.until("its return", |world| world.cluster.map().cells[&cell].roll.nodes.contains(&struck));
+        stage.apply(Fault::Pause(struck));
+        // The leader has been sent the new wish, and its last report outlasts the other's lease.
+        stage.run_for(100 * MS);
+        stage.cut(Cut::between(&[leader], &[ETCD]));
+        stage.run_for(5 * SECOND);
+    });
+}
+
 fn restart(stage: &mut Stage, node: NodeId) {
     [Fault::Crash(node), Fault::Start(node)].into_iter().for_each(|fault| stage.apply(fault));
 }
@@ -195,5 +258,13 @@ fn these_scenarios_fail_without_the_rules_that_they_guard() {
     use crate::stage::fails_with;
 
     fails_with(Bug::CountOffRoll, a_node_that_is_back_counts_for_nothing_until_etcd_has_it_on_the_roll_again);
+    for bug in [Bug::TrustOldRoll, Bug::GrantOldPetition] {
+        fails_with(bug, a_caller_with_an_old_disk_and_an_old_roll_is_not_granted_its_muster);
+    }
+    fails_with(
+        Bug::HeedOldWish,
+        a_new_leader_with_an_old_wish_does_not_count_a_node_that_has_been_struck_off,
+    );
+    fails_with(Bug::StrikeOnOldReport, a_report_from_before_a_node_came_back_does_not_strike_it_off_again);
     fails_with(Bug::ForgetVote, a_replica_that_restarts_does_not_vote_twice_in_one_term);
 }
