@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
-use unzoned_sim::scale::{Plan, measure};
+use unzoned_sim::scale::{Plan, measure, measure_lost_zone};
 
 #[global_allocator]
 static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
@@ -28,10 +28,13 @@ struct Options {
     /// Leaves out the crash and the join.
     #[arg(long)]
     calm: bool,
+    /// Measures only the rebuilding of a lost zone.
+    #[arg(long, conflicts_with = "calm")]
+    lose_zone: bool,
 }
 
 fn main() {
-    let Options { nodes, cells_per_node, players_per_node, tasks_per_s, strangers, calm } = Options::parse();
+    let Options { nodes, cells_per_node, players_per_node, tasks_per_s, strangers, calm, lose_zone } = Options::parse();
     let column = |&nodes: &u16| {
         let (players_per_node, strangers) = (players_per_node.into(), f64::from(strangers) / 1000.0);
         let plan = Plan {
@@ -43,7 +46,10 @@ fn main() {
             upsets: !calm,
         };
         let started = Instant::now();
-        let figures = measure(plan, || HEAP.stats().bytes_allocated - HEAP.stats().bytes_deallocated);
+        let figures = match lose_zone {
+            true => measure_lost_zone(plan),
+            false => measure(plan, || HEAP.stats().bytes_allocated - HEAP.stats().bytes_deallocated),
+        };
         eprintln!("{nodes} nodes took {:.0?}", started.elapsed());
         figures
     };
