@@ -122,6 +122,17 @@ impl World {
         self.map.set_draining(&names, true, &health)
     }
 
+    /// The replicas that are wished for and do not vote yet: each one's cell, its leader, and its node.
+    fn rebuilds(&self) -> Vec<(CellId, NodeId, NodeId)> {
+        let mut rebuilds = Vec::new();
+        for (&cell, voters) in &self.voters {
+            let leader = *voters.iter().find(|id| self.live.contains(id)).unwrap();
+            let newcomers = self.map.cells[&cell].seats.iter().filter(|id| !voters.contains(id));
+            rebuilds.extend(newcomers.map(|&id| (cell, leader, id)));
+        }
+        rebuilds
+    }
+
     /// For each node: how many cells it leads, and how many it holds.
     fn burdens(&self) -> Vec<(usize, usize)> {
         let led = |id| self.cells_of(id).filter(|cell| cell[0] == id).count();
@@ -249,12 +260,59 @@ fn a_node_that_comes_back_in_time_starts_with_a_clean_record() {
 }
 
 #[test]
-fn only_a_few_replicas_are_rebuilt_at_once_and_only_one_of_each_cell() {
+fn a_node_takes_and_sends_only_a_few_replicas_at_once_and_a_cell_gets_only_one() {
+    for (zones, replicas, lost) in [("aaaaaaa", 5, &[1, 2][..]), ("aaaa", 3, &[1]), ("abcabc", 3, &[1, 4])] {
+        let mut world = World::opened(zones, replicas);
+        world.lose(lost);
+        while world.pass(AGES_S) > 0 {
+            let rebuilds = world.rebuilds();
+            assert_eq!(BTreeSet::from_iter(rebuilds.iter().map(|it| it.0)).len(), rebuilds.len());
+            for id in &world.live {
+                assert!(rebuilds.iter().filter(|(_, sender, _)| sender == id).count() <= 4);
+                assert!(rebuilds.iter().filter(|(.., newcomer)| newcomer == id).count() <= 4);
+            }
+            world.catch_up();
+        }
+        assert!(world.cells().flatten().all(|id| world.live.contains(id)));
+    }
+}
+
+#[test]
+fn a_lost_zone_takes_no_more_rounds_to_rebuild_in_a_large_cluster_than_in_a_small_one() {
+    for (nodes, spares) in [(12, 0), (99, 0), (99, 1), (399, 0)] {
+        let mut world = World::opened(&"abc".repeat(nodes / 3), 3);
+        (0..spares).for_each(|_| world.join('b', SPARE));
+        world.lose(&Vec::from_iter((1..=nodes as u16).step_by(3)));
+        world.pass(60);
+        let mut rounds = 0;
+        while world.cells().flatten().any(|id| !world.live.contains(id)) {
+            assert!(world.pass(5) > 0);
+            world.catch_up();
+            rounds += 1;
+        }
+        assert!(rounds <= 3, "{nodes} nodes took {rounds} rounds");
+    }
+}
+
+#[test]
+fn the_cells_with_the_fewest_replicas_left_are_rebuilt_first() {
     let mut world = World::opened("aaaaaaa", 5);
-    world.lose(&[1, 2]);
-    assert_eq!(world.pass(AGES_S), 4);
-    let changed = world.cells().zip(world.voters.values()).filter(|(wish, fact)| wish != fact);
-    assert_eq!(changed.count(), 4);
+    world.join('a', SPARE);
+    world.join('a', SPARE);
+    world.lose(&[4, 5]);
+    world.pass(AGES_S);
+    let left = |cell| world.voters[cell].iter().filter(|id| world.live.contains(id)).count();
+    assert!(world.voters.keys().any(|cell| left(cell) == 4));
+    assert_eq!(Vec::from_iter(world.rebuilds().iter().map(|(cell, ..)| left(cell))), [3; 8]);
+}
+
+#[test]
+fn a_busy_spare_is_waited_for_while_there_is_one_for_each_lost_node() {
+    let mut world = World::opened("aaaaaa", 3);
+    world.join('a', SPARE);
+    world.lose(&[1]);
+    world.heal();
+    assert_eq!(world.cells_of(NodeId(7)).count(), 12);
 }
 
 #[test]

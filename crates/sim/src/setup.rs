@@ -207,7 +207,7 @@ impl Setup {
                 nodes: founders,
                 replicas,
                 replace_after: millis(dice, 200, 6000, Policy::default().replace_after),
-                max_rebuilds: dice.pick(&[1, 4]),
+                rebuilds_per_node: dice.pick(&[1, 4]),
                 ..Policy::default()
             },
             gateway: draw_gateway(dice, &cell),

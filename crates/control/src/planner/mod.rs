@@ -4,8 +4,8 @@
 //! registering ──enough nodes──> founded ──every cell whole──> opened
 //! ```
 //!
-//! From then on, a lost node's replicas come first. While no node is missing, cells are born and retired
-//! ([`lives`]), [`slots`] follow, and replicas and leaders are evened out ([`balance`]). The cells'
+//! From then on, a lost node's replicas come first ([`rebuilds`]). While no node is missing, cells are born and
+//! retired ([`lives`]), [`slots`] follow, and replicas and leaders are evened out ([`balance`]). The cells'
 //! [`rolls`] are kept at all times.
 //!
 //! It has no I/O, clock or randomness, and remembers nothing that matters: a new planner can take over
@@ -13,6 +13,7 @@
 
 mod balance;
 mod lives;
+mod rebuilds;
 mod rolls;
 mod slots;
 mod survey;
@@ -24,8 +25,8 @@ use unzoned_cell::{CellId, Layout, NodeId, Stage, Time, Wish};
 
 use self::survey::Survey;
 use crate::map::MAX_CELLS;
-use crate::placement::{self, Burdens};
-use crate::{ClusterMap, Health, LedCell, Member};
+use crate::placement;
+use crate::{ClusterMap, Health, Member};
 
 /// A planner that was not called for this long was paused or cut off, and cannot say who else was.
 const LONGEST_BLINK: Duration = Duration::from_secs(5);
@@ -41,8 +42,8 @@ pub struct Policy {
     pub restored: bool,
     /// How long a node may stay away before its replicas are rebuilt elsewhere.
     pub replace_after: Duration,
-    /// The most replicas that are rebuilt at once.
-    pub max_rebuilds: usize,
+    /// The most replicas that one node is given to rebuild at once, and the most that it is to send.
+    pub rebuilds_per_node: usize,
     /// Nodes often come and go in groups, so the world is reshaped only this long after the last. It is also the
     /// pause between two moves of a leader.
     pub reshape_after: Duration,
@@ -56,7 +57,7 @@ impl Default for Policy {
             replicas: 3,
             restored: false,
             replace_after,
-            max_rebuilds: 4,
+            rebuilds_per_node: 4,
             reshape_after: Duration::from_secs(5),
         }
     }
@@ -159,45 +160,31 @@ impl Planner {
         next.restored = self.policy.restored;
     }
 
-    /// Gives one replica of a lost node to another node.
+    /// Gives the replicas of lost nodes to others.
     fn replace(&self, now: Time, survey: &Survey, next: &mut ClusterMap) {
-        let Survey { map, health, .. } = *survey;
-        let is_lost =
-            |id| self.away_since.get(id).is_some_and(|&since| now - since >= self.policy.replace_after);
+        let overdue = self.away_since.iter().filter(|&(_, &since)| now - since >= self.policy.replace_after);
+        let lost: BTreeSet<NodeId> = overdue.map(|(&id, _)| id).collect();
         // It has nothing yet, and may never have a leader.
-        next.cells
-            .retain(|cell, wish| wish.stage != Stage::Founding || !survey.seats(*cell).iter().any(is_lost));
-        let (rebuilding, settled): (Vec<&LedCell>, Vec<&LedCell>) = survey.led.values().partition(|led| {
-            survey.seats(led.cell).iter().any(|id| health.contains_key(id) && !led.voters.contains(id))
+        next.cells.retain(|_, wish| {
+            wish.stage != Stage::Founding || !wish.seats.iter().any(|id| lost.contains(id))
         });
-        if rebuilding.len() >= self.policy.max_rebuilds || self.away_since.is_empty() || next != map {
-            return;
+        if !lost.is_empty() && next == survey.map {
+            rebuilds::start(survey, &lost, self.policy.rebuilds_per_node, next);
         }
-        let (takers, burdens) = (survey.takers(), Burdens::of(map));
-        let choice = settled.into_iter().filter(|led| has_majority(led, health)).find_map(|led| {
-            let seats = survey.seats(led.cell);
-            let seat = seats.iter().position(is_lost)?;
-            let staying: Vec<&Member> =
-                seats.iter().filter(|&&id| id != seats[seat]).filter_map(|&id| map.member(id)).collect();
-            Some((led.cell, seat, burdens.newcomer(&staying, &takers)?.id))
-        });
-        choice.into_iter().for_each(|(cell, seat, newcomer)| reseat(next, survey, cell, seat, newcomer));
     }
 }
 
 /// Puts `newcomer` in a seat. If that was the leader's, the live replica that leads least is to lead.
 fn reseat(next: &mut ClusterMap, survey: &Survey, cell: CellId, seat: usize, newcomer: NodeId) {
-    let burdens = Burdens::of(next);
+    let staying = next.cells.values().filter(|wish| wish.stage < Stage::Retiring);
+    let leaders: Vec<NodeId> = staying.filter_map(|wish| wish.seats.first().copied()).collect();
     let Some(Wish { seats, .. }) = next.cells.get_mut(&cell) else { return };
     seats[seat] = newcomer;
     if seat == 0 {
         let takers = survey.takers();
         let is_unfit = |id: NodeId| takers.iter().all(|member| member.id != id);
-        let idlest = (0..seats.len()).min_by_key(|&at| (is_unfit(seats[at]), burdens.led(seats[at])));
+        let led = |id: NodeId| leaders.iter().filter(|&&leader| leader == id).count();
+        let idlest = (0..seats.len()).min_by_key(|&at| (is_unfit(seats[at]), led(seats[at])));
         seats.swap(0, idlest.unwrap_or(0));
     }
-}
-
-fn has_majority(led: &LedCell, health: &Health) -> bool {
-    2 * led.voters.iter().filter(|id| health.contains_key(id)).count() > led.voters.len()
 }

@@ -22,6 +22,12 @@ impl<'a> Survey<'a> {
         self.map.cells.get(&cell).map_or(&[], |wish| &wish.seats)
     }
 
+    /// The newest account of each cell, and the node that gave it.
+    pub fn leaders(&self) -> impl Iterator<Item = (NodeId, &'a LedCell)> {
+        let claims = self.health.iter().flat_map(|(&id, report)| report.led.iter().map(move |led| (id, led)));
+        claims.filter(|&(_, led)| std::ptr::eq(led, self.led[&led.cell]))
+    }
+
     /// The nodes that may be given replicas.
     pub fn takers(&self) -> Vec<&'a Member> {
         self.map.nodes.iter().filter(|it| self.health.contains_key(&it.id) && !it.draining).collect()
