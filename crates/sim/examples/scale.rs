@@ -34,7 +34,8 @@ struct Options {
 }
 
 fn main() {
-    let Options { nodes, cells_per_node, players_per_node, tasks_per_s, strangers, calm, lose_zone } = Options::parse();
+    let Options { nodes, cells_per_node, players_per_node, tasks_per_s, strangers, calm, lose_zone } =
+        Options::parse();
     let column = |&nodes: &u16| {
         let (players_per_node, strangers) = (players_per_node.into(), f64::from(strangers) / 1000.0);
         let plan = Plan {

@@ -11,7 +11,7 @@ use unzoned_api::prelude::*;
 use unzoned_api::{Error, Handlers, watch};
 use unzoned_check::{Mark, Read, Reply};
 
-use crate::talk;
+use crate::{pieces, talk};
 
 /// The code of a rejection that a correct runtime never lets a client hear.
 pub const IMPOSSIBLE: &str = "impossible";
@@ -28,7 +28,7 @@ pub const TAIL: usize = 2;
 
 #[derive(Object, Serialize, Deserialize, Clone, Default)]
 pub struct List {
-    marks: Vec<Mark>,
+    pub marks: Vec<Mark>,
     pub gold: u64,
     /// Lists with minted names, which exist for as long as they are named here.
     children: Vec<Ref<List>>,
@@ -66,7 +66,7 @@ pub fn handlers() -> Handlers {
         .task(bid)
         .task(audit);
     let objects = lists.task(transfer).task(count_gold).task(toggle).task(peek).task(shelve).task(visit);
-    let objects = objects.task(talk::speak).task(talk::read_whole);
+    let objects = objects.task(talk::speak).task(pieces::read_ends).task(pieces::read_piece);
     let watched = objects.watch(is_usher, |list| tail(list, 1)).watch(is_public, |list| tail(list, TAIL));
     watched.watch(watch::anyone, |flag: &Flag| flag.0).task(roam).task(arm).task(disarm).scheduled(ring)
 }

@@ -26,6 +26,7 @@ mod nemesis;
 mod network;
 mod node;
 mod outrunning;
+mod pieces;
 mod player;
 mod process;
 mod record;

@@ -13,6 +13,7 @@ use crate::farewells::Farewells;
 use crate::game::{GENESIS, MARK_STEP, PURSES, REFUSED, named};
 use crate::hooks::Visits;
 use crate::lines::{Line, LineId};
+use crate::pieces::Annotated;
 use crate::talk::Transcripts;
 use crate::watching::Watches;
 use crate::workload::Order;
@@ -30,6 +31,8 @@ pub struct Record {
     pub names: BTreeMap<SmolStr, usize>,
     /// The marks of the tasks that set timers.
     pub armed: Vec<Mark>,
+    /// What some tasks reported besides their replies.
+    pub notes: BTreeMap<Mark, Vec<u64>>,
     pub visits: Visits,
     pub farewells: Farewells,
     last_mark: Mark,
@@ -48,6 +51,7 @@ impl Record {
             calls: BTreeMap::new(),
             names: BTreeMap::new(),
             armed: Vec::new(),
+            notes: BTreeMap::new(),
             visits: Visits::default(),
             watches: Watches::default(),
             transcripts: Transcripts::new(setup),
@@ -115,7 +119,12 @@ impl Record {
             ServerMessage::LoggedOut | ServerMessage::Pong => return,
             ServerMessage::Busy { seq, .. } => (seq, Answer::Busy),
             ServerMessage::Committed { seq, reply } => {
-                (seq, Answer::Committed(rmp_serde::from_slice(reply).expect("a reply is the handler's own")))
+                let Annotated { reply, notes } =
+                    rmp_serde::from_slice(reply).expect("a reply is the handler's own");
+                if !notes.is_empty() {
+                    self.notes.insert(reply.mark, notes);
+                }
+                (seq, Answer::Committed(reply))
             }
             ServerMessage::Rejected { seq, code, message } => {
                 let reads = match code.as_str() {

@@ -2,14 +2,13 @@
 
 use unzoned_api::prelude::*;
 use unzoned_check::messages::{self, Act, Deed, Listener, Push, Said, Talk};
-use unzoned_check::{Answer, Key, Mark, Read, Reply};
+use unzoned_check::{Key, Mark, Reply};
 use unzoned_client::{Cursors, Delivery, Since, decode_body};
 
 use crate::dice::Dice;
 use crate::env::{MS, Micros};
-use crate::game::{Ending, List, Witness};
+use crate::game::{Ending, Witness};
 use crate::workload::{Order, account_of};
-use crate::world::PATIENCE;
 use crate::{Setup, World};
 
 /// In this many seeds from here on, players also talk and listen. So they do in every other such stretch.
@@ -80,13 +79,6 @@ pub fn speak(tx: &mut Tx, mark: Mark, deeds: Vec<Deed>, ending: Ending) -> Resul
     witness.end(ending)
 }
 
-#[task]
-pub fn read_whole(tx: &mut Tx, mark: Mark, lists: Vec<Ref<List>>) -> Result<Reply> {
-    let mut witness = Witness::new(tx, mark);
-    lists.iter().try_for_each(|list| witness.read(list, usize::MAX).map(drop))?;
-    witness.end(Ending::Commit)
-}
-
 /// What players have said, and what each of them has been sent.
 pub struct Transcripts(Talk);
 
@@ -151,19 +143,5 @@ impl World {
         if let Err(anomaly) = messages::check(&talk, &self.read_whole(keys)) {
             panic!("{anomaly}");
         }
-    }
-
-    fn read_whole(&mut self, keys: &[Key]) -> Vec<Read> {
-        let end = self.now() + PATIENCE;
-        while self.now() < end {
-            let lists = keys.iter().map(Ref::named).collect();
-            let mark = self.submit(0, |mark| Order::new(mark, read_whole(mark, lists), &[]));
-            self.await_answers();
-            // Its session may have expired.
-            if let Some(Answer::Committed(reply)) = self.answer(mark) {
-                return reply.reads.clone();
-            }
-        }
-        panic!("no progress: the lists of the channels cannot be read{}", self.describe());
     }
 }
