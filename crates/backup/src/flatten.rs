@@ -138,12 +138,14 @@ impl Flattening<'_> {
         Ok(forgetful)
     }
 
-    /// A cell that is left out may own objects and no slots, so counting slots does not show that it is missing.
+    /// A cell that is left out may hold objects and no slots, so counting slots does not show that it is missing.
+    /// But it has nothing unless it was written to. A farewell is no excuse until it is gone: it may still have a loan.
     fn check_peers(&mut self, one: &Dealings) -> Result<()> {
         for peer in one.tallies.peers() {
             let is_known = self.cut.cells.contains(&peer) || self.plan.without.contains(&peer);
             let tally = one.tallies.with(peer);
-            if !is_known && tally.posted > 0 && !tally.closed {
+            let is_over = tally.closed && self.cut.layout.is_gone(peer);
+            if !is_known && tally.posted > 0 && !is_over {
                 self.doubt(format!("cell {} has dealings with cell {peer}, which was not copied", one.cell))?;
             }
         }

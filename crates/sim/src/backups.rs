@@ -92,6 +92,14 @@ impl World {
         })
     }
 
+    /// Takes a backup with the usual settings, and throws it away.
+    pub fn try_backup(&mut self) -> anyhow::Result<()> {
+        let plan = Plan::new(Origin::default());
+        let run =
+            self.start_tool(async move |terminal| back_up(&terminal, &InMemory::default(), &plan).await);
+        self.outcome_of("backup", run).map(drop)
+    }
+
     pub(crate) fn count_backups_in_storm(&mut self) {
         let done = self.backups.iter().filter(|(run, _)| run.is_over()).count() as u64;
         self.cluster.env.coverage.add([("sim_backups_cut_in_storm", done)]);

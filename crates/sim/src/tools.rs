@@ -38,6 +38,8 @@ pub struct Terminal(Rc<RefCell<Wires>>);
 struct Wires {
     now: Micros,
     map: Option<Arc<ClusterMap>>,
+    /// Only nodes with this map tell the tools theirs.
+    is_map_stuck: bool,
     last_ticket: u64,
     waiting: BTreeMap<u64, oneshot::Sender<Option<Reply>>>,
     wishes: Vec<Wish>,
@@ -121,7 +123,8 @@ impl Tools {
         {
             let wires = &mut *self.terminal.0.borrow_mut();
             let running = cluster.nodes.iter().filter(|node| node.vitals.is_running());
-            let maps = running.filter_map(|node| node.machine.disk.map.clone());
+            let maps =
+                running.filter_map(|node| node.machine.disk.map.clone()).filter(|_| !wires.is_map_stuck);
             wires.map = maps.chain(wires.map.take()).max_by_key(|map| map.version);
             wires.now = cluster.env.now;
         }
@@ -147,6 +150,12 @@ pub fn carry(env: &mut Env, weather: Weather, arrival: Happening) {
 }
 
 impl World {
+    /// From now on the tools learn of no newer map, as if only a node that is cut off told them its own.
+    pub fn keep_maps_from_tools(&mut self) {
+        let wires = &mut *self.tools.terminal.0.borrow_mut();
+        (wires.map, wires.is_map_stuck) = (Some(self.cluster.etcd.map.clone()), true);
+    }
+
     pub(crate) fn start_tool<T: 'static>(
         &mut self,
         tool: impl AsyncFnOnce(Terminal) -> T + 'static,

@@ -1,0 +1,52 @@
+//! Backups by a tool whose layout lacks a cell.
+
+use unzoned_cell::{CellId, NodeId, Stage::Closing, Stage::Open};
+use unzoned_sim::Fault;
+
+use crate::stage::{A, D, Stage, play};
+
+fn grow(stage: &mut Stage) {
+    stage.apply(Fault::Resize(NodeId(3), 2));
+    stage.until("a new cell", |world| world.cluster.layout().stage(D) == Some(Open));
+    stage.settle();
+}
+
+#[track_caller]
+fn assert_refused_for(stage: &mut Stage, CellId(cell): CellId) {
+    let refusal = stage.try_backup().expect_err("the backup lacks a cell").to_string();
+    assert!(refusal.contains(&format!("has dealings with cell {cell}, which was not copied")), "{refusal}");
+}
+
+#[test]
+fn a_backup_is_refused_if_a_copied_cell_has_written_to_one_that_the_tool_does_not_know() {
+    play(3, 3, |stage| {
+        stage.keep_maps_from_tools();
+        stage.try_backup().unwrap();
+        grow(stage);
+        assert_refused_for(stage, D);
+    });
+}
+
+#[test]
+fn a_backup_is_refused_though_the_unknown_cell_has_no_slots_and_all_have_said_farewell_to_it() {
+    play(3, 3, |stage| {
+        stage.keep_maps_from_tools();
+        grow(stage);
+        stage.hold(A, "Farewell");
+        stage.apply(Fault::Resize(NodeId(3), 1));
+        stage.until("all farewells", |world| world.coverage().times("farewells") >= 3);
+        assert_refused_for(stage, D);
+        assert_eq!(stage.cluster.layout().stage(D), Some(Closing));
+    });
+}
+
+#[test]
+fn a_backup_does_without_a_cell_that_is_known_to_be_gone() {
+    play(3, 3, |stage| {
+        grow(stage);
+        stage.apply(Fault::Resize(NodeId(3), 1));
+        stage.until("the cell to go", |world| world.cluster.layout().is_gone(D));
+        stage.settle();
+        stage.try_backup().unwrap();
+    });
+}
