@@ -49,7 +49,7 @@ fn digest(marks: &[Mark]) -> u64 {
 
 impl World {
     /// `keys` must all differ.
-    pub fn read_whole(&mut self, keys: &[Key]) -> Vec<Read> {
+    pub(crate) fn read_whole(&mut self, keys: &[Key]) -> Vec<Read> {
         let lists = Vec::from_iter(keys.iter().map(Ref::named));
         let (reader, digests) = self.insist(|mark| Order::new(mark, read_ends(mark, lists.clone()), &[]));
         let mut reads = self.record.by_mark(reader).reads().to_vec();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use unzoned_sim::scale::{Plan, measure};
+use unzoned_sim::scale::{Plan, measure, measure_lost_zone};
 
 /// These need not be flat: `docs/scale.md` says how each grows.
 const GROWING: [&str; 5] = ["join: maps", "join: reports", "join: other", "join: seconds", "size: "];
@@ -27,4 +27,12 @@ fn four_times_the_nodes_cost_each_node_no_more() {
     assert_eq!(large["idle: other packets a second, per node"], 0.0);
     assert_eq!(large["idle: maps and reports a second, per node"], 0.0);
     assert_eq!(large["task: bytes to and from etcd"], 0.0);
+}
+
+#[test]
+fn a_lost_zone_is_rebuilt_as_soon_in_a_cluster_of_four_times_the_size() {
+    let seconds =
+        |nodes| BTreeMap::from_iter(measure_lost_zone(Plan::of(nodes)))["lost zone: seconds to rebuild"];
+    let (small, large) = (seconds(12), seconds(48));
+    assert!(large <= 2.0 * small, "{small} simulated seconds with 12 nodes, and {large} with 48");
 }
