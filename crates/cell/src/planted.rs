@@ -7,6 +7,16 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumIter, strum::EnumString, strum::Display)]
 #[strum(serialize_all = "kebab-case")]
 pub enum Bug {
+    /// A resume does not shut out the session's earlier connections.
+    TaskAfterResume,
+    /// A task is admitted and run though one before it in its session is missing.
+    TaskOutOfTurn,
+    /// A task runs though one with the same caller's id has committed.
+    ForgetIds,
+    /// A cell tells the sender that it has taken a letter before that has committed.
+    ReceiptBeforeCommit,
+    /// A checkpoint may begin while slots are listed, so that an object is found neither in memory nor on disk.
+    CheckpointWhileListing,
     /// A replica counts an entry as durable before its disk has said so.
     ReplyBeforeSync,
     /// A leader lets out what it read without committing an entry first.

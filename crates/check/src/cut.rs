@@ -88,7 +88,7 @@ mod tests {
         };
         let tasks = vec![task(1, 1, &[], &["a", "b"]), task(2, 2, &["a"], &["c"]), task(3, 2, &[], &["d"])];
         let lists = ["a", "b", "c", "d"].map(Key::from).into_iter().zip(held.map(Vec::from)).collect();
-        check(&History { tasks, splits: Vec::new() }, &Cut { began, lists }).is_ok()
+        check(&History { tasks, ..History::default() }, &Cut { began, lists }).is_ok()
     }
 
     #[test]

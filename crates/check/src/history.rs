@@ -21,6 +21,8 @@ pub type Micros = u64;
 pub struct History {
     pub tasks: Vec<Task>,
     pub splits: Vec<Split>,
+    #[serde(default)]
+    pub resumes: Vec<Resume>,
 }
 
 /// One task, however many times it was sent.
@@ -82,6 +84,15 @@ pub struct Read {
     /// How many marks come before `marks`.
     pub skipped: usize,
     pub marks: Vec<Mark>,
+}
+
+/// A connection that got its session. Its client sends nothing more on the connections before it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Resume {
+    /// When the client was about to connect.
+    pub dialled: Micros,
+    /// The first task that had not run, as the answer said.
+    pub next: Turn,
 }
 
 /// For this whole time, these nodes heard nothing from the others, and were too few to commit.

@@ -13,11 +13,12 @@ mod lists;
 pub mod messages;
 pub mod minority;
 pub mod once;
+pub mod resumes;
 pub mod serializability;
 pub mod session;
 pub mod watching;
 
-pub use history::{Answer, Heard, History, Key, Mark, Micros, Read, Reply, Split, Task, Turn};
+pub use history::{Answer, Heard, History, Key, Mark, Micros, Read, Reply, Resume, Split, Task, Turn};
 
 /// What was promised.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,5 +56,6 @@ pub fn check(history: &History) -> Result<(), Anomaly> {
     minority::check(history)?;
     busy::check(history)?;
     serializability::check(history)?;
-    session::check(history)
+    session::check(history)?;
+    resumes::check(history)
 }

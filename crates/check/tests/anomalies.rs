@@ -1,6 +1,8 @@
 //! Each checker passes good histories, and fails on the anomalies that it is for.
 
-use unzoned_check::{Answer, Concern, Heard, History, Mark, Micros, Read, Reply, Split, Task, Turn, check};
+use unzoned_check::{
+    Answer, Concern, Heard, History, Mark, Micros, Read, Reply, Resume, Split, Task, Turn, check,
+};
 
 /// `"x 1 2"` is a read of the whole of `x`, and `"x+ 1 2"` also appends to it.
 fn reply(mark: Mark, steps: &[&str]) -> Reply {
@@ -47,7 +49,7 @@ fn with_id(task: Task) -> Task {
 }
 
 fn verdict(tasks: impl Into<Vec<Task>>) -> Option<Concern> {
-    check(&History { tasks: tasks.into(), splits: vec![] }).err().map(|anomaly| anomaly.concern)
+    check(&History { tasks: tasks.into(), ..History::default() }).err().map(|anomaly| anomaly.concern)
 }
 
 #[test]
@@ -199,7 +201,7 @@ fn nothing_overtakes_a_task_that_got_busy() {
 fn the_smaller_side_may_finish_only_what_was_sent_before_the_split() {
     let during = |sent| {
         let splits = vec![Split { from: 10, until: 20, minority: vec![1] }];
-        let history = History { tasks: vec![committed(1, [sent, 15], &["x+"])], splits };
+        let history = History { tasks: vec![committed(1, [sent, 15], &["x+"])], splits, resumes: vec![] };
         check(&history).err().map(|anomaly| anomaly.concern)
     };
     assert_eq!(during(5), None);
@@ -208,8 +210,28 @@ fn the_smaller_side_may_finish_only_what_was_sent_before_the_split() {
 
 #[test]
 fn a_history_survives_being_written_to_a_file() {
-    let history =
-        History { tasks: vec![committed(1, [0, 1], &["x+"]), committed(2, [2, 3], &["x"])], splits: vec![] };
+    let history = History {
+        tasks: vec![committed(1, [0, 1], &["x+"]), committed(2, [2, 3], &["x"])],
+        ..History::default()
+    };
     let read: History = serde_json::from_str(&serde_json::to_string(&history).unwrap()).unwrap();
     assert_eq!(check(&read), check(&history));
+}
+
+#[test]
+fn after_a_resume_only_a_later_copy_may_run_a_task_that_had_not_run() {
+    let judge = |next, sent: &[Micros], heard: Option<Micros>| {
+        let mut task = in_session(2, Task { sent: sent.into(), ..unanswered(1, 0) });
+        task = heard.into_iter().fold(task, |task, at| hears(task, at, Answer::Committed(reply(1, &["x+"]))));
+        let resumes = vec![Resume { dialled: 10, next: Turn { session: 99, seq: next } }];
+        let history =
+            History { tasks: vec![task, committed(2, [30, 31], &["x 1"])], resumes, splits: vec![] };
+        check(&history).err().map(|anomaly| anomaly.concern)
+    };
+    assert_eq!(judge(3, &[5], None), None);
+    assert_eq!(judge(2, &[5, 15], None), None);
+    assert_eq!(judge(2, &[5, 15], Some(20)), None);
+    assert_eq!(judge(2, &[5], None), Some(Concern::SessionOrder));
+    assert_eq!(judge(1, &[5], None), Some(Concern::SessionOrder));
+    assert_eq!(judge(2, &[5, 25], Some(20)), Some(Concern::SessionOrder));
 }

@@ -9,6 +9,7 @@
 
 use std::collections::VecDeque;
 
+use unzoned_cell::planted::{self, Bug};
 use unzoned_cell::request::{Answer, Seq, Task};
 
 use crate::Config;
@@ -94,7 +95,8 @@ impl Line {
 
     pub fn arrive(&mut self, seq: Seq) -> Standing {
         if seq >= self.next {
-            return if seq == self.next { Standing::Next } else { Standing::OutOfTurn };
+            let is_next = seq == self.next || planted::is(Bug::TaskOutOfTurn);
+            return if is_next { Standing::Next } else { Standing::OutOfTurn };
         }
         if seq <= self.ack {
             return Standing::Acknowledged;

@@ -31,6 +31,8 @@ pub struct Habits {
     pub mischief: f64,
     /// The chance that it takes a `busy` at its word, and never sends the task again.
     pub trusts_busy: f64,
+    /// The chance that after a resume it gives up the tasks that had not run, and never sends them again.
+    pub trusts_resume: f64,
     /// The chance that a move also starts or ends a watch.
     pub watches: f64,
 }
@@ -46,6 +48,7 @@ impl Habits {
             window,
             mischief,
             trusts_busy: 0.0,
+            trusts_resume: 0.0,
             watches: 0.0,
         }
     }
@@ -77,6 +80,8 @@ pub struct Player {
     wake_at: Option<Micros>,
     /// It opens no more sessions.
     is_retired: bool,
+    /// After its next resume it gives up its tasks, whatever its habits.
+    pub will_give_up: bool,
     /// It says and hears no more.
     pub has_vanished: bool,
 }
@@ -100,6 +105,7 @@ impl Player {
             ids: 0,
             wake_at: None,
             is_retired: false,
+            will_give_up: false,
             has_vanished: false,
         }
     }
@@ -233,7 +239,7 @@ impl Player {
                 Action::Deliver(delivery) => {
                     reach.record.transcripts.heard(reach.env.now, self.number, delivery)
                 }
-                Action::Opened => {}
+                Action::Opened => self.consider_giving_up(reach),
                 Action::Changed { key, sight } => {
                     if let (Some((_, list)), Err(_)) = (key.split_once('/'), sight) {
                         self.set_watched(list.into(), false);
@@ -333,6 +339,18 @@ impl Player {
             }
         }
         0
+    }
+
+    /// A copy on the new connection would hide it if the old connection still ran a task.
+    fn consider_giving_up(&mut self, reach: &mut Reach<'_>) {
+        let was_sent = |order: &Order| !reach.record.by_mark(order.mark).sent.is_empty();
+        let chance = self.habits.as_ref().map_or(0.0, |habits| habits.trusts_resume);
+        if self.unanswered.front().is_some_and(was_sent)
+            && (std::mem::take(&mut self.will_give_up) || chance > 0.0 && reach.env.dice.chance(chance))
+        {
+            reach.env.coverage.count("sim_tasks_given_up_at_a_resume");
+            self.abandon(reach);
+        }
     }
 
     /// Leaves the session, and its connection open, so that whatever is under way may still run.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use smol_str::SmolStr;
 use unzoned_api::code::PANICKED;
-use unzoned_check::{Answer, Heard, History, Key, Mark, Task, Turn};
+use unzoned_check::{Answer, Heard, History, Key, Mark, Resume, Task, Turn};
 use unzoned_client::Call;
 use unzoned_protocol::{Seq, ServerMessage, code};
 
@@ -43,8 +43,8 @@ pub struct Record {
 impl Record {
     pub fn new(setup: &Setup) -> Record {
         let intends = (0..PURSES).map(|n| Key::from(named("purse", n).name())).collect();
-        let history =
-            History { tasks: vec![Task { mark: GENESIS, intends, ..Task::default() }], splits: vec![] };
+        let tasks = vec![Task { mark: GENESIS, intends, ..Task::default() }];
+        let history = History { tasks, ..History::default() };
         Record {
             history,
             sessions: Vec::new(),
@@ -113,6 +113,8 @@ impl Record {
             ServerMessage::Changed { .. } | ServerMessage::WatchEnded { .. } => return,
             ServerMessage::Opened { session: name, next } => {
                 self.names.insert(name.clone(), session);
+                let turn = Turn { session: session as u64, seq: *next };
+                self.history.resumes.push(Resume { dialled: line.dialled_at, next: turn });
                 return self.check_next(line, *next);
             }
             ServerMessage::Delivery(_) => return,

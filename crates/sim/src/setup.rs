@@ -156,6 +156,9 @@ impl Setup {
         if dice.chance(0.2) && !setup.reshapes_under_load {
             setup.workload.mix.push((Kind::Christen, dice.scale(1..=8)));
         }
+        if Dice::new(seed.rotate_left(60)).chance(0.25) {
+            setup.players.iter_mut().for_each(|habits| habits.trusts_resume = 0.5);
+        }
         setup
     }
 

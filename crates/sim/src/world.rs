@@ -92,6 +92,18 @@ impl World {
         self.with_player(player, Player::lose_connection);
     }
 
+    /// The same, but once it has resumed it gives up its unanswered tasks, and opens a new session.
+    pub fn move_player_to_give_up(&mut self, player: usize, node: NodeId) {
+        self.players[player].will_give_up = true;
+        self.move_player(player, node);
+    }
+
+    /// Holds up all that the player's gateway sends it for this long.
+    pub fn stall_answers(&mut self, player: usize, time: Micros) {
+        let line = self.players[player].line.expect("the player is connected");
+        self.cluster.lines.stall(line, false, self.now() + time);
+    }
+
     /// The cluster's name for the player's session, once it is open.
     pub fn session_name(&self, player: usize) -> Option<&str> {
         self.players[player].session_name()

@@ -91,7 +91,9 @@ fn every_planted_bug_is_caught() {
             Bug::PushBeforeCommit | Bug::ShowWhileLent => FIRST_SEED_WITH_WATCHERS,
             Bug::TrustInbox => FIRST_SEED_WITH_TALK,
             Bug::TaskAfterDrop => unzoned_sim::FIRST_SEED_WITH_HOOKS,
-            Bug::SlotsWithoutRecords | Bug::BelieveOldNews => unzoned_sim::FIRST_SEED_WITH_RESHAPING,
+            Bug::SlotsWithoutRecords | Bug::BelieveOldNews | Bug::CheckpointWhileListing => {
+                unzoned_sim::FIRST_SEED_WITH_RESHAPING
+            }
             Bug::KeepCutToItself | Bug::ForgetLoans | Bug::TrustSurvivors | Bug::WelcomeTheLost => {
                 unzoned_sim::FIRST_SEED_WITH_BACKUPS
             }

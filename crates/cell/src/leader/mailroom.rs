@@ -48,6 +48,11 @@ impl Mailroom<'_> {
             }
             self.desk.seal_if_full();
         }
+        if planted::is(Bug::ReceiptBeforeCommit) {
+            let mut receipt = super::draft::Outputs::default();
+            receipt.taken.push((from, self.desk.holdings.draft.books().taken_from(from)));
+            self.desk.post.release(now, receipt);
+        }
         mail.hints.into_iter().for_each(|hint| self.handle_hint(cx, from, hint));
     }
 

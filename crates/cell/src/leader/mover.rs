@@ -17,6 +17,7 @@ use unzoned_api::Key;
 use super::{Context, Desk};
 use crate::books::{Alarm, Op, Tenure};
 use crate::disk::DiskRequest;
+use crate::planted::{self, Bug};
 use crate::{CellId, Event, Move, Stage, Time};
 
 /// To find a batch's keys, the leader looks through all that it has in memory. So it rests this long for each.
@@ -88,7 +89,7 @@ impl Mover {
 
     /// No checkpoint may begin meanwhile. It could take an object from the overlay after the store had been read.
     pub fn is_listing(&self) -> bool {
-        self.listing.is_some()
+        self.listing.is_some() && !planted::is(Bug::CheckpointWhileListing)
     }
 
     fn rest(&mut self, now: Time, keys: usize) {

@@ -18,6 +18,7 @@ use super::quota::{self, Bill, Receipts};
 use super::trail::LEAVES_TRAIL;
 use super::{Context, Desk, household};
 use crate::books::Alarm;
+use crate::planted::{self, Bug};
 use crate::request::{Answer, SESSION_KIND};
 use crate::{CellId, Event};
 
@@ -83,11 +84,11 @@ impl Runner {
 
         let first_reply = order.id.as_ref().map_or(Ok(None), |id| attempt.get(id, Access::Write));
         let result = match first_reply {
-            Ok(Some(reply)) => {
+            Ok(Some(reply)) if !planted::is(Bug::ForgetIds) => {
                 cx.counters.count(Event::IdsRepeated);
                 return Ok(Finished { answer: Ok(reply.bytes().clone()), wrote: false });
             }
-            Ok(None) => Some(self.logic.run(&call, &mut attempt)),
+            Ok(_) => Some(self.logic.run(&call, &mut attempt)),
             Err(_) => None,
         };
         let charged =

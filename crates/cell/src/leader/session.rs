@@ -11,6 +11,7 @@ use unzoned_api::host::Value;
 
 use super::presence::Presence;
 use crate::finding::SessionRecord;
+use crate::planted::{self, Bug};
 use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, Seq, answer_size};
 
 /// A session with this many bytes of answers unacknowledged runs no more tasks.
@@ -82,7 +83,7 @@ impl Session {
     pub fn resume(&mut self, connection: Connection, born_us: u64) -> Option<Connection> {
         let before = std::mem::replace(&mut self.connection, connection);
         self.connected_us = born_us;
-        self.epoch += u64::from(before != connection);
+        self.epoch += u64::from(before != connection && !planted::is(Bug::TaskAfterResume));
         (before != connection).then_some(before)
     }
 
@@ -102,7 +103,7 @@ impl Session {
         }
         let full = self.answers.len() >= MAX_UNACKNOWLEDGED
             || self.unacknowledged_bytes() >= MAX_UNACKNOWLEDGED_BYTES;
-        (seq > self.next || full).then_some(Outcome::Busy { seq })
+        (seq > self.next && !planted::is(Bug::TaskOutOfTurn) || full).then_some(Outcome::Busy { seq })
     }
 
     pub fn finish(&mut self, answer: Answer) {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use unzoned_check::watching::{self, Sight, Watch};
-use unzoned_check::{Answer, Heard, History, Key, Mark, Micros, Read, Task, Turn};
+use unzoned_check::{Answer, Heard, History, Key, Mark, Micros, Read, Resume, Task, Turn};
 use unzoned_protocol::{Seq, ServerMessage, code};
 
 use crate::game::{Order, REFUSED};
@@ -148,6 +148,8 @@ impl Record {
             line.session
         );
         self.resumes += usize::from(sent > 0);
+        let next = Turn { session: line.session as u64, seq: next };
+        self.history.resumes.push(Resume { dialled: line.dialled_at, next });
         Ok(())
     }
 

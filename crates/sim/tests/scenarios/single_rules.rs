@@ -1,0 +1,133 @@
+//! For each of several rules, an execution in which nothing else prevents a wrong answer.
+
+use unzoned_cell::NodeId;
+use unzoned_sim::{Cut, Fault, MS, SECOND, Setup};
+
+use crate::stage::{A, B, C, D, play, play_on};
+
+#[test]
+fn a_task_that_was_under_way_on_the_old_connection_does_not_run_after_a_resume() {
+    play(3, 3, |stage| {
+        let x = &stage.list_in(B, "x");
+        let player = stage.player_in(A);
+        let loan = stage.hold(B, "Loan {");
+        stage.send(player, &[], &[x], None);
+        stage.until("the task to wait", |world| world.held(loan) > 0);
+
+        let (session, elsewhere) = (stage.session_name(player).map(String::from), stage.leader(C));
+        stage.move_player_to_give_up(player, elsewhere);
+        stage.until("the resume", |world| world.session_name(player) != session.as_deref());
+        stage.apply(Fault::Heal(loan));
+        stage.run_for(SECOND);
+    });
+}
+
+#[test]
+fn a_task_does_not_overtake_one_that_was_refused() {
+    let setup = |seed| {
+        let mut setup = Setup::quiet(seed, 3, 3);
+        setup.gateway.connection_tasks = 2;
+        setup
+    };
+    play_on(setup, |stage| {
+        let x = &stage.list_in(A, "x");
+        let player = stage.player_in(A);
+        // The gateway has room again before the client has heard that it had none.
+        stage.stall_answers(player, 200 * MS);
+        (0..3).for_each(|_| _ = stage.send(player, &[], &[x], None));
+        stage.run_for(100 * MS);
+        stage.send(player, &[], &[x], None);
+        stage.run_for(50 * MS);
+        let reader = stage.add_player(None);
+        stage.commit(reader, &[x], &[]);
+    });
+}
+
+#[test]
+fn an_id_that_comes_again_in_another_session_does_not_run_again() {
+    play(3, 3, |stage| {
+        let x = &stage.list_in(A, "x");
+        // The first two players share an account.
+        for twin in [0, 1].map(|_| stage.add_player(None)) {
+            let mark = stage.send(twin, &[], &[x], Some("gift"));
+            stage.await_answer(mark);
+        }
+    });
+}
+
+#[test]
+fn a_deposed_leader_cannot_give_the_receipt_for_a_copy_that_its_successor_holds() {
+    play(4, 3, |stage| {
+        let x = &stage.list_in(A, "x");
+        let [writer, reader] = [A, B].map(|cell| stage.player_in(cell));
+        let (owner, old) = (stage.leader(A), stage.leader(B));
+        let followers = stage.cluster.layout().replicas(B)[1..].to_vec();
+        stage.move_player(reader, followers[0]);
+        let copy = stage.hold(A, "Copy {");
+        stage.provoke(copy, reader, &[x], &[]);
+
+        // Both leaders are sent the copy, but only the old one is told that it is revoked.
+        stage.apply(Fault::Pause(old));
+        stage.cut(Cut::between(&[old], &followers));
+        stage.until("a successor", |world| world.cluster.leader(B).is_some_and(|(node, _)| node != old));
+        stage.apply(Fault::Heal(copy));
+        (0..3).for_each(|_| stage.commit(reader, &[x], &[]));
+        stage.cut(Cut { only: Some(format!("Cell {{ cell: {B:?}")), ..Cut::one_way(&[owner], &followers) });
+        let revoke =
+            stage.cut(Cut { holds: true, only: Some("Revoke".into()), ..Cut::one_way(&[owner], &[old]) });
+        stage.send(writer, &[], &[x], None);
+        stage.until("the old leader to be tried", |world| world.held(revoke) > 0);
+        stage.apply(Fault::Heal(revoke));
+        stage.run_for(MS);
+
+        stage.apply(Fault::Resume(old));
+        stage.run_for(100 * MS);
+        stage.commit(reader, &[x], &[]);
+    });
+}
+
+#[test]
+fn objects_that_are_on_their_way_to_the_store_go_with_their_slots() {
+    let setup = |seed| {
+        let mut setup = Setup::quiet(seed, 3, 3);
+        (setup.cell.cache_bytes, setup.cell.checkpoint_bytes, setup.cell.handover_keys) = (200, 2000, 1);
+        setup.policy.reshape_after = std::time::Duration::ZERO;
+        setup
+    };
+    play_on(setup, |stage| {
+        let players = [A, B, C].map(|cell| stage.player_in(cell));
+        stage.apply(Fault::Resize(NodeId(3), 2));
+        stage.until("a new cell", |world| world.cluster.leader(D).is_some());
+        for round in 0..1000 {
+            players.iter().for_each(|&it| _ = stage.send(it, &[], &[&format!("new-{it}-{round}")], None));
+            stage.run_for(2 * MS);
+        }
+    });
+}
+
+/// The failure must be a checker's verdict on what the players heard, and not an assertion in the runtime.
+#[cfg(debug_assertions)]
+#[test]
+fn without_its_rule_each_scenario_breaks_a_promise() {
+    use unzoned_cell::planted::{Bug, plant};
+    use unzoned_check::Concern::*;
+
+    let guards: [(Bug, fn()); 5] = [
+        (Bug::TaskAfterResume, a_task_that_was_under_way_on_the_old_connection_does_not_run_after_a_resume),
+        (Bug::TaskOutOfTurn, a_task_does_not_overtake_one_that_was_refused),
+        (Bug::ForgetIds, an_id_that_comes_again_in_another_session_does_not_run_again),
+        (
+            Bug::ReceiptBeforeCommit,
+            a_deposed_leader_cannot_give_the_receipt_for_a_copy_that_its_successor_holds,
+        ),
+        (Bug::CheckpointWhileListing, objects_that_are_on_their_way_to_the_store_go_with_their_slots),
+    ];
+    for (bug, scenario) in guards {
+        plant(Some(bug));
+        let outcome = unzoned_sim::trace::catch(scenario);
+        plant(None);
+        let words = outcome.err().unwrap_or_else(|| panic!("the scenario passes with {bug}"));
+        let concerns = [Durability, Serializability, AtMostOnce, SessionOrder, Busy];
+        assert!(concerns.iter().any(|it| words.contains(&format!("\n{it:?}: "))), "{bug}: {words}");
+    }
+}
