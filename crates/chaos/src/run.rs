@@ -94,6 +94,7 @@ pub async fn local(chaos: &Path, dir: &Path, shape: Shape, faults: &Faults, load
         nemesis.injected.values().sum::<usize>(),
         Vec::from_iter(injected).join(", ")
     );
+    print!("{}", nemesis.score);
     if let Some(reshaper) = &nemesis.reshaper {
         let deeds = reshaper.done.iter().map(|(deed, count)| format!("{deed} {count}"));
         println!("reshaped  {}", Vec::from_iter(deeds).join(", "));
@@ -101,7 +102,7 @@ pub async fn local(chaos: &Path, dir: &Path, shape: Shape, faults: &Faults, load
     println!("reached   {}", Vec::from_iter(paths).join(", "));
     println!("memory    {} MiB at most in one node", tally.max_rss_bytes >> 20);
     run.summarize();
-    outcome
+    outcome.and_then(|()| nemesis.score.check())
 }
 
 /// Plays at a cluster that somebody else breaks. The faults must end before the last round can.

@@ -48,6 +48,11 @@ impl Disks {
             // A spare, so that the world keeps its size.
             return rig.replace(node, 0).await;
         }
+        if act.fault == Fault::MidSnapshot {
+            rig.stop(&victims[..1], Signal::KILL).await?;
+            self.spoil(act, victims[0]).await?;
+            return rig.restart(&victims[..1]);
+        }
         if act.fault == Fault::OldDisk {
             for &node in &victims {
                 // An older copy is used again now and then.
@@ -108,7 +113,9 @@ impl Disks {
     async fn spoil(&mut self, act: &mut Act<'_>, node: usize) -> Result<()> {
         let data = data(act.rig, node);
         let (is_sound, what) = match act.fault {
-            Fault::EmptyDisk => disk::erase(&data).map(|()| (true, act.names(&[node])))?,
+            Fault::EmptyDisk | Fault::MidSnapshot => {
+                disk::erase(&data).map(|()| (true, act.names(&[node])))?
+            }
             Fault::OldDisk => {
                 let data = data.clone();
                 spawn_blocking(move || disk::copy(&copy_of(&data), &data)).await??;

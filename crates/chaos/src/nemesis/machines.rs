@@ -70,7 +70,7 @@ impl Act<'_> {
     }
 
     /// Each comes back in its own time.
-    async fn stop(&mut self, nodes: &[usize], signal: Signal) -> Result<()> {
+    pub async fn stop(&mut self, nodes: &[usize], signal: Signal) -> Result<()> {
         let length = self.time(50, 8000);
         self.say(format_args!("{} for {length:?}", self.names(nodes)));
         self.rig.stop(nodes, signal).await?;
@@ -105,7 +105,7 @@ impl Act<'_> {
         Ok(())
     }
 
-    async fn pause(&self, nodes: &[usize], length: std::time::Duration) {
+    pub async fn pause(&self, nodes: &[usize], length: std::time::Duration) {
         nodes.iter().for_each(|&node| self.rig.process(node).signal(Signal::STOP));
         sleep(length).await;
         nodes.iter().for_each(|&node| self.rig.process(node).signal(Signal::CONT));

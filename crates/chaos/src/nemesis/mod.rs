@@ -3,6 +3,7 @@
 //! Faults come in episodes. Each is led by the next card of a shuffled deck, so that a run of any length
 //! meets all kinds about equally, and may have company: at most one fault from each other family.
 
+mod aimed;
 mod disks;
 mod machines;
 mod partitions;
@@ -20,6 +21,7 @@ use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep};
 use unzoned_check::Split;
 
+pub use self::aimed::Score;
 use self::disks::Disks;
 pub use self::reshaper::Reshaper;
 use crate::rig::Rig;
@@ -53,6 +55,7 @@ pub enum Fault {
     EtcdCutOff,
     SlowDisk,
     ClockJump,
+    MidSnapshot,
 }
 
 /// Faults of one family would get in each other's way.
@@ -80,7 +83,12 @@ impl Fault {
     /// These are within the promise only if every cell has recovered from the last one.
     fn loses_data(self) -> bool {
         use Fault::*;
-        matches!(self, EmptyDisk | OldDisk | FlippedBytes | TruncatedFile | NeverReturns)
+        matches!(self, EmptyDisk | OldDisk | FlippedBytes | TruncatedFile) || self.is_aimed()
+    }
+
+    /// When the rest of their episode is over, these wait for a certain moment, and strike again.
+    fn is_aimed(self) -> bool {
+        matches!(self, Fault::NeverReturns | Fault::MidSnapshot)
     }
 }
 
@@ -126,6 +134,7 @@ pub struct Nemesis<'a> {
     disks: tokio::sync::Mutex<Disks>,
     splits: Mutex<Vec<Split>>,
     pub injected: BTreeMap<Fault, usize>,
+    pub score: Score,
     pub reshaper: Option<Reshaper>,
 }
 
@@ -140,6 +149,7 @@ impl<'a> Nemesis<'a> {
             disks: Default::default(),
             splits: Mutex::default(),
             injected: BTreeMap::new(),
+            score: Score::default(),
             reshaper: None,
         }
     }
@@ -164,9 +174,12 @@ impl<'a> Nemesis<'a> {
                 *self.injected.entry(fault).or_default() += 1;
                 acts.push(Act { fault, rig: self.rig, rng: SmallRng::from_rng(&mut self.rng) });
             }
-            try_join_all(acts.into_iter().map(|act| self.perform(act))).await?;
-            // This one lasts until the replicas are rebuilt. A further crash before that would cost a cell
-            // its majority with one seat gone for good, and such a cell rightly waits for an operator.
+            try_join_all(acts.iter_mut().map(|act| self.perform(act))).await?;
+            if let Some(act) = acts.first_mut().filter(|act| act.fault.is_aimed()) {
+                self.score.add_episode(act.fault, &act.strike_transfers().await?);
+            }
+            // This one lasts until the replicas are rebuilt. A crash that is not aimed could cost a cell its
+            // majority with one seat gone for good, and such a cell rightly waits for an operator.
             if faults.contains(&Fault::NeverReturns) {
                 self.recover().await?;
                 if let Some(reshaper) = &mut self.reshaper {
@@ -197,8 +210,12 @@ impl<'a> Nemesis<'a> {
             self.deck.shuffle(&mut self.rng);
         }
         let mut faults = Vec::from_iter(self.deck.pop());
+        // A snapshot would be over before its company was.
+        if faults == [Fault::MidSnapshot] {
+            return faults;
+        }
         for family in [Family::Process, Family::Network, Family::Etcd, Family::Speed, Family::Clock] {
-            let fits = |fault: &&Fault| fault.family() == family && **fault != Fault::NeverReturns;
+            let fits = |fault: &&Fault| fault.family() == family && !fault.is_aimed();
             let choice: Vec<Fault> = self.faults.iter().filter(fits).copied().collect();
             if faults.iter().all(|fault| fault.family() != family) && self.rng.random_bool(COMPANY_CHANCE) {
                 faults.extend(choice.choose(&mut self.rng));
@@ -207,7 +224,7 @@ impl<'a> Nemesis<'a> {
         faults
     }
 
-    async fn perform(&self, mut act: Act<'_>) -> Result<()> {
+    async fn perform(&self, act: &mut Act<'_>) -> Result<()> {
         sleep(act.time(1, 1000)).await;
         match act.fault.family() {
             Family::Network => {
@@ -215,7 +232,7 @@ impl<'a> Nemesis<'a> {
                 self.splits.lock().extend(split);
                 Ok(())
             }
-            _ if act.fault.loses_data() => self.disks.lock().await.harm(&mut act).await,
+            _ if act.fault.loses_data() => self.disks.lock().await.harm(act).await,
             _ => act.upset_machines(self.longest_pause_ms).await,
         }
     }

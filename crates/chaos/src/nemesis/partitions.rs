@@ -64,7 +64,7 @@ impl Act<'_> {
         None
     }
 
-    async fn hold(&self, links: &[Link], trouble: Trouble, length: Duration) {
+    pub async fn hold(&self, links: &[Link], trouble: Trouble, length: Duration) {
         self.rig.network.spoil(links, trouble);
         sleep(length).await;
         self.rig.network.heal(links);

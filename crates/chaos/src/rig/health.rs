@@ -34,11 +34,20 @@ impl Health {
         self.0.iter().flatten().filter_map(|node| node.counters.get(counter)).sum()
     }
 
+    /// The nodes that answer, with their numbers.
+    pub fn answering(&self) -> impl Iterator<Item = (usize, &NodeHealth)> {
+        self.0.iter().enumerate().filter_map(|(number, node)| Some((number, node.as_ref()?)))
+    }
+
+    /// Each replica that believes that it votes, with the number of its node.
+    pub fn voters(&self) -> impl Iterator<Item = (usize, &Status)> {
+        let replicas = self.answering().flat_map(|(at, node)| node.replicas.iter().map(move |it| (at, it)));
+        replicas.filter(|(_, replica)| matches!(replica.role, Role::Follower | Role::Leader))
+    }
+
     /// Each replica that believes that it leads, with the number of its node.
     pub fn leaders(&self) -> impl Iterator<Item = (usize, &Status)> {
-        let nodes = self.0.iter().enumerate().filter_map(|(number, node)| Some((number, node.as_ref()?)));
-        let replicas = nodes.flat_map(|(number, node)| node.replicas.iter().map(move |it| (number, it)));
-        replicas.filter(|(_, replica)| replica.role == Role::Leader)
+        self.voters().filter(|(_, replica)| replica.role == Role::Leader)
     }
 
     /// `None` if every node has caught up, and every cell has a leader and all of its voters.

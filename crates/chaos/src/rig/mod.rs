@@ -191,6 +191,10 @@ impl Rig {
         self.await_none(async || self.lack(self.nodes().len()).await).await
     }
 
+    pub async fn is_whole(&self) -> bool {
+        self.lack(self.nodes().len()).await.is_none()
+    }
+
     /// What keeps a cluster of the first so many nodes from being whole.
     async fn lack(&self, nodes: usize) -> Option<String> {
         if let Some(node) = self.nodes().find(|&node| self.process(node).heirs_share.is_some()) {

@@ -1,0 +1,177 @@
+//! Blows that are aimed at a replica while it is being rebuilt, or is taking a snapshot.
+//!
+//! Either is over in a moment, so a fault that keeps its own time hardly ever meets one. Here the disks are slowed,
+//! and the nodes are asked until they show a transfer under way. Only a blow that follows such an answer is counted.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Result, ensure};
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use unzoned_cell::{CellId, Role};
+
+use super::{Act, Fault};
+use crate::rig::{Dial, Health, Link, Signal, Trouble};
+use crate::until;
+
+const MOST_BLOWS: usize = 3;
+/// Once or twice may be bad luck: early in a run, no log has been truncated, and no snapshot is needed.
+const MISSES_THAT_FAIL: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Blow {
+    Kill,
+    Restart,
+    Pause,
+    Cut,
+}
+
+/// A replica that is catching up, by the nodes at either end.
+#[derive(Clone, Copy)]
+struct Transfer {
+    cell: CellId,
+    sender: usize,
+    receiver: usize,
+}
+
+/// For each aimed fault: how many episodes it had, and the blows that landed.
+#[derive(Default)]
+pub struct Score(BTreeMap<Fault, (usize, BTreeMap<Blow, usize>)>);
+
+impl Score {
+    pub(super) fn add_episode(&mut self, fault: Fault, landed: &[Blow]) {
+        let (episodes, blows) = self.0.entry(fault).or_default();
+        *episodes += 1;
+        landed.iter().for_each(|&blow| *blows.entry(blow).or_default() += 1);
+    }
+
+    /// Fails if a fault had its chances and never met its moment, since the run then proves less than it seems to.
+    pub fn check(&self) -> Result<()> {
+        for (fault, (episodes, blows)) in &self.0 {
+            ensure!(
+                *episodes < MISSES_THAT_FAIL || !blows.is_empty(),
+                "{fault} had {episodes} episodes, and never struck at the moment that it is for. \
+                 Is the load too light for these limits on the log?"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Score {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.0.is_empty() {
+            writeln!(f, "aimed     NOTHING: this run did not try to strike during a rebuild or a snapshot")?;
+        }
+        for (fault, (episodes, blows)) in &self.0 {
+            let blows = Vec::from_iter(blows.iter().map(|(blow, count)| format!("{blow} {count}")));
+            let landed = if blows.is_empty() { "NO BLOW LANDED".into() } else { blows.join(", ") };
+            writeln!(f, "aimed     {fault}, in {episodes} episodes: {landed}")?;
+        }
+        Ok(())
+    }
+}
+
+impl Act<'_> {
+    /// Strikes at either end of the transfers that the fault leads to, and returns the blows that landed.
+    pub async fn strike_transfers(&mut self) -> Result<Vec<Blow>> {
+        let (rig, mut landed) = (self.rig, Vec::new());
+        let slow = |ms: u128| rig.shims.iter().for_each(|shim| shim.set(Dial::SyncDelayMs, ms as i64));
+        slow(self.time(20, 150).as_millis());
+        for _ in 0..self.rng.random_range(1..=MOST_BLOWS) {
+            let Some((transfer, health)) = self.await_transfer().await? else { break };
+            let blow = *[Blow::Kill, Blow::Restart, Blow::Pause, Blow::Cut].choose(&mut self.rng).unwrap();
+            let Transfer { cell, sender, receiver } = transfer;
+            let ends = if self.rng.random() { [sender, receiver] } else { [receiver, sender] };
+            let may_stop = |&node: &usize| self.fault != Fault::NeverReturns || self.can_spare(&health, node);
+            let (blow, node) = match (blow, ends.into_iter().find(may_stop)) {
+                (Blow::Kill | Blow::Restart, Some(node)) => (blow, node),
+                (Blow::Kill | Blow::Restart, None) => (Blow::Pause, ends[0]),
+                _ => (blow, ends[0]),
+            };
+            let (from, to) = (self.names(&[sender]), self.names(&[receiver]));
+            self.say(format_args!("{blow}, while cell {cell} goes from {from} to {to}"));
+            self.deal(blow, node).await?;
+            landed.push(blow);
+        }
+        slow(0);
+        Ok(landed)
+    }
+
+    async fn deal(&mut self, blow: Blow, node: usize) -> Result<()> {
+        let (rig, length) = (self.rig, self.time(300, 5000));
+        match blow {
+            Blow::Kill => return self.stop(&[node], Signal::KILL).await,
+            Blow::Restart => return self.stop(&[node], Signal::TERM).await,
+            Blow::Pause | Blow::Cut => self.say(format_args!("{} for {length:?}", self.names(&[node]))),
+        }
+        if blow == Blow::Pause {
+            self.pause(&[node], length).await;
+        } else {
+            let others = rig.nodes().filter(|&other| other != node);
+            let links: Vec<Link> = others.flat_map(|it| [rig.link(node, it), rig.link(it, node)]).collect();
+            self.hold(&links, Trouble::BlackHole, length).await;
+        }
+        Ok(())
+    }
+
+    /// `None` if the cluster has become whole without showing one.
+    async fn await_transfer(&mut self) -> Result<Option<(Transfer, Health)>> {
+        let (rig, mut found) = (self.rig, None);
+        until("a replica to catch up", async || {
+            let health = rig.health().await;
+            let transfer = transfers(self.fault, &health).into_iter().choose(&mut self.rng);
+            found = transfer.map(|transfer| (transfer, health));
+            found.is_some() || rig.is_whole().await
+        })
+        .await?;
+        Ok(found)
+    }
+
+    /// Whether each of the node's cells has a majority without it. While a node is gone for good, a cell that
+    /// loses its majority by a restart would wait for an operator.
+    fn can_spare(&self, health: &Health, node: usize) -> bool {
+        let is_sound = |other: usize| other != node && !self.rig.process(other).may_stop;
+        let has_majority = |cell| {
+            let voters = health.voters().filter(|&(other, it)| it.cell == cell && is_sound(other));
+            2 * voters.count() > self.rig.shape.replicas.into()
+        };
+        health.0[node].iter().flat_map(|it| &it.replicas).all(|replica| has_majority(replica.cell))
+    }
+}
+
+/// The transfers under way, of the kind that the fault is aimed at.
+fn transfers(fault: Fault, health: &Health) -> Vec<Transfer> {
+    let mut transfers = Vec::new();
+    for (sender, led) in health.leaders() {
+        for (receiver, node) in health.answering() {
+            let count = |counter| node.counters.get(counter).copied().unwrap_or(0);
+            let is_apt = match fault {
+                Fault::NeverReturns => !led.voters.contains(&node.id),
+                _ => count("snapshots_started") > count("snapshots_installed"),
+            };
+            if is_apt && node.replicas.iter().any(|it| it.cell == led.cell && it.role == Role::Recovering) {
+                transfers.push(Transfer { cell: led.cell, sender, receiver });
+            }
+        }
+    }
+    transfers
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_fails_if_an_aimed_fault_keeps_missing_and_says_so_from_the_first_miss() {
+        let mut score = Score::default();
+        score.add_episode(Fault::MidSnapshot, &[]);
+        assert!(score.check().is_ok() && score.to_string().contains("NO BLOW LANDED"));
+        (1..MISSES_THAT_FAIL).for_each(|_| score.add_episode(Fault::MidSnapshot, &[]));
+        assert!(score.check().is_err());
+        score.add_episode(Fault::MidSnapshot, &[Blow::Cut]);
+        assert!(score.check().is_ok());
+    }
+}
