@@ -16,7 +16,7 @@ the symmetry, and then a second pass puts zones before evenness.
 ## Replacing a node
 
 Rebuilding replicas is costly, and most absences are short, so the planner is slow to act. It waits a minute, moves one replica
-of a cell at a time and four in all, and leaves alone a cell without a majority. It starts counting again whenever it
+of a cell at a time and four in all ([now for each node](95-rebuilding-and-its-evidence.md)), and leaves alone a cell without a majority. It starts counting again whenever it
 may have been the blind one: after its own lease failed, after a pause, or while half the nodes seem gone.
 
 A node that returns after it was replaced is a spare. Nothing moves back to it yet.

@@ -52,6 +52,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [16](16-wake-ups-are-the-cost.md) Wake-ups are the cost of a node
 - [18](18-etcd-without-protoc.md) etcd without protoc, and an etcd that may forget
 - [19](19-placement-and-local-clusters.md) Placing replicas, and running a cluster on one machine
+- [95](95-rebuilding-and-its-evidence.md) The pace of rebuilding, and holes in the evidence
 - [27](27-relays-and-lost-maps.md) Relays round a cut link, and lost maps
 - [54](54-hooks.md) Hooks are steps of the session
 - [70](70-growing-and-shrinking.md) Growing and shrinking without freezing anything

@@ -45,16 +45,13 @@ write the change checks it. These verdicts come from reading the changes to test
 | `a9110d8` | The independent check lets a cursor of `listening` pass the end of its membership, if the leave was sent before `listening` came. | **The old judge was wrong, and no promise was broken.** It demanded one snapshot of the inbox and the channels, which are not in step. In seed 203 a leave was sent 1 ms after `listen`, and the cursor was one past the end. `left` followed, and nothing was lost or wrongly delivered. The same record was judged again, not rerun. **The new judge is stricter in two ways:** a channel's cursor may skip nothing sent after `listening` came, and a message must belong to the membership that the client has been told of. **But it was gentler than it had to be,** in two ways that have since been closed: it also excused a leave that was answered before `listen` was sent, which is no race. And neither judge checks that the inbox's cursor skips nothing sent after `listening` came. All 19 `listening`s of that record meet both demands, which `a2e25c5` added. |
 | `64ba4d8`, and two commits after | A drain under load gets a second 100 s, with slower players, if they made keys faster than the seed allows a cell to move them. | **The old test was wrong for such seeds, and the new one is a little gentler than it has to be.** Two readers narrowed the excuse: a cell must be retiring, and its mover must have kept half its pace. That last rule was not read again. New keys are still counted over the whole world, and the cache's size is the one it began with. See [79](79-seats-that-move.md). |
 | `ab8ae70` | The TypeScript client puts up with eight late copies of a login, not four. | **As strict.** It follows a change to the client, and still pins the exact number. No test pins it in Rust. |
+| `sim/src/pieces.rs` | Seed 2750100367 failed because the channels' lists were too long for one reply. They are now read in pieces, which must match a digest taken at one instant. | **Not yet checked** by somebody else. [The argument](95-rebuilding-and-its-evidence.md#reading-in-pieces). |
 
 ## Open
 
-- Seed 2750100367 fails through the simulator's own workload. After a long fault with a crowd, a list is too long for `read_whole` to
-  return, and the node rightly rejects the task as `too_large`. The seed has not been excused: the workload should read in pieces.
 - Seed 9000000803 fails, since the excuse for a slow drain was narrowed: after 100 s under load, a new replica is still 8,000 entries behind
   and has not got its seat. It takes one snapshot after another, each longer than the last. The seed retains 12 bytes of log, so we suspect
   that the allowance for a replica that is catching up is too small. The cell has its leader and all its voters. The seed has not been excused.
-- If no node that knows of a new cell answers the backup tool, it leaves that cell out. The backup is then refused if slots are missing, or
-  if a copied cell has open dealings with it. We have not proved that this covers a closing cell, and the second refusal has no test of its own.
 
 ## Faults of the simulator itself
 
@@ -144,3 +141,6 @@ write the change checks it. These verdicts come from reading the changes to test
 | With two nodes of five cut from two others, most players stalled for 3 to 8 s. A cut was noticed after 1.5 s, and then each useless relay cost 1 to 2 s more | An outside review, then five nodes with packets dropped by nftables | [A search that starts early and waits for nobody](93-routing-round-cuts-sooner.md), in `node/src/peers` |
 | `links_relayed` rose when a node was only paused, since it counted each request to a relay | Pausing nodes while measuring the above | The sender counts it, when it uses a relay |
 | 2,000 unfinished frames took 500 MiB, with or without a login. Unfinished HTTP and TLS handshakes took 60 KiB each | An outside review, then a script for each kind | [Limits for strangers, and a budget for players](94-what-connections-can-hold.md), in `node/src/players` |
+| A lost zone was rebuilt four replicas at a time in the whole cluster: 399 rounds at 399 nodes | An outside review | The limit is for each node, in `planner/rebuilds.rs`. See [95](95-rebuilding-and-its-evidence.md) |
+| A single spare was given every replica of a lost zone: 396 of them, in a cluster of 99 nodes | The planner's test of that pace | Other nodes help unless there is a spare for each lost node, in `planner/rebuilds.rs` |
+| A backup could leave out a closing cell that the tool did not know of, once all had said farewell to it, though it might still have had an object on loan | Trying to prove that it could not. The missing refusal is staged as a scenario. A torn backup was not reproduced | A farewell excuses only a cell that is known to be gone, in `backup/src/flatten.rs` |
