@@ -9,7 +9,8 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use unzoned_cell::{CellId, Role};
+use tokio::time::sleep;
+use unzoned_cell::{CellId, NodeId, Role, Status};
 
 use super::{Act, Fault};
 use crate::rig::{Dial, Health, Link, Signal, Trouble};
@@ -77,9 +78,8 @@ impl fmt::Display for Score {
 impl Act<'_> {
     /// Strikes at either end of the transfers that the fault leads to, and returns the blows that landed.
     pub async fn strike_transfers(&mut self) -> Result<Vec<Blow>> {
-        let (rig, mut landed) = (self.rig, Vec::new());
-        let slow = |ms: u128| rig.shims.iter().for_each(|shim| shim.set(Dial::SyncDelayMs, ms as i64));
-        slow(self.time(20, 150).as_millis());
+        let mut landed = Vec::new();
+        self.slow_disks();
         for _ in 0..self.rng.random_range(1..=MOST_BLOWS) {
             let Some((transfer, health)) = self.await_transfer().await? else { break };
             let blow = *[Blow::Kill, Blow::Restart, Blow::Pause, Blow::Cut].choose(&mut self.rng).unwrap();
@@ -96,8 +96,47 @@ impl Act<'_> {
             self.deal(blow, node).await?;
             landed.push(blow);
         }
-        slow(0);
+        self.set_sync_delay(0);
         Ok(landed)
+    }
+
+    /// Stops and starts a node that a cell cannot do without, since another is gone for good. Half of the time
+    /// that is before the rebuild, and otherwise during it. The cell must recover by itself.
+    pub async fn strike_survivor(&mut self) -> Result<Vec<Blow>> {
+        if self.rng.random() {
+            sleep(self.time(100, 12_000)).await;
+        } else {
+            self.slow_disks();
+            self.await_transfer().await?;
+        }
+        let health = self.rig.health().await;
+        let is_alive = |id: &&NodeId| health.answering().any(|(_, node)| node.id == **id);
+        let is_short =
+            |it: &Status| it.voters.iter().filter(is_alive).count() < self.rig.shape.replicas.into();
+        let survivor = health.voters().filter(|(_, it)| is_short(it)).choose(&mut self.rng);
+        let (blow, signal) =
+            if self.rng.random() { (Blow::Kill, Signal::KILL) } else { (Blow::Restart, Signal::TERM) };
+        let mut landed = Vec::new();
+        if let Some((node, Status { cell, .. })) = survivor {
+            let (name, length) = (self.names(&[node]), self.time(50, 8000));
+            self.say(format_args!("{blow} {name} for {length:?}, while cell {cell} lacks a replica"));
+            // The power stays on. Without the proof of its disk, the cell would rightly wait for an operator.
+            self.rig.stop(&[node], signal).await?;
+            sleep(length).await;
+            self.rig.restart(&[node])?;
+            landed.push(blow);
+        }
+        self.set_sync_delay(0);
+        Ok(landed)
+    }
+
+    fn slow_disks(&mut self) {
+        let delay = self.time(20, 150);
+        self.set_sync_delay(delay.as_millis() as i64);
+    }
+
+    fn set_sync_delay(&self, ms: i64) {
+        self.rig.shims.iter().for_each(|shim| shim.set(Dial::SyncDelayMs, ms));
     }
 
     async fn deal(&mut self, blow: Blow, node: usize) -> Result<()> {
@@ -130,8 +169,8 @@ impl Act<'_> {
         Ok(found)
     }
 
-    /// Whether each of the node's cells has a majority without it. While a node is gone for good, a cell that
-    /// loses its majority by a restart would wait for an operator.
+    /// Whether each of the node's cells has a majority without it. Taking that from a cell which has lost a node
+    /// for good is left to [`Act::strike_survivor`].
     fn can_spare(&self, health: &Health, node: usize) -> bool {
         let is_sound = |other: usize| other != node && !self.rig.process(other).may_stop;
         let has_majority = |cell| {
@@ -149,8 +188,8 @@ fn transfers(fault: Fault, health: &Health) -> Vec<Transfer> {
         for (receiver, node) in health.answering() {
             let count = |counter| node.counters.get(counter).copied().unwrap_or(0);
             let is_apt = match fault {
-                Fault::NeverReturns => !led.voters.contains(&node.id),
-                _ => count("snapshots_started") > count("snapshots_installed"),
+                Fault::MidSnapshot => count("snapshots_started") > count("snapshots_installed"),
+                _ => !led.voters.contains(&node.id),
             };
             if is_apt && node.replicas.iter().any(|it| it.cell == led.cell && it.role == Role::Recovering) {
                 transfers.push(Transfer { cell: led.cell, sender, receiver });

@@ -40,7 +40,7 @@ impl Disks {
         victims.extend(drawn.iter().filter(|node| !self.doubtful.contains(node)));
         victims.truncate(drawn.len());
 
-        if act.fault == Fault::NeverReturns {
+        if act.fault.loses_node() {
             let node = victims[0];
             act.say(act.names(&[node]));
             self.doubtful.remove(&node);

@@ -56,6 +56,7 @@ pub enum Fault {
     SlowDisk,
     ClockJump,
     MidSnapshot,
+    SecondFailure,
 }
 
 /// Faults of one family would get in each other's way.
@@ -88,7 +89,11 @@ impl Fault {
 
     /// When the rest of their episode is over, these wait for a certain moment, and strike again.
     fn is_aimed(self) -> bool {
-        matches!(self, Fault::NeverReturns | Fault::MidSnapshot)
+        self == Fault::MidSnapshot || self.loses_node()
+    }
+
+    fn loses_node(self) -> bool {
+        matches!(self, Fault::NeverReturns | Fault::SecondFailure)
     }
 }
 
@@ -176,11 +181,15 @@ impl<'a> Nemesis<'a> {
             }
             try_join_all(acts.iter_mut().map(|act| self.perform(act))).await?;
             if let Some(act) = acts.first_mut().filter(|act| act.fault.is_aimed()) {
-                self.score.add_episode(act.fault, &act.strike_transfers().await?);
+                let landed = match act.fault {
+                    Fault::SecondFailure => act.strike_survivor().await?,
+                    _ => act.strike_transfers().await?,
+                };
+                self.score.add_episode(act.fault, &landed);
             }
-            // This one lasts until the replicas are rebuilt. A crash that is not aimed could cost a cell its
-            // majority with one seat gone for good, and such a cell rightly waits for an operator.
-            if faults.contains(&Fault::NeverReturns) {
+            // These last until the replicas are rebuilt. A fault that is not aimed could take a second disk
+            // from a cell that has lost one for good, and such a cell rightly waits for an operator.
+            if faults.iter().any(|fault| fault.loses_node()) {
                 self.recover().await?;
                 if let Some(reshaper) = &mut self.reshaper {
                     reshaper.bury(self.rig).await?;
@@ -210,8 +219,8 @@ impl<'a> Nemesis<'a> {
             self.deck.shuffle(&mut self.rng);
         }
         let mut faults = Vec::from_iter(self.deck.pop());
-        // A snapshot would be over before its company was.
-        if faults == [Fault::MidSnapshot] {
+        // Their moment would be over before their company was.
+        if let [Fault::MidSnapshot | Fault::SecondFailure] = faults[..] {
             return faults;
         }
         for family in [Family::Process, Family::Network, Family::Etcd, Family::Speed, Family::Clock] {
