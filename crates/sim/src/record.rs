@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use smol_str::SmolStr;
 use unzoned_api::code::PANICKED;
-use unzoned_check::{Answer, Heard, History, Key, Mark, Task, Turn};
+use unzoned_check::{Answer, Heard, History, Key, Mark, Resume, Task, Turn};
 use unzoned_client::Call;
 use unzoned_protocol::{Seq, ServerMessage, code};
 
@@ -13,6 +13,7 @@ use crate::farewells::Farewells;
 use crate::game::{GENESIS, MARK_STEP, PURSES, REFUSED, named};
 use crate::hooks::Visits;
 use crate::lines::{Line, LineId};
+use crate::pieces::Annotated;
 use crate::talk::Transcripts;
 use crate::watching::Watches;
 use crate::workload::Order;
@@ -30,6 +31,8 @@ pub struct Record {
     pub names: BTreeMap<SmolStr, usize>,
     /// The marks of the tasks that set timers.
     pub armed: Vec<Mark>,
+    /// What some tasks reported besides their replies.
+    pub notes: BTreeMap<Mark, Vec<u64>>,
     pub visits: Visits,
     pub farewells: Farewells,
     last_mark: Mark,
@@ -40,14 +43,15 @@ pub struct Record {
 impl Record {
     pub fn new(setup: &Setup) -> Record {
         let intends = (0..PURSES).map(|n| Key::from(named("purse", n).name())).collect();
-        let history =
-            History { tasks: vec![Task { mark: GENESIS, intends, ..Task::default() }], splits: vec![] };
+        let tasks = vec![Task { mark: GENESIS, intends, ..Task::default() }];
+        let history = History { tasks, ..History::default() };
         Record {
             history,
             sessions: Vec::new(),
             calls: BTreeMap::new(),
             names: BTreeMap::new(),
             armed: Vec::new(),
+            notes: BTreeMap::new(),
             visits: Visits::default(),
             watches: Watches::default(),
             transcripts: Transcripts::new(setup),
@@ -109,13 +113,20 @@ impl Record {
             ServerMessage::Changed { .. } | ServerMessage::WatchEnded { .. } => return,
             ServerMessage::Opened { session: name, next } => {
                 self.names.insert(name.clone(), session);
+                let turn = Turn { session: session as u64, seq: *next };
+                self.history.resumes.push(Resume { dialled: line.dialled_at, next: turn });
                 return self.check_next(line, *next);
             }
             ServerMessage::Delivery(_) => return,
             ServerMessage::LoggedOut | ServerMessage::Pong => return,
             ServerMessage::Busy { seq, .. } => (seq, Answer::Busy),
             ServerMessage::Committed { seq, reply } => {
-                (seq, Answer::Committed(rmp_serde::from_slice(reply).expect("a reply is the handler's own")))
+                let Annotated { reply, notes } =
+                    rmp_serde::from_slice(reply).expect("a reply is the handler's own");
+                if !notes.is_empty() {
+                    self.notes.insert(reply.mark, notes);
+                }
+                (seq, Answer::Committed(reply))
             }
             ServerMessage::Rejected { seq, code, message } => {
                 let reads = match code.as_str() {

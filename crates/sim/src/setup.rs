@@ -156,6 +156,9 @@ impl Setup {
         if dice.chance(0.2) && !setup.reshapes_under_load {
             setup.workload.mix.push((Kind::Christen, dice.scale(1..=8)));
         }
+        if Dice::new(seed.rotate_left(60)).chance(0.25) {
+            setup.players.iter_mut().for_each(|habits| habits.trusts_resume = 0.5);
+        }
         setup
     }
 
@@ -207,7 +210,7 @@ impl Setup {
                 nodes: founders,
                 replicas,
                 replace_after: millis(dice, 200, 6000, Policy::default().replace_after),
-                max_rebuilds: dice.pick(&[1, 4]),
+                rebuilds_per_node: dice.pick(&[1, 4]),
                 ..Policy::default()
             },
             gateway: draw_gateway(dice, &cell),
