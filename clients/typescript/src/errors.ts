@@ -4,7 +4,10 @@
 export class Rejection extends Error {
   override name = "Rejection";
 
-  /** `code` is `rejected` if the handler refused. The protocol lists the others. */
+  /**
+   * `code` is `rejected` if the handler refused, `over_quota` if the account has too many timers or ids, and
+   * `unsettled` if the handler has a bug. The protocol lists the others.
+   */
   constructor(
     readonly code: string,
     message: string,
@@ -17,7 +20,10 @@ export class Rejection extends Error {
 export class SessionError extends Error {
   override name = "SessionError";
 
-  /** `code` is the server's, such as `bad_token` or `unknown_session`, or `closed` or `unreachable`. */
+  /**
+   * `code` is the server's, such as `bad_token` or `unknown_session`, or `closed` or `unreachable`. After
+   * `over_quota`, wait before connecting again: the account has opened too many sessions.
+   */
   constructor(
     readonly code: string,
     message: string,

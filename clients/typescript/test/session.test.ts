@@ -144,6 +144,23 @@ test("superseded ends the session, unless a resume of its own may be the cause",
   assert.equal((await client.ended).code, "superseded");
 });
 
+test("an account that has opened too many sessions is told so, and no other node is tried", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  const sockets: Socket[] = [];
+  const WebSocket = class extends Socket {
+    constructor(url: string) {
+      sockets.push(super(url) as unknown as Socket);
+    }
+  };
+  const connecting = connect({ urls: ["ws://a", "ws://b"], token: "t", WebSocket: WebSocket as any });
+  t.mock.timers.tick(10);
+  sockets[0]!.onopen!();
+  sockets[0]!.say("error", { code: "over_quota", message: "wait" });
+  await assert.rejects(connecting, { name: "SessionError", code: "over_quota" });
+  t.mock.timers.tick(60_000);
+  assert.equal(sockets.length, 1);
+});
+
 test("a cluster that has forgotten an answered task is not played on", async (t) => {
   const { first, call, fates, open } = await scene(t);
   call(2);

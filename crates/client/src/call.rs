@@ -56,7 +56,7 @@ impl Reply {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message} ({code})")]
 pub struct Rejection {
-    /// For programs: `rejected`, `not_found`, `unavailable` and so on.
+    /// For programs: `rejected`, `not_found`, `unavailable`, `over_quota`, `unsettled` and so on.
     pub code: SmolStr,
     /// For people.
     pub message: String,

@@ -28,6 +28,10 @@ pub enum Error {
     /// The game's login hook said no, with this message.
     #[error("the game refused the login: {0}")]
     Refused(String),
+    /// The account has opened too many sessions of late. The client does not try again by itself, since that is
+    /// what the quota is there to stop.
+    #[error("no session could be opened: {0} (over_quota)")]
+    OverQuota(String),
     /// The session has ended, as it was asked to.
     #[error("the session has been logged out; open a new one")]
     LoggedOut,

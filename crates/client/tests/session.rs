@@ -44,6 +44,7 @@ fn describe(action: Action) -> String {
         Action::Answer { seq, .. } => format!("answer {seq}"),
         Action::Busy { seq } => format!("busy {seq}"),
         Action::End(Error::SessionLost { code, .. }) => format!("lost {code}"),
+        Action::End(Error::OverQuota(_)) => "over quota".into(),
         Action::End(Error::CannotOpen(_)) => "cannot open".into(),
         other => panic!("{other:?}"),
     }
@@ -74,6 +75,12 @@ macro_rules! transcripts {
 }
 
 transcripts! {
+    check an_account_that_is_over_its_quota_does_not_try_again "
+                            => connect
+        connected           => open
+        error over_quota    => over quota
+        wait 100000         =>"
+
     check_open a_logout_waits_for_the_answers "
         submit 1, logout    => task 1 ack 0
         committed 1         => answer 1, logout

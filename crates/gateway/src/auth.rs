@@ -33,6 +33,11 @@ pub enum Proof {
 pub trait Authenticator: Send {
     /// `None` promises a call of [`Gateway::handle_verdict`](crate::Gateway::handle_verdict).
     fn authenticate(&self, id: ConnectionId, token: &str) -> Option<Verdict>;
+
+    /// Counts a new session against its account, or tells the client why it may not have one.
+    fn admit_session(&self, _identity: &Identity) -> Result<(), String> {
+        Ok(())
+    }
 }
 
 /// Believes everybody: `dev:17` is the player 17, and `dev-operator:ann` is the operator ann.

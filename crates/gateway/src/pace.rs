@@ -1,5 +1,7 @@
 //! A limit on how often something may happen, which allows for bursts. It is one number, and needs no timer.
 
+use std::time::Duration;
+
 use unzoned_cell::Time;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -9,16 +11,22 @@ pub struct Rate {
     pub burst: u32,
 }
 
-/// When all that has been admitted will have been paid for.
-#[derive(Clone, Copy, Debug, Default)]
+/// When all that has been admitted will have been paid for. The greater owes more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pace(Time);
 
 impl Pace {
     /// What is refused does not count.
     pub fn admit(&mut self, now: Time, rate: Rate) -> bool {
-        let cost_us = 1_000_000u64.div_ceil(rate.per_s.max(1).into());
+        let interval = Duration::from_micros(1_000_000u64.div_ceil(rate.per_s.max(1).into()));
+        self.admit_every(now, interval, rate.burst)
+    }
+
+    /// As `admit`, for a rate that may be below one a second.
+    pub fn admit_every(&mut self, now: Time, interval: Duration, burst: u32) -> bool {
+        let cost_us = interval.as_micros() as u64;
         let debt_us = self.0.0.saturating_sub(now.0) + cost_us;
-        let is_admitted = debt_us <= cost_us * u64::from(rate.burst);
+        let is_admitted = debt_us <= cost_us * u64::from(burst);
         if is_admitted {
             self.0 = Time(now.0 + debt_us);
         }

@@ -15,6 +15,8 @@ pub enum Event {
     SessionsOpened,
     /// A connection resumed a session.
     SessionsResumed,
+    /// A new session was refused, because its account had opened too many.
+    SessionsOverQuota,
     /// A player's token was not accepted.
     TokensRefused,
     /// A task was let in, to be sent to a cell.

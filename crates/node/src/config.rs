@@ -122,6 +122,18 @@ pub struct NodeConfig {
     /// The most connections to this node with one player's signed tokens
     #[arg(long, env = "UNZONED_ACCOUNT_CONNECTIONS", default_value_t = 16, value_name = "N", help_heading = LOGIN)]
     pub account_connections: u32,
+    /// How many new sessions an hour one player's account may open at this node [default: 360, or no limit with --insecure]
+    #[arg(long, env = "UNZONED_ACCOUNT_SESSIONS_PER_HOUR", value_name = "N", help_heading = LOGIN)]
+    pub account_sessions_per_hour: Option<u32>,
+    /// How many of those may come at once
+    #[arg(long, env = "UNZONED_ACCOUNT_SESSION_BURST", default_value_t = 100, value_name = "N", help_heading = LOGIN)]
+    pub account_session_burst: u32,
+    /// How many scheduled tasks one player's account may have pending. Give all nodes the same [default: 100000]
+    #[arg(long, env = "UNZONED_ACCOUNT_TIMERS", value_name = "N", help_heading = LOGIN)]
+    pub account_timers: Option<u64>,
+    /// How many new ids for tasks one player's account may use in a day. Give all nodes the same [default: 100000]
+    #[arg(long, env = "UNZONED_ACCOUNT_IDS_PER_DAY", value_name = "N", help_heading = LOGIN)]
+    pub account_ids_per_day: Option<u64>,
     /// The most connections to this node from one address
     #[arg(long, env = "UNZONED_ADDRESS_CONNECTIONS", default_value_t = 512, value_name = "N", help_heading = LOGIN)]
     pub address_connections: u32,
@@ -291,6 +303,8 @@ impl NodeConfig {
             ("player-buffers", bytes(self.player_buffers), 1 << 20),
             ("session-tasks-per-s", self.session_tasks_per_s.map(u64::from), 1),
             ("account-connections", Some(self.account_connections.into()), 1),
+            ("account-sessions-per-hour", self.account_sessions_per_hour.map(u64::from), 1),
+            ("account-session-burst", Some(self.account_session_burst.into()), 1),
             ("address-connections", Some(self.address_connections.into()), 1),
             ("address-logins-per-s", Some(self.address_logins_per_s.into()), 1),
             ("max-waiting", self.max_waiting.map(|n| n as u64), 1),
@@ -327,6 +341,11 @@ impl NodeConfig {
     pub(crate) fn task_rate(&self) -> Option<Rate> {
         let per_s = self.session_tasks_per_s.or((!self.insecure).then_some(500))?;
         Some(Rate { per_s, burst: per_s })
+    }
+
+    /// How fast one account may open sessions here. With `--insecure`, anybody can take another account.
+    pub(crate) fn sessions_per_hour(&self) -> Option<u32> {
+        self.account_sessions_per_hour.or((!self.insecure).then_some(360))
     }
 
     pub(crate) fn budget(&self) -> Budget {
@@ -393,6 +412,8 @@ impl NodeConfig {
             session_ttl: time(self.session_ttl_ms, default.session_ttl),
             drift_after: time(self.drift_after_ms, default.drift_after),
             max_waiting: self.max_waiting.unwrap_or(default.max_waiting),
+            account_timers: self.account_timers.unwrap_or(default.account_timers),
+            account_ids_per_day: self.account_ids_per_day.unwrap_or(default.account_ids_per_day),
             cache_bytes: self.cell_cache_bytes(replicas),
             checkpoint_bytes: checkpoint_after,
             max_backlog_bytes: checkpoint_after.max(checkpoint_bytes as usize),

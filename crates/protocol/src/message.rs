@@ -118,6 +118,8 @@ pub mod code {
     pub const BAD_TOKEN: &str = "bad_token";
     /// The game refused the login, and the message is its own. The connection is closed.
     pub const REFUSED: &str = "refused";
+    /// The account has opened too many sessions of late. A resume never gets this. The connection is closed.
+    pub const OVER_QUOTA: &str = "over_quota";
     /// The session never existed, has expired, or is another account's. The connection is closed.
     pub const UNKNOWN_SESSION: &str = "unknown_session";
     /// The session was resumed on another connection. This one is closed.

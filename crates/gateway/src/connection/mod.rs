@@ -166,7 +166,7 @@ impl Connection {
     }
 
     pub fn handle_verdict(&mut self, now: Now, verdict: Verdict, context: &mut Context) {
-        let Phase::Opening { identity: identity @ None, .. } = &mut self.phase else { return };
+        let Phase::Opening { identity: identity @ None, is_new, .. } = &mut self.phase else { return };
         match verdict {
             Err(Refusal::BadToken(why)) => {
                 context.counters.count(Event::TokensRefused);
@@ -182,6 +182,10 @@ impl Connection {
                 );
             }
             Ok(proven) => {
+                if *is_new && let Err(why) = context.authenticator.admit_session(&proven) {
+                    context.counters.count(Event::SessionsOverQuota);
+                    return self.close(code::OVER_QUOTA, why, context);
+                }
                 self.account = proven.account.clone();
                 (*identity, self.flight) = (Some(proven), Some(Flight::new(now.time, now.wall_us)));
             }

@@ -5,6 +5,7 @@
 
 mod keys;
 mod quota;
+mod sessions;
 mod tls;
 mod tokens;
 
@@ -17,10 +18,12 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
+use unzoned_cell::request::Identity;
 use unzoned_gateway::{Authenticator, ConnectionId, DevTokens, Rate, Refusal, Verdict};
 
 use self::quota::Quota;
 pub use self::quota::{Excess, Seat};
+use self::sessions::SessionQuota;
 pub use self::tokens::Signer;
 pub(crate) use self::tokens::{Rules, Tokens};
 use crate::players::Mailbox;
@@ -29,7 +32,7 @@ use crate::{NodeConfig, clock};
 
 /// How many tokens may wait for each greeter.
 const MAX_UNCHECKED: usize = 4096;
-/// An account's logins are paced too, because each `open` leaves a session behind.
+/// An account's logins are paced too, resumes among them, because each costs a commit.
 const ACCOUNT_LOGINS_PER_S: u32 = 2;
 
 /// What all of a node's doors and gateways share.
@@ -40,6 +43,7 @@ pub struct Login {
     unlimited_from: Vec<IpNet>,
     addresses: Quota<IpAddr>,
     accounts: Quota<SmolStr>,
+    sessions: Option<SessionQuota>,
 }
 
 impl Login {
@@ -67,6 +71,9 @@ impl Login {
                 per_account,
                 Rate { per_s: ACCOUNT_LOGINS_PER_S, burst: per_account.saturating_mul(2) },
             ),
+            sessions: config
+                .sessions_per_hour()
+                .map(|per_hour| SessionQuota::new(per_hour, config.account_session_burst)),
         })
     }
 
@@ -141,6 +148,11 @@ impl Authenticator for Checker {
             drop(permit);
         });
         None
+    }
+
+    fn admit_session(&self, identity: &Identity) -> Result<(), String> {
+        let quota = self.login.sessions.as_ref().filter(|_| !identity.operator);
+        quota.map_or(Ok(()), |quota| quota.take(clock::time(), &identity.account))
     }
 }
 
