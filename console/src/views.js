@@ -3,6 +3,7 @@
 import { Chart, logarithmic } from "./chart.js";
 import { html, objectLink, patch } from "./dom.js";
 import { bytes, count, ms, percent, short, some, tenths, time } from "./format.js";
+import { showStuck } from "./stuck.js";
 import { Table } from "./table.js";
 import { Tiles } from "./tiles.js";
 
@@ -166,6 +167,7 @@ const tasks = new Table(section("tasks"), {
 export function show(overview) {
   const { history, recent } = overview;
   showSummary(overview);
+  showStuck(recent.stuck, overview.at_ms);
   charts.forEach((chart) => chart.show(history));
   nodeTiles.show(overview.nodes.map((node) => tile(node, node.name, node.name, nodeKind(node))));
   cellTiles.show(
@@ -194,7 +196,7 @@ function worstFirst(rows, kind) {
   return rows.toSorted((a, b) => (kind(b) === "bad") - (kind(a) === "bad") || b.tasks_per_s - a.tasks_per_s);
 }
 
-function showSummary({ history, nodes, cells, migrations, cluster, served_by }) {
+function showSummary({ history, nodes, cells, migrations, recent, cluster, served_by }) {
   const last = history.at(-1);
   const ready = nodes.filter((node) => node.state === "ready").length;
   const led = cells.filter((cell) => cell.leader !== null).length;
@@ -221,7 +223,9 @@ function showSummary({ history, nodes, cells, migrations, cluster, served_by }) 
     ? ["bad", "in trouble"]
     : lines.length
       ? ["warn", "degraded"]
-      : ["good", "healthy"];
+      : recent.stuck.length
+        ? ["warn", "tasks stuck"]
+        : ["good", "healthy"];
   Object.assign(section("health"), { className: `badge ${kind}`, textContent: word });
   const builds = [...new Set(nodes.map((node) => node.build).filter(Boolean))].sort();
   section("source").textContent = `cluster ${cluster} · build ${some(builds)} · seen from ${served_by}`;

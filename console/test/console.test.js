@@ -137,6 +137,20 @@ test("no text in an overview becomes markup", async () => {
   await other.close();
 });
 
+test("stuck tasks are named, with the command that cancels them, for as long as there are any", async () => {
+  const overview = await cluster.ask("top");
+  const stuck = (anchor, task) => ({ anchor, task, caller: "7", due_ms: 0, cell: 0, why: HOSTILE });
+  overview.recent.stuck = [stuck("$timer/t", "settle"), stuck("$s/s", "(hook)")];
+  const other = await visit(overview);
+  await shows("#stuck a", "$timer/t", other);
+  await shows("#stuck td", HOSTILE, other);
+  await shows("#stuck li", "hook cannot be cancelled", other);
+  assert.match(await other.locator("#stuck code", { hasText: "cancel" }).textContent(), /--task settle$/);
+  overview.recent.stuck = [];
+  await other.locator("#stuck").waitFor({ state: "hidden" });
+  await other.close();
+});
+
 test("400 nodes and 1,600 cells take two screens, with the trouble at the top", async () => {
   const large = await visit(enlarge(await cluster.ask("top")));
   assert.equal(await large.locator(".tiles span").count(), 2000);

@@ -95,3 +95,5 @@ stories:
   - {name: a node is crowded, a: {connections: 70x200}, fires: [UnzonedConnectionsHigh]}
   - {name: a handler loops, a: {runaways_total: 0x175 1x25}, fires: [UnzonedRunawayHandler]}
   - {name: a hook panics, a: {hooks_failed_total: 0+1x200}, fires: [UnzonedHooksFailing]}
+  - {name: a scheduled task never settles, a: {stuck_tasks: 1x200}, fires: [UnzonedTasksStuck]}
+  - {name: a scheduled task waits out a restart, a: {stuck_tasks: 0x177 1x23}, fires: []}

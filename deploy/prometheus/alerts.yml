@@ -207,3 +207,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The game's hooks keep failing."
+
+      - alert: UnzonedTasksStuck
+        expr: sum by (job) (unzoned_stuck_tasks) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Scheduled tasks or hooks get nowhere. The command `stuck` lists them."

@@ -23,6 +23,7 @@ const FILES: &[(&str, &str)] = files![
     "dom.js",
     "format.js",
     "inspector.js",
+    "stuck.js",
     "table.js",
     "tiles.js",
     "views.js",

@@ -121,11 +121,17 @@ impl History {
         self.pages.drain(..self.pages.len().saturating_sub(RECENT_STEPS));
     }
 
-    /// The last minute, but for the hottest objects, which are those of the last step.
+    /// How many of the stuck tasks are in the last step's page.
+    pub fn stuck(&self) -> usize {
+        self.pages.back().map_or(0, |page| page.stuck.len())
+    }
+
+    /// The last minute, but for the hottest objects and the stuck tasks, which are those of the last step.
     pub fn recent(&self) -> Page {
         let mut all = Page::default();
         for page in &self.pages {
             all.hottest.clear();
+            all.stuck.clear();
             all.merge(page);
         }
         all

@@ -92,6 +92,11 @@ fn process(registry: &mut Registry, admin: &Admin, status: &NodeStatus) {
     );
     gauge("sessions", "Connections that have a session", status.sessions as u64);
     gauge("watches", "Objects watched, counted once for each connection", status.watches as u64);
+    gauge(
+        "stuck_tasks",
+        "Scheduled tasks and hooks that get nowhere in this node's cells, counted up to 12",
+        observer.history.lock().stuck() as u64,
+    );
     if let Some(expires_s) = status.certificate_expires_s {
         gauge(
             "certificate_expiry_time_seconds",

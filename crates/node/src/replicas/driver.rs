@@ -111,7 +111,11 @@ impl Driver {
 
             if now.time >= turn_at {
                 turn_at = now.time + PAGE_INTERVAL;
-                let page = replica.turn_page();
+                let mut page = replica.turn_page();
+                // A former leader would never hear that these have run, or been cancelled.
+                if !page.stuck.is_empty() && replica.status().role != Role::Leader {
+                    page.stuck.clear();
+                }
                 self.shared.router.board.page.lock().merge(&page);
             }
             if now.time >= post_at {

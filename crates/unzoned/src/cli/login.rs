@@ -32,6 +32,15 @@ pub(super) struct Login {
 }
 
 impl Login {
+    /// As if --operator had been given.
+    pub fn of_operator(self) -> Login {
+        Login { operator: true, ..self }
+    }
+
+    pub fn addresses(&self) -> anyhow::Result<Addresses> {
+        Ok(self.cluster.parse()?)
+    }
+
     /// Runs `play` in a session of its own, which is then ended, so that the game does not wait for a resume.
     pub fn play<R>(&self, play: impl AsyncFnOnce(&Client) -> anyhow::Result<R>) -> anyhow::Result<R> {
         let options = self.options()?;
@@ -45,7 +54,7 @@ impl Login {
     }
 
     fn options(&self) -> anyhow::Result<Options> {
-        let Addresses { play: urls, secrets, .. } = self.cluster.parse()?;
+        let Addresses { play: urls, secrets, .. } = self.addresses()?;
         ensure!(!urls.is_empty(), "give the addresses that players use, like ws://host:7001/play");
         let token = match (&self.account, &secrets) {
             (None, _) => self.token.clone().unwrap_or_default(),

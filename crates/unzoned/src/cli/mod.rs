@@ -2,6 +2,7 @@
 
 mod admin;
 mod call;
+mod cancel;
 mod certs;
 mod cluster;
 mod dev;
@@ -13,7 +14,9 @@ mod login;
 mod output;
 mod ports;
 mod record;
+mod remote;
 mod status;
+mod stuck;
 mod token;
 mod top;
 mod types;
@@ -54,6 +57,10 @@ enum Command {
     Top(top::Top),
     /// Show one object's committed value, and where it is
     Inspect(inspect::Inspect),
+    /// List the scheduled tasks and hooks that get nowhere
+    Stuck(stuck::ListStuck),
+    /// Delete timers, as an operator
+    Cancel(cancel::Cancel),
     /// Back up a running world
     Backup(disaster::Backup),
     /// Fill a new cluster from a backup, or check a backup
@@ -83,6 +90,8 @@ pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
         Command::Record(record) => record.run(),
         Command::Top(top) => top.run(),
         Command::Inspect(inspect) => inspect.run(),
+        Command::Stuck(stuck) => stuck.run(),
+        Command::Cancel(cancel) => cancel.run(),
         Command::Backup(backup) => backup.run(),
         Command::Restore(restore) => restore.run(),
         Command::Recover(recover) => recover.run(),

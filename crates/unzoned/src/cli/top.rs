@@ -10,6 +10,7 @@ use unzoned_node::{AdminAccess, Overview, Point};
 
 use super::admin::Admin;
 use super::output::{self, table};
+use super::stuck;
 
 #[derive(clap::Args)]
 pub(super) struct Top {
@@ -42,6 +43,8 @@ enum Part {
     Objects,
     /// Tasks by name, and the slowest and most retried
     Tasks,
+    /// The longest overdue of the scheduled tasks and hooks that get nowhere
+    Stuck,
 }
 
 impl Part {
@@ -54,6 +57,7 @@ impl Part {
             Part::Migrations => &["/migrations", "/recent/gifts"],
             Part::Objects => &["/recent/hottest", "/recent/most_moved"],
             Part::Tasks => &["/recent/tasks", "/recent/slowest", "/recent/most_retried"],
+            Part::Stuck => &["/recent/stuck"],
         }
     }
 }
@@ -86,6 +90,7 @@ impl Top {
             Part::Migrations => self.migrations(&all).into(),
             Part::Objects => self.objects(&all.recent).into(),
             Part::Tasks => self.tasks(&all).into(),
+            Part::Stuck => vec![self.stuck(&all)],
         });
         let ready = all.nodes.iter().filter(|node| node.state == "ready").count();
         let led = all.cells.iter().filter(|cell| cell.leader.is_some()).count();
@@ -218,6 +223,10 @@ impl Top {
                 [it.key.to_string(), it.loans.to_string()]
             }),
         ]
+    }
+
+    fn stuck(&self, all: &Overview) -> String {
+        self.section("Stuck tasks", stuck::HEADER, &all.recent.stuck, |it| stuck::row(it, all.at_ms))
     }
 
     fn tasks(&self, all: &Overview) -> [String; 3] {

@@ -11,7 +11,7 @@ use clap::value_parser;
 use unzoned_backup::{Manifest, OnDisk, Origin, Plan, Reach, back_up};
 use unzoned_cell::CellId;
 
-use super::remote::Target;
+use crate::cli::remote::Target;
 
 /// Keeps two backups out of one folder.
 const CLAIM: &str = "unfinished";

@@ -2,7 +2,6 @@
 
 mod backup;
 mod recover;
-mod remote;
 mod restore;
 
 pub(super) use backup::Backup;

@@ -4,7 +4,7 @@ use anyhow::{Context, bail, ensure};
 use unzoned_backup::{Reach, Verdict, Wreck, recover, survey};
 use unzoned_cell::NodeId;
 
-use super::remote::{Remote, Target};
+use crate::cli::remote::{Remote, Target};
 
 const TEARS_SHOWN: usize = 20;
 

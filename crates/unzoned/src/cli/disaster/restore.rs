@@ -8,8 +8,8 @@ use anyhow::{Context, bail, ensure};
 use unzoned_backup::{Archive, OnDisk, Restored, restore};
 
 use super::backup::{describe, warn_of_doubts};
-use super::remote::{Remote, Target};
 use crate::cli::admin::Admin;
+use crate::cli::remote::{Remote, Target};
 
 /// In the folder of a local cluster, until its restore has finished.
 const MARKER: &str = "restoring";

@@ -14,7 +14,7 @@ use unzoned_control::local::Addresses;
 use unzoned_control::{ClusterId, ClusterMap};
 use unzoned_node::{AdminAccess, AdminError, WorldView};
 
-use crate::cli::admin::Admin;
+use super::admin::Admin;
 
 /// Short, since a backup cannot follow a cell's log while it waits for a node that is paused.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -115,7 +115,7 @@ impl Reach for Remote {
 
     async fn ask(&self, node: NodeId, cell: CellId, query: &Query) -> Option<Reply> {
         let (client, path) = (&self.admin.client, format!("query/{}/{node}/{cell}", self.map().cluster.0));
-        let is_quick = matches!(query, Query::Look | Query::Tail { .. } | Query::Refound(_));
+        let is_quick = matches!(query, Query::Look | Query::Tail { .. } | Query::Refound(_) | Query::Stuck);
         let request = client.post(&self.address(node)?, &path).body(query.encode());
         let response = client.send(request.timeout(if is_quick { TIMEOUT } else { LONG_TIMEOUT })).await;
         Reply::decode(&response.ok()?.bytes().await.ok()?)

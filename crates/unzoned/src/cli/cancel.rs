@@ -1,0 +1,104 @@
+//! `cancel`: deletes timers. Each deletion is an operator's task, so the timer either runs or is deleted.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use futures_util::{StreamExt, stream};
+use serde_json::json;
+use unzoned_api::host::{CANCEL_TASK, TIMER_KIND};
+use unzoned_api::{Key, code};
+use unzoned_cell::request::SESSION_KIND;
+use unzoned_client::{Client, Error};
+use unzoned_node::AdminAccess;
+
+use super::login::Login;
+use super::output;
+use super::stuck::Listing;
+
+const IN_FLIGHT: usize = 64;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+#[command(mut_arg("operator", |flag| flag.hide(true)))]
+pub(super) struct Cancel {
+    /// Timers as `stuck` lists them, in single quotes, or only what follows the slash
+    #[arg(value_name = "TIMER", required_unless_present = "task", conflicts_with = "task")]
+    timers: Vec<String>,
+    /// Every timer that `stuck` lists with this task. --cluster then needs an admin address too
+    #[arg(long, value_name = "NAME")]
+    task: Option<String>,
+    #[command(flatten)]
+    login: Login,
+    #[command(flatten)]
+    access: AdminAccess,
+}
+
+impl Cancel {
+    pub fn run(self) -> anyhow::Result<()> {
+        let login = self.login.of_operator();
+        let Some(task) = self.task else {
+            return cancel_all(&login, self.timers.iter().map(|text| key(text)));
+        };
+        let listing = Listing::gather(&self.access, &login.addresses()?)?;
+        let mut timers =
+            listing.stuck.iter().filter(|it| it.task == task).map(|it| it.anchor.clone()).peekable();
+        if timers.peek().is_none() {
+            listing.check_whole()?;
+            bail!("no stuck task is named {task:?}, so nothing was cancelled. `stuck` lists them");
+        }
+        cancel_all(&login, timers)?;
+        listing.check_whole()
+    }
+}
+
+fn key(text: &str) -> Key {
+    if text.contains('/') { text.into() } else { Key::new(TIMER_KIND, text) }
+}
+
+fn cancel_all(login: &Login, timers: impl Iterator<Item = Key>) -> anyhow::Result<()> {
+    let timers = Vec::from_iter(timers);
+    timers.iter().try_for_each(check_is_timer)?;
+    login.play(async |client: &Client| {
+        let mut outcomes =
+            stream::iter(&timers).map(async |timer| (timer, cancel(client, timer).await)).buffered(IN_FLIGHT);
+        let mut failures = 0;
+        while let Some((timer, outcome)) = outcomes.next().await {
+            match outcome {
+                Ok(true) => output::print(&format!("{timer}: cancelled")),
+                Ok(false) => output::print(&format!("{timer}: no such timer. It has run, or been cancelled")),
+                Err(error) => {
+                    eprintln!("{timer}: {error:#}");
+                    failures += 1;
+                }
+            }
+        }
+        ensure!(
+            failures == 0,
+            "{failures} of {} may not be cancelled. It is safe to try again",
+            timers.len()
+        );
+        Ok(())
+    })
+}
+
+fn check_is_timer(key: &Key) -> anyhow::Result<()> {
+    match key.kind() {
+        TIMER_KIND => Ok(()),
+        SESSION_KIND => bail!(
+            "nothing was cancelled: {key} is a session, and its hook cannot be cancelled. It runs once the cells \
+             that it needs are back"
+        ),
+        _ => bail!("nothing was cancelled: {key} is not a timer. Put '$timer/NAME' in single quotes"),
+    }
+}
+
+/// Whether there was such a timer.
+async fn cancel(client: &Client, timer: &Key) -> anyhow::Result<bool> {
+    let answer = client.call(CANCEL_TASK, &json!({ "timer": timer.name() }));
+    match tokio::time::timeout(ANSWER_TIMEOUT, answer).await.context("no answer came")? {
+        Err(Error::Rejected(rejection)) if rejection.code == code::UNKNOWN_TASK => {
+            bail!("only an operator may cancel: log in with an operator's token")
+        }
+        answer => Ok(answer?),
+    }
+}

@@ -1,0 +1,134 @@
+//! `stuck`: the scheduled tasks and hooks that get nowhere, as each cell's leader knows them.
+
+use std::cmp::Reverse;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::ensure;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, stream};
+use serde::Serialize;
+use unzoned_backup::Reach;
+use unzoned_cell::query::{Query, Reply};
+use unzoned_cell::{CellId, NodeId, Stuck};
+use unzoned_control::local::Addresses;
+use unzoned_node::AdminAccess;
+
+use super::admin::Admin;
+use super::output;
+use super::remote::Remote;
+
+const CELLS_AT_ONCE: usize = 64;
+pub(super) const HEADER: [&str; 6] = ["TIMER OR SESSION", "TASK", "CALLER", "OVERDUE", "CELL", "WHY"];
+
+#[derive(clap::Args)]
+pub(super) struct ListStuck {
+    /// The folder of `cluster up` or `dev`, or the admin addresses of some nodes with commas between them
+    #[arg(long, value_name = "DIR|ADDRESSES")]
+    cluster: String,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    access: AdminAccess,
+}
+
+#[derive(Default, Serialize)]
+pub(super) struct Listing {
+    /// The longest overdue first.
+    pub stuck: Vec<Stuck>,
+    /// The cells whose leader did not answer.
+    unanswered: Vec<CellId>,
+}
+
+impl ListStuck {
+    pub fn run(self) -> anyhow::Result<()> {
+        let listing = Listing::gather(&self.access, &self.cluster.parse()?)?;
+        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64;
+        output::print(&if self.json {
+            output::pretty(&serde_json::to_string(&listing)?)
+        } else if listing.stuck.is_empty() {
+            "No stuck task was found.".into()
+        } else {
+            let table = output::table(HEADER, listing.stuck.iter().map(|it| row(it, now_ms).into()));
+            format!(
+                "{table}\n\nEach is tried again and again. `cancel` deletes timers, by name or by --task."
+            )
+        });
+        listing.check_whole()
+    }
+}
+
+pub(super) fn row(Stuck { anchor, task, caller, due_ms, cell, why, .. }: &Stuck, now_ms: u64) -> [String; 6] {
+    let overdue = format!("{} s", now_ms.saturating_sub(*due_ms) / 1000);
+    [anchor.to_string(), task.to_string(), caller.to_string(), overdue, cell.to_string(), why.clone()]
+}
+
+impl Listing {
+    pub fn gather(access: &AdminAccess, cluster: &Addresses) -> anyhow::Result<Listing> {
+        let remote = Remote::find(Admin::new(access, cluster)?, &cluster.admin)?;
+        let layout = remote.map().layout();
+        let ask = async |cell| (cell, ask_leader(&remote, cell, layout.replicas(cell)).await);
+        let answers = stream::iter(layout.cell_ids()).map(ask).buffer_unordered(CELLS_AT_ONCE);
+        Ok(Listing::of(remote.run(answers.collect())))
+    }
+
+    fn of(answers: Vec<(CellId, Option<Vec<Stuck>>)>) -> Listing {
+        let mut all = Listing::default();
+        for (cell, answer) in answers {
+            match answer {
+                Some(stuck) => all.stuck.extend(stuck),
+                None => all.unanswered.push(cell),
+            }
+        }
+        // A task that travels is known to each cell in which it has been tried.
+        all.stuck.sort_by_key(|it| (it.due_ms, it.anchor.clone(), Reverse(it.tried_ms)));
+        all.stuck.dedup_by(|later, first| later.anchor == first.anchor);
+        all.unanswered.sort();
+        all
+    }
+
+    pub fn check_whole(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.unanswered.is_empty(),
+            "there may be more, since no leader answered for these cells: {}. See `status`",
+            Vec::from_iter(self.unanswered.iter().map(ToString::to_string)).join(", ")
+        );
+        Ok(())
+    }
+}
+
+/// Asks all replicas at once, so that a silent one costs nothing unless it leads.
+async fn ask_leader(remote: &Remote, cell: CellId, replicas: &[NodeId]) -> Option<Vec<Stuck>> {
+    let ask = |node| remote.ask(node, cell, &Query::Stuck);
+    let mut asked = replicas.to_vec();
+    let mut replies = FuturesUnordered::from_iter(replicas.iter().copied().map(ask));
+    while let Some(reply) = replies.next().await {
+        match reply {
+            Some(Reply::Stuck(stuck)) => return Some(stuck),
+            // The map has only where the replicas should be.
+            Some(Reply::Later { leader: Some(leader) }) if !asked.contains(&leader) => {
+                asked.push(leader);
+                replies.push(ask(leader));
+            }
+            _ => {}
+        }
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_task_that_two_cells_know_is_listed_once_and_a_silent_cell_is_named() {
+        let tried = |cell, tried_ms| {
+            let (task, caller, why) = Default::default();
+            let (anchor, cell) = ("$timer/t".into(), CellId(cell));
+            (cell, Some(vec![Stuck { anchor, task, caller, due_ms: 1, cell, tried_ms, why }]))
+        };
+        let listing = Listing::of(vec![tried(0, 5), (CellId(7), None), tried(1, 9)]);
+        assert_eq!(Vec::from_iter(listing.stuck.iter().map(|it| it.cell)), [CellId(1)]);
+        assert!(listing.check_whole().unwrap_err().to_string().contains("cells: 7."));
+    }
+}
