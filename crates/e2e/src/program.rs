@@ -44,6 +44,11 @@ impl Program {
         String::from_utf8_lossy(&output.stdout).into()
     }
 
+    /// What it printed, whether or not it succeeded.
+    pub async fn prints(self) -> String {
+        String::from_utf8_lossy(&self.finish().await.0.stdout).into()
+    }
+
     /// It must fail with an error, not a panic or a signal, that mentions each of `words`.
     pub async fn fails_saying(self, words: &[&str]) {
         let (output, description) = self.finish().await;

@@ -81,6 +81,27 @@ async fn with_one_node_dead_the_others_come_back_from_a_kill_by_themselves() {
 }
 
 #[tokio::test]
+async fn once_a_dead_node_is_off_the_roll_the_others_come_back_from_a_power_cut_by_themselves() {
+    let cluster = cluster(&[]).await;
+    let load = Load::start(&cluster).await;
+    cluster.kill(2).await;
+    until("the dead node to be struck off every roll", async || {
+        let map = cluster.saved_map(0);
+        let mut wishes = map["cells"].as_object().unwrap().values();
+        wishes.all(|wish| wish["roll"]["nodes"].as_array().unwrap().len() == 2)
+    })
+    .await;
+    let mut restarted = Vec::new();
+    for node in 0..2 {
+        cluster.crash(&[node], Crash::PowerCut).await;
+        restarted.push(cluster.start_by_hand(node));
+        load.goes_on().await;
+        assert!(!is_proved(&cluster, node));
+    }
+    load.audit(&cluster).await;
+}
+
+#[tokio::test]
 async fn every_disk_can_be_emptied_in_turn() {
     let cluster = cluster(&SHORT_LOGS).await;
     let load = Load::start(&cluster).await;

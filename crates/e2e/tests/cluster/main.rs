@@ -10,8 +10,10 @@ mod cut_links;
 mod damage;
 mod faults;
 mod load;
+mod names;
 mod observing;
 mod overload;
+mod quotas;
 mod recovery;
 mod reshaping;
 mod security;
@@ -22,7 +24,7 @@ mod watching;
 
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use unzoned_client::{Client, Error};
+use unzoned_client::{Client, Error, Rejection};
 use unzoned_e2e::{Cluster, within};
 
 const ARCHIVE: &str = env!("CARGO_BIN_EXE_archive");
@@ -46,6 +48,14 @@ async fn call<R: DeserializeOwned>(client: &Client, name: &str, args: Value) -> 
         }
     })
     .await
+}
+
+/// Waits for an answer that should be a rejection.
+async fn rejection<R: std::fmt::Debug>(answer: impl Future<Output = Result<R, Error>>) -> Rejection {
+    match within("a rejection", answer).await {
+        Err(Error::Rejected(rejection)) => rejection,
+        other => panic!("expected a rejection, not {other:?}"),
+    }
 }
 
 fn is_unavailable(error: &Error) -> bool {

@@ -1,5 +1,7 @@
 //! The game that the tests play. Its tasks leave traces from which a loss, a repeat or a reordering shows.
 
+mod names;
+
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -141,7 +143,7 @@ fn found(tx: &mut Tx) -> Result<()> {
 }
 
 fn main() -> ExitCode {
-    Game::new()
+    names::add_to(Game::new())
         .task(pay)
         .task(gold)
         .task(append)
