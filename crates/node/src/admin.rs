@@ -16,7 +16,7 @@ use unzoned_control::{Build, Control};
 use unzoned_store::Store;
 
 use crate::board::Board;
-use crate::observe::{self, Observer};
+use crate::observe::{self, Conditions, Observer};
 use crate::security::{AdminClient, Certificate, Renewed};
 use crate::{census, leaving, router, runaway};
 
@@ -47,6 +47,10 @@ pub struct NodeStatus {
     /// Really written to the log's files.
     pub wal_bytes: u64,
     pub wal_syncs: u64,
+    #[serde(default)]
+    pub conditions: Conditions,
+    /// The delays that the node adds on purpose, in words.
+    pub simulated: Option<String>,
     pub replicas: Vec<Status>,
     /// Of the nodes that vote in its replicas' cells, dead or alive.
     #[serde(default)]
@@ -128,7 +132,8 @@ impl Admin {
         let disk = self.joined.get().map(|(_, store)| store.stats()).unwrap_or_default();
         // One lock at a time.
         let gateways = self.board.gateways.lock().clone();
-        let counters = self.board.counters.lock().clone();
+        let mut counters = self.board.counters.lock().clone();
+        counters.extend(self.router.get().into_iter().flat_map(|router| router.links.traffic()));
         let replicas: Vec<Status> = self.board.replicas.lock().values().cloned().collect();
         let map = self.joined.get().map(|(control, _)| control.map());
         let named = |&id| Some((id, map.as_ref()?.member(id)?.profile.name.clone()));
@@ -148,6 +153,8 @@ impl Admin {
             counters: counters.into_iter().map(|(name, count)| (name.into(), count)).collect(),
             wal_bytes: disk.wal_bytes,
             wal_syncs: disk.wal_syncs,
+            conditions: Conditions::of(self),
+            simulated: self.observer.config.simulated_delays(),
             names: replicas.iter().flat_map(|replica| &replica.voters).filter_map(named).collect(),
             replicas,
         }

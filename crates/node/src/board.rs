@@ -25,6 +25,7 @@ pub struct Board {
     pub spool: Mutex<unzoned_recording::Spool>,
     pub task_latencies: Mutex<Latencies>,
     pub commit_latencies: Mutex<Latencies>,
+    pub round_trips: Mutex<Latencies>,
     /// What the replicas have noted since the history last took it.
     pub page: Mutex<Page>,
 }

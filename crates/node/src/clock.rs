@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use unzoned_cell::{Now, Time};
 
@@ -28,9 +28,13 @@ impl Throttle {
 
     /// True at most once a second.
     pub fn allows(&self) -> bool {
-        let now_us = time().0;
+        self.allows_every(Duration::from_secs(1))
+    }
+
+    pub fn allows_every(&self, interval: Duration) -> bool {
+        let (now_us, interval_us) = (time().0, interval.as_micros() as u64);
         self.0
-            .fetch_update(Relaxed, Relaxed, |next_us| (now_us >= next_us).then_some(now_us + 1_000_000))
+            .fetch_update(Relaxed, Relaxed, |next_us| (now_us >= next_us).then_some(now_us + interval_us))
             .is_ok()
     }
 }

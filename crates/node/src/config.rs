@@ -21,6 +21,7 @@ const WORLD: &str = "A new world (read only when it is made)";
 const LOGIN: &str = "Logging in";
 const SECURITY: &str = "Certificates and admin tokens (`certs --help` makes them)";
 const TUNING: &str = "Tuning";
+const SIMULATED: &str = "Simulated delays (never in production)";
 /// Proxies and one's own tools come from these, with many players behind one address.
 const PRIVATE: [&str; 6] =
     ["127.0.0.0/8", "10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "::1/128", "fc00::/7"];
@@ -230,6 +231,19 @@ pub struct NodeConfig {
     /// Note nothing about single tasks and objects, so that the console and the metrics show only totals
     #[arg(long, env = "UNZONED_NO_DIARY", help_heading = TUNING)]
     pub no_diary: bool,
+
+    /// Hold what other nodes send for half of this. On all nodes, it adds this to each round trip
+    #[arg(long, env = "UNZONED_SIMULATE_ROUND_TRIP_MS", default_value_t = 0.0, value_name = "MS", help_heading = SIMULATED)]
+    pub simulate_round_trip_ms: f64,
+    /// And up to this much more, at random
+    #[arg(long, env = "UNZONED_SIMULATE_ROUND_TRIP_JITTER_MS", default_value_t = 0.0, value_name = "MS", help_heading = SIMULATED)]
+    pub simulate_round_trip_jitter_ms: f64,
+    /// Make each sync of the log take this much longer
+    #[arg(long, env = "UNZONED_SIMULATE_SYNC_MS", default_value_t = 0.0, value_name = "MS", help_heading = SIMULATED)]
+    pub simulate_sync_ms: f64,
+    /// And up to this much more, at random
+    #[arg(long, env = "UNZONED_SIMULATE_SYNC_JITTER_MS", default_value_t = 0.0, value_name = "MS", help_heading = SIMULATED)]
+    pub simulate_sync_jitter_ms: f64,
 }
 
 impl Default for NodeConfig {
@@ -275,6 +289,7 @@ impl NodeConfig {
             "TLS needs a certificate and its key: pass both --tls-cert-file and --tls-key-file"
         );
         security::check_exposure(self)?;
+        self.check_simulated_delays()?;
         ensure!(
             self.share() > 0 || !self.etcd.is_empty(),
             "a node that is a whole cluster by itself cannot be a spare: make --cells-per-node at least 1"
@@ -371,6 +386,7 @@ impl NodeConfig {
             log_bytes: (logs as u64 / 2 * 3).clamp(16 << 20, 16 << 30),
             readers: self.cores().clamp(3, 8),
             writers: (self.cores() / 3).clamp(1, 3),
+            sync_delay: self.sync_delay(),
             ..unzoned_store::Options::new(self.store_dir(), identity)
         }
     }

@@ -33,6 +33,7 @@ mod rollout;
 mod router;
 mod runaway;
 mod security;
+mod simulated;
 
 pub use admin::NodeStatus;
 pub use config::{NodeArgs, NodeConfig};
@@ -40,7 +41,9 @@ pub use folder::drop_proof;
 pub use leaving::DrainOrder;
 pub use login::Signer;
 pub use node::run;
-pub use observe::{CellRow, Inspection, Migration, NodeRow, Overview, Point, Stored, Whereabouts};
+pub use observe::{
+    CellRow, Conditions, Inspection, Migration, NodeRow, Overview, Point, Stored, Whereabouts,
+};
 pub use process::LogFormat;
 pub use queries::WorldView;
 pub use recording::Roster;

@@ -22,7 +22,7 @@ use crate::board::Board;
 use crate::folder::Contents;
 use crate::login::{Checker, Login};
 use crate::observe::{self, Observer};
-use crate::peers::{self, Caller, Links, Lock};
+use crate::peers::{self, Arrivals, Caller, Links, Lock};
 use crate::players::{self, Door, Mailbox, Shard};
 use crate::process::{self, Fatal, LogFormat};
 use crate::rollout::{self, Rollout};
@@ -100,6 +100,9 @@ async fn serve(
     if config.insecure && !config.listen.ip().is_loopback() {
         warn!("with --insecure, whoever can reach {} can log in as anybody", config.listen);
     }
+    if let Some(delays) = config.simulated_delays() {
+        warn!("this node is slow on purpose: {delays}. In production, remove the --simulate flags");
+    }
     let takes_tokens = config.token_secret_file.is_some() || config.token_keys_file.is_some();
     if !config.insecure && !takes_tokens {
         warn!("nobody can log in: pass --token-secret-file or --token-keys-file");
@@ -164,7 +167,9 @@ async fn serve(
         spawn(format!("gateway-{number}"), &fatal, move || shard.run())?;
     }
     let election_timeout = config.cell(1).election_timeout;
-    let receiver = peers::Receiver { router: router.clone(), bans: bans.clone(), rollout: rollout.clone() };
+    let arrivals = Arrivals::new(router.clone(), config.one_way_delay())?;
+    let receiver =
+        peers::Receiver { router: router.clone(), arrivals, bans: bans.clone(), rollout: rollout.clone() };
     let greeter = process::reactor("peers-greeter")?;
     hand_over(peer_port, "peers-in", |port| peers::serve(port, receiver, greeter, election_timeout))?;
     let (gateways, board) = (router.gateways.clone(), router.board.clone());

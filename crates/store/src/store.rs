@@ -1,9 +1,11 @@
 //! An open data folder, as a node sees it.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use unzoned_cell::disk::{DiskReply, Recovered};
@@ -36,6 +38,8 @@ pub struct Options {
     pub readers: usize,
     /// How many cells can write a checkpoint at once.
     pub writers: usize,
+    /// Makes each sync of the log take this much longer, to simulate a slower disk.
+    pub sync_delay: Option<RangeInclusive<Duration>>,
 }
 
 impl Options {
@@ -50,6 +54,7 @@ impl Options {
             log_bytes: 1 << 30,
             readers: 3,
             writers: 2,
+            sync_delay: None,
         }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use unzoned_node::{AdminClient, AdminError};
+use unzoned_node::{AdminClient, AdminError, Conditions};
 
 use crate::play::Clock;
 use crate::traffic::SECOND_US;
@@ -28,6 +28,9 @@ pub struct NodeLoad {
     pub counters: BTreeMap<String, u64>,
     /// The object that was lent most often in one second, and how often.
     pub most_moved: Option<(String, u64)>,
+    pub conditions: Conditions,
+    /// The delays that it added on purpose.
+    pub simulated: Option<String>,
     pub restarts: u32,
     pub missed_samples: u32,
 }
@@ -41,6 +44,8 @@ struct Status {
     rss_bytes: u64,
     sessions: u64,
     counters: BTreeMap<String, u64>,
+    conditions: Conditions,
+    simulated: Option<String>,
     replicas: Vec<Replica>,
 }
 
@@ -91,7 +96,7 @@ impl NodeLoad {
     }
 
     fn add(&mut self, before: Option<Status>, now: Status) {
-        self.name = now.name;
+        (self.name, self.simulated) = (now.name, now.simulated);
         self.max_rss_bytes = self.max_rss_bytes.max(now.rss_bytes);
         self.max_sessions = self.max_sessions.max(now.sessions);
         let Some(mut before) = before else { return };
@@ -101,6 +106,7 @@ impl NodeLoad {
         }
         self.cpu_us += now.cpu_us - before.cpu_us;
         self.wal_bytes += now.wal_bytes - before.wal_bytes;
+        self.conditions.add(&now.conditions.since(&before.conditions));
         for (name, count) in now.counters {
             let growth = count.saturating_sub(before.counters.get(&name).copied().unwrap_or(0));
             *self.counters.entry(name).or_default() += growth;

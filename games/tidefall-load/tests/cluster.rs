@@ -53,8 +53,12 @@ async fn kill_a_node_and_run_again() {
     assert_eq!([&report["unanswered"], &report["replies_not_compared"]], [0; 2]);
     assert!(report["resumes"].as_u64().unwrap() > 0, "no player noticed the kill");
     let figures = "offered_per_s committed_per_s rejected p50_ms p99_ms p999_ms max_ms \
-                   server_cpu_us_per_task log_bytes_per_task waited_share most_moved_per_s";
+                   server_cpu_us_per_task log_bytes_per_task waited_share most_moved_per_s \
+                   peer_packets_per_task peer_writes_per_task peer_bytes_per_task";
     figures.split(' ').for_each(|field| assert!(report[field].is_number(), "{field} is {}", report[field]));
+    ["round_trip", "sync"]
+        .iter()
+        .for_each(|it| assert!(report[it]["mean_ms"].is_number(), "{it} is missing"));
     assert!(report["within_tick"].is_boolean());
 
     let trace = path("trace.zst");

@@ -8,6 +8,7 @@ mod commands;
 mod control_plane;
 mod cut_links;
 mod damage;
+mod delays;
 mod faults;
 mod load;
 mod observing;

@@ -43,10 +43,17 @@ const RARE: &[(&str, &str)] = &[
     ("strangers_evicted", "A connection that had not logged in was closed, to make room for another"),
 ];
 
+/// What the links count.
+const TRAFFIC: &[(&str, &str)] = &[
+    ("peer_bytes_sent", "Bytes sent to other nodes, without what TLS and TCP add"),
+    ("peer_packets_sent", "Packets sent to other nodes, with the probes that measure the round trip"),
+    ("peer_writes", "Writes to other nodes' sockets, each of which carries one packet or more"),
+];
+
 pub async fn serve(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
     let (mut registry, status) = (Registry::with_prefix("unzoned"), admin.status());
     process(&mut registry, &admin, &status);
-    latencies(&mut registry, &Step::totals(&admin, 0));
+    latencies(&mut registry, &Step::totals(&admin, 0), status.conditions.round_trips);
     tasks(&mut registry, &admin);
     replicas(&mut registry, &status.replicas);
     events(&mut registry, &status.counters);
@@ -72,9 +79,16 @@ fn process(registry: &mut Registry, admin: &Admin, status: &NodeStatus) {
     registry.register("cpu_seconds", "Processor time used", ConstCounter::new(status.cpu_us as f64 / 1e6));
     registry.register("wal_bytes", "Bytes written to the log's files", ConstCounter::new(status.wal_bytes));
     registry.register("wal_syncs", "Syncs of the log's files", ConstCounter::new(status.wal_syncs));
+    for (name, help, ms) in [
+        ("machine", "The time of all the machine's cores, busy or not", status.conditions.machine_ms),
+        ("stolen", "The part of the machine's time that its hypervisor took", status.conditions.stolen_ms),
+    ] {
+        registry.register(format!("{name}_cpu_seconds"), help, ConstCounter::new(ms as f64 / 1e3));
+    }
     let mut gauge =
         |name: &str, help: &str, value: u64| registry.register(name, help, ConstGauge::new(value as i64));
     gauge("ready", "1 if the node has caught up", status.ready.into());
+    gauge("simulated_delays", "1 if the node is slow on purpose", status.simulated.is_some().into());
     gauge("start_time_seconds", "When the process started, since the Unix epoch", observer.started_s);
     gauge(
         "etcd_reachable",
@@ -114,11 +128,12 @@ fn process(registry: &mut Registry, admin: &Admin, status: &NodeStatus) {
     }
 }
 
-fn latencies(registry: &mut Registry, totals: &Step) {
+fn latencies(registry: &mut Registry, totals: &Step, round_trips: Latencies) {
     for (name, help, latencies) in [
         ("task", "From a task's admission at this node's gateways until its final answer", totals.task),
         ("commit", "From proposing an entry until a majority has synced it", totals.commit),
         ("sync", "One write and sync of this node's log", totals.sync),
+        ("round_trip", "To another node and back", round_trips),
     ] {
         registry.register(format!("{name}_latency_seconds"), help, Histogram(latencies));
     }
@@ -195,7 +210,7 @@ fn events(registry: &mut Registry, counters: &BTreeMap<String, u64>) {
     let mut helps =
         BTreeMap::from_iter(counters.keys().map(|name| (&**name, "Counted since the process started")));
     let known = explained::<unzoned_cell::Event>().chain(explained::<unzoned_gateway::Event>());
-    for (name, help) in known.chain(RARE.iter().copied()) {
+    for (name, help) in known.chain(RARE.iter().chain(TRAFFIC).copied()) {
         helps.insert(name, help);
     }
     for (name, help) in helps {

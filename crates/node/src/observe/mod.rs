@@ -10,6 +10,7 @@
 //! None of it runs on a replica's or a gateway's thread.
 
 mod asking;
+mod conditions;
 mod console;
 mod digest;
 mod gatherer;
@@ -29,6 +30,7 @@ use axum::routing::get;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
+pub use self::conditions::Conditions;
 use self::gatherer::Gatherer;
 use self::history::History;
 pub use self::inspection::{Inspection, Stored, Whereabouts};
@@ -41,8 +43,9 @@ use crate::{NodeConfig, clock, process};
 type Refusal = (StatusCode, String);
 
 pub struct Observer {
-    config: NodeConfig,
+    pub config: NodeConfig,
     started_s: u64,
+    at_start: Conditions,
     /// A thread of its own, so that probes never wait while hundreds of digests are read.
     reactor: Handle,
     history: Mutex<History>,
@@ -54,6 +57,7 @@ impl Observer {
         Ok(Observer {
             config: config.clone(),
             started_s: clock::now().wall_ms() / 1000,
+            at_start: Conditions::since_boot(),
             reactor: process::reactor("observer")?,
             history: Mutex::default(),
             gatherer: Gatherer::default(),

@@ -25,6 +25,9 @@ pub enum Kind {
     Offence,
     /// A hello for a third node: see [`super::relay`].
     Relay,
+    /// These two measure the round trip: see [`super::arrivals`].
+    Probe,
+    Echo,
 }
 
 /// Appends a frame whose body `encode` appends. False, with nothing appended, if it is too long.

@@ -15,6 +15,7 @@ use tracing::warn;
 use unzoned_cell::NodeId;
 use unzoned_cell::packet::Packet;
 
+use super::arrivals::{Arrival, Arrivals};
 use super::frame::{Kind, MAX_BODY_BYTES, Reader};
 use super::hello::{self, Accord, Call};
 use super::stream::{self, Stream};
@@ -36,6 +37,7 @@ static COMPLAINTS: Throttle = Throttle::new();
 /// What all of a node's inbound links share.
 pub struct Receiver {
     pub router: Arc<Router>,
+    pub arrivals: Arrivals,
     pub bans: Arc<Bans>,
     pub rollout: Arc<Rollout>,
 }
@@ -112,7 +114,7 @@ async fn receive(
     };
     // A sender hangs up on the connections that it made and did not need.
     if was_used {
-        router.suspect(from);
+        receiver.arrivals.batch(from, accord).add(Arrival::Closed);
     }
     if let Err(error) = ended
         && (!error.is::<std::io::Error>() || security::explain(error.as_ref()).is_some())
@@ -128,7 +130,7 @@ async fn read_frames(
     mut stream: Stream,
     from: NodeId,
     accord: Accord,
-    Receiver { router, bans, rollout }: &Receiver,
+    Receiver { router, arrivals, bans, rollout }: &Receiver,
     Inbound { heard, succession }: &Inbound,
     was_used: &mut bool,
 ) -> anyhow::Result<()> {
@@ -160,13 +162,16 @@ async fn read_frames(
         if !std::mem::replace(&mut owed, true) {
             receipt.as_mut().reset(Instant::now() + RECEIPT_DELAY);
         }
+        let mut batch = arrivals.batch(from, accord);
         while let Some((kind, body)) = reader.next(MAX_BODY_BYTES)? {
             match kind {
                 Kind::Packet => {
                     let packet = Packet::decode(&body)?;
                     ensure!((packet.from, packet.to) == (from, router.id), "it sent another link's packet");
-                    router.deliver(packet, body.len());
+                    batch.add(Arrival::Packet(packet, body.len()));
                 }
+                Kind::Probe => batch.add(Arrival::Probe(postcard::from_bytes(&body)?)),
+                Kind::Echo => batch.add(Arrival::Echo(postcard::from_bytes(&body)?)),
                 Kind::Offence => bans.learn(postcard::from_bytes(&body)?),
                 Kind::Hello | Kind::Welcome | Kind::Relay => bail!("it repeated the handshake"),
             }

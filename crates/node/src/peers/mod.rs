@@ -13,8 +13,10 @@
 //! Receipts are how a sender notices a link that swallows everything. An idle link carries nothing.
 //! While a node cannot be reached directly, its connection runs through a third: see [`search`] and [`relay`].
 
+mod arrivals;
 mod caller;
 mod connection;
+mod delay;
 pub(crate) mod frame;
 pub(crate) mod hello;
 mod inbound;
@@ -27,6 +29,7 @@ mod search;
 mod stream;
 mod succession;
 
+pub use arrivals::Arrivals;
 pub use caller::Caller;
 pub use inbound::{Receiver, serve};
 pub use outbound::Links;

@@ -76,10 +76,25 @@ impl Links {
     pub fn announce(&self, nodes: &[NodeId], offence: &Offence) {
         let frame = frame::of(Kind::Offence, offence);
         for &node in nodes.iter().filter(|&&node| node != self.caller.id) {
-            let outbox = self.outbox(node);
-            outbox.push(&frame, true);
-            outbox.flush();
+            self.send_frame(node, &frame);
         }
+    }
+
+    /// One of the transport's own, which goes with the urgent packets.
+    pub(super) fn send_frame(&self, to: NodeId, frame: &[u8]) {
+        let outbox = self.outbox(to);
+        outbox.push(frame, true);
+        outbox.flush();
+    }
+
+    /// Counters of all that has gone to other nodes, by their names in the metrics.
+    pub fn traffic(&self) -> [(&'static str, u64); 3] {
+        let all = Vec::from_iter(self.outboxes.read().values().map(|outbox| outbox.sent()));
+        [
+            ("peer_packets_sent", all.iter().map(|sent| sent.frames).sum()),
+            ("peer_writes", all.iter().map(|sent| sent.writes).sum()),
+            ("peer_bytes_sent", all.iter().map(|sent| sent.bytes).sum()),
+        ]
     }
 
     fn outbox(&self, to: NodeId) -> Arc<Outbox> {

@@ -23,11 +23,21 @@ pub struct Outbox {
     pub is_indirect: AtomicBool,
     lanes: Mutex<(Lane, Lane)>,
     arrival: Notify,
+    sent: Mutex<Sent>,
+}
+
+/// All that has been taken to be written. What was dropped is not in it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Sent {
+    pub frames: u64,
+    pub writes: u64,
+    pub bytes: u64,
 }
 
 #[derive(Default)]
 struct Lane {
-    chunks: VecDeque<Vec<u8>>,
+    /// Each with how many frames it holds.
+    chunks: VecDeque<(Vec<u8>, u64)>,
     bytes: usize,
 }
 
@@ -36,16 +46,20 @@ impl Lane {
         if self.bytes >= limit {
             return false;
         }
-        match self.chunks.back_mut() {
-            Some(chunk) if chunk.len() + frame.len() <= CHUNK_BYTES => chunk.extend_from_slice(frame),
-            _ => self.chunks.push_back_mut(Vec::with_capacity(FIRST_BYTES.max(frame.len()))).extend(frame),
-        }
+        let (chunk, frames) = match self.chunks.back_mut() {
+            Some(last) if last.0.len() + frame.len() <= CHUNK_BYTES => last,
+            _ => self.chunks.push_back_mut((Vec::with_capacity(FIRST_BYTES.max(frame.len())), 0)),
+        };
+        chunk.extend_from_slice(frame);
+        *frames += 1;
         self.bytes += frame.len();
         true
     }
 
-    fn pop(&mut self) -> Vec<u8> {
-        let chunk = self.chunks.pop_front().unwrap_or_default();
+    fn pop(&mut self, sent: &mut Sent) -> Vec<u8> {
+        let (chunk, frames) = self.chunks.pop_front().unwrap_or_default();
+        sent.frames += frames;
+        sent.bytes += chunk.len() as u64;
         self.bytes -= chunk.len();
         chunk
     }
@@ -84,8 +98,13 @@ impl Outbox {
 
     /// One write's worth: a chunk of urgent frames, and a chunk of ordinary ones. Either may be empty.
     pub fn take(&self) -> (Vec<u8>, Vec<u8>) {
-        let mut lanes = self.lanes.lock();
-        (lanes.0.pop(), lanes.1.pop())
+        let (mut lanes, mut sent) = (self.lanes.lock(), self.sent.lock());
+        sent.writes += 1;
+        (lanes.0.pop(&mut sent), lanes.1.pop(&mut sent))
+    }
+
+    pub fn sent(&self) -> Sent {
+        *self.sent.lock()
     }
 
     pub fn clear(&self) {
@@ -105,5 +124,17 @@ mod tests {
         let (urgent, ordinary) = outbox.take();
         assert_eq!(urgent, b"heartbeat");
         assert!((1..=CHUNK_BYTES).contains(&ordinary.len()));
+    }
+
+    #[test]
+    fn frames_that_leave_together_count_as_one_write_and_dropped_ones_not_at_all() {
+        let outbox = Outbox::default();
+        outbox.push(b"dropped", false);
+        outbox.clear();
+        for is_urgent in [true, false, false] {
+            outbox.push(b"frame", is_urgent);
+        }
+        outbox.take();
+        assert_eq!(outbox.sent(), Sent { frames: 3, writes: 1, bytes: 15 });
     }
 }

@@ -6,10 +6,12 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
@@ -24,9 +26,14 @@ pub(super) struct Meter {
     syncs: AtomicU64,
     pub(super) latencies: Mutex<Latencies>,
     failure: OnceLock<String>,
+    sync_delay: Option<RangeInclusive<Duration>>,
 }
 
 impl Meter {
+    pub(super) fn new(sync_delay: Option<RangeInclusive<Duration>>) -> Meter {
+        Meter { sync_delay, ..Meter::default() }
+    }
+
     pub(super) fn stats(&self) -> Stats {
         let (wal_bytes, wal_syncs) = (self.bytes.load(Relaxed), self.syncs.load(Relaxed));
         Stats { wal_bytes, wal_syncs, sync_latencies: *self.latencies.lock() }
@@ -111,6 +118,9 @@ impl Handle for LogFile {
 
     fn sync(&self) -> io::Result<()> {
         self.meter.syncs.fetch_add(1, Relaxed);
+        if let Some(delay) = &self.meter.sync_delay {
+            std::thread::sleep(rand::random_range(delay.clone()));
+        }
         // The meter keeps the error. The engine would only panic at it.
         let _ = self.meter.attempt("syncing", || self.file.sync_data());
         Ok(())

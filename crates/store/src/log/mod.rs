@@ -74,7 +74,7 @@ impl Log {
             ..raft_engine::Config::default()
         };
         check_headers(dir)?;
-        let meter = Arc::<Meter>::default();
+        let meter = Arc::new(Meter::new(options.sync_delay.clone()));
         let (engine, ledger) = checked(&meter, || {
             let files = Arc::new(Files(meter.clone()));
             let engine = contain_with_pool(|| Ok(Engine::open_with_file_system(config, files)?))?;

@@ -199,6 +199,13 @@ fn tables(nodes: &[Node], cells: &[Cell]) -> String {
     for node in nodes.iter().filter_map(Node::status) {
         text.extend(node.waiting_for.iter().map(|what| format!("\n{} is waiting for {what}.", node.name)));
     }
+    let mut slowed: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
+    for node in nodes.iter().filter_map(Node::status) {
+        node.simulated.iter().for_each(|delays| slowed.entry(delays).or_default().push(&node.name));
+    }
+    for (delays, names) in slowed {
+        text += &format!("\n\nSIMULATED DELAYS at {}: {delays}.", names.join(" "));
+    }
     let builds = BTreeSet::from_iter(nodes.iter().filter_map(Node::status).map(|status| &status.build.id));
     if builds.len() > 1 {
         text += &format!("\n\nThe nodes run {} different builds.", builds.len());

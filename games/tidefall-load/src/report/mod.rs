@@ -4,6 +4,7 @@ mod reach;
 mod recovery;
 mod settling;
 mod summary;
+mod surroundings;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use sysinfo::{CpuRefreshKind, MemoryRefreshKind, RefreshKind, System};
 
 pub use reach::Reach;
 pub use recovery::{Fault, Passage, Recovery, STEP_US};
+pub use surroundings::Surroundings;
 pub use timing::{Tallies, Timing, is_slow};
 
 use crate::check::Depth;
@@ -113,16 +115,23 @@ impl Verdict {
     }
 }
 
-/// What the servers spent during the timed part. All `None` if no node's admin port was given.
+/// What the servers spent during the timed part, and in what surroundings. All `None` if no node's admin port was given.
 #[derive(Debug, Default, Serialize)]
 pub struct Cost {
     pub server_cpu_us_per_task: Option<f64>,
     pub log_bytes_per_task: Option<f64>,
     /// What really reached the log files, with the log engine's framing and compression.
     pub wal_bytes_per_task: Option<f64>,
+    /// Between nodes, and counted where they were sent. `None` too if the nodes' build does not count them.
+    pub peer_packets_per_task: Option<f64>,
+    /// The writes to sockets that carried those packets.
+    pub peer_writes_per_task: Option<f64>,
+    pub peer_bytes_per_task: Option<f64>,
     pub waited_share: Option<f64>,
     pub most_moved_per_s: Option<u64>,
     pub most_moved_object: Option<String>,
+    #[serde(flatten)]
+    pub surroundings: Surroundings,
 }
 
 impl Cost {
@@ -133,6 +142,10 @@ impl Cost {
         let sum = |of: fn(&NodeLoad) -> u64| nodes.iter().map(of).sum::<u64>() as f64;
         let commits: u64 = timing.windows.iter().map(|window| window.commits_answered).sum();
         let per_task = |total: f64| (commits > 0).then(|| total / commits as f64);
+        let counted_per_task = |name| {
+            let total = nodes.iter().filter_map(|node| node.counters.get(name).copied()).reduce(|a, b| a + b);
+            per_task(total? as f64)
+        };
         let finished = sum(|node| node.counter("tasks_committed") + node.counter("tasks_rejected"));
         let most_moved =
             nodes.iter().filter_map(|node| node.most_moved.clone()).max_by_key(|&(_, times)| times);
@@ -140,9 +153,13 @@ impl Cost {
             server_cpu_us_per_task: per_task(sum(|node| node.cpu_us)),
             log_bytes_per_task: per_task(sum(|node| node.counter("log_bytes"))),
             wal_bytes_per_task: per_task(sum(|node| node.wal_bytes)),
+            peer_packets_per_task: counted_per_task("peer_packets_sent"),
+            peer_writes_per_task: counted_per_task("peer_writes"),
+            peer_bytes_per_task: counted_per_task("peer_bytes_sent"),
             waited_share: Some((sum(|node| node.counter("tasks_waited")) / finished.max(1.0)).min(1.0)),
             most_moved_per_s: Some(most_moved.as_ref().map_or(0, |&(_, times)| times)),
             most_moved_object: most_moved.map(|(object, _)| object),
+            surroundings: Surroundings::new(nodes),
         }
     }
 }

@@ -6,7 +6,7 @@ use indicatif::{HumanBytes, HumanCount};
 
 use super::recovery::Target;
 use super::timing::{FOREVER_MS, Figures};
-use super::{Cost, Reach, Recovery, Report, Setup, Verdict};
+use super::{Cost, Reach, Recovery, Report, Setup, Surroundings, Verdict};
 use crate::fleet::Fleet;
 
 /// Of more nodes than this, only the busiest are shown.
@@ -94,10 +94,30 @@ impl Report {
             "each task",
             format_args!("{cpu:.0} µs of CPU, {log:.0} bytes of log; {waited:.0}% waited for another cell"),
         )?;
+        if let (Some(packets), Some(writes), Some(bytes)) =
+            (cost.peer_packets_per_task, cost.peer_writes_per_task, cost.peer_bytes_per_task)
+        {
+            let text = format!("{packets:.2} packets in {writes:.2} writes, {bytes:.0} bytes, for each task");
+            line(f, "between nodes", text)?;
+        }
         if let (Some(object), Some(times)) = (&cost.most_moved_object, cost.most_moved_per_s) {
             line(f, "most moved", format_args!("{object}, {times} times in a second"))?;
         }
-        writeln!(f)
+        writeln!(f, "{}", cost.surroundings)
+    }
+}
+
+impl Display for Surroundings {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        for (name, times) in [("round trip", &self.round_trip), ("sync", &self.sync)] {
+            let Some(times) = times else { continue };
+            line(f, name, format_args!("mean {:.2} ms, p99 about {} ms", times.mean_ms, ms(times.p99_ms)))?;
+        }
+        if let (Some(all), Some(most)) = (self.stolen_share, self.most_stolen_share) {
+            let (all, most) = (all * 100.0, most * 100.0);
+            line(f, "stolen time", format_args!("{all:.0}%, and {most:.0}% on the worst machine"))?;
+        }
+        self.simulated.iter().try_for_each(|delays| line(f, "SIMULATED", delays))
     }
 }
 

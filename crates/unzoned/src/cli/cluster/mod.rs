@@ -3,6 +3,7 @@
 //! The cluster's folder holds `cluster.json`, and a data folder and a log for each process.
 
 mod commands;
+mod delays;
 mod process;
 mod reshape;
 mod secure;

@@ -12,6 +12,7 @@ use unzoned_control::Policy;
 use unzoned_control::local::{ClusterFile, NodeEntry, SecretsFolder};
 
 use super::commands::{self, Shape};
+use super::delays::Delays;
 use super::process::{Census, Service, Started};
 use crate::cli::admin::Admin;
 use crate::cli::disaster::Restoring;
@@ -48,6 +49,8 @@ pub(in crate::cli) struct Up {
     /// More flags for every node (see `node --help`). They are kept until others are given
     #[arg(last = true, value_name = "NODE_FLAGS")]
     node_flags: Vec<String>,
+    #[command(flatten)]
+    delays: Delays,
 }
 
 impl Up {
@@ -68,10 +71,11 @@ impl Up {
             "the cluster in {} was made without --secure: leave that out, or choose another --dir",
             folder.path.display()
         );
+        let are_delays_new = self.delays.apply(&mut file);
         commands::set_programs(&mut file, &self.node_flags)?;
-        let renamed = file.nodes.first().and_then(|node| crate::cli::node_config(&node.command).ok()?.game);
-        let backup =
-            self.restoring.prepare(&folder.path, is_new, renamed.as_deref().unwrap_or(game.game()))?;
+        let config = file.nodes.first().and_then(|node| crate::cli::node_config(&node.command).ok());
+        let renamed = config.as_ref().and_then(|config| config.game.as_deref());
+        let backup = self.restoring.prepare(&folder.path, is_new, renamed.unwrap_or(game.game()))?;
         if is_new && backup.is_some() {
             commands::await_restore(&mut file);
         }
@@ -82,6 +86,13 @@ impl Up {
             return Err(error);
         }
         file.nodes.iter().for_each(print);
+        if let Some(delays) = config.and_then(|config| config.simulated_delays()) {
+            println!("Simulated delays: {delays}");
+        }
+        let is_started = |node: &NodeEntry| started.iter().any(|process| process.service.name == node.name);
+        if are_delays_new && !file.nodes.iter().all(is_started) {
+            println!("Nodes that were running keep the delays that they had, until `cluster restart`");
+        }
         println!("The cluster is serving. Stop it with `cluster down --dir {}`", self.dir.display());
         Ok(())
     }
