@@ -27,7 +27,12 @@ fn main() -> ExitCode {
         tokio::runtime::Runtime::new()?.block_on(seed_in_shares());
         Ok(())
     });
-    libtest_mimic::run(&Arguments::from_args(), vec![backup, shares, trial]).exit_code()
+    let fleet = Trial::test("machines_keep_in_step_past_a_build_that_cannot_start", || {
+        tokio::runtime::Runtime::new()?.block_on(keep_machines_in_step());
+        Ok(())
+    });
+    let fleet = fleet.with_ignored_flag(!cfg!(target_os = "linux"));
+    libtest_mimic::run(&Arguments::from_args(), vec![backup, fleet, shares, trial]).exit_code()
 }
 
 async fn kill_a_node_and_run_again() {
@@ -77,6 +82,59 @@ async fn kill_a_node_and_run_again() {
     }
     on_cluster("audit").succeeds().await;
     on_cluster("seed --players 61").fails_saying(&["60 players", "61 players"]).await;
+}
+
+/// `bench/fleet/run.py`, with loopback addresses for one server and two loaders.
+async fn keep_machines_in_step() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name: &str| folder.path().join(name).to_str().unwrap().to_owned();
+    std::os::unix::fs::symlink(std::env::current_exe().unwrap(), path("tidefall")).unwrap();
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_tidefall-load"), path("tidefall-load")).unwrap();
+    if let Some(etcd) = std::env::var_os("UNZONED_ETCD_BIN") {
+        std::os::unix::fs::symlink(std::path::absolute(etcd).unwrap(), path("etcd")).unwrap();
+    }
+    let network = format!("127.{}.{}", rand::random_range(16..250), rand::random::<u8>());
+    let machine = |index: usize, players: &str| {
+        Program::new(["python3", concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/fleet/run.py")])
+            .args(&[
+                "--index",
+                &index.to_string(),
+                "--hosts",
+                &format!("{network}.1,{network}.2,{network}.3"),
+            ])
+            .args(&[
+                "--servers",
+                "1",
+                "--players",
+                players,
+                "--warm-up",
+                "0",
+                "--seconds",
+                "2",
+                "--login-s",
+                "12",
+            ])
+            .args(&[
+                "--port",
+                "7700",
+                "--state",
+                &path("state"),
+                "--results",
+                &path(&format!("results{index}")),
+            ])
+            .args(&["--build", &format!("bad={} --no-such-flag", path(""))])
+            .args(&["--build", &format!("good={} --memory 256MiB --cells-per-node 1", path(""))])
+    };
+    machine(0, "8000").fails_saying(&["need 3 loaders"]).await;
+
+    let log = |index| folder.path().join(format!("{index}.log"));
+    for mut running in [0, 1, 2].map(|index| machine(index, "60").start(&log(index))) {
+        assert_eq!(within("the runs", running.wait()).await.unwrap().code(), Some(1));
+    }
+    let printed = std::fs::read_to_string(log(0)).unwrap();
+    for words in ["1-bad |  FAILED", "1-bad failed at nodes", "2-good |  passed"] {
+        assert!(printed.contains(words), "{printed}");
+    }
 }
 
 async fn seed_in_shares() {

@@ -1,0 +1,78 @@
+"""The table of all runs, in the order in which they were made. None is left out, and nothing is averaged."""
+
+import json
+
+# What a report has in place of a wait that never ended.
+FOREVER_MS = 3_600_000
+LEGEND = """\
+Waits are in ms. CPU, packets, writes and bytes are for each task, and the last three are between nodes. The round trip,
+the sync and the commit are means. Stolen time is the servers' mean and their worst, and then the worst loader's."""
+
+
+def figure(value, digits=0):
+    return "-" if value is None else "∞" if value >= FOREVER_MS else f"{value:,.{digits}f}"
+
+
+def cells(plan, row):
+    report, machines = row.get("report", {}), row.get("machines", {})
+    servers, loaders = ([machines[host] for host in hosts if machines.get(host)]
+                        for hosts in (plan.server_hosts, plan.loader_hosts))
+
+    def kind(name, field):
+        return figure(report.get("kinds", {}).get(name, {}).get(field), 1)
+
+    def mean_ms(name):
+        seconds, count = (sum(it.get(f"{name}_{part}", 0) for it in servers) for part in ("sum", "count"))
+        return figure(1000 * seconds / count if count else None, 1)
+
+    def stolen(machines):
+        return [100 * it.get("stolen_ticks", 0) / it["all_ticks"] for it in machines]
+
+    def mean(values):
+        return sum(values) / len(values) if values else None
+
+    cpu = [node["cpu_us"] for node in report.get("nodes", [])]
+    shares = [mean(stolen(servers)), max(stolen(servers), default=None), max(stolen(loaders), default=None)]
+    return {
+        "run": row["run"],
+        "checked": "FAILED" if "failure" in row else "passed",
+        "in tick": {True: "yes", False: "NO", None: "-"}[report.get("within_tick")],
+        "tasks/s": figure(report.get("committed_per_s")),
+        "p50": figure(report.get("p50_ms"), 1),
+        "p99": figure(report.get("p99_ms"), 1),
+        "craft p50": kind("craft", "p50_ms"),
+        "bid p99": kind("bid", "p99_ms"),
+        "busy": figure(report.get("refused")),
+        "CPU µs": figure(report.get("server_cpu_us_per_task")),
+        "max/mean": figure(max(cpu) / mean(cpu) if any(cpu) else None, 2),
+        "packets": figure(report.get("peer_packets_per_task"), 2),
+        "writes": figure(report.get("peer_writes_per_task"), 2),
+        "bytes": figure(report.get("peer_bytes_per_task")),
+        "round trip": mean_ms("round_trip"),
+        "sync": mean_ms("sync"),
+        "commit": mean_ms("commit"),
+        "stolen %": " ".join(map(figure, shares)),
+        "loader lag p99": figure(report.get("generator_lateness", {}).get("p99_ms"), 1),
+    }
+
+
+def text(plan, rows):
+    """In Markdown, and aligned for a terminal."""
+    body = [cells(plan, row) for row in rows]
+    widths = {title: max(len(title), *(len(row[title]) for row in body)) for title in body[0]}
+    head = [{title: title for title in widths}, {title: "-" * (width - 1) + ":" for title, width in widths.items()}]
+    lines = ["| " + " | ".join(row[title].rjust(width) for title, width in widths.items()) + " |" for row in head + body]
+    title = (f"{plan.scenario}, {plan.players:,} players, {plan.seconds} s timed after {plan.warm_up} s. "
+             f"Servers: {plan.servers}. Loaders: {len(plan.loader_hosts)}. Seeds from {plan.seed}.")
+    notes = [f"{row['run']} failed at {row['failure']}" for row in rows if "failure" in row]
+    notes += [f"{row['run']} had simulated delays: {row['report']['simulated']}."
+              for row in rows if row.get("report", {}).get("simulated")]
+    return "\n\n".join([title, "\n".join(lines), LEGEND, *notes]) + "\n"
+
+
+def save(plan, rows, folder):
+    """After each run, so that a series that is cut short still leaves its table."""
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "table.md").write_text(text(plan, rows), encoding="utf-8")
+    runs = [{name: value for name, value in row.items() if name != "report"} for row in rows]
+    (folder / "runs.json").write_text(json.dumps({"flags": plan.flags(), "runs": runs}, indent=1) + "\n")
