@@ -12,6 +12,7 @@
 //!
 //! Receipts are how a sender notices a link that swallows everything. An idle link carries nothing.
 //! While a node cannot be reached directly, its connection runs through a third: see [`search`] and [`relay`].
+//! [`arrivals`] measures the round trip, and can lengthen it on purpose.
 
 mod arrivals;
 mod caller;
