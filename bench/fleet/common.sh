@@ -7,7 +7,7 @@
 #   STATE              a folder on this machine for what is large: the nodes' data, and the players' histories
 #   RESULTS            a folder on this machine for what is small and worth bringing home: summaries and logs
 #   BIN                where tidefall and tidefall-load are, and etcd if it is not installed [target/release]
-#   PORT               the first port to use. etcd takes two, and from the tenth on each node takes three [7000]
+#   PORT               the first port to use. etcd takes two, run.py the third, and from the tenth on each node takes three [7000]
 #
 # The first argument of each is the machine's place among those of its kind, from 0.
 # shellcheck shell=bash
