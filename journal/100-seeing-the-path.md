@@ -3,7 +3,7 @@
 [On separate machines](82-first-real-machines.md) no load was within the tick, because of how many hops and commits lie in a row. Over loopback a hop is nearly free, so nothing that we
 measured from day to day could show that. Packets were not counted at all, and a run on many machines took six scripts, started by hand in the right order.
 
-All figures here are from one 32-core machine that was busy with other work, with a load average of 17 to 98. They are noisy.
+But for the last section, the figures here are from one 32-core machine that was busy with other work, with a load average of 17 to 98. They are noisy.
 
 ## The delay
 
@@ -53,3 +53,16 @@ are silent during the timed part.
 It is a script around those that we had, and no part of `tidefall-load`, because it has to drive builds that are older than itself. For the same reason, it is the script that waits for rest, and reads stolen time.
 
 Our wrong guess: that a killed process is gone once its command line is. Its ports stay open a little longer, and the fourth run of the first series found one taken. It now waits until only a zombie is left.
+
+## On separate machines
+
+Three rented servers and one loader, of 4 cores each, whose traffic goes through tunnels, with no remote shell. `peak`, 3,000 players, 20 s timed after 15. 994c586 took turns with the same commit plus the counters and probes.
+The four runs took three and a half minutes, and all passed their check and audit. None was within the tick.
+
+| | p99 | `craft` p50 | CPU, µs | packets | writes | bytes | round trip | sync | stolen |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 994c586 | 68, 51 | 20, 17 | 188, 192 | | | | | 1.9, 1.6 | 13%, 7% |
+| with the counters | 57, 67 | 19, 20 | 189, 186 | 1.77, 1.72 | 0.78, 0.77 | 2,032, 2,002 | 3.1, 3.3 | 1.7, 1.7 | 10%, 10% |
+
+The counting costs nothing that shows. The same load on one machine, with 4 and 2 simulated, had a p99 of 71 and a `craft` of 20.5, so the simulation is a fair stand-in for the waits. It is less so for the
+packets, of which it had 1.2. It had one cell on each node, where these had two.
