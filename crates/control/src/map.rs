@@ -54,6 +54,9 @@ pub struct Member {
     pub standing: Standing,
     /// It is to give up all that it has, and leave the map.
     pub draining: bool,
+    /// It has stayed away for too long. A new planner goes on replacing it, without waiting all over again.
+    #[serde(default)]
+    pub lost: bool,
 }
 
 impl Member {
@@ -153,7 +156,7 @@ impl ClusterMap {
         self.departed.retain(|name| *name != profile.name);
         self.nodes.insert(
             self.nodes.partition_point(|member| member.id < id),
-            Member { id, profile, standing, draining: false },
+            Member { id, profile, standing, draining: false, lost: false },
         );
         self.version += 1;
         id

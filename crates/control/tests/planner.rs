@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use unzoned_api::SLOTS;
-use unzoned_cell::{CellId, Estate, Move, NodeId, Run, SlotMap, Stage, Time};
+use unzoned_cell::{CellId, Estate, Move, NodeId, Roll, Run, SlotMap, Stage, Time};
 use unzoned_control::{ClusterId, ClusterMap, DrainError, Health, LedCell, Planner, Policy, Profile, Report};
 
 /// Long enough for the planner to give up on a node, and to act.
@@ -78,7 +78,15 @@ impl World {
                     cell,
                     term: 1,
                     voters: voters.clone(),
-                    roll: Some(self.map.cells[&cell].roll.clone()),
+                    roll: self.map.cells.get(&cell).map(|wish| Roll {
+                        edition: wish.roll.edition,
+                        nodes: voters
+                            .iter()
+                            .copied()
+                            .filter(|id| !wish.away.contains(id))
+                            .chain(wish.enrolled())
+                            .collect(),
+                    }),
                     estate,
                 });
             }
@@ -86,16 +94,22 @@ impl World {
         health
     }
 
-    /// Says how often the map changed.
+    /// Says how often the map changed in more than who is there.
     fn pass(&mut self, seconds: u64) -> u64 {
-        let before = self.map.version;
+        let plan = |map: &ClusterMap| {
+            let cells =
+                Vec::from_iter(map.cells.iter().map(|(&cell, wish)| (cell, wish.seats.clone(), wish.stage)));
+            (cells, map.nodes.len(), map.homes.clone(), map.moves.clone(), map.opened)
+        };
+        let mut changes = 0;
         for _ in 0..seconds {
             self.now = self.now + Duration::from_secs(1);
             if let Some(next) = self.planner.plan(self.now, &self.map, &self.health()) {
+                changes += u64::from(plan(&next) != plan(&self.map));
                 self.map = next;
             }
         }
-        self.map.version - before
+        changes
     }
 
     fn heal(&mut self) {
@@ -460,4 +474,29 @@ fn a_move_that_was_made_and_undone_is_dropped_from_a_map_that_has_gone_back_in_t
     world.homes.learn(Run { slots: 0..9, holder: CellId(0), version: 2 });
     world.pass(1);
     assert_eq!((world.map.moves, world.map.homes), (Vec::new(), world.homes));
+}
+
+#[test]
+fn a_node_that_is_away_leaves_the_rolls_in_two_writes_and_returns_in_one() {
+    let mut world = World::opened("abc", 3);
+    let rolls =
+        |world: &World| BTreeSet::from_iter(world.map.cells.values().map(|wish| wish.roll.nodes.len()));
+    let version = world.map.version;
+    world.lose(&[3]);
+    world.pass(30);
+    assert_eq!((rolls(&world), world.map.version - version), ([2].into(), 2));
+    world.live.insert(NodeId(3));
+    world.pass(30);
+    assert_eq!((rolls(&world), world.map.version - version), ([3].into(), 3));
+}
+
+#[test]
+fn a_new_planner_does_not_wait_again_for_a_node_that_the_last_had_given_up() {
+    let mut world = World::opened("abc", 3);
+    world.lose(&[3]);
+    world.pass(AGES_S);
+    world.planner = Planner::new(Policy::default());
+    world.join('c', SPARE);
+    world.pass(2);
+    assert!(!world.rebuilds().is_empty());
 }

@@ -38,6 +38,9 @@ pub trait Authenticator: Send {
     fn admit_session(&self, _identity: &Identity) -> Result<(), String> {
         Ok(())
     }
+
+    /// The cluster did not answer. Otherwise a player who kept trying through an outage would be shut out after it.
+    fn refund_session(&self, _identity: &Identity) {}
 }
 
 /// Believes everybody: `dev:17` is the player 17, and `dev-operator:ann` is the operator ann.

@@ -33,6 +33,11 @@ impl Pace {
         is_admitted
     }
 
+    /// Takes back one admission.
+    pub fn refund(&mut self, interval: Duration) {
+        self.0.0 = self.0.0.saturating_sub(interval.as_micros() as u64);
+    }
+
     /// Whether it is as good as new.
     pub fn is_rested(&self, now: Time) -> bool {
         self.0 <= now

@@ -111,7 +111,10 @@ impl Admin {
         // A muster would still hear it, and its disk may be old.
         let is_leftover = |it: &&Status| {
             let is_on_roll = layout.cells.get(&it.cell).is_some_and(|wish| wish.roll.nodes.contains(&id));
-            it.role == Role::Recovering && is_on_roll && !layout.replicas(it.cell).contains(&id)
+            it.role == Role::Recovering
+                && it.voters.contains(&id)
+                && is_on_roll
+                && !layout.replicas(it.cell).contains(&id)
         };
         if let Some(Status { cell, .. }) = replicas.values().find(is_leftover) {
             return Some(format!("cell {cell} to dismiss the replica that it had here"));

@@ -33,6 +33,10 @@ impl Etcd {
         Arc::make_mut(&mut self.map).register(Profile { name, zone, share, ..Profile::default() })
     }
 
+    pub fn planner(&self) -> Option<NodeId> {
+        self.elected.as_ref().map(|(node, ..)| *node)
+    }
+
     /// A node in touch with etcd renews its lease and reports. If it is the elected one, it also plans.
     pub fn visit(&mut self, now: Micros, node: NodeId, life: Life, its_time: Time, report: Report) {
         self.renewed.insert(node, now);

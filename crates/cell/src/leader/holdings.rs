@@ -223,6 +223,9 @@ impl Holdings {
             }
             (Letter::Return { changes, uses, .. }, _) => {
                 self.subjects.note_return(key, !changes.is_empty());
+                if changes.last() == Some(&Change::Delete) {
+                    cx.stuck.forget(key);
+                }
                 if let Some(entry) = self.cache.get_mut(key) {
                     // The first use was counted when the loan was asked for.
                     let access = if changes.is_empty() { Access::Read } else { Access::Write };

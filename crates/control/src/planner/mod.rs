@@ -162,13 +162,19 @@ impl Planner {
 
     /// Gives the replicas of lost nodes to others.
     fn replace(&self, now: Time, survey: &Survey, next: &mut ClusterMap) {
-        let overdue = self.away_since.iter().filter(|&(_, &since)| now - since >= self.policy.replace_after);
-        let lost: BTreeSet<NodeId> = overdue.map(|(&id, _)| id).collect();
+        for member in &mut next.nodes {
+            let is_overdue =
+                self.away_since.get(&member.id).is_some_and(|&it| now - it >= self.policy.replace_after);
+            member.lost = is_overdue || member.lost && !survey.health.contains_key(&member.id);
+        }
+        // While most nodes seem gone, none is in `away_since`.
+        let lost = next.nodes.iter().filter(|it| it.lost && self.away_since.contains_key(&it.id));
+        let lost: BTreeSet<NodeId> = lost.map(|member| member.id).collect();
         // It has nothing yet, and may never have a leader.
         next.cells.retain(|_, wish| {
             wish.stage != Stage::Founding || !wish.seats.iter().any(|id| lost.contains(id))
         });
-        if !lost.is_empty() && next == survey.map {
+        if !lost.is_empty() && next.cells == survey.map.cells {
             rebuilds::start(survey, &lost, self.policy.rebuilds_per_node, next);
         }
     }

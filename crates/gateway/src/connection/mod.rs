@@ -285,6 +285,9 @@ impl Connection {
             }
             _ => "the cluster cannot be reached from this node; try again, or try another node",
         };
+        if let Phase::Opening { identity: Some(identity), is_new: true, .. } = &self.phase {
+            context.authenticator.refund_session(identity);
+        }
         self.close(code::UNAVAILABLE, message, context);
     }
 

@@ -154,6 +154,10 @@ impl Authenticator for Checker {
         let quota = self.login.sessions.as_ref().filter(|_| !identity.operator);
         quota.map_or(Ok(()), |quota| quota.take(clock::time(), &identity.account))
     }
+
+    fn refund_session(&self, identity: &Identity) {
+        self.login.sessions.iter().for_each(|quota| quota.refund(&identity.account));
+    }
 }
 
 #[cfg(test)]

@@ -32,7 +32,7 @@ impl SessionQuota {
             accounts.extend(all.drain(MAX_ACCOUNTS / 2..));
         }
         let SessionQuota { per_hour, burst, .. } = *self;
-        let interval = Duration::from_secs(3600) / per_hour;
+        let interval = self.interval();
         if accounts.entry(account.clone()).or_default().admit_every(now, interval, burst) {
             return Ok(());
         }
@@ -41,6 +41,14 @@ impl SessionQuota {
              has, or try again in {} s",
             interval.as_secs_f64().ceil()
         ))
+    }
+
+    pub fn refund(&self, account: &SmolStr) {
+        self.accounts.lock().get_mut(account).into_iter().for_each(|pace| pace.refund(self.interval()));
+    }
+
+    fn interval(&self) -> Duration {
+        Duration::from_secs(3600) / self.per_hour
     }
 }
 
@@ -54,6 +62,15 @@ mod tests {
         let opened =
             |at_s: u64| (0..100).filter(|_| quota.take(Time(at_s * 1_000_000), &ann).is_ok()).count();
         assert_eq!([0, 9, 10, 35, 3600].map(opened), [5, 0, 1, 2, 5]);
+    }
+
+    #[test]
+    fn a_session_that_could_not_be_opened_does_not_count() {
+        let (quota, ann) = (SessionQuota::new(1, 1), "ann".into());
+        for _ in 0..3 {
+            quota.take(Time(0), &ann).unwrap();
+            quota.refund(&ann);
+        }
     }
 
     #[test]

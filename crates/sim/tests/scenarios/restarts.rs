@@ -228,9 +228,9 @@ fn a_new_leader_with_an_old_wish_does_not_count_a_node_that_has_been_struck_off(
 #[test]
 fn a_report_from_before_a_node_came_back_does_not_strike_it_off_again() {
     play(5, 3, |stage| {
-        // Node 1 is the planner, most likely.
+        let planner = stage.cluster.planner().expect("one is elected");
         let layout = stage.cluster.layout();
-        let cell = layout.cell_ids().find(|&cell| !layout.replicas(cell).contains(&NodeId(1))).unwrap();
+        let cell = layout.cell_ids().find(|&cell| !layout.replicas(cell).contains(&planner)).unwrap();
         let [leader, struck, _] = seats(stage, cell);
         stage.apply(Fault::Pause(struck));
         await_strike(stage, struck);
@@ -239,7 +239,13 @@ fn a_report_from_before_a_node_came_back_does_not_strike_it_off_again() {
         stage.until("its return", |world| world.cluster.map().cells[&cell].roll.nodes.contains(&struck));
         stage.apply(Fault::Pause(struck));
         // The leader has been sent the new wish, and its last report outlasts the other's lease.
-        stage.run_for(100 * MS);
+        let renewed_at = stage.now();
+        stage.run_while(MS, |world| {
+            let roll = world.cluster.leader(cell).and_then(|(_, status)| status.roll);
+            let is_done =
+                roll.is_some_and(|it| it.nodes.contains(&struck)) && world.now() > renewed_at + 100 * MS;
+            (!is_done).then(|| "waiting for the leader to count it".into())
+        });
         stage.cut(Cut::between(&[leader], &[ETCD]));
         stage.run_for(5 * SECOND);
     });
