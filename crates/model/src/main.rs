@@ -59,8 +59,14 @@ enum Which {
         #[arg(long, default_value_t = 4, value_parser = value_parser!(u8).range(2..=16))]
         resumes: u8,
     },
-    /// Incarnations and musters.
-    Restart(restart::Size),
+    /// Restarts, the roll and musters.
+    Restart {
+        #[command(flatten)]
+        size: restart::Size,
+        /// Check only the executions that begin with these steps, one a line.
+        #[arg(long, default_value = "")]
+        after: String,
+    },
 }
 
 #[derive(Args)]
@@ -96,7 +102,13 @@ fn main() -> ExitCode {
             let size = cells::Size { cells: 1, ahead, deposed: Deposed::Forever };
             run(Cells { protocol: Sessions { resumes }, size, rules }, threads)
         }
-        Which::Restart(size) => run(Restart { size, rules }, threads),
+        Which::Restart { size, after } => match Restart::new(size, rules).after(&after) {
+            Ok(model) => run(model, threads),
+            Err(error) => {
+                eprintln!("{error}. Write it as the checker prints it, and give a size that has room for it");
+                ExitCode::FAILURE
+            }
+        },
     }
 }
 

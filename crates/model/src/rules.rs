@@ -54,32 +54,73 @@ pub enum Rule {
     /// A resume shuts out the session's earlier connections.
     Epochs,
 
-    /// Every start of a replica takes a fresh Raft id, which has no vote until a leader swaps it in.
-    Incarnations,
-    /// A muster needs every seat, and not just a majority.
+    /// A replica resumes its Raft id only with proof that its disk has lost nothing.
+    Proof,
+    /// A replica that starts adopts all but the last of the memberships in its log.
+    AdoptAtStart,
+
+    /// Acknowledgements count only from nodes on the effective roll.
+    AcksOnRoll,
+    /// Votes count only from nodes on the effective roll.
+    VotesOnRoll,
+    /// A replica that is off its own effective roll does not stand for election.
+    StandOnRoll,
+    /// Nothing is asked of a node off the effective roll. To ignore its answers while it is off is not enough.
+    AskOnlyTheRoll,
+    /// A membership's roll holds from when it is in the log, and not from when it is applied.
+    PendingRoll,
+    /// A copy of the wish counts only if it is no older than the newest membership.
+    IgnoreOlderEditions,
+    /// A leader is on the roll of each membership that it proposes.
+    LeaderOnRoll,
+    /// A node is promoted only by a membership whose roll has it.
+    PromoteOnRoll,
+
+    /// The planner strikes a node only on a report of the wish's own edition.
+    StrikeSameEdition,
+    /// The planner strikes a node only on a report of a membership that has committed.
+    StrikeAfterCommit,
+    /// A strike raises the edition.
+    StrikeRaisesEdition,
+    /// A muster's nonce raises the edition.
+    NonceRaisesEdition,
+    /// An order to erase counts only if it is no older than the replica's newest membership.
+    IgnoreOlderErasures,
+
+    /// A muster needs all on the roll, and not just a majority.
     MusterAll,
-    /// After a muster, no log worse than the best reported one may lead.
-    Floor,
-    /// A muster founds nothing until every seat has confirmed that it still stands by its report.
+    /// A muster takes the roll from a copy of the wish that has its nonce.
+    Nonce,
+    /// A muster takes no report after it has sent its nonce to the planner.
+    NonceAfterReports,
+    /// A replica syncs that it has dropped its Raft id before it reports.
+    SyncDrop,
+    /// A muster founds nothing until all have confirmed that they still stand by their reports.
     Confirm,
-    /// Every seat of a muster moves to a term above all that were reported.
+    /// After a muster, no log worse than the best reported one gets a vote.
+    Floor,
+    /// The floor is synced with the Raft id.
+    SyncFloor,
+    /// Those who adopt a roster move to a term above all that were reported.
     HigherTerm,
+    /// A roster has at least as many voters as the cell has replicas, with dead ids to make up the number.
+    Padding,
 }
 
 /// The rules that are in force.
 #[derive(Clone, Copy, Debug)]
 pub struct Rules {
-    taken_out: u32,
+    taken_out: u64,
 }
 
 impl Rules {
     pub const ALL: Rules = Rules { taken_out: 0 };
 
     pub fn without(self, rule: Rule) -> Rules {
-        Rules { taken_out: self.taken_out | 1 << rule as u32 }
+        Rules { taken_out: self.taken_out | 1 << rule as u64 }
     }
 
     pub fn has(self, rule: Rule) -> bool {
-        self.taken_out & 1 << rule as u32 == 0
+        self.taken_out & 1 << rule as u64 == 0
     }
 }

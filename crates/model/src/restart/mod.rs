@@ -1,131 +1,114 @@
-//! The restart rule: one cell of three replicas, none of which can tell whether its disk is the one it left.
+//! The restart rule: one cell whose replicas move from node to node, and whose disks may be old or empty.
 //!
-//! Any seats may crash. Only one at a time may come back with an empty or old disk, and the next may do so
-//! as soon as that one has counted towards a commit again.
+//! etcd keeps a roll of the nodes whose word the cell may count. A node goes on it before it is counted, and
+//! comes off only after the cell has committed that it no longer counts it. A muster hears everybody on the
+//! roll, and reads the roll after they have stopped.
 
+mod action;
+mod faults;
+mod guess;
+mod logs;
 mod muster;
+mod nodes;
+mod planner;
 mod raft;
 mod world;
 
-use std::fmt;
-
+use action::Action;
+use clap::value_parser;
+pub use guess::Guess;
+use logs::MAX_ENTRIES;
+use nodes::{MAX_NODES, Nodes};
 use stateright::{Model, Property};
-use world::{Disk, Incarnation, Nonce, Role, SEATS, SeatId, World};
+use world::{MAX_MUSTERS, Muster, World};
 
 use crate::rules::{Rule, Rules};
 
 pub const NOT_LOST: &str = "every acknowledged entry is on a disk, and in every later leader's log";
-pub const NO_DIVERGENCE: &str = "no two replicas commit different entries";
+/// A leader makes one entry at each index, so no two entries have the same term and index.
+pub const ONE_LEADER: &str = "no term has two leaders";
 
 /// How many of each an execution may have.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Size {
-    /// Begin with no Raft group, as a new world does, and not with one that is about to elect a leader.
-    #[arg(long)]
-    pub unfounded: bool,
-    /// Each leader begins with an entry, which is as good as a task.
-    #[arg(long, default_value_t = 2)]
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u8).range(3..=MAX_NODES as i64))]
+    pub replicas: u8,
+    /// At least as many as there are replicas.
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u8).range(3..=MAX_NODES as i64))]
+    pub nodes: u8,
+    /// New leaders. Each begins with an entry, which is as good as a task. In every state one more election is
+    /// tried, to see whether it breaks anything.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(..=MAX_ENTRIES as i64 / 2))]
     pub elections: u8,
-    /// Restarts with the right disk.
-    #[arg(long, default_value_t = 1)]
-    pub restarts: u8,
-    /// Restarts with an empty or old disk.
+    /// Tasks and changes of membership.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(..=MAX_ENTRIES as i64 / 2))]
+    pub proposals: u8,
+    /// Seats that the planner moves.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(..=2))]
+    pub moves: u8,
+    /// Leases that lapse. Each may be followed by an enrolment.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=2))]
+    pub lapses: u8,
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(..=MAX_MUSTERS as i64))]
+    pub musters: u8,
+    /// Musters go step by step, and may overlap or be cut short. Guesses, and most of their rules, need this.
+    #[arg(long)]
+    pub slow_musters: bool,
+    /// Damaged disks on the roll.
     #[arg(long, default_value_t = 1)]
     pub disk_faults: u8,
-    /// Whether a disk can be old, and not only empty.
+    /// A damaged disk may be old, and not only empty.
     #[arg(long)]
     pub old_disks: bool,
-    #[arg(long, default_value_t = 1)]
-    pub musters: u8,
-    /// Tasks and swaps are appended only to a log shorter than this.
-    #[arg(long, default_value_t = 3)]
-    pub log: u8,
+    /// Any number of damaged disks off the roll.
+    #[arg(long)]
+    pub strays: bool,
+    /// Any number of starts with a sound disk and no proof of that.
+    #[arg(long)]
+    pub reboots: bool,
+    /// Any id may take entries as a learner. Otherwise only voters do, and damaged nodes to catch up.
+    #[arg(long)]
+    pub learners: bool,
+    /// Nodes obey orders to erase their replicas, of any age.
+    #[arg(long)]
+    pub erasures: bool,
+    /// Hellos of any age reach a muster. Only a guess takes notice of them.
+    #[arg(long)]
+    pub late_hellos: bool,
+    /// Musters guess who must be heard, as they once did, and do not read the roll.
+    #[arg(long, requires = "slow_musters")]
+    pub guess: Option<Guess>,
 }
 
 #[derive(Clone, Debug)]
 pub struct Restart {
-    pub size: Size,
-    pub rules: Rules,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Action {
-    Elect { candidate: SeatId, voter: SeatId },
-    RunTask(SeatId),
-    Replicate { from: SeatId, to: SeatId, length: u8 },
-    Commit { leader: SeatId, length: u8 },
-    Swap { leader: SeatId, seat: SeatId, promote: bool },
-    BackUp(SeatId),
-    Restart(SeatId, With),
-    Report(SeatId, Nonce),
-    Confirm(SeatId, Nonce),
-    Found(SeatId, Nonce),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum With {
-    OwnDisk,
-    EmptyDisk,
-    OldDisk,
+    size: Size,
+    rules: Rules,
+    start: World,
 }
 
 impl Restart {
-    fn raft_actions(&self, world: &World, me: SeatId, actions: &mut Vec<Action>) {
-        let others = || SeatId::all().filter(move |&other| other != me);
-        if world.elections < self.size.elections {
-            actions.extend(others().map(|voter| Action::Elect { candidate: me, voter }));
-        }
-        let Role::Leader(_) = world.seat(me).role else { return };
-        let entries = world.seat(me).disk.log.len() as u8;
-        for length in 1..=entries {
-            actions.extend(others().map(|to| Action::Replicate { from: me, to, length }));
-            actions.push(Action::Commit { leader: me, length });
-        }
-        if entries < self.size.log {
-            actions.push(Action::RunTask(me));
-            for promote in [false, true] {
-                actions.extend(others().map(|seat| Action::Swap { leader: me, seat, promote }));
-            }
-        }
+    pub fn new(size: Size, rules: Rules) -> Restart {
+        let size = Size { nodes: size.nodes.max(size.replicas), ..size };
+        Restart { size, rules, start: World::new(size.replicas, size.nodes) }
     }
 
-    fn faults(&self, world: &World, me: SeatId, actions: &mut Vec<Action>) {
-        if world.seats.iter().map(|seat| seat.restarts).sum::<u8>() - world.disk_faults < self.size.restarts {
-            actions.push(Action::Restart(me, With::OwnDisk));
+    /// Only the executions that begin with these steps, one a line. They count towards the size.
+    pub fn after(mut self, opening: &str) -> Result<Restart, String> {
+        for line in opening.lines().map(str::trim).filter(|line| !line.is_empty()) {
+            let mut steps = self.next_steps(&self.start).into_iter();
+            let step = steps.find(|(action, _)| action.to_string() == line);
+            (_, self.start) = step.ok_or_else(|| format!("this step cannot be taken: {line}"))?;
         }
-        if world.disk_faults == self.size.disk_faults {
-            return;
-        }
-        if self.size.old_disks && world.backup.is_none() && world.seat(me).disk != Disk::default() {
-            actions.push(Action::BackUp(me));
-        }
-        if world.damaged.is_none_or(|seat| seat == me) {
-            actions.push(Action::Restart(me, With::EmptyDisk));
-            if world.backup.as_ref().is_some_and(|(seat, _)| *seat == me) {
-                actions.push(Action::Restart(me, With::OldDisk));
-            }
-        }
+        Ok(self)
     }
 
-    fn restart(&self, world: &World, id: SeatId, with: With) -> Option<World> {
-        let mut next = world.clone();
-        if with != With::OwnDisk {
-            next.seat_mut(id).disk =
-                if with == With::OldDisk { next.backup.take()?.1 } else { Disk::default() };
-            next.damaged = Some(id);
-            next.disk_faults += 1;
-            next.backup.take_if(|_| next.disk_faults == self.size.disk_faults);
-        }
-        let seat = next.seat_mut(id);
-        seat.restarts += 1;
-        if self.rules.has(Rule::Incarnations) {
-            // Votes are not written down: a fresh id has cast none.
-            (seat.id, seat.floor) = (Incarnation::Start(seat.restarts), (0, 0));
-            seat.role = Role::Follower { voted: false };
-        } else if seat.role != Role::Mustering {
-            seat.role = Role::Follower { voted: true };
-        }
-        Some(next)
+    fn has(&self, rule: Rule) -> bool {
+        self.rules.has(rule)
+    }
+
+    fn nodes(&self) -> Nodes {
+        Nodes::first(self.size.nodes)
     }
 }
 
@@ -134,95 +117,65 @@ impl Model for Restart {
     type Action = Action;
 
     fn init_states(&self) -> Vec<World> {
-        vec![World::new(if self.size.unfounded { Role::Mustering } else { Role::Follower { voted: false } })]
+        vec![self.start]
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
-        // The seats are alike, so one first step stands for all.
-        if self.size.unfounded && world.musters.is_empty() {
-            return actions.push(Action::Report(SeatId(0), 0));
-        } else if !self.size.unfounded && world.elections == 0 {
-            return actions.push(Action::Elect { candidate: SeatId(0), voter: SeatId(1) });
+        planner::offer(self, world, &mut |step| actions.push(Action::Planner(step)));
+        raft::offer(self, world, &mut |step| actions.push(Action::Raft(step)));
+        for node in self.nodes().iter() {
+            faults::offer(self, world, node, &mut |fault| actions.push(Action::Fault(node, fault)));
         }
-        for me in SeatId::all() {
-            self.raft_actions(world, me, actions);
-            self.faults(world, me, actions);
-            actions.extend((0..self.size.musters).map(|nonce| Action::Report(me, nonce)));
-            if let Incarnation::Muster(nonce) = world.seat(me).id {
-                actions.extend([Action::Confirm(me, nonce), Action::Found(me, nonce)]);
-            }
-        }
+        muster::offer(self, world, &mut |step| actions.push(Action::Muster(step)));
     }
 
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
+        let mut next = *world;
         match action {
-            Action::Elect { candidate, voter } => raft::elect(world, candidate, voter),
-            Action::RunTask(leader) => raft::run_task(world, leader),
-            Action::Replicate { from, to, length } => raft::replicate(world, from, to, length),
-            Action::Commit { leader, length } => raft::commit(world, leader, length),
-            Action::Swap { leader, seat, promote } => raft::swap(world, leader, seat, promote),
-            Action::BackUp(id) => {
-                Some(World { backup: Some((id, world.seat(id).disk.clone())), ..world.clone() })
-            }
-            Action::Restart(id, with) => self.restart(world, id, with),
-            Action::Report(id, nonce) => muster::report(world, id, nonce),
-            Action::Confirm(id, nonce) => muster::confirm(world, id, nonce, self.rules),
-            Action::Found(id, nonce) => muster::found(world, id, nonce, self.rules),
+            Action::Raft(step) => raft::take(self, &mut next, step),
+            Action::Planner(step) => planner::take(self, &mut next, step),
+            Action::Muster(step) => muster::take(self, &mut next, step),
+            Action::Fault(node, fault) => faults::take(self, &mut next, node, fault),
         }
+        let is_broken = next.led_without_acknowledged || next.reused_a_term;
+        if next.spent.elections > self.size.elections && !is_broken {
+            return None;
+        }
+        raft::commit(self, &mut next);
+        muster::tidy(self, &mut next);
+        faults::heal(&mut next);
+        (next != *world).then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![
             Property::always(NOT_LOST, |_, world: &World| {
-                !world.led_without_acknowledged
-                    && world.seats.iter().any(|seat| seat.disk.log.starts_with(&world.acknowledged))
+                !world.led_without_acknowledged && !world.holders(world.acknowledged).is_empty()
             }),
-            Property::always(NO_DIVERGENCE, |_, world: &World| !world.diverged),
+            Property::always(ONE_LEADER, |_, world: &World| !world.reused_a_term),
         ];
-        let Size { elections, musters, log, .. } = self.size;
+        let Size { elections, proposals, moves, lapses, musters, disk_faults, .. } = self.size;
         let mut reachable = |when: bool, name, condition: fn(&Self, &World) -> bool| {
             properties.extend(when.then(|| Property::sometimes(name, condition)));
         };
-        reachable(true, "an acknowledged entry is on one disk only", |_, world| {
-            world.seats.iter().filter(|seat| seat.disk.log.starts_with(&world.acknowledged)).count() == 1
+        reachable(disk_faults > 0 && proposals > 0, "an acknowledged entry is on one disk only", |_, world| {
+            world.holders(world.acknowledged).len() == 1
         });
-        reachable(
-            log >= 4 && !self.size.unfounded,
-            "a seat that lost its disk is swapped in, and counts again",
-            |_, world| world.disk_faults > 0 && world.damaged.is_none() && world.musters.is_empty(),
-        );
-        reachable(musters > 0 && elections > 1, "the last muster's group commits", |model, world| {
-            let founded = Some([Some(Incarnation::Muster(model.size.musters - 1)); SEATS]);
-            world.disk_faults > 0 && world.acknowledged.iter().any(|entry| entry.change == founded)
+        reachable(moves > 0 && proposals > 1, "a replica moves, and its old node is struck", |model, world| {
+            let wish = world.wish();
+            let voters = world.logs.changes(world.acknowledged).next().map(|(_, it)| it.voters);
+            wish.seats != Nodes::first(model.size.replicas) && voters == Some(wish.seats) && wish.roll == wish.seats
         });
-        reachable(musters > 1, "two musters are under way", |_, world| {
-            let is_in = |nonce| world.seats.iter().any(|seat| seat.id == Incarnation::Muster(nonce));
-            is_in(0) && is_in(1) && world.seats.iter().all(|seat| seat.role == Role::Mustering)
+        reachable(lapses > 0 && proposals > 0, "a node is struck, and enrolled again", |_, world| {
+            world.wishes.windows(2).any(|pair| !(pair[1].roll & (pair[0].away - pair[0].roll)).is_empty())
+        });
+        reachable(musters > 0 && elections > 0, "the last muster's group commits", |model, world| {
+            let last = world.musters.get(usize::from(model.size.musters - 1));
+            matches!(last, Some(&Muster::Founded { term, .. }) if world.logs[world.acknowledged].term > term)
+        });
+        reachable(musters > 1 && self.size.slow_musters, "two musters are under way", |_, world| {
+            world.musters.iter().filter(|it| matches!(it, Muster::Called(_))).count() > 1
         });
         properties
-    }
-}
-
-impl fmt::Display for Action {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Action::Elect { candidate, voter } => {
-                write!(f, "{candidate} wins {voter}'s vote, and appends an entry")
-            }
-            Action::RunTask(leader) => write!(f, "{leader} appends an entry"),
-            Action::Replicate { from, to, length } => {
-                write!(f, "{to} acknowledges {from}'s log up to {length}")
-            }
-            Action::Commit { leader, length } => write!(f, "{leader} commits up to {length}"),
-            Action::Swap { leader, seat, promote: false } => write!(f, "{leader} removes {seat}'s old id"),
-            Action::Swap { leader, seat, promote: true } => write!(f, "{leader} promotes {seat}'s new id"),
-            Action::BackUp(seat) => write!(f, "{seat}'s disk is copied"),
-            Action::Restart(seat, With::OwnDisk) => write!(f, "{seat} restarts"),
-            Action::Restart(seat, With::EmptyDisk) => write!(f, "{seat} restarts with an empty disk"),
-            Action::Restart(seat, With::OldDisk) => write!(f, "{seat} restarts with the copy of its disk"),
-            Action::Report(seat, nonce) => write!(f, "{seat} reports to muster {}", nonce + 1),
-            Action::Confirm(seat, nonce) => write!(f, "{seat} syncs the roster of muster {}", nonce + 1),
-            Action::Found(seat, nonce) => write!(f, "{seat} starts Raft under muster {}", nonce + 1),
-        }
     }
 }

@@ -1,121 +1,200 @@
-//! Raft among three seats, in large steps. Each returns `None` if it is not allowed.
+//! Raft in large steps, and the effective roll that limits whom a replica counts.
 //!
-//! Two votes are a quorum, both of three voters and of the two that remain in the middle of a swap. So an
-//! election is one step: a vote that arrives late is the same as a leader that is slow to act.
+//! An election is one step. An entry commits as soon as enough have acknowledged it, since a leader that hears
+//! of that late only does less. No replica records what it has applied: it may act on any membership that it
+//! could have in force.
 
-use super::world::{Entry, Leading, Role, SEATS, Seat, SeatId, Voters, World};
+use super::Restart;
+use super::action::RaftStep;
+use super::logs::{Log, Membership};
+use super::nodes::{NodeId, Nodes};
+use super::world::{Role, World};
+use crate::rules::Rule;
 
-pub fn elect(world: &World, candidate: SeatId, voter: SeatId) -> Option<World> {
-    let (runner, elector) = (world.seat(candidate), world.seat(voter));
-    let membership = runner.disk.membership;
-    let agrees = |id: SeatId| {
-        let Seat { disk, role, floor, id: incarnation, .. } = world.seat(id);
-        membership.voters[id.index()] == Some(*incarnation)
-            && *role != Role::Mustering
-            && runner.disk.position() >= disk.position().max(*floor)
-    };
-    (agrees(candidate) && agrees(voter)).then_some(())?;
-
-    // The lowest term in which it can win, which is the likeliest to have been used before.
-    let vote_is_free = elector.role == Role::Follower { voted: false };
-    let term = (runner.disk.term + 1).max(elector.disk.term + u8::from(!vote_is_free));
-    // A muster's membership is in no log until a leader puts it there.
-    let (_, committed) = membership.version;
-    let first = Entry { term, reign: world.elections, change: (committed == 0).then_some(membership.voters) };
-
-    let mut next = world.clone();
-    next.elections += 1;
-    next.led_without_acknowledged |= !runner.disk.log.starts_with(&world.acknowledged);
-    let elector = next.seat_mut(voter);
-    elector.disk.term = term;
-    elector.role = Role::Follower { voted: true };
-    let leader = next.seat_mut(candidate);
-    leader.disk.term = term;
-    leader.disk.log.push(first);
-    leader.role = Role::Leader(Leading { committed, acks: [None; SEATS] });
-    Some(next)
+pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(RaftStep)) {
+    for node in model.nodes().iter().filter(|&node| !matches!(world[node].role, Role::Pledged(_))) {
+        offer_elections(model, world, node, offer);
+        if world[node].role == Role::Leader && world.spent.proposals < model.size.proposals {
+            offer(RaftStep::RunTask { leader: node, entry: world.logs.next() });
+            offer_memberships(model, world, node, offer);
+        }
+        for entry in world.logs.all().filter(|&entry| may_receive(model, world, node, entry)) {
+            offer(RaftStep::Acknowledge { follower: node, entry });
+        }
+    }
 }
 
-/// The follower need not be a voter. Any id that runs Raft may have said Hello, and been made a learner.
-pub fn replicate(world: &World, from: SeatId, to: SeatId, length: u8) -> Option<World> {
-    let (leader, follower) = (world.seat(from), world.seat(to));
-    let Role::Leader(mut leading) = leader.role else { return None };
-    let sent = leader.disk.log.get(..length.into())?;
-    let is_behind = leading.acks[to.index()].is_some_and(|(id, acked)| id == follower.id && length < acked);
-    (!is_behind && follower.role != Role::Mustering && follower.disk.term <= leader.disk.term)
-        .then_some(())?;
-
-    leading.acks[to.index()] = Some((follower.id, length));
-    let mut next = world.clone();
-    next.seat_mut(from).role = Role::Leader(leading);
-    let follower = next.seat_mut(to);
-    if follower.disk.term < leader.disk.term || matches!(follower.role, Role::Leader(_)) {
-        follower.role = Role::Follower { voted: true };
+pub fn take(model: &Restart, world: &mut World, step: RaftStep) {
+    match step {
+        RaftStep::Elect { candidate, voters, .. } => elect(world, candidate, voters),
+        RaftStep::RunTask { leader, .. } => propose(world, leader, None),
+        RaftStep::Propose { leader, voters, roll, edition, .. } => {
+            let old = newest(world, leader, world[leader].log);
+            let promoted = voters - old.voters;
+            if model.size.erasures {
+                promoted.iter().for_each(|node| world[node].admitted = world[node].admitted.max(edition));
+            }
+            let alive = (old.alive & voters) | promoted;
+            propose(world, leader, Some(Membership { voters, alive, roll, edition }));
+        }
+        RaftStep::Acknowledge { follower, entry } => acknowledge(world, follower, entry),
     }
-    follower.disk.term = leader.disk.term;
-    // Raft trusts that logs which agree on one entry's term agree on everything up to it.
-    let log = &mut follower.disk.log;
-    let agreed =
-        log.iter().zip(sent).rposition(|(ours, theirs)| ours.term == theirs.term).map_or(0, |at| at + 1);
-    if agreed < sent.len() {
-        log.truncate(agreed);
-        log.extend(&sent[agreed..]);
-    }
-    let committed = leading.committed.min(length);
-    follower.disk.apply(committed);
-    next.diverged |= !next.seat(to).disk.log.starts_with(&sent[..committed.into()]);
-    Some(next)
 }
 
-pub fn commit(world: &World, id: SeatId, length: u8) -> Option<World> {
-    let leader = world.seat(id);
-    let Role::Leader(mut leading) = leader.role else { return None };
-    let entries = leader.disk.log.get(..length.into())?;
-    let voters = leader.disk.membership.voters;
-    let counts = |seat: SeatId| {
-        let ack = leading.acks[seat.index()];
-        ack.is_some_and(|(giver, acked)| voters[seat.index()] == Some(giver) && acked >= length)
-    };
-    (length > leading.committed && entries.last()?.term == leader.disk.term && SeatId::all().any(counts))
-        .then_some(())?;
+/// Commits all that can be, and forgets the acknowledgements that can no longer matter.
+pub fn commit(model: &Restart, world: &mut World) {
+    for entry in world.logs.all() {
+        let acks = world.logs[entry].acks;
+        if acks.is_empty() {
+            continue;
+        }
+        let leader = world.leader_of(world.logs[entry].term).filter(|_| !world.has_committed(entry));
+        if let Some(leader) = leader {
+            let counted = (acks & counts(model, world, leader, entry, Rule::AcksOnRoll)) | leader;
+            let is_quorum = |it: Membership| (counted & it.voters).len() >= it.voters.majority();
+            if !in_force(model, world, leader, entry).any(is_quorum) {
+                continue;
+            } else if world.logs.holds(entry, world.acknowledged) {
+                world.acknowledged = entry;
+            } else {
+                world.led_without_acknowledged = true;
+            }
+        }
+        world.logs[entry].acks = Nodes::NONE;
+    }
+}
 
-    let mut next = world.clone();
-    next.damaged.take_if(|&mut seat| {
-        let is_current = voters[seat.index()] == Some(world.seat(seat).id);
-        (seat == id || counts(seat)) && is_current && world.seat(seat).disk.log.starts_with(entries)
+fn newest(world: &World, node: NodeId, log: Log) -> Membership {
+    world.memberships(node, log).next().map(|(_, membership)| membership).unwrap_or_default()
+}
+
+/// The memberships that may be in force at a node with this log: the last if it has committed, and the one before.
+fn in_force(model: &Restart, world: &World, node: NodeId, log: Log) -> impl Iterator<Item = Membership> {
+    let known = if model.has(Rule::AdoptAtStart) { 2 } else { usize::MAX };
+    let recent = world.memberships(node, log).take(known).enumerate();
+    recent.filter(|&(age, (at, _))| age > 0 || world.has_committed(at)).map(|(_, (_, membership))| membership)
+}
+
+/// The effective roll, under every copy of the wish at once. Without `rule` it is everybody.
+fn counts(model: &Restart, world: &World, node: NodeId, log: Log, rule: Rule) -> Nodes {
+    let effective = |membership: Membership| {
+        let is_heeded = |edition| edition >= membership.edition || !model.has(Rule::IgnoreOlderEditions);
+        let copies = world.wishes.iter().filter(|copy| is_heeded(copy.edition));
+        copies.fold(membership.roll, |roll, copy| roll | copy.enrolled())
+    };
+    if !model.has(rule) {
+        model.nodes()
+    } else if model.has(Rule::PendingRoll) {
+        effective(newest(world, node, log))
+    } else {
+        let applied = world.memberships(node, log).find(|&(at, _)| world.has_committed(at));
+        effective(applied.map(|(_, membership)| membership).unwrap_or_default())
+    }
+}
+
+fn offer_elections(model: &Restart, world: &World, candidate: NodeId, offer: &mut impl FnMut(RaftStep)) {
+    let log = world[candidate].log;
+    if !counts(model, world, candidate, log, Rule::StandOnRoll).has(candidate) {
+        return;
+    }
+    let rank = |log| world.logs.rank(log);
+    let agrees = |&node: &NodeId| {
+        let voter = &world[node];
+        !matches!(voter.role, Role::Pledged(_)) && rank(log) >= rank(voter.log).max(rank(voter.floor))
+    };
+    let asked = counts(model, world, candidate, log, Rule::VotesOnRoll) - candidate;
+    let willing: Nodes = asked.iter().filter(agrees).collect();
+    for membership in in_force(model, world, candidate, log).filter(|it| it.alive.has(candidate)) {
+        let is_enough = |voters: &Nodes| voters.len() + 1 == membership.voters.majority();
+        for voters in (willing & membership.alive).subsets().filter(is_enough) {
+            offer(RaftStep::Elect { candidate, voters, entry: world.logs.next() });
+        }
+    }
+}
+
+fn elect(world: &mut World, candidate: NodeId, voters: Nodes) {
+    // The lowest term in which it can win is the likeliest to have been used before.
+    let term = voters.iter().map(|node| world[node].term).fold(world[candidate].term, u8::max) + 1;
+    let log = world[candidate].log;
+    world.spent.elections += 1;
+    world.led_without_acknowledged |= !world.logs.holds(log, world.acknowledged);
+    world.reused_a_term |= world.logs.all().any(|entry| world.logs[entry].term == term);
+    for node in (voters | candidate).iter() {
+        (world[node].term, world[node].role) = (term, Role::Follower);
+    }
+    // A roster is in no log until a leader puts it there.
+    let roster = world.memberships(candidate, log).next().filter(|&(at, _)| at == Log::EMPTY);
+    world[candidate].log = world.logs.append(log, term, roster.map(|(_, roster)| roster));
+    world[candidate].role = Role::Leader;
+}
+
+/// A leader may remove a dead id or a node that has no seat, or promote one, whether or not it has caught up. It may
+/// take any node for silent.
+fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut impl FnMut(RaftStep)) {
+    let log = world[leader].log;
+    let is_in_office = world.logs.entries(log).any(|at| {
+        world.logs[at].term == world[leader].term && world.has_committed(at)
     });
-    if entries.starts_with(&world.acknowledged) {
-        next.acknowledged = entries.to_vec();
-    } else if !world.acknowledged.starts_with(entries) {
-        next.diverged = true;
+    let (made_at, old) = world.memberships(leader, log).next().expect("a leader is a voter");
+    if !is_in_office || !world.has_committed(made_at) {
+        return;
     }
-    leading.committed = length;
-    next.seat_mut(id).role = Role::Leader(leading);
-    next.seat_mut(id).disk.apply(length);
-    Some(next)
+    let replicas = model.size.replicas;
+    let removals = (old.voters - leader).iter().map(|node| old.voters - node);
+    let removals = removals.filter(|voters| voters.majority() > replicas / 2 && voters.len() + 1 >= replicas);
+    let learners = (model.nodes() - old.voters).iter().filter(|&node| world[node].role == Role::Follower);
+    let promotions = learners.map(|node| old.voters | node).filter(|voters| voters.len() <= replicas + 1);
+    let itself = if model.has(Rule::LeaderOnRoll) { leader.into() } else { old.roll & leader.into() };
+
+    for voters in removals.chain(promotions).chain([old.voters]) {
+        for copy in world.wishes.iter().filter(|copy| copy.edition >= old.edition) {
+            let (leaving, joining) = (old.voters - voters, voters - old.voters);
+            if !(leaving & old.alive & copy.seats).is_empty() || !(copy.seats | old.roll).covers(joining) {
+                continue;
+            }
+            let certain = copy.enrolled() | itself;
+            for roll in (old.roll - certain).subsets().map(|kept| certain | kept) {
+                let edition = copy.edition;
+                let is_new = (voters, roll, edition) != (old.voters, old.roll, old.edition);
+                if is_new && (roll.covers(joining) || !model.has(Rule::PromoteOnRoll)) {
+                    offer(RaftStep::Propose { leader, entry: world.logs.next(), voters, roll, edition });
+                }
+            }
+        }
+    }
 }
 
-pub fn run_task(world: &World, id: SeatId) -> Option<World> {
-    matches!(world.seat(id).role, Role::Leader(_)).then(|| append(world, id, None))
+fn propose(world: &mut World, leader: NodeId, change: Option<Membership>) {
+    world.spent.proposals += 1;
+    world[leader].log = world.logs.append(world[leader].log, world[leader].term, change);
 }
 
-/// One half of a swap: removes the seat's stale id or, once that has taken effect, promotes the new one.
-pub fn swap(world: &World, id: SeatId, seat: SeatId, promote: bool) -> Option<World> {
-    let Seat { disk, role: Role::Leader(leading), .. } = world.seat(id) else { return None };
-    let (learner, acked) = leading.acks[seat.index()]?;
-    let ((_, made_at), mut voters) = (disk.membership.version, disk.membership.voters);
-    (disk.pending(u8::MAX).next().is_none() && acked >= made_at).then_some(())?;
-    voters[seat.index()] = match voters[seat.index()] {
-        None if promote => Some(learner),
-        Some(stale) if !promote && stale != learner && voters.iter().all(Option::is_some) => None,
-        _ => return None,
-    };
-    Some(append(world, id, Some(voters)))
+/// An append may come late, or again, even after its sender has gone. It may have been sent as soon as its last
+/// entry was made, so that entry's roll says who can get it. A learner gets entries only while their author leads.
+fn may_receive(model: &Restart, world: &World, follower: NodeId, entry: Log) -> bool {
+    let term = world.logs[entry].term;
+    let leader = world.leader_of(term);
+    if term < world[follower].term || leader == Some(follower) {
+        return false;
+    }
+    let is_voter = world.logs.changes(entry).take(2).any(|(_, it)| it.alive.has(follower));
+    let catches_up = |leader: NodeId| world.damaged.has(follower) && world[leader].log == entry;
+    let is_addressed = is_voter || leader.is_some_and(|leader| model.size.learners || catches_up(leader));
+    let asked = || counts(model, world, leader.unwrap_or(follower), entry, Rule::AcksOnRoll);
+    is_addressed && (!model.has(Rule::AskOnlyTheRoll) || asked().has(follower))
 }
 
-fn append(world: &World, id: SeatId, change: Option<Voters>) -> World {
-    let mut next = world.clone();
-    let log = &mut next.seat_mut(id).disk.log;
-    log.push(Entry { change, ..*log.last().expect("a leader has its own first entry") });
-    next
+fn acknowledge(world: &mut World, follower: NodeId, entry: Log) {
+    let term = world.logs[entry].term;
+    if !world.logs.holds(world[follower].log, entry) {
+        world[follower].log = entry;
+    }
+    (world[follower].term, world[follower].role) = (term, Role::Follower);
+    let Some(leader) = world.leader_of(term) else { return };
+    let sent = world.logs;
+    for at in sent.entries(entry).take_while(|&at| sent[at].term == term) {
+        if world.memberships(leader, at).take(2).any(|(_, it)| it.alive.has(follower)) {
+            world.logs[at].acks = sent[at].acks | follower;
+        }
+    }
 }

@@ -1,174 +1,184 @@
-//! The state of one cell's three seats. A seat is a node's place in the cell, whichever Raft id sits in it.
+//! The state of one cell: its nodes, etcd's wish for it, and its musters.
 
-use std::fmt;
+use std::ops::{Index, IndexMut};
 
-pub const SEATS: usize = 3;
+use tinyvec::ArrayVec;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct SeatId(pub u8);
+use super::logs::{Edition, Log, Logs, Membership, Term};
+use super::nodes::{MAX_NODES, NodeId, Nodes};
 
-impl SeatId {
-    pub fn all() -> impl Iterator<Item = SeatId> {
-        (0..SEATS as u8).map(SeatId)
-    }
+pub const MAX_MUSTERS: usize = 3;
+pub const MAX_WISHES: usize = 16;
 
-    pub fn index(self) -> usize {
-        self.0.into()
-    }
-}
-
-impl fmt::Display for SeatId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "n{}", self.0 + 1)
-    }
-}
-
-pub type Term = u8;
+/// Musters are numbered in the order in which they are called.
 pub type Nonce = u8;
 
-/// Together with its seat, a Raft id. The runtime draws ids at random, and none is ever used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Incarnation {
-    /// Made at the seat's nth restart.
-    Start(u8),
-    Muster(Nonce),
-}
-
-/// The id that votes for each seat, if any.
-pub type Voters = [Option<Incarnation>; SEATS];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Entry {
-    pub term: Term,
-    /// Which election made its author leader. It stands for the entry's contents: Raft never looks at it.
-    pub reign: u8,
-    /// A change of membership. It takes effect at a replica when that replica learns that it has committed.
-    pub change: Option<Voters>,
-}
-
-/// How good a log is: its last term, and then its length.
-pub type Position = (Term, u8);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Membership {
-    /// The entry that made it. One made by a muster has the muster's term, and index 0.
-    pub version: Position,
-    pub voters: Voters,
-}
-
-impl Default for Membership {
-    fn default() -> Self {
-        Membership { version: (0, 0), voters: [Some(Incarnation::Start(0)); SEATS] }
-    }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Disk {
-    pub term: Term,
-    pub log: Vec<Entry>,
-    pub membership: Membership,
-}
-
-impl Disk {
-    pub fn position(&self) -> Position {
-        (self.log.last().map_or(0, |entry| entry.term), self.log.len() as u8)
-    }
-
-    /// The changes among the first `length` entries that have not taken effect. Those from before a muster
-    /// never will.
-    pub fn pending(&self, length: u8) -> impl Iterator<Item = Membership> {
-        let changes = self.log.iter().zip(1..=length).filter_map(|(entry, index)| {
-            entry.change.map(|voters| Membership { version: (entry.term, index), voters })
-        });
-        changes.filter(|change| change.version > self.membership.version)
-    }
-
-    pub fn apply(&mut self, committed: u8) {
-        self.membership = self.pending(committed).last().unwrap_or(self.membership);
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Roster {
-    pub membership: Membership,
-    pub floor: Position,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Leading {
-    pub committed: u8,
-    /// The last acknowledgement from each seat: who gave it, and for how many entries. It outlives its
-    /// giver, and may be acted on at any later time, which is how an acknowledgement arrives late.
-    pub acks: [Option<(Incarnation, u8)>; SEATS],
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Role {
-    /// It has reported to a muster, and takes no part in Raft.
-    Mustering,
-    Follower {
-        voted: bool,
-    },
-    Leader(Leading),
+    #[default]
+    Follower,
+    Leader,
+    /// It has reported to this muster, and takes no part in Raft.
+    Pledged(Nonce),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Seat {
-    pub disk: Disk,
-    pub id: Incarnation,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Node {
     pub role: Role,
-    /// It neither campaigns with, nor votes for, a worse log than this.
-    pub floor: Position,
-    pub restarts: u8,
+    pub term: Term,
+    pub log: Log,
+    /// The last muster whose roster it adopted.
+    pub roster: Option<Nonce>,
+    /// It votes for no worse log than this.
+    pub floor: Log,
+    /// The edition of the membership that last made it a voter. A real replica has that on its disk by then,
+    /// from its time as a learner.
+    pub admitted: Edition,
 }
 
-/// What a muster's coordinator has heard. Reports stay here whatever becomes of their senders.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Muster {
-    pub reports: [Option<(Term, Position)>; SEATS],
-    pub roster: Option<Roster>,
-    pub confirmed: [bool; SEATS],
+/// One value of etcd's record of the cell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Wish {
+    pub edition: Edition,
+    pub seats: Nodes,
+    pub away: Nodes,
+    pub roll: Nodes,
+    /// Off the roll and no members, and so told to erase their replicas.
+    pub dismissed: Nodes,
+    /// For the old guesses only: the membership that the seats were planned from.
+    pub since: Log,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct World {
-    pub seats: [Seat; SEATS],
-    pub musters: Vec<Muster>,
-    /// A copy of one disk, which may be put back at any time.
-    pub backup: Option<(SeatId, Disk)>,
-    /// The seat that lost data and has not yet voted for a commit again. A minority is one seat.
-    pub damaged: Option<SeatId>,
+impl Wish {
+    pub fn enrolled(&self) -> Nodes {
+        self.seats - self.away
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Muster {
+    Called(Reports),
+    Founded {
+        roster: Membership,
+        term: Term,
+    },
+    #[default]
+    Failed,
+}
+
+/// What a caller has heard. It stays here whatever becomes of the senders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Reports {
+    pub from: Nodes,
+    pub term: Term,
+    pub best: Log,
+    /// The first of [`World::wishes`] that has this muster's nonce.
+    pub noted_in: Option<u8>,
+    /// Nodes from which only an old hello has come.
+    pub hellos: Nodes,
+}
+
+/// How much of the size an execution has used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Spent {
     pub elections: u8,
+    pub proposals: u8,
+    pub moves: u8,
+    pub lapses: u8,
     pub disk_faults: u8,
+}
 
-    /// Every entry that any leader has called committed.
-    pub acknowledged: Vec<Entry>,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    nodes: [Node; MAX_NODES],
+    pub logs: Logs,
+    /// Every value that the wish has had. Any node may take any of them for its copy, at each step anew.
+    pub wishes: ArrayVec<[Wish; MAX_WISHES]>,
+    pub musters: ArrayVec<[Muster; MAX_MUSTERS]>,
+    /// The nodes that lost data while on the roll, are still on it, and have not caught up.
+    pub damaged: Nodes,
+    pub spent: Spent,
+
+    /// All that has committed.
+    pub acknowledged: Log,
     pub led_without_acknowledged: bool,
-    pub diverged: bool,
+    pub reused_a_term: bool,
 }
 
 impl World {
-    pub fn new(role: Role) -> World {
-        let seat =
-            Seat { disk: Disk::default(), id: Incarnation::Start(0), role, floor: (0, 0), restarts: 0 };
-        World {
-            seats: std::array::from_fn(|_| seat.clone()),
-            musters: vec![],
-            backup: None,
-            damaged: None,
-            elections: 0,
-            disk_faults: 0,
-            acknowledged: vec![],
+    /// A healthy cell on the first nodes. n1 leads, and all have its first entry.
+    pub fn new(replicas: u8, nodes: u8) -> World {
+        let seats = Nodes::first(replicas);
+        let mut logs = Logs::default();
+        let membership = Membership { voters: seats, alive: seats, roll: seats, edition: 0 };
+        let log = logs.append(Log::EMPTY, 1, Some(membership));
+        let wish = Wish { seats, roll: seats, dismissed: Nodes::first(nodes) - seats, ..Wish::default() };
+        let mut world = World {
+            nodes: Default::default(),
+            logs,
+            wishes: ArrayVec::from_iter([wish]),
+            musters: ArrayVec::new(),
+            damaged: Nodes::NONE,
+            spent: Spent::default(),
+            acknowledged: log,
             led_without_acknowledged: false,
-            diverged: false,
-        }
+            reused_a_term: false,
+        };
+        seats.iter().for_each(|node| world[node] = Node { term: 1, log, ..Node::default() });
+        world[NodeId(0)].role = Role::Leader;
+        world
     }
 
-    pub fn seat(&self, id: SeatId) -> &Seat {
-        &self.seats[id.index()]
+    /// What etcd has now.
+    pub fn wish(&self) -> Wish {
+        *self.wishes.last().expect("there is a wish from the start")
     }
 
-    pub fn seat_mut(&mut self, id: SeatId) -> &mut Seat {
-        &mut self.seats[id.index()]
+    pub fn has_committed(&self, entry: Log) -> bool {
+        self.logs.holds(self.acknowledged, entry)
+    }
+
+    pub fn holders(&self, entry: Log) -> Nodes {
+        Nodes::first(MAX_NODES as u8).iter().filter(|&node| self.logs.holds(self[node].log, entry)).collect()
+    }
+
+    pub fn leader_of(&self, term: Term) -> Option<NodeId> {
+        let leads = |&node: &NodeId| self[node].role == Role::Leader && self[node].term == term;
+        Nodes::first(MAX_NODES as u8).iter().find(leads)
+    }
+
+    /// The memberships that a node would know if it had this log, newest first, each with its entry. A roster
+    /// has none, and stands in for all that came before it.
+    pub fn memberships(&self, node: NodeId, log: Log) -> impl Iterator<Item = (Log, Membership)> {
+        let roster = self[node].roster.map(|nonce| match self.musters[usize::from(nonce)] {
+            Muster::Founded { roster, term } => (roster, term),
+            _ => unreachable!("only a muster that founds the cell hands out a roster"),
+        });
+        let is_newer = move |at: Log| roster.is_none_or(|(_, term)| self.logs[at].term > term);
+        let logged = self.logs.changes(log).take_while(move |&(at, _)| is_newer(at));
+        logged.chain(roster.map(|(roster, _)| (Log::EMPTY, roster)))
+    }
+
+    /// The node's Raft id is gone for good. It has a new one, which no membership names.
+    pub fn drop_identity(&mut self, node: NodeId) {
+        let rosters = self.musters.iter_mut().filter_map(|muster| match muster {
+            Muster::Founded { roster, .. } => Some(roster),
+            _ => None,
+        });
+        self.logs.memberships_mut().chain(rosters).for_each(|it| it.alive = it.alive - node);
+        self[node].floor = Log::EMPTY;
+    }
+}
+
+impl Index<NodeId> for World {
+    type Output = Node;
+    fn index(&self, node: NodeId) -> &Node {
+        &self.nodes[usize::from(node.0)]
+    }
+}
+
+impl IndexMut<NodeId> for World {
+    fn index_mut(&mut self, node: NodeId) -> &mut Node {
+        &mut self.nodes[usize::from(node.0)]
     }
 }

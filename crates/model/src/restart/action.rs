@@ -1,0 +1,123 @@
+//! The steps of an execution, and the sentences that tell them.
+
+use std::fmt;
+
+use super::logs::{Edition, Log};
+use super::nodes::{NodeId, Nodes};
+use super::world::Nonce;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Action {
+    Raft(RaftStep),
+    Planner(PlannerStep),
+    Muster(MusterStep),
+    Fault(NodeId, Fault),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RaftStep {
+    Elect { candidate: NodeId, voters: Nodes, entry: Log },
+    RunTask { leader: NodeId, entry: Log },
+    Propose { leader: NodeId, entry: Log, voters: Nodes, roll: Nodes, edition: Edition },
+    Acknowledge { follower: NodeId, entry: Log },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum PlannerStep {
+    Move { from: NodeId, to: NodeId },
+    Lapse(NodeId),
+    Return(NodeId),
+    Strike { nodes: Nodes, report: Log },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum MusterStep {
+    /// All the other steps at once.
+    Whole(Nodes, Nonce),
+    Report(NodeId, Nonce),
+    LateHello(NodeId, Nonce),
+    Note(Nonce),
+    Found { nonce: Nonce, edition: Edition, adopters: Nodes },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Fault {
+    /// The process ends, and the machine can prove that the disk is current.
+    Restart,
+    /// The disk is current, and nothing proves it.
+    Reboot,
+    /// The log ends here.
+    Damage(Log),
+    /// It is drained, and an empty machine takes its name.
+    Replace,
+    /// It obeys this edition's order to erase its replica.
+    Erase(Edition),
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Action::Raft(step) => step.fmt(f),
+            Action::Planner(step) => step.fmt(f),
+            Action::Muster(step) => step.fmt(f),
+            Action::Fault(node, fault) => write!(f, "{node} {fault}"),
+        }
+    }
+}
+
+impl fmt::Display for RaftStep {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            RaftStep::Elect { candidate, voters, entry } => {
+                write!(f, "{candidate} is elected by {voters}, and appends {entry}")
+            }
+            RaftStep::RunTask { leader, entry } => write!(f, "{leader} appends {entry}"),
+            RaftStep::Propose { leader, entry, voters, roll, edition } => {
+                write!(f, "{leader} proposes {entry}: voters {voters}, roll {roll}, edition {edition}")
+            }
+            RaftStep::Acknowledge { follower, entry } => write!(f, "{follower} acknowledges {entry}"),
+        }
+    }
+}
+
+impl fmt::Display for PlannerStep {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            PlannerStep::Move { from, to } => write!(f, "the planner moves {from}'s seat to {to}"),
+            PlannerStep::Lapse(node) => write!(f, "{node}'s lease lapses"),
+            PlannerStep::Return(node) => write!(f, "{node} is enrolled again"),
+            PlannerStep::Strike { nodes, report } => {
+                write!(f, "the planner strikes {nodes}, on a report of {report}")
+            }
+        }
+    }
+}
+
+impl fmt::Display for MusterStep {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            MusterStep::Whole(nodes, _) => write!(f, "{nodes} hold a muster"),
+            MusterStep::Report(node, nonce) => write!(f, "{node} reports to muster {}", nonce + 1),
+            MusterStep::LateHello(node, nonce) => {
+                write!(f, "an old hello from {node} reaches muster {}", nonce + 1)
+            }
+            MusterStep::Note(nonce) => write!(f, "the planner notes muster {}", nonce + 1),
+            MusterStep::Found { nonce, edition, adopters } => {
+                write!(f, "muster {} founds the cell on edition {edition}, at {adopters}", nonce + 1)
+            }
+        }
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Fault::Restart => write!(f, "restarts"),
+            Fault::Reboot => write!(f, "reboots"),
+            Fault::Damage(Log::EMPTY) => write!(f, "gets an empty disk"),
+            Fault::Damage(log) => write!(f, "gets an old disk, which ends at {log}"),
+            Fault::Replace => write!(f, "is drained, and added again"),
+            Fault::Erase(edition) => write!(f, "erases its replica, as edition {edition} tells it to"),
+        }
+    }
+}

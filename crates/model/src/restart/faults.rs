@@ -1,0 +1,79 @@
+//! Restarts, and disks that lose what they had.
+//!
+//! Fewer than half of the replicas may be damaged at a time. Only damage on the roll counts: a node that was
+//! damaged while off it is no fault, even when it is enrolled again.
+
+use super::Restart;
+use super::action::Fault;
+use super::logs::Log;
+use super::nodes::NodeId;
+use super::world::{Node, Role, World};
+use crate::rules::Rule;
+
+pub fn offer(model: &Restart, world: &World, id: NodeId, offer: &mut impl FnMut(Fault)) {
+    let (node, size) = (world[id], model.size);
+    // To Raft, any other restart is a pause.
+    if matches!(node.role, Role::Pledged(_)) || node.floor != Log::EMPTY && !model.has(Rule::SyncFloor) {
+        offer(Fault::Restart);
+    }
+    if size.reboots {
+        offer(Fault::Reboot);
+    }
+    if (node.term, node.log) == (0, Log::EMPTY) {
+        return;
+    }
+    let may_be_damaged = if world.wish().roll.has(id) {
+        world.spent.disk_faults < size.disk_faults && 2 * (world.damaged | id).len() < size.replicas
+    } else {
+        size.strays
+    };
+    if may_be_damaged {
+        // Any log that it could once have had, so nobody need have taken a copy.
+        let is_older = |&log: &Log| {
+            let term = world.logs[log].term;
+            size.old_disks && (term < node.term || term == node.term && !world.logs.holds(log, node.log))
+        };
+        offer(Fault::Damage(Log::EMPTY));
+        world.logs.all().filter(is_older).for_each(|log| offer(Fault::Damage(log)));
+    }
+    if size.strays && world.wish().dismissed.has(id) {
+        offer(Fault::Replace);
+    }
+    if size.erasures {
+        let newest = world.memberships(id, node.log).next().map_or(0, |(_, it)| it.edition).max(node.admitted);
+        let orders = world.wishes.iter().filter(|copy| copy.dismissed.has(id));
+        let heeded = orders.filter(|copy| copy.edition >= newest || !model.has(Rule::IgnoreOlderErasures));
+        heeded.for_each(|copy| offer(Fault::Erase(copy.edition)));
+    }
+}
+
+pub fn take(model: &Restart, world: &mut World, id: NodeId, fault: Fault) {
+    world[id].role = Role::Follower;
+    match fault {
+        Fault::Restart if model.has(Rule::SyncFloor) => {}
+        Fault::Restart => world[id].floor = Log::EMPTY,
+        Fault::Reboot => world.drop_identity(id),
+        Fault::Damage(log) => {
+            if world.wish().roll.has(id) {
+                world.spent.disk_faults += 1;
+                world.damaged = world.damaged | id;
+            }
+            world[id] = Node { term: world.logs[log].term, log, ..Node::default() };
+            if model.has(Rule::Proof) || log == Log::EMPTY {
+                world.drop_identity(id);
+            }
+        }
+        Fault::Replace | Fault::Erase(_) => {
+            world[id] = Node::default();
+            world.drop_identity(id);
+        }
+    }
+}
+
+/// A node has caught up when it has the whole log of the latest leader. It need not be a voter yet.
+pub fn heal(world: &mut World) {
+    if !world.damaged.is_empty() {
+        let latest = world.logs.all().max_by_key(|&log| world.logs.rank(log)).expect("there is a first entry");
+        world.damaged = world.damaged - world.holders(latest);
+    }
+}

@@ -1,0 +1,42 @@
+//! The three ways in which musters guessed who must be heard, before there was a roll. Each loses commits.
+//!
+//! They are given the best that they could hope for: every node has the newest cluster map.
+
+use super::logs::Log;
+use super::nodes::Nodes;
+use super::world::{Reports, World};
+
+/// Each hears the voters of the best log's memberships, and then looks for signs that the cell has moved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Guess {
+    /// If a disk is empty, a majority of the map's seats must have been heard from.
+    MostSeats,
+    /// If a disk is empty, all of the map's seats must have been heard from.
+    AllSeats,
+    /// All of the map's seats must have been heard from, and some log must have the membership that they were
+    /// planned from.
+    PlannedFrom,
+}
+
+impl Guess {
+    pub(super) fn is_content(self, world: &World, reports: &Reports) -> bool {
+        let (mut voters, mut known) = (Nodes::NONE, None);
+        for (at, membership) in world.logs.changes(reports.best) {
+            voters = voters | membership.voters;
+            known.get_or_insert(at);
+            if world.has_committed(at) {
+                break;
+            }
+        }
+        let map = world.wish();
+        let unheard = map.seats - reports.from - reports.hellos;
+        let none_is_empty = reports.from.iter().all(|node| world[node].log != Log::EMPTY);
+        let rank = |log| world.logs.rank(log);
+        reports.from == voters
+            && match self {
+                Guess::MostSeats => none_is_empty || unheard.len() < map.seats.majority(),
+                Guess::AllSeats => none_is_empty || unheard.is_empty(),
+                Guess::PlannedFrom => unheard.is_empty() && known.map(rank) >= Some(rank(map.since)),
+            }
+    }
+}

@@ -1,0 +1,66 @@
+//! The planner, which alone edits etcd's wish. It may move any seat, and lose sight of any node, at any time.
+
+use super::Restart;
+use super::action::PlannerStep;
+use super::logs::Log;
+use super::nodes::{NodeId, Nodes};
+use super::world::World;
+use crate::rules::Rule;
+
+pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(PlannerStep)) {
+    let wish = world.wish();
+    // The first followers are alike, so the first of them to be picked may as well be the last.
+    let is_first_pick = (world.spent.moves, world.spent.lapses) == (0, 0);
+    let alike = if is_first_pick { Nodes::first(model.size.replicas - 1) - NodeId(0) } else { Nodes::NONE };
+    if world.spent.moves < model.size.moves {
+        for from in (wish.seats - alike).iter() {
+            (model.nodes() - wish.seats).iter().for_each(|to| offer(PlannerStep::Move { from, to }));
+        }
+    }
+    if world.spent.lapses < model.size.lapses {
+        (wish.enrolled() - alike).iter().for_each(|node| offer(PlannerStep::Lapse(node)));
+    }
+    wish.away.iter().for_each(|node| offer(PlannerStep::Return(node)));
+
+    // A leader's report may be of any age.
+    for report in world.logs.all() {
+        let Some(membership) = world.logs[report].change else { continue };
+        let nodes = wish.roll - membership.roll - wish.enrolled();
+        if !nodes.is_empty()
+            && (membership.edition == wish.edition || !model.has(Rule::StrikeSameEdition))
+            && (world.has_committed(report) || !model.has(Rule::StrikeAfterCommit))
+        {
+            offer(PlannerStep::Strike { nodes, report });
+        }
+    }
+}
+
+pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
+    let mut wish = world.wish();
+    let mut raises_edition = true;
+    match step {
+        PlannerStep::Move { from, to } => {
+            world.spent.moves += 1;
+            (wish.seats, wish.away) = ((wish.seats - from) | to, wish.away - from);
+            if model.size.guess.is_some() {
+                wish.since = world.logs.changes(world.acknowledged).next().map_or(Log::EMPTY, |(at, _)| at);
+            }
+        }
+        PlannerStep::Lapse(node) => {
+            world.spent.lapses += 1;
+            wish.away = wish.away | node;
+        }
+        PlannerStep::Return(node) => wish.away = wish.away - node,
+        PlannerStep::Strike { nodes, report } => {
+            let voters = world.logs[report].change.map_or(Nodes::NONE, |membership| membership.voters);
+            wish.roll = wish.roll - nodes;
+            wish.dismissed = model.nodes() - wish.roll - voters - wish.seats;
+            world.damaged = world.damaged - nodes;
+            raises_edition = model.has(Rule::StrikeRaisesEdition);
+        }
+    }
+    wish.roll = wish.roll | wish.enrolled();
+    wish.dismissed = wish.dismissed - wish.roll;
+    wish.edition += u8::from(raises_edition);
+    world.wishes.push(wish);
+}
