@@ -2,8 +2,10 @@
 
 use std::fmt::{self, Debug, Display};
 use std::hash::Hash;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use stateright::{Checker, Expectation, HasDiscoveries, Model, Property};
+use stateright::{Checker, Expectation, Model, Property};
 
 /// What the checker needs of anything that is part of a state.
 pub trait Value: Clone + Debug + Eq + Hash + Send + Sync + 'static {}
@@ -45,20 +47,61 @@ impl Display for Verdict {
 
 /// Visits every state, or stops soon after the first broken property.
 pub fn check(model: impl Story, threads: usize) -> Verdict {
-    let checker =
-        model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-    let mut found = checker.discoveries();
+    let properties = Vec::from_iter(model.properties().into_iter().map(|it| (it, AtomicBool::new(false))));
+    let checker = Sweep { model, properties }.checker().threads(threads).spawn_dfs().join();
+    let failure = checker.discoveries().into_values().next();
+    let Sweep { model, properties } = checker.model();
     let mut verdict = Verdict { states: checker.unique_state_count(), broken: vec![], unreached: vec![] };
-    for property in checker.model().properties() {
-        match (property.expectation, found.remove(property.name)) {
-            (Expectation::Sometimes, None) => verdict.unreached.push(property.name),
-            (Expectation::Always, Some(path)) => {
-                verdict.broken.push((property.name, transcript(&path.into_actions())));
+    for (property, reached) in properties {
+        match (&property.expectation, &failure) {
+            (Expectation::Sometimes, _) if !reached.load(Relaxed) => verdict.unreached.push(property.name),
+            (Expectation::Always, Some(path)) if !(property.condition)(model, path.last_state()) => {
+                verdict.broken.push((property.name, transcript(&path.clone().into_actions())));
             }
             _ => {}
         }
     }
     verdict
+}
+
+/// A model with all of its properties rolled into one. The checker takes a lock for each property in each
+/// state, and its threads would spend much of their time waiting for those.
+struct Sweep<M: Model> {
+    model: M,
+    /// Each with whether it has held anywhere.
+    properties: Vec<(Property<M>, AtomicBool)>,
+}
+
+impl<M: Story> Model for Sweep<M> {
+    type State = M::State;
+    type Action = M::Action;
+
+    fn init_states(&self) -> Vec<M::State> {
+        self.model.init_states()
+    }
+
+    fn actions(&self, state: &M::State, actions: &mut Vec<M::Action>) {
+        self.model.actions(state, actions);
+    }
+
+    fn next_state(&self, state: &M::State, action: M::Action) -> Option<M::State> {
+        self.model.next_state(state, action)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![Property::always("nothing is broken", |sweep: &Self, state| {
+            sweep.properties.iter().all(|(property, reached)| {
+                let holds = || (property.condition)(&sweep.model, state);
+                if property.expectation == Expectation::Always {
+                    return holds();
+                }
+                if !reached.load(Relaxed) && holds() {
+                    reached.store(true, Relaxed);
+                }
+                true
+            })
+        })]
+    }
 }
 
 /// A shortest execution that breaks the property (or, if it should hold somewhere, reaches it), one action

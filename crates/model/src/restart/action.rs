@@ -37,7 +37,11 @@ pub enum MusterStep {
     Report(NodeId, Nonce),
     LateHello(NodeId, Nonce),
     Note(Nonce),
-    Found { nonce: Nonce, edition: Edition, adopters: Nodes },
+    Found {
+        nonce: Nonce,
+        edition: Edition,
+        adopters: Nodes,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -40,7 +40,8 @@ pub fn offer(model: &Restart, world: &World, id: NodeId, offer: &mut impl FnMut(
         offer(Fault::Replace);
     }
     if size.erasures {
-        let newest = world.memberships(id, node.log).next().map_or(0, |(_, it)| it.edition).max(node.admitted);
+        let newest =
+            world.memberships(id, node.log).next().map_or(0, |(_, it)| it.edition).max(node.admitted);
         let orders = world.wishes.iter().filter(|copy| copy.dismissed.has(id));
         let heeded = orders.filter(|copy| copy.edition >= newest || !model.has(Rule::IgnoreOlderErasures));
         heeded.for_each(|copy| offer(Fault::Erase(copy.edition)));
@@ -73,7 +74,8 @@ pub fn take(model: &Restart, world: &mut World, id: NodeId, fault: Fault) {
 /// A node has caught up when it has the whole log of the latest leader. It need not be a voter yet.
 pub fn heal(world: &mut World) {
     if !world.damaged.is_empty() {
-        let latest = world.logs.all().max_by_key(|&log| world.logs.rank(log)).expect("there is a first entry");
+        let latest =
+            world.logs.all().max_by_key(|&log| world.logs.rank(log)).expect("there is a first entry");
         world.damaged = world.damaged - world.holders(latest);
     }
 }

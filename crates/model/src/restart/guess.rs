@@ -6,7 +6,7 @@ use super::logs::Log;
 use super::nodes::Nodes;
 use super::world::{Reports, World};
 
-/// Each hears the voters of the best log's memberships, and then looks for signs that the cell has moved.
+/// Each hears the voters of the best log's last two memberships, and then looks for signs that the cell has moved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Guess {
     /// If a disk is empty, a majority of the map's seats must have been heard from.
@@ -20,14 +20,9 @@ pub enum Guess {
 
 impl Guess {
     pub(super) fn is_content(self, world: &World, reports: &Reports) -> bool {
-        let (mut voters, mut known) = (Nodes::NONE, None);
-        for (at, membership) in world.logs.changes(reports.best) {
-            voters = voters | membership.voters;
-            known.get_or_insert(at);
-            if world.has_committed(at) {
-                break;
-            }
-        }
+        let possible = || world.logs.changes(reports.best).take(2);
+        let voters = possible().fold(Nodes::NONE, |voters, (_, it)| voters | it.voters);
+        let known = possible().next().map(|(at, _)| at);
         let map = world.wish();
         let unheard = map.seats - reports.from - reports.hellos;
         let none_is_empty = reports.from.iter().all(|node| world[node].log != Log::EMPTY);

@@ -154,18 +154,30 @@ impl Model for Restart {
             }),
             Property::always(ONE_LEADER, |_, world: &World| !world.reused_a_term),
         ];
-        let Size { elections, proposals, moves, lapses, musters, disk_faults, .. } = self.size;
+        // What an opening has used up cannot be expected of the rest.
+        let (Size { musters, disk_faults, .. }, spent) = (self.size, self.start.spent);
+        let (elections, proposals) =
+            (self.size.elections.saturating_sub(spent.elections), self.size.proposals - spent.proposals);
+        let (moves, lapses) = (self.size.moves - spent.moves, self.size.lapses - spent.lapses);
         let mut reachable = |when: bool, name, condition: fn(&Self, &World) -> bool| {
             properties.extend(when.then(|| Property::sometimes(name, condition)));
         };
-        reachable(disk_faults > 0 && proposals > 0, "an acknowledged entry is on one disk only", |_, world| {
-            world.holders(world.acknowledged).len() == 1
-        });
-        reachable(moves > 0 && proposals > 1, "a replica moves, and its old node is struck", |model, world| {
-            let wish = world.wish();
-            let voters = world.logs.changes(world.acknowledged).next().map(|(_, it)| it.voters);
-            wish.seats != Nodes::first(model.size.replicas) && voters == Some(wish.seats) && wish.roll == wish.seats
-        });
+        reachable(
+            disk_faults > 0 && proposals > 0,
+            "an acknowledged entry is on one disk only",
+            |_, world| world.holders(world.acknowledged).len() == 1,
+        );
+        reachable(
+            moves > 0 && proposals > 1,
+            "a replica moves, and its old node is struck",
+            |model, world| {
+                let wish = world.wish();
+                let voters = world.logs.changes(world.acknowledged).next().map(|(_, it)| it.voters);
+                wish.seats != Nodes::first(model.size.replicas)
+                    && voters == Some(wish.seats)
+                    && wish.roll == wish.seats
+            },
+        );
         reachable(lapses > 0 && proposals > 0, "a node is struck, and enrolled again", |_, world| {
             world.wishes.windows(2).any(|pair| !(pair[1].roll & (pair[0].away - pair[0].roll)).is_empty())
         });

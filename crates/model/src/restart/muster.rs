@@ -87,12 +87,14 @@ pub fn take(model: &Restart, world: &mut World, step: MusterStep) {
             let reports = *reports_mut(world, nonce);
             let spare = (model.nodes() - reports.from).iter();
             let short = model.size.replicas.saturating_sub(reports.from.len());
-            let padding: Nodes = spare.take(if model.has(Rule::Padding) { short.into() } else { 0 }).collect();
+            let padding: Nodes =
+                spare.take(if model.has(Rule::Padding) { short.into() } else { 0 }).collect();
             adopters.iter().for_each(|node| adopt(model, world, node, nonce, &reports));
             if model.size.erasures {
                 adopters.iter().for_each(|node| world[node].admitted = edition);
             }
-            let roster = Membership { voters: reports.from | padding, alive: adopters, roll: reports.from, edition };
+            let roster =
+                Membership { voters: reports.from | padding, alive: adopters, roll: reports.from, edition };
             world.musters[usize::from(nonce)] = Muster::Founded { roster, term: reports.term + 1 };
         }
     }

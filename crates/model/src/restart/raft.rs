@@ -132,9 +132,10 @@ fn elect(world: &mut World, candidate: NodeId, voters: Nodes) {
 /// take any node for silent.
 fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut impl FnMut(RaftStep)) {
     let log = world[leader].log;
-    let is_in_office = world.logs.entries(log).any(|at| {
-        world.logs[at].term == world[leader].term && world.has_committed(at)
-    });
+    let is_in_office = world
+        .logs
+        .entries(log)
+        .any(|at| world.logs[at].term == world[leader].term && world.has_committed(at));
     let (made_at, old) = world.memberships(leader, log).next().expect("a leader is a voter");
     if !is_in_office || !world.has_committed(made_at) {
         return;
