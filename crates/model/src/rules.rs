@@ -59,13 +59,13 @@ pub enum Rule {
     /// A replica that starts adopts all but the last of the memberships in its log.
     AdoptAtStart,
 
-    /// Acknowledgements count only from nodes on the effective roll.
+    /// Entries are sent only to nodes on the effective roll.
     AcksOnRoll,
-    /// Votes count only from nodes on the effective roll.
+    /// Votes are asked only of nodes on the effective roll.
     VotesOnRoll,
     /// A replica that is off its own effective roll does not stand for election.
     StandOnRoll,
-    /// Nothing is asked of a node off the effective roll. To ignore its answers while it is off is not enough.
+    /// It is requests that are held back. Without this rule they are sent, and the answers are ignored instead.
     AskOnlyTheRoll,
     /// A membership's roll holds from when it is in the log, and not from when it is applied.
     PendingRoll,
@@ -82,21 +82,23 @@ pub enum Rule {
     StrikeAfterCommit,
     /// A strike raises the edition.
     StrikeRaisesEdition,
-    /// A muster's nonce raises the edition.
-    NonceRaisesEdition,
     /// An order to erase counts only if it is no older than the replica's newest membership.
     IgnoreOlderErasures,
 
     /// A muster needs all on the roll, and not just a majority.
     MusterAll,
-    /// A muster takes the roll from a copy of the wish that has its nonce.
-    Nonce,
-    /// A muster takes no report after it has sent its nonce to the planner.
-    NonceAfterReports,
+    /// A muster founds nothing until the planner has granted it.
+    Grant,
+    /// The planner grants a muster only if the edition is still the one that it was called on.
+    GrantSameEdition,
+    /// A grant raises the edition.
+    GrantRaisesEdition,
+    /// A node answers a muster only if it has the Raft id that it had before the call.
+    NameIds,
+    /// A node answers a muster only if its log ends where it did before the call.
+    NameLogs,
     /// A replica syncs that it has dropped its Raft id before it reports.
     SyncDrop,
-    /// A muster founds nothing until all have confirmed that they still stand by their reports.
-    Confirm,
     /// After a muster, no log worse than the best reported one gets a vote.
     Floor,
     /// The floor is synced with the Raft id.

@@ -24,24 +24,29 @@ pub enum RaftStep {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum PlannerStep {
-    Move { from: NodeId, to: NodeId },
+    Move {
+        from: NodeId,
+        to: NodeId,
+    },
+    /// A node that has lost its seat is no longer enrolled.
+    Release(NodeId),
     Lapse(NodeId),
     Return(NodeId),
-    Strike { nodes: Nodes, report: Log },
+    Strike {
+        nodes: Nodes,
+        report: Log,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum MusterStep {
     /// All the other steps at once.
     Whole(Nodes, Nonce),
+    Call(Nonce, Edition),
     Report(NodeId, Nonce),
     LateHello(NodeId, Nonce),
-    Note(Nonce),
-    Found {
-        nonce: Nonce,
-        edition: Edition,
-        adopters: Nodes,
-    },
+    /// The planner grants it, and these nodes adopt its roster.
+    Found(Nodes, Nonce),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -88,6 +93,7 @@ impl fmt::Display for PlannerStep {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             PlannerStep::Move { from, to } => write!(f, "the planner moves {from}'s seat to {to}"),
+            PlannerStep::Release(node) => write!(f, "the planner lets {node} go"),
             PlannerStep::Lapse(node) => write!(f, "{node}'s lease lapses"),
             PlannerStep::Return(node) => write!(f, "{node} is enrolled again"),
             PlannerStep::Strike { nodes, report } => {
@@ -101,14 +107,14 @@ impl fmt::Display for MusterStep {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             MusterStep::Whole(nodes, _) => write!(f, "{nodes} hold a muster"),
+            MusterStep::Call(nonce, edition) => {
+                write!(f, "muster {} is called on edition {edition}", nonce + 1)
+            }
             MusterStep::Report(node, nonce) => write!(f, "{node} reports to muster {}", nonce + 1),
             MusterStep::LateHello(node, nonce) => {
                 write!(f, "an old hello from {node} reaches muster {}", nonce + 1)
             }
-            MusterStep::Note(nonce) => write!(f, "the planner notes muster {}", nonce + 1),
-            MusterStep::Found { nonce, edition, adopters } => {
-                write!(f, "muster {} founds the cell on edition {edition}, at {adopters}", nonce + 1)
-            }
+            MusterStep::Found(nodes, nonce) => write!(f, "muster {} founds the cell at {nodes}", nonce + 1),
         }
     }
 }

@@ -6,6 +6,7 @@
 use super::Restart;
 use super::action::Fault;
 use super::logs::Log;
+use super::muster::leave_rounds;
 use super::nodes::NodeId;
 use super::world::{Node, Role, World};
 use crate::rules::Rule;
@@ -49,6 +50,10 @@ pub fn offer(model: &Restart, world: &World, id: NodeId, offer: &mut impl FnMut(
 }
 
 pub fn take(model: &Restart, world: &mut World, id: NodeId, fault: Fault) {
+    let keeps_id = fault == Fault::Restart && !matches!(world[id].role, Role::Pledged(_));
+    if !keeps_id {
+        leave_rounds(model, world, id);
+    }
     world[id].role = Role::Follower;
     match fault {
         Fault::Restart if model.has(Rule::SyncFloor) => {}

@@ -4,7 +4,7 @@
 
 use super::logs::Log;
 use super::nodes::Nodes;
-use super::world::{Reports, World};
+use super::world::{Round, World};
 
 /// Each hears the voters of the best log's last two memberships, and then looks for signs that the cell has moved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -19,15 +19,15 @@ pub enum Guess {
 }
 
 impl Guess {
-    pub(super) fn is_content(self, world: &World, reports: &Reports) -> bool {
-        let possible = || world.logs.changes(reports.best).take(2);
+    pub(super) fn is_content(self, world: &World, round: &Round) -> bool {
+        let possible = || world.logs.changes(round.best).take(2);
         let voters = possible().fold(Nodes::NONE, |voters, (_, it)| voters | it.voters);
         let known = possible().next().map(|(at, _)| at);
         let map = world.wish();
-        let unheard = map.seats - reports.from - reports.hellos;
-        let none_is_empty = reports.from.iter().all(|node| world[node].log != Log::EMPTY);
+        let unheard = map.seats - round.reported - round.hellos;
+        let none_is_empty = round.reported.iter().all(|node| world[node].log != Log::EMPTY);
         let rank = |log| world.logs.rank(log);
-        reports.from == voters
+        round.reported == voters
             && match self {
                 Guess::MostSeats => none_is_empty || unheard.len() < map.seats.majority(),
                 Guess::AllSeats => none_is_empty || unheard.is_empty(),

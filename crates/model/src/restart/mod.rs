@@ -2,7 +2,7 @@
 //!
 //! etcd keeps a roll of the nodes whose word the cell may count. A node goes on it before it is counted, and
 //! comes off only after the cell has committed that it no longer counts it. A muster hears everybody on the
-//! roll, and reads the roll after they have stopped.
+//! roll, and goes ahead only if the roll is still the same when they have all stopped.
 
 mod action;
 mod faults;
@@ -46,6 +46,9 @@ pub struct Size {
     /// Seats that the planner moves.
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(..=2))]
     pub moves: u8,
+    /// A node that loses its seat stays enrolled for a while. Otherwise the planner lets it go at once.
+    #[arg(long)]
+    pub leaving: bool,
     /// Leases that lapse. Each may be followed by an enrolment.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=2))]
     pub lapses: u8,

@@ -3,51 +3,44 @@
 //! The model is harsher than the runtime. Anybody may call a muster at any time, even under a healthy leader,
 //! so several can be under way and each report can be any age.
 //!
-//! A pledged node does nothing, so it makes no difference how long its confirmation takes, or the word to adopt
-//! the roster. Those two rounds are one step here, in which the word may fail to reach any of them.
-//!
-//! For the same reason, a muster that is confirmed might as well have happened all at the instant at which its
-//! nonce was noted. Unless the size asks for slow musters it does, which leaves room for longer executions.
+//! A pledged node does nothing, so it makes no difference how long the grant takes to reach it. The grant and
+//! the founding are one step here, in which the word may fail to reach any of them. Unless the size asks for slow
+//! musters, the call and the reports are part of that step too, which leaves room for longer executions.
 
 use super::Restart;
 use super::action::MusterStep;
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
-use super::world::{Muster, Nonce, Reports, Role, Wish, World};
+use super::world::{Muster, Nonce, Role, Round, Wish, World};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep)) {
-    if model.size.slow_musters {
-        offer_steps(model, world, offer);
-    } else if world.musters.len() < model.size.musters.into() {
-        offer(MusterStep::Whole(world.wish().roll, world.musters.len() as Nonce));
+    if world.musters.len() < model.size.musters.into() {
+        let (nonce, wish) = (world.musters.len() as Nonce, world.wish());
+        if !model.size.slow_musters {
+            offer(MusterStep::Whole(wish.roll, nonce));
+        } else if model.size.guess.is_some() || needs_current_edition(model) {
+            // A muster that is sure to be refused only makes nodes drop their ids, as a reboot does.
+            offer(MusterStep::Call(nonce, wish.edition));
+        } else {
+            world.wishes.iter().for_each(|copy| offer(MusterStep::Call(nonce, copy.edition)));
+        }
     }
-}
-
-fn offer_steps(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep)) {
-    let ever_on_roll = world.wishes.iter().fold(Nodes::NONE, |nodes, wish| nodes | wish.roll);
-    let next = (world.musters.len() < model.size.musters.into()).then(|| Muster::Called(Reports::default()));
-    for (muster, nonce) in world.musters.iter().copied().chain(next).zip(0..) {
-        let Muster::Called(reports) = muster else { continue };
-        if reports.noted_in.is_none() || !model.has(Rule::NonceAfterReports) {
-            (ever_on_roll - reports.from).iter().for_each(|node| offer(MusterStep::Report(node, nonce)));
-        }
-        if reports.from.is_empty() {
-            continue;
-        }
+    for (muster, nonce) in world.musters.iter().zip(0..) {
+        let Muster::Called(round) = muster else { continue };
+        unchanged(model, world, round).iter().for_each(|node| offer(MusterStep::Report(node, nonce)));
         if model.size.late_hellos {
-            let silent = ever_on_roll - reports.from - reports.hellos;
+            let silent = world.wish().roll - round.reported - round.hellos;
             silent.iter().for_each(|node| offer(MusterStep::LateHello(node, nonce)));
         }
-        let takes_nonce = model.has(Rule::Nonce) && model.size.guess.is_none();
-        let may_be_all = reports.from.len() > model.size.replicas / 2 || !model.has(Rule::NonceAfterReports);
-        if takes_nonce && reports.noted_in.is_none() && may_be_all {
-            offer(MusterStep::Note(nonce));
-        }
-        for copy in copies_to_found_on(model, world, &reports) {
-            for adopters in pledged(model, world, nonce).subsets().filter(|it| !it.is_empty()) {
-                offer(MusterStep::Found { nonce, edition: copy.edition, adopters });
-            }
+        let pledged = pledged(model, world, nonce);
+        let has_heard_enough = match model.size.guess {
+            // In those days a second round confirmed that all still stood by their reports.
+            Some(guess) => guess.is_content(world, round) && pledged == round.reported,
+            None => round.reported.len() >= needed(model, round),
+        };
+        for adopters in pledged.subsets().filter(|adopters| has_heard_enough && !adopters.is_empty()) {
+            offer(MusterStep::Found(adopters, nonce));
         }
     }
 }
@@ -55,98 +48,127 @@ fn offer_steps(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep
 pub fn take(model: &Restart, world: &mut World, step: MusterStep) {
     match step {
         MusterStep::Whole(nodes, nonce) => {
+            take(model, world, MusterStep::Call(nonce, world.wish().edition));
             nodes.iter().for_each(|node| take(model, world, MusterStep::Report(node, nonce)));
-            take(model, world, MusterStep::Note(nonce));
-            take(model, world, MusterStep::Found { nonce, edition: world.wish().edition, adopters: nodes });
+            take(model, world, MusterStep::Found(nodes, nonce));
+        }
+        MusterStep::Call(_, edition) => {
+            let copy = world.wishes.iter().rfind(|copy| copy.edition == edition).expect("it was offered");
+            let called = if model.size.guess.is_some() { model.nodes() } else { copy.roll };
+            let logs = std::array::from_fn(|node| world[NodeId(node as u8)].log);
+            let round = Round { edition, called, awaited: called, logs, ..Round::default() };
+            world.musters.push(Muster::Called(round));
         }
         MusterStep::Report(node, nonce) => {
-            if usize::from(nonce) == world.musters.len() {
-                world.musters.push(Muster::Called(Reports::default()));
-            }
             if model.has(Rule::SyncDrop) {
                 world.drop_identity(node);
             }
+            leave_rounds(model, world, node);
             world[node].role = Role::Pledged(nonce);
             let (own, logs) = (world[node], world.logs);
-            let reports = reports_mut(world, nonce);
-            (reports.from, reports.term) = (reports.from | node, reports.term.max(own.term));
-            reports.best = std::cmp::max_by_key(reports.best, own.log, |&log| logs.rank(log));
-            reports.hellos = reports.hellos - node;
+            let round = round_mut(world, nonce);
+            (round.awaited, round.hellos) = (round.awaited - node, round.hellos - node);
+            (round.reported, round.term) = (round.reported | node, round.term.max(own.term));
+            round.best = std::cmp::max_by_key(round.best, own.log, |&log| logs.rank(log));
         }
         MusterStep::LateHello(node, nonce) => {
-            let reports = reports_mut(world, nonce);
-            reports.hellos = reports.hellos | node;
+            let round = round_mut(world, nonce);
+            round.hellos = round.hellos | node;
         }
-        MusterStep::Note(nonce) => {
-            reports_mut(world, nonce).noted_in = Some(world.wishes.len() as u8);
-            let wish = world.wish();
-            let edition = wish.edition + u8::from(model.has(Rule::NonceRaisesEdition));
-            world.wishes.push(Wish { edition, ..wish });
-        }
-        MusterStep::Found { nonce, edition, adopters } => {
-            let reports = *reports_mut(world, nonce);
-            let spare = (model.nodes() - reports.from).iter();
-            let short = model.size.replicas.saturating_sub(reports.from.len());
-            let padding: Nodes =
-                spare.take(if model.has(Rule::Padding) { short.into() } else { 0 }).collect();
-            adopters.iter().for_each(|node| adopt(model, world, node, nonce, &reports));
-            if model.size.erasures {
-                adopters.iter().for_each(|node| world[node].admitted = edition);
-            }
-            let roster =
-                Membership { voters: reports.from | padding, alive: adopters, roll: reports.from, edition };
-            world.musters[usize::from(nonce)] = Muster::Founded { roster, term: reports.term + 1 };
+        MusterStep::Found(adopters, nonce) => found(model, world, adopters, nonce),
+    }
+}
+
+/// The node has a new id, which no muster that has been called can have named.
+pub fn leave_rounds(model: &Restart, world: &mut World, node: NodeId) {
+    for muster in world.musters.iter_mut().filter(|_| model.has(Rule::NameIds) && model.size.guess.is_none())
+    {
+        if let Muster::Called(round) = muster {
+            round.awaited = round.awaited - node;
         }
     }
 }
 
-/// Ends each muster that cannot be confirmed, because a node no longer stands by its report. The pledges to a
-/// muster that is over lapse.
+/// Ends each muster that can no longer be granted. The pledges to a muster that is over lapse.
 pub fn tidy(model: &Restart, world: &mut World) {
     for nonce in 0..world.musters.len() as Nonce {
-        let pledged = pledged(model, world, nonce);
-        let muster = &mut world.musters[usize::from(nonce)];
-        if model.has(Rule::Confirm) && matches!(muster, Muster::Called(reports) if reports.from != pledged) {
-            *muster = Muster::Failed;
+        let (pledged, edition) = (pledged(model, world, nonce), world.wish().edition);
+        let mut muster = world.musters[usize::from(nonce)];
+        if let Muster::Called(round) = &mut muster {
+            // Under one id a log only grows, so one that has changed will not do again.
+            if model.has(Rule::NameIds) {
+                round.awaited = unchanged(model, world, round);
+            }
+            for node in model.nodes().iter().filter(|&node| !names_logs(model) || !round.awaited.has(node)) {
+                round.logs[usize::from(node.0)] = Log::EMPTY;
+            }
+            let is_late = round.edition != edition && needs_current_edition(model);
+            let is_short = (round.reported | round.awaited).len() < needed(model, round);
+            if (is_late || is_short) && model.size.guess.is_none() {
+                muster = Muster::Failed;
+            }
         }
         if !matches!(muster, Muster::Called(_)) {
             pledged.iter().for_each(|node| world[node].role = Role::Follower);
         }
+        world.musters[usize::from(nonce)] = muster;
     }
 }
 
-/// The copies of the wish by which all who must be heard have reported.
-fn copies_to_found_on(model: &Restart, world: &World, reports: &Reports) -> impl Iterator<Item = Wish> {
-    let oldest = match (model.size.guess, reports.noted_in) {
-        (Some(_), _) => world.wishes.len() - 1,
-        (None, Some(noted_in)) => noted_in.into(),
-        (None, None) if model.has(Rule::Nonce) => world.wishes.len(),
-        (None, None) => 0,
-    };
-    world.wishes[oldest..].iter().copied().filter(move |copy| match model.size.guess {
-        Some(guess) => guess.is_content(world, reports),
-        None if model.has(Rule::MusterAll) => reports.from == copy.roll,
-        None => copy.roll.covers(reports.from) && reports.from.len() >= copy.roll.majority(),
-    })
+/// Those who are awaited, and whose logs are as the call says.
+fn unchanged(model: &Restart, world: &World, round: &Round) -> Nodes {
+    round
+        .awaited
+        .iter()
+        .filter(|&node| !names_logs(model) || world[node].log == round.logs[usize::from(node.0)])
+        .collect()
 }
 
-fn adopt(model: &Restart, world: &mut World, node: NodeId, nonce: Nonce, reports: &Reports) {
-    world.drop_identity(node);
-    let node = &mut world[node];
-    (node.role, node.roster) = (Role::Follower, Some(nonce));
-    node.floor = if model.has(Rule::Floor) { reports.best } else { Log::EMPTY };
-    if model.has(Rule::HigherTerm) {
-        node.term = reports.term + 1;
+fn names_logs(model: &Restart) -> bool {
+    model.has(Rule::NameLogs) && model.size.guess.is_none()
+}
+
+fn needs_current_edition(model: &Restart) -> bool {
+    model.has(Rule::Grant) && model.has(Rule::GrantSameEdition)
+}
+
+fn needed(model: &Restart, round: &Round) -> u8 {
+    if model.has(Rule::MusterAll) { round.called.len() } else { round.called.majority() }
+}
+
+fn found(model: &Restart, world: &mut World, adopters: Nodes, nonce: Nonce) {
+    let Round { reported, best, term, mut edition, .. } = *round_mut(world, nonce);
+    if model.has(Rule::Grant) && model.has(Rule::GrantRaisesEdition) {
+        let wish = world.wish();
+        world.wishes.push(Wish { edition: wish.edition + 1, ..wish });
+        edition += 1;
     }
+    for id in adopters.iter() {
+        world.drop_identity(id);
+        leave_rounds(model, world, id);
+        let node = &mut world[id];
+        (node.role, node.roster) = (Role::Follower, Some(nonce));
+        node.floor = if model.has(Rule::Floor) { best } else { Log::EMPTY };
+        if model.has(Rule::HigherTerm) {
+            node.term = term + 1;
+        }
+        if model.size.erasures {
+            node.admitted = edition;
+        }
+    }
+    let short = if model.has(Rule::Padding) { model.size.replicas.saturating_sub(reported.len()) } else { 0 };
+    let padding: Nodes = (model.nodes() - reported).iter().take(short.into()).collect();
+    let roster = Membership { voters: reported | padding, alive: adopters, roll: reported, edition };
+    world.musters[usize::from(nonce)] = Muster::Founded { roster, term: term + 1 };
 }
 
 fn pledged(model: &Restart, world: &World, nonce: Nonce) -> Nodes {
     model.nodes().iter().filter(|&node| world[node].role == Role::Pledged(nonce)).collect()
 }
 
-fn reports_mut(world: &mut World, nonce: Nonce) -> &mut Reports {
+fn round_mut(world: &mut World, nonce: Nonce) -> &mut Round {
     match &mut world.musters[usize::from(nonce)] {
-        Muster::Called(reports) => reports,
+        Muster::Called(round) => round,
         _ => unreachable!("no step is offered to a muster that is over"),
     }
 }

@@ -20,6 +20,7 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(PlannerStep)
     if world.spent.lapses < model.size.lapses {
         (wish.enrolled() - alike).iter().for_each(|node| offer(PlannerStep::Lapse(node)));
     }
+    wish.leaving.iter().for_each(|node| offer(PlannerStep::Release(node)));
     wish.away.iter().for_each(|node| offer(PlannerStep::Return(node)));
 
     // A leader's report may be of any age.
@@ -41,11 +42,17 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
     match step {
         PlannerStep::Move { from, to } => {
             world.spent.moves += 1;
-            (wish.seats, wish.away) = ((wish.seats - from) | to, wish.away - from);
+            (wish.seats, wish.leaving) = ((wish.seats - from) | to, wish.leaving - to);
+            if model.size.leaving {
+                wish.leaving = wish.leaving | from;
+            } else {
+                wish.away = wish.away - from;
+            }
             if model.size.guess.is_some() {
                 wish.since = world.logs.changes(world.acknowledged).next().map_or(Log::EMPTY, |(at, _)| at);
             }
         }
+        PlannerStep::Release(node) => (wish.leaving, wish.away) = (wish.leaving - node, wish.away - node),
         PlannerStep::Lapse(node) => {
             world.spent.lapses += 1;
             wish.away = wish.away | node;

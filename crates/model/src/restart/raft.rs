@@ -50,7 +50,11 @@ pub fn commit(model: &Restart, world: &mut World) {
         }
         let leader = world.leader_of(world.logs[entry].term).filter(|_| !world.has_committed(entry));
         if let Some(leader) = leader {
-            let counted = (acks & counts(model, world, leader, entry, Rule::AcksOnRoll)) | leader;
+            let heeded = match model.has(Rule::AskOnlyTheRoll) {
+                true => acks,
+                false => acks & counts(model, world, leader, entry, Rule::AcksOnRoll),
+            };
+            let counted = heeded | leader;
             let is_quorum = |it: Membership| (counted & it.voters).len() >= it.voters.majority();
             if !in_force(model, world, leader, entry).any(is_quorum) {
                 continue;

@@ -8,7 +8,7 @@ use super::logs::{Edition, Log, Logs, Membership, Term};
 use super::nodes::{MAX_NODES, NodeId, Nodes};
 
 pub const MAX_MUSTERS: usize = 3;
-pub const MAX_WISHES: usize = 16;
+pub const MAX_WISHES: usize = 18;
 
 /// Musters are numbered in the order in which they are called.
 pub type Nonce = u8;
@@ -41,6 +41,8 @@ pub struct Node {
 pub struct Wish {
     pub edition: Edition,
     pub seats: Nodes,
+    /// They have lost their seats, and may still vote.
+    pub leaving: Nodes,
     pub away: Nodes,
     pub roll: Nodes,
     /// Off the roll and no members, and so told to erase their replicas.
@@ -51,13 +53,13 @@ pub struct Wish {
 
 impl Wish {
     pub fn enrolled(&self) -> Nodes {
-        self.seats - self.away
+        (self.seats | self.leaving) - self.away
     }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Muster {
-    Called(Reports),
+    Called(Round),
     Founded {
         roster: Membership,
         term: Term,
@@ -68,12 +70,17 @@ pub enum Muster {
 
 /// What a caller has heard. It stays here whatever becomes of the senders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Reports {
-    pub from: Nodes,
+pub struct Round {
+    /// That of the caller's copy of the wish.
+    pub edition: Edition,
+    pub called: Nodes,
+    /// Those that have not reported, and still would.
+    pub awaited: Nodes,
+    /// The log that each of those had at the call.
+    pub logs: [Log; MAX_NODES],
+    pub reported: Nodes,
     pub term: Term,
     pub best: Log,
-    /// The first of [`World::wishes`] that has this muster's nonce.
-    pub noted_in: Option<u8>,
     /// Nodes from which only an old hello has come.
     pub hellos: Nodes,
 }

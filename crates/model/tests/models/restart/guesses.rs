@@ -58,12 +58,13 @@ fn the_old_node_erases_its_replica() {
         Some(Guess::AllSeats),
         forgetting,
         expect![[r#"
-        n1 reports to muster 1
-        n2 reports to muster 1
-        n3 reports to muster 1
-        muster 1 founds the cell on edition 2, at n1+n2
-        n1 is elected by n2, and appends entry 5
-    "#]],
+            muster 1 is called on edition 2
+            n1 reports to muster 1
+            n2 reports to muster 1
+            n3 reports to muster 1
+            muster 1 founds the cell at n1+n2
+            n1 is elected by n2, and appends entry 5
+        "#]],
     );
 }
 
@@ -82,10 +83,11 @@ fn the_old_node_is_drained_and_added_again_and_its_seat_is_wished_back() {
         Some(Guess::PlannedFrom),
         forgetting,
         expect![[r#"
+            muster 1 is called on edition 5
             n1 reports to muster 1
             n2 reports to muster 1
             n3 reports to muster 1
-            muster 1 founds the cell on edition 5, at n1+n2
+            muster 1 founds the cell at n1+n2
             n1 is elected by n2, and appends entry 5
         "#]],
     );
@@ -104,12 +106,13 @@ fn the_old_nodes_disk_is_emptied_and_its_seat_is_wished_back() {
         Some(Guess::PlannedFrom),
         forgetting,
         expect![[r#"
-        n1 reports to muster 1
-        n2 reports to muster 1
-        n3 reports to muster 1
-        muster 1 founds the cell on edition 3, at n1+n2
-        n1 is elected by n2, and appends entry 5
-    "#]],
+            muster 1 is called on edition 3
+            n1 reports to muster 1
+            n2 reports to muster 1
+            n3 reports to muster 1
+            muster 1 founds the cell at n1+n2
+            n1 is elected by n2, and appends entry 5
+        "#]],
     );
 }
 
@@ -125,12 +128,13 @@ fn the_old_node_gets_an_old_disk() {
         Some(Guess::PlannedFrom),
         forgetting,
         expect![[r#"
-        n1 reports to muster 1
-        n2 reports to muster 1
-        n3 reports to muster 1
-        muster 1 founds the cell on edition 2, at n1+n2
-        n1 is elected by n2, and appends entry 5
-    "#]],
+            muster 1 is called on edition 2
+            n1 reports to muster 1
+            n2 reports to muster 1
+            n3 reports to muster 1
+            muster 1 founds the cell at n1+n2
+            n1 is elected by n2, and appends entry 5
+        "#]],
     );
 }
 
@@ -146,12 +150,13 @@ fn a_late_hello_stands_in_for_the_new_node() {
         None,
         forgetting,
         expect![[r#"
-        n1 reports to muster 1
-        n2 reports to muster 1
-        n3 reports to muster 1
-        an old hello from n4 reaches muster 1
-        muster 1 founds the cell on edition 2, at n1+n2
-        n1 is elected by n2, and appends entry 5
-    "#]],
+            muster 1 is called on edition 2
+            n1 reports to muster 1
+            n2 reports to muster 1
+            n3 reports to muster 1
+            an old hello from n4 reaches muster 1
+            muster 1 founds the cell at n1+n2
+            n1 is elected by n2, and appends entry 5
+        "#]],
     );
 }

@@ -17,6 +17,7 @@ const FIXED: Size = Size {
     elections: 1,
     proposals: 1,
     moves: 0,
+    leaving: false,
     lapses: 0,
     musters: 1,
     slow_musters: false,
@@ -59,7 +60,10 @@ fn a_new_leader_in_the_middle_of_a_move_loses_nothing() {
 
 #[test]
 fn a_slow_muster_in_the_middle_of_a_move_loses_nothing() {
-    holds(with_every_rule(Size { elections: 0, slow_musters: true, ..MOVE }), expect!["373858 states"]);
+    holds(
+        with_every_rule(Size { elections: 0, leaving: true, slow_musters: true, ..MOVE }),
+        expect!["1200575 states"],
+    );
 }
 
 #[test]
@@ -72,7 +76,7 @@ fn swapping_in_new_ids_loses_nothing() {
 fn two_musters_at_once_lose_nothing() {
     holds(
         with_every_rule(Size { proposals: 0, musters: 2, slow_musters: true, ..FIXED }),
-        expect!["33308 states"],
+        expect!["55451 states"],
     );
 }
 

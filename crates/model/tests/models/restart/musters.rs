@@ -1,11 +1,11 @@
 //! Resuming a Raft id, and the steps of a muster.
 
 use expect_test::expect;
-use unzoned_model::restart::{NOT_LOST, ONE_LEADER, Size};
-use unzoned_model::rules::Rule;
+use unzoned_model::restart::{NOT_LOST, ONE_LEADER, Restart, Size};
+use unzoned_model::rules::{Rule, Rules};
 
-use super::{FIXED, MOVE, after, without};
-use crate::finds;
+use super::{FIXED, MOVE, after, with_every_rule, without};
+use crate::{finds, holds};
 
 const SLOW_MOVE: Size = Size { elections: 0, proposals: 3, slow_musters: true, ..MOVE };
 
@@ -52,74 +52,75 @@ fn a_muster_of_a_majority_can_miss_the_only_good_disk() {
         NOT_LOST,
         &[],
         expect![[r#"
-        n1 appends entry 2
-        n2 acknowledges entry 2
-        n1 gets an empty disk
-        n1 reports to muster 1
-        n3 reports to muster 1
-        the planner notes muster 1
-        muster 1 founds the cell on edition 1, at n1+n3
-        n3 is elected by n1, and appends entry 3
-    "#]],
+            n1 appends entry 2
+            n2 acknowledges entry 2
+            n1 gets an empty disk
+            muster 1 is called on edition 0
+            n1 reports to muster 1
+            n3 reports to muster 1
+            muster 1 founds the cell at n1+n3
+            n3 is elected by n1, and appends entry 3
+        "#]],
     );
 }
 
 #[test]
-fn a_stale_copy_of_the_roll_lacks_the_node_that_a_replica_has_moved_to() {
+fn without_a_grant_a_stale_copy_of_the_roll_lacks_the_node_that_a_replica_has_moved_to() {
     let opening = "
         the planner moves n3's seat to n4
         n1 proposes entry 2: voters n1+n2, roll n1+n2+n4, edition 1
     ";
-    let model = after(opening, without(Rule::Nonce, SLOW_MOVE));
+    let model = after(opening, without(Rule::Grant, SLOW_MOVE));
     finds(
         model,
         NOT_LOST,
         &[],
         expect![[r#"
-        n2 acknowledges entry 2
-        n1 proposes entry 3: voters n1+n2+n4, roll n1+n2+n4, edition 1
-        n1 appends entry 4
-        n2 acknowledges entry 3
-        n4 acknowledges entry 4
-        n1 gets an empty disk
-        n1 reports to muster 1
-        n2 reports to muster 1
-        n3 reports to muster 1
-        muster 1 founds the cell on edition 0, at n1+n2
-        n2 is elected by n1, and appends entry 5
-    "#]],
+            n2 acknowledges entry 2
+            n1 proposes entry 3: voters n1+n2+n4, roll n1+n2+n4, edition 1
+            n1 appends entry 4
+            n2 acknowledges entry 3
+            n4 acknowledges entry 4
+            n1 gets an empty disk
+            muster 1 is called on edition 0
+            n1 reports to muster 1
+            n2 reports to muster 1
+            n3 reports to muster 1
+            muster 1 founds the cell at n1+n2
+            n2 is elected by n1, and appends entry 5
+        "#]],
     );
 }
 
 #[test]
-fn a_roll_that_is_read_before_all_have_stopped_grows_behind_the_musters_back() {
+fn a_grant_for_any_edition_lets_a_stale_copy_of_the_roll_through() {
     let opening = "
-        n3 reports to muster 1
-        the planner notes muster 1
         the planner moves n3's seat to n4
+        n1 proposes entry 2: voters n1+n2, roll n1+n2+n4, edition 1
     ";
-    let model = after(opening, without(Rule::NonceAfterReports, SLOW_MOVE));
+    let model = after(opening, without(Rule::GrantSameEdition, SLOW_MOVE));
     finds(
         model,
         NOT_LOST,
         &[],
         expect![[r#"
-        n1 proposes entry 2: voters n1+n2, roll n1+n2+n3, edition 0
-        n2 acknowledges entry 2
-        n1 proposes entry 3: voters n1+n2+n4, roll n1+n2+n4, edition 2
-        n1 appends entry 4
-        n2 acknowledges entry 3
-        n4 acknowledges entry 4
-        n1 gets an empty disk
-        n1 reports to muster 1
-        n2 reports to muster 1
-        muster 1 founds the cell on edition 1, at n1+n2
-        n2 is elected by n1, and appends entry 5
-    "#]],
+            n2 acknowledges entry 2
+            n1 proposes entry 3: voters n1+n2+n4, roll n1+n2+n4, edition 1
+            n1 appends entry 4
+            n2 acknowledges entry 3
+            n4 acknowledges entry 4
+            n1 gets an empty disk
+            muster 1 is called on edition 0
+            n1 reports to muster 1
+            n2 reports to muster 1
+            n3 reports to muster 1
+            muster 1 founds the cell at n1+n2
+            n2 is elected by n1, and appends entry 5
+        "#]],
     );
 }
 
-/// n3 confirms and then restarts, so it never adopts the roster.
+/// n3 reports and then restarts, so it never adopts the roster.
 #[test]
 fn an_id_that_was_dropped_only_in_memory_comes_back_and_is_elected_beside_the_musters_leader() {
     let opening = "
@@ -138,46 +139,82 @@ fn an_id_that_was_dropped_only_in_memory_comes_back_and_is_elected_beside_the_mu
         NOT_LOST,
         &[],
         expect![[r#"
-        n1 reports to muster 1
-        n3 reports to muster 1
-        n4 reports to muster 1
-        the planner notes muster 1
-        n2 is enrolled again
-        muster 1 founds the cell on edition 4, at n1+n4
-        n1 is elected by n4, and appends entry 3
-        n4 acknowledges entry 3
-        n3 is elected by n2, and appends entry 4
-    "#]],
+            muster 1 is called on edition 3
+            n1 reports to muster 1
+            n3 reports to muster 1
+            n4 reports to muster 1
+            muster 1 founds the cell at n1+n4
+            n2 is enrolled again
+            n1 is elected by n4, and appends entry 3
+            n4 acknowledges entry 3
+            n3 is elected by n2, and appends entry 4
+        "#]],
     );
 }
 
+/// A muster is under way, and n4 has reported to it. n2 is a voter, and off the roll.
+const HALF_MUSTERED: &str = "
+    the planner moves n3's seat to n4
+    n2's lease lapses
+    n1 proposes entry 2: voters n1+n2+n3, roll n1+n3+n4, edition 2
+    n3 acknowledges entry 2
+    the planner strikes n2, on a report of entry 2
+    muster 1 is called on edition 3
+    n4 reports to muster 1
+";
+const ROOM_TO_REJOIN: Size = Size { elections: 1, lapses: 1, ..SLOW_MOVE };
+
 #[test]
-fn without_confirming_a_muster_is_founded_on_reports_from_before_another() {
-    let opening = "
-        n1 reports to muster 1
-        n1 reports to muster 2
-    ";
-    let model = after(
-        opening,
-        without(Rule::Confirm, Size { proposals: 0, musters: 2, slow_musters: true, ..FIXED }),
-    );
+fn a_node_that_has_reported_rejoins_under_a_new_id_and_is_elected_beside_the_musters_leader() {
+    let model = after(HALF_MUSTERED, without(Rule::NameLogs, Size { disk_faults: 0, ..ROOM_TO_REJOIN }));
     finds(
         model,
         NOT_LOST,
         &[],
         expect![[r#"
-        n2 reports to muster 1
-        n3 reports to muster 2
+        n1 proposes entry 3: voters n1+n2, roll n1+n3+n4, edition 2
+        n3 acknowledges entry 3
+        n4 restarts
+        n1 proposes entry 4: voters n1+n2+n4, roll n1+n4, edition 2
+        n4 acknowledges entry 4
+        n1 reports to muster 1
         n3 reports to muster 1
-        the planner notes muster 1
-        muster 1 founds the cell on edition 1, at n2+n3
-        n2 is elected by n3, and appends entry 2
+        muster 1 founds the cell at n1+n3
+        n2 is enrolled again
+        n1 is elected by n3, and appends entry 5
+        n3 acknowledges entry 5
+        n4 is elected by n2, and appends entry 6
+    "#]],
+    );
+}
+
+#[test]
+fn a_muster_that_names_the_logs_fails_if_a_node_that_has_reported_rejoins() {
+    holds(after(HALF_MUSTERED, with_every_rule(ROOM_TO_REJOIN)), expect!["696289 states"]);
+}
+
+#[test]
+fn a_muster_that_names_neither_ids_nor_logs_takes_reports_from_before_a_commit_and_after_its_loss() {
+    let rules = Rules::ALL.without(Rule::NameIds).without(Rule::NameLogs);
+    finds(
+        Restart::new(Size { nodes: 3, moves: 0, ..SLOW_MOVE }, rules),
+        NOT_LOST,
+        &[],
+        expect![[r#"
+        muster 1 is called on edition 0
+        n2 reports to muster 1
+        n1 proposes entry 2: voters n1+n3, roll n1+n2+n3, edition 0
         n3 acknowledges entry 2
-        n2 gets an empty disk
-        n2 reports to muster 2
-        the planner notes muster 2
-        muster 2 founds the cell on edition 2, at n1+n2
-        n1 is elected by n2, and appends entry 3
+        n2 restarts
+        n1 proposes entry 3: voters n1+n2+n3, roll n1+n2+n3, edition 0
+        n1 appends entry 4
+        n2 acknowledges entry 4
+        n3 acknowledges entry 3
+        n1 gets an empty disk
+        n1 reports to muster 1
+        n3 reports to muster 1
+        muster 1 founds the cell at n1+n3
+        n3 is elected by n1, and appends entry 5
     "#]],
     );
 }

@@ -236,8 +236,8 @@ fn a_report_before_the_commit_strikes_a_node_whose_entry_only_the_leader_shares(
 }
 
 #[test]
-fn if_a_nonce_does_not_raise_the_edition_a_report_from_before_the_muster_strikes_a_founder() {
-    let model = without(Rule::NonceRaisesEdition, Size { musters: 2, ..LAPSE });
+fn if_a_grant_does_not_raise_the_edition_a_report_from_before_the_muster_strikes_a_founder() {
+    let model = without(Rule::GrantRaisesEdition, Size { musters: 2, ..LAPSE });
     finds(
         model,
         NOT_LOST,
