@@ -23,7 +23,7 @@ disks of three. So 3 counts as faulty, and is not ready, until the cell has dism
 
 ## The simulator
 
-The `restart` model has three fixed seats, so it could show none of this. Seeds from 9,000,000,000 take these steps on purpose.
+The `restart` model then had three fixed seats, so it could show none of this. Seeds from 9,000,000,000 take these steps on purpose.
 
 | runtime | seeds | lost commits, or had two leaders |
 |---|--:|--:|

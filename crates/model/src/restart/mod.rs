@@ -54,7 +54,7 @@ pub struct Size {
     pub lapses: u8,
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(..=MAX_MUSTERS as i64))]
     pub musters: u8,
-    /// Musters go step by step, and may overlap or be cut short. Guesses, and most of their rules, need this.
+    /// Musters go step by step, and may overlap or be cut short. Most of their rules matter only then.
     #[arg(long)]
     pub slow_musters: bool,
     /// Damaged disks on the roll.
