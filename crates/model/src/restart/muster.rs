@@ -1,67 +1,174 @@
 //! The muster, which founds a cell again when its live ids cannot make a quorum.
 //!
-//! The model is harsher than the runtime. A muster may start at any time, even under a healthy leader, and
-//! has no coordinator that could crash, so several can be under way and each message can be any age.
+//! The model is harsher than the runtime. Anybody may call a muster at any time, even under a healthy leader,
+//! so several can be under way and each report can be any age.
+//!
+//! A pledged node does nothing, so it makes no difference how long the grant takes to reach it. The grant and
+//! the founding are one step here, in which the word may fail to reach any of them. Unless the size asks for slow
+//! musters, the call and the reports are part of that step too, which leaves room for longer executions.
 
-use super::world::{Incarnation, Membership, Muster, Nonce, Role, Roster, SEATS, SeatId, World};
-use crate::rules::{Rule, Rules};
+use super::Restart;
+use super::action::MusterStep;
+use super::logs::{Log, Membership};
+use super::nodes::{NodeId, Nodes};
+use super::world::{Muster, Nonce, Role, Round, Wish, World};
+use crate::rules::Rule;
 
-/// Step 1: the seat gives up its Raft id for one that belongs to this muster alone.
-pub fn report(world: &World, id: SeatId, nonce: Nonce) -> Option<World> {
-    match world.musters.get(usize::from(nonce)) {
-        Some(muster) => muster.roster.is_none() && muster.reports[id.index()].is_none(),
-        None => usize::from(nonce) == world.musters.len(),
+pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep)) {
+    if world.musters.len() < model.size.musters.into() {
+        let (nonce, wish) = (world.musters.len() as Nonce, world.wish());
+        if !model.size.slow_musters {
+            offer(MusterStep::Whole(wish.roll, nonce));
+        } else if model.size.guess.is_some() || needs_current_edition(model) {
+            // A muster that is sure to be refused only makes nodes drop their ids, as a reboot does.
+            offer(MusterStep::Call(nonce, wish.edition));
+        } else {
+            world.wishes.iter().for_each(|copy| offer(MusterStep::Call(nonce, copy.edition)));
+        }
     }
-    .then_some(())?;
-    let mut next = world.clone();
-    next.musters.resize(world.musters.len().max(usize::from(nonce) + 1), Muster::default());
-    let seat = &mut next.seats[id.index()];
-    (seat.id, seat.role, seat.floor) = (Incarnation::Muster(nonce), Role::Mustering, (0, 0));
-    next.musters[usize::from(nonce)].reports[id.index()] = Some((seat.disk.term, seat.disk.position()));
-    Some(next)
-}
-
-/// Step 2: the seat, if it still has the id that it reported with, syncs the roster's membership and term.
-pub fn confirm(world: &World, id: SeatId, nonce: Nonce, rules: Rules) -> Option<World> {
-    let muster = world.musters.get(usize::from(nonce))?;
-    (is_waiting(world, id, nonce) && !muster.confirmed[id.index()]).then_some(())?;
-    let roster = muster.roster.or_else(|| draw_up(muster, nonce, rules))?;
-    let mut next = world.clone();
-    let disk = &mut next.seat_mut(id).disk;
-    disk.membership = roster.membership;
-    if rules.has(Rule::HigherTerm) {
-        (disk.term, _) = roster.membership.version;
+    for (muster, nonce) in world.musters.iter().zip(0..) {
+        let Muster::Called(round) = muster else { continue };
+        unchanged(model, world, round).iter().for_each(|node| offer(MusterStep::Report(node, nonce)));
+        if model.size.late_hellos {
+            let silent = world.wish().roll - round.reported - round.hellos;
+            silent.iter().for_each(|node| offer(MusterStep::LateHello(node, nonce)));
+        }
+        let pledged = pledged(model, world, nonce);
+        let has_heard_enough = match model.size.guess {
+            // In those days a second round confirmed that all still stood by their reports.
+            Some(guess) => guess.is_content(world, round) && pledged == round.reported,
+            None => round.reported.len() >= needed(model, round),
+        };
+        for adopters in pledged.subsets().filter(|adopters| has_heard_enough && !adopters.is_empty()) {
+            offer(MusterStep::Found(adopters, nonce));
+        }
     }
-    let muster = &mut next.musters[usize::from(nonce)];
-    (muster.reports, muster.roster) = (Default::default(), Some(roster));
-    muster.confirmed[id.index()] = true;
-    Some(next)
 }
 
-/// Step 3: the seat starts Raft, with the roster as its voters.
-pub fn found(world: &World, id: SeatId, nonce: Nonce, rules: Rules) -> Option<World> {
-    let muster = world.musters.get(usize::from(nonce))?;
-    let roster = muster.roster?;
-    let all_confirmed = roster.membership.voters.map(|voter| voter.is_some()) == muster.confirmed;
-    let is_ready = muster.confirmed[id.index()] && (all_confirmed || !rules.has(Rule::Confirm));
-    (is_waiting(world, id, nonce) && is_ready).then_some(())?;
-    let mut next = world.clone();
-    let seat = next.seat_mut(id);
-    (seat.role, seat.floor) = (Role::Follower { voted: false }, roster.floor);
-    Some(next)
+pub fn take(model: &Restart, world: &mut World, step: MusterStep) {
+    match step {
+        MusterStep::Whole(nodes, nonce) => {
+            take(model, world, MusterStep::Call(nonce, world.wish().edition));
+            nodes.iter().for_each(|node| take(model, world, MusterStep::Report(node, nonce)));
+            take(model, world, MusterStep::Found(nodes, nonce));
+        }
+        MusterStep::Call(_, edition) => {
+            let copy = world.wishes.iter().rfind(|copy| copy.edition == edition).expect("it was offered");
+            let called = if model.size.guess.is_some() { model.nodes() } else { copy.roll };
+            let logs = std::array::from_fn(|node| world[NodeId(node as u8)].log);
+            let round = Round { edition, called, awaited: called, logs, ..Round::default() };
+            world.musters.push(Muster::Called(round));
+        }
+        MusterStep::Report(node, nonce) => {
+            if model.has(Rule::SyncDrop) {
+                world.drop_identity(node);
+            }
+            leave_rounds(model, world, node);
+            world[node].role = Role::Pledged(nonce);
+            let (own, logs) = (world[node], world.logs);
+            let round = round_mut(world, nonce);
+            (round.awaited, round.hellos) = (round.awaited - node, round.hellos - node);
+            (round.reported, round.term) = (round.reported | node, round.term.max(own.term));
+            round.best = std::cmp::max_by_key(round.best, own.log, |&log| logs.rank(log));
+        }
+        MusterStep::LateHello(node, nonce) => {
+            let round = round_mut(world, nonce);
+            round.hellos = round.hellos | node;
+        }
+        MusterStep::Found(adopters, nonce) => found(model, world, adopters, nonce),
+    }
 }
 
-fn is_waiting(world: &World, id: SeatId, nonce: Nonce) -> bool {
-    let seat = world.seat(id);
-    seat.id == Incarnation::Muster(nonce) && seat.role == Role::Mustering
+/// The node has a new id, which no muster that has been called can have named.
+pub fn leave_rounds(model: &Restart, world: &mut World, node: NodeId) {
+    for muster in world.musters.iter_mut().filter(|_| model.has(Rule::NameIds) && model.size.guess.is_none())
+    {
+        if let Muster::Called(round) = muster {
+            round.awaited = round.awaited - node;
+        }
+    }
 }
 
-fn draw_up(muster: &Muster, nonce: Nonce, rules: Rules) -> Option<Roster> {
-    let reports = || muster.reports.iter().flatten();
-    let needed = if rules.has(Rule::MusterAll) { SEATS } else { SEATS / 2 + 1 };
-    (reports().count() >= needed).then_some(())?;
-    let version = (reports().map(|(term, _)| term + 1).max()?, 0);
-    let voters = muster.reports.map(|report| report.map(|_| Incarnation::Muster(nonce)));
-    let floor = reports().map(|(_, position)| *position).max().filter(|_| rules.has(Rule::Floor));
-    Some(Roster { membership: Membership { version, voters }, floor: floor.unwrap_or_default() })
+/// Ends each muster that can no longer be granted. The pledges to a muster that is over lapse.
+pub fn tidy(model: &Restart, world: &mut World) {
+    for nonce in 0..world.musters.len() as Nonce {
+        let (pledged, edition) = (pledged(model, world, nonce), world.wish().edition);
+        let mut muster = world.musters[usize::from(nonce)];
+        if let Muster::Called(round) = &mut muster {
+            // Under one id a log only grows, so one that has changed will not do again.
+            if model.has(Rule::NameIds) {
+                round.awaited = unchanged(model, world, round);
+            }
+            for node in model.nodes().iter().filter(|&node| !names_logs(model) || !round.awaited.has(node)) {
+                round.logs[usize::from(node.0)] = Log::EMPTY;
+            }
+            let is_late = round.edition != edition && needs_current_edition(model);
+            let is_short = (round.reported | round.awaited).len() < needed(model, round);
+            if (is_late || is_short) && model.size.guess.is_none() {
+                muster = Muster::Failed;
+            }
+        }
+        if !matches!(muster, Muster::Called(_)) {
+            pledged.iter().for_each(|node| world[node].role = Role::Follower);
+        }
+        world.musters[usize::from(nonce)] = muster;
+    }
+}
+
+/// Those who are awaited, and whose logs are as the call says.
+fn unchanged(model: &Restart, world: &World, round: &Round) -> Nodes {
+    round
+        .awaited
+        .iter()
+        .filter(|&node| !names_logs(model) || world[node].log == round.logs[usize::from(node.0)])
+        .collect()
+}
+
+fn names_logs(model: &Restart) -> bool {
+    model.has(Rule::NameLogs) && model.size.guess.is_none()
+}
+
+fn needs_current_edition(model: &Restart) -> bool {
+    model.has(Rule::Grant) && model.has(Rule::GrantSameEdition)
+}
+
+fn needed(model: &Restart, round: &Round) -> u8 {
+    if model.has(Rule::MusterAll) { round.called.len() } else { round.called.majority() }
+}
+
+fn found(model: &Restart, world: &mut World, adopters: Nodes, nonce: Nonce) {
+    let Round { reported, best, term, mut edition, .. } = *round_mut(world, nonce);
+    if model.has(Rule::Grant) && model.has(Rule::GrantRaisesEdition) {
+        let wish = world.wish();
+        world.wishes.push(Wish { edition: wish.edition + 1, ..wish });
+        edition += 1;
+    }
+    for id in adopters.iter() {
+        world.drop_identity(id);
+        leave_rounds(model, world, id);
+        let node = &mut world[id];
+        (node.role, node.roster) = (Role::Follower, Some(nonce));
+        node.floor = if model.has(Rule::Floor) { best } else { Log::EMPTY };
+        if model.has(Rule::HigherTerm) {
+            node.term = term + 1;
+        }
+        if model.size.erasures {
+            node.admitted = edition;
+        }
+    }
+    let short = if model.has(Rule::Padding) { model.size.replicas.saturating_sub(reported.len()) } else { 0 };
+    let padding: Nodes = (model.nodes() - reported).iter().take(short.into()).collect();
+    let roster = Membership { voters: reported | padding, alive: adopters, roll: reported, edition };
+    world.musters[usize::from(nonce)] = Muster::Founded { roster, term: term + 1 };
+}
+
+fn pledged(model: &Restart, world: &World, nonce: Nonce) -> Nodes {
+    model.nodes().iter().filter(|&node| world[node].role == Role::Pledged(nonce)).collect()
+}
+
+fn round_mut(world: &mut World, nonce: Nonce) -> &mut Round {
+    match &mut world.musters[usize::from(nonce)] {
+        Muster::Called(round) => round,
+        _ => unreachable!("no step is offered to a muster that is over"),
+    }
 }
