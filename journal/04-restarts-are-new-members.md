@@ -1,5 +1,7 @@
 # A restarted replica is a new member
 
+*Overtaken in part by [90](90-the-roll.md): a replica keeps its identity if its machine proves the disk current, and etcd says whom a muster must hear.*
+
 ## The problem
 
 Raft assumes that a member remembers its votes and its log. A node that comes back with an empty disk, or with

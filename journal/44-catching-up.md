@@ -21,3 +21,9 @@ The last two are now scenarios that keep the load on until the replica votes. Wi
 We keep the old allowance plus the snapshot's size, and double the first part each time that a whole snapshot has been in vain, up to 1 GiB. So memory is spent only where
 less has been shown not to do. A replica that is slower than its cell's log still never catches up, and nothing can mend that but a better disk.
 A leader also waits 30 election timeouts for a silent replica that is catching up, where one moment's silence used to cost it the whole snapshot.
+
+## Later: doubling was too slow
+
+Seed 9000000803 did not finish a drain in 100 s. Each new replica took about six snapshots in vain, each longer than the last, while the allowance doubled
+from a few kilobytes. But the leader knows how much it fell short by: it is what it dropped meanwhile. The allowance now grows by twice that.
+With only this change on 994c586, no replica of that seed takes more than two snapshots of a cell, and the drain ends 11 s after the faults.

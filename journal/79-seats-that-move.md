@@ -1,5 +1,7 @@
 # A muster of seats that have moved
 
+*Overtaken in part by [90](90-the-roll.md): a replica keeps its identity if its machine proves the disk current, and etcd says whom a muster must hear.*
+
 A muster hears every seat, so a minority of old disks cannot hide a commit. But it learns *who the seats are* from the same
 disks. Take seats 1, 2 and 3. While 2 hears nothing, 3's seat goes to 4, and 1 and 4 commit. Then 1 gets an old disk, which is one
 fault. If 3 has forgotten too, the three found the cell again, and nobody asks 4. Random seeds met this about once in thousands.

@@ -13,6 +13,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 
 - [03](03-followers-do-not-apply.md) Followers file deltas, and do not apply them
 - [04](04-restarts-are-new-members.md) A restarted replica is a new member
+- [90](90-the-roll.md) etcd says whom a muster must hear
 - [05](05-letters-and-hints.md) Between cells, only what changes a right is logged
 - [44](44-catching-up.md) A snapshot is worth nothing without the log behind it
 
@@ -22,6 +23,8 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [11](11-what-an-attempt-costs.md) What an attempt costs
 - [56](56-collections.md) Collections: one wide tree, and a queue with two ends
 - [57](57-changing-a-type.md) Changing a type, and what an older build may do
+- [92](92-tasks-that-get-nowhere.md) Tasks that get nowhere: made-up names, and silent cells
+- [97](97-timers-on-disk-and-quotas.md) Timers on disk, and quotas
 - [17](17-runaway-handlers.md) Surviving a handler that loops, overflows its stack or aborts
 - [59](59-the-test-kit-and-the-tutorial.md) A test kit that distrusts handlers, and a tutorial that cannot drift
 

@@ -49,9 +49,7 @@ write the change checks it. These verdicts come from reading the changes to test
 
 ## Open
 
-- Seed 9000000803 fails, since the excuse for a slow drain was narrowed: after 100 s under load, a new replica is still 8,000 entries behind
-  and has not got its seat. It takes one snapshot after another, each longer than the last. The seed retains 12 bytes of log, so we suspect
-  that the allowance for a replica that is catching up is too small. The cell has its leader and all its voters. The seed has not been excused.
+Nothing is known that loses a commit, gives a wrong answer or fails a seed.
 
 ## Faults of the simulator itself
 
@@ -144,3 +142,13 @@ write the change checks it. These verdicts come from reading the changes to test
 | A lost zone was rebuilt four replicas at a time in the whole cluster: 399 rounds at 399 nodes | An outside review | The limit is for each node, in `planner/rebuilds.rs`. See [95](95-rebuilding-and-its-evidence.md) |
 | A single spare was given every replica of a lost zone: 396 of them, in a cluster of 99 nodes | The planner's test of that pace | Other nodes help unless there is a spare for each lost node, in `planner/rebuilds.rs` |
 | A backup could leave out a closing cell that the tool did not know of, once all had said farewell to it, though it might still have had an object on loan | Trying to prove that it could not. The missing refusal is staged as a scenario. A torn backup was not reproduced | A farewell excuses only a cell that is known to be gone, in `backup/src/flatten.rs` |
+| **A lost commit.** A late hello stood in for the node that a replica had moved to, and the old replicas founded the cell again | An outside review, staged in the simulator | [The roll](90-the-roll.md) |
+| With one node dead, a restart or a runaway handler on a second stopped the cell for good | The same review | A replica keeps its identity if its disk is [proved current](91-proving-a-disk-is-current.md), and a dead node leaves the roll |
+| Slow disks led to a muster under a healthy majority, and one crash in the middle of it left no leader for good | The same review | A muster is called only if no replica could win an election, in `replication/report.rs` |
+| A late copy of the message that keeps a muster waiting ended the identity that the muster had made. Never released | The simulator, seed 7250001295 | That message names no identity |
+| A node could report to a muster, restart, and be promoted by the old group before the others had reported, and then there were two leaders. Never released | The model of the roll | A replica joins a muster only if its log is as it was at the call |
+| A new planner waited a minute all over again for a node that the last had given up | The simulator, seed 9000000329, once it could kill nodes during a drain | The map says that the node is lost |
+| A replica took six snapshots in vain before its leader kept enough log for it | The simulator, seed 9000000803 | [The allowance grows by what was missing](44-catching-up.md#later-doubling-was-too-slow) |
+| A task that named an object after a minted key, a random number or the time never committed. Scheduled, it spun for good | The review | [Attempts share their luck](92-tasks-that-get-nowhere.md) |
+| Two lost cells of twelve stopped 63% of the commits | The review | [What needs a silent cell is rejected at once](92-tasks-that-get-nowhere.md#a-cell-that-is-silent) |
+| One account's timers took 900 MiB on each node, and stalled other players for 4 s when they fell due | The review | [Sheets, a window and quotas](97-timers-on-disk-and-quotas.md) |

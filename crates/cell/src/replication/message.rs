@@ -8,7 +8,7 @@ use unzoned_api::Key;
 use super::founding::Founding;
 use super::log::Position;
 use super::membership::ReplicaId;
-use super::report::Report;
+use super::report::{Likeness, Report};
 use crate::Era;
 use crate::disk::Stored;
 
@@ -22,11 +22,10 @@ pub(crate) enum Message {
         id: ReplicaId,
         as_of: Position,
     },
-    /// Names the identity that is to be given up, with its term, so that a late copy ends no other. Without
-    /// one, it only keeps those who have reported waiting.
+    /// Without `of`, it only keeps those who have reported waiting.
     Muster {
         nonce: u64,
-        of: Option<(ReplicaId, u64)>,
+        of: Option<Likeness>,
     },
     Report {
         nonce: u64,

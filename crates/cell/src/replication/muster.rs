@@ -4,7 +4,7 @@
 //! [`Roll`](crate::Roll) must be heard. The lowest of them calls the muster.
 //!
 //! ```text
-//!   Muster ──> each gives up its Raft identity, and makes one for this muster only ──> Report
+//!   Muster ──> each that is as it was at the call gives up its Raft identity, and makes a new one ──> Report
 //!              etcd grants the muster, if the roll still has the edition that was called, and raises that
 //!   Found  ──> each starts Raft, and votes for no log worse than the best reported
 //! ```
@@ -109,7 +109,7 @@ impl Caller {
         if self.trouble.is_some() || hellos.keys().next() != Some(&here) {
             return None;
         }
-        let summons = |report: &Report| Message::Muster { nonce, of: Some((report.id, report.term)) };
+        let summons = |report: &Report| Message::Muster { nonce, of: Some(report.likeness()) };
         Some(Round {
             petition: Petition { nonce, edition: roll.edition },
             deadline: now + PATIENCE * timeout,

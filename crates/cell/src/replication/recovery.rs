@@ -7,9 +7,8 @@ use rand::Rng;
 use super::founding::Founding;
 use super::group::Group;
 use super::log::Position;
-use super::membership::ReplicaId;
 use super::muster::{Caller, PATIENCE};
-use super::report::Report;
+use super::report::{Likeness, Report};
 use super::{Message, Setting};
 use crate::{Counters, Event, NodeId, Time};
 
@@ -70,11 +69,12 @@ impl Recovery {
         setting: &Setting,
         group: &mut Group,
         (caller, nonce): (NodeId, u64),
-        of: Option<(ReplicaId, u64)>,
+        of: Option<Likeness>,
         counters: &mut Counters,
     ) {
         let expires = setting.now + PATIENCE * setting.config.election_timeout;
-        if of == Some((group.id, group.term())) && !self.is_pledged() && is_leaderless(setting, group) {
+        let is_free = !self.is_pledged() && is_leaderless(setting, group);
+        if is_free && of == Some(Report::new(setting, group).likeness()) {
             counters.count(Event::MustersJoined);
             group.reincarnate();
             self.pledge = Some(Pledge { nonce, expires, report: Report::new(setting, group) });

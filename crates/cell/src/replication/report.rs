@@ -22,6 +22,15 @@ pub(crate) struct Report {
     pub counted: BTreeSet<ReplicaId>,
 }
 
+/// A replica as it was when it said hello. It joins a muster only if it is still the same, which shows that the cell
+/// has done nothing since the muster was called. Otherwise a node that has reported could have been taken in again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Likeness {
+    id: ReplicaId,
+    term: u64,
+    last: Position,
+}
+
 pub(super) type Reports = BTreeMap<NodeId, Report>;
 
 impl Report {
@@ -37,6 +46,10 @@ impl Report {
             membership,
             counted,
         }
+    }
+
+    pub fn likeness(&self) -> Likeness {
+        Likeness { id: self.id, term: self.term, last: self.last }
     }
 
     pub fn is_blank(&self) -> bool {
