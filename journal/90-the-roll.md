@@ -54,7 +54,7 @@ before confirming. Each rule of the roll has a planted bug, which a staged scena
 
 | planted bug | caught by, of the first 2,000 seeds with plots |
 |---|--:|
-| `trust-old-roll` | 10 |
+| `trust-old-roll` | 11 |
 | `strike-on-old-report` | 5 |
 | `grant-old-petition` | 3 |
 | `heed-old-wish` | 2 |
