@@ -50,13 +50,31 @@ impl Rig {
         (1..=nodes).for_each(|node| rig.start(NodeId(node)));
         let leaders = |rig: &Rig| rig.replicas.values().filter(|it| it.status().role == Role::Leader).count();
         while leaders(&rig) < CELLS as usize {
+            assert!(rig.now.time < START.time + Duration::from_secs(60), "a cell finds no leader");
             rig.run(Duration::from_millis(50));
         }
-        rig.layout = self::layout(nodes, true);
-        rig.gateway.set_layout(rig.layout.clone());
-        rig.replicas.values_mut().for_each(|replica| replica.handle_layout(rig.layout.clone()));
+        rig.amend_layout(|layout| layout.opened = true);
         rig.run(Duration::from_millis(100));
         rig
+    }
+
+    fn amend_layout(&mut self, amend: impl FnOnce(&mut Layout)) {
+        amend(Arc::make_mut(&mut self.layout));
+        self.gateway.set_layout(self.layout.clone());
+        self.replicas.values_mut().for_each(|replica| replica.handle_layout(self.layout.clone()));
+    }
+
+    /// Does etcd's part in a muster.
+    fn grant_petition(&mut self) {
+        let current = self.replicas.iter().find_map(|(&(_, cell), replica)| {
+            let edition = self.layout.cells[&cell].roll.edition;
+            Some((cell, replica.status().petition.filter(|petition| petition.edition == edition)?))
+        });
+        let Some((cell, petition)) = current else { return };
+        self.amend_layout(|layout| {
+            let wish = layout.cells.get_mut(&cell).expect("it was just read");
+            (wish.granted, wish.roll.edition) = (Some(petition.nonce), petition.edition + 1);
+        });
     }
 
     /// Starts a node's replicas, or starts them again, from their disks.
@@ -85,6 +103,7 @@ impl Rig {
 
     pub fn run(&mut self, time: Duration) {
         let end = self.now.time + time;
+        self.grant_petition();
         while self.now.time < end {
             // Time always moves, so that work without end shows as a stuck task and not as a stuck test.
             let next = self.step().min(end).max(self.now.time + Duration::from_micros(50));

@@ -83,7 +83,16 @@ fn every_planted_bug_is_caught() {
     use unzoned_cell::planted::Bug;
     use unzoned_sim::Menace;
 
-    for bug in Bug::iter() {
+    // At most one seed in 180 catches these, and none the first two. Each has a scenario in `restarts.rs` instead.
+    let staged = [
+        Bug::CountOffRoll,
+        Bug::ForgetVote,
+        Bug::TrustOldRoll,
+        Bug::GrantOldPetition,
+        Bug::HeedOldWish,
+        Bug::StrikeOnOldReport,
+    ];
+    for bug in Bug::iter().filter(|bug| !staged.contains(bug)) {
         // Few seeds catch this one, so time is not spent on those that hardly could.
         let is_apt =
             |&seed: &u64| bug != Bug::KeepUnsettled || Setup::draw(seed).temper.has(Menace::SlowNotice);
@@ -96,9 +105,6 @@ fn every_planted_bug_is_caught() {
             }
             Bug::KeepCutToItself | Bug::ForgetLoans | Bug::TrustSurvivors | Bug::WelcomeTheLost => {
                 unzoned_sim::FIRST_SEED_WITH_BACKUPS
-            }
-            Bug::TrustOldRoll | Bug::HeedOldWish | Bug::StrikeOnOldReport => {
-                unzoned_sim::FIRST_SEED_WITH_PLOTS
             }
             _ => 0,
         };
