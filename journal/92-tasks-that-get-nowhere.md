@@ -18,7 +18,7 @@ that made it. A task travels only a few times, so it still settles. We first mea
 and its work is thrown away. The same task now takes one retry, and 15 ms on three nodes.
 
 **What still never settles,** such as a name from a counter outside `tx`, is rejected as `unsettled` after 100 attempts in a row that got no further. A scheduled task has nobody to tell, and dropping it would
-break "exactly once". So its alarm is put off, for as long again as it is late and at most 30 s. That is in the log, so a restart does not begin the spinning again. Operators can list and cancel it.
+break "exactly once". So its alarm is put off, for twice as long each time and at most 30 s. (At first the pause was as long as the alarm was late. Then a timer that was overdue after an outage, and was refused twice by a busy cell, lost 30 s more, and alarms that were refused together came back together. Six seeds of 60,000 showed it.) Operators can list and cancel it.
 
 ## A cell that is silent
 

@@ -69,6 +69,9 @@ impl World {
             (player.habits, player.node) = (None, None);
         }
         self.settle();
+        if !self.cluster.setup.temper.menaces.is_empty() {
+            self.silence_ends_by = self.now() + 2 * self.cluster.setup.cell.election_timeout.as_micros() as u64;
+        }
         self.await_answers();
         // What follows gives players tasks, which must not come after a logout.
         self.run_while(10 * MS, |world| {
@@ -188,7 +191,8 @@ impl World {
         self.commit_all(&auditors, &lists.iter().collect::<Vec<_>>(), read);
     }
 
-    /// Commits a task for each list. Only a pending timer or an expired session is a reason to try again.
+    /// Commits a task for each list. Only a pending timer or an expired session is a reason to try again, or
+    /// that a cell has only just come back, and the others have yet to hear from it.
     pub(crate) fn commit_all(
         &mut self,
         players: &[usize],
@@ -197,6 +201,7 @@ impl World {
     ) {
         let (mut left, end) = (lists.to_vec(), self.now() + PATIENCE);
         loop {
+            let is_early = self.now() < self.silence_ends_by;
             let turns = left.iter().zip(players.iter().cycle());
             let marks: Vec<Mark> =
                 turns.map(|(key, &player)| self.submit(player, |mark| order(mark, key))).collect();
@@ -204,6 +209,7 @@ impl World {
             let mut marks = marks.into_iter();
             left.retain(|key| match marks.next().map(|mark| (mark, self.answer(mark))) {
                 Some((_, Some(Answer::Committed(_)))) => false,
+                Some((_, Some(Answer::Rejected { code, .. }))) if is_early && code == "unavailable" => true,
                 Some((mark, Some(Answer::Rejected { code, .. }))) if code != REFUSED => {
                     panic!(
                         "{}, on {key}, was {code} after the faults{}",

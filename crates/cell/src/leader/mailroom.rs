@@ -168,7 +168,8 @@ impl Mailroom<'_> {
     }
 
     pub fn handle_news(&mut self, cx: &mut Context, news: LeaderNews) {
-        if news.cell != self.desk.here() && self.desk.post.routes.learn(news) {
+        if self.desk.post.note_news(news) {
+            self.desk.hearsay = Default::default();
             self.desk.post.resend(cx, &self.desk.holdings, news.cell);
             self.scheduler.broker.ask_again();
         }

@@ -93,7 +93,8 @@ impl Mover {
     }
 
     fn rest(&mut self, now: Time, keys: usize) {
-        self.rests_until = now + REST_PER_KEY * keys as u32;
+        // Never none at all, or listings would follow each other with no room for a checkpoint between them.
+        self.rests_until = now + REST_PER_KEY * keys.max(1) as u32;
         self.seen = keys;
     }
 
@@ -103,10 +104,11 @@ impl Mover {
 
     pub fn sweep(&mut self, cx: &mut Context, desk: &mut Desk) {
         let is_retiring = cx.layout.stage(desk.here()) >= Some(Stage::Retiring);
-        self.send_home(cx, desk);
         if let Some(listing) = self.listing.take_if(|listing| listing.answer.is_some()) {
             self.hand_over(cx, desk, listing);
-        } else if self.listing.is_none() && self.leaving.is_empty() && cx.now.time >= self.rests_until {
+        }
+        self.send_home(cx, desk);
+        if self.listing.is_none() && self.leaving.is_empty() && cx.now.time >= self.rests_until {
             // Objects that are still here when the last slot goes could not be used, so the guests go before it.
             let order = next_move(cx, desk);
             let held = desk.holdings.draft.books().slots();
@@ -136,7 +138,7 @@ impl Mover {
     fn hand_over(&mut self, cx: &mut Context, desk: &mut Desk, Listing { to, answer, .. }: Listing) {
         let Some((mut slots, mut keys)) = answer else { return };
         if !desk.may_lend_to(cx.now.time, to) {
-            return;
+            return self.rest(cx.now.time, self.seen);
         }
         let holdings = &mut desk.holdings;
         // What is cached or watched is taken to be ours, even if it does not exist.

@@ -158,6 +158,15 @@ impl Post {
         }
     }
 
+    /// Returns whether the news is new. If so, the cell is silent no more.
+    pub fn note_news(&mut self, news: LeaderNews) -> bool {
+        let is_new = news.cell != self.here.cell && self.routes.learn(news);
+        if let Some((probes, _)) = self.doubted.get_mut(&news.cell).filter(|_| is_new) {
+            *probes = 0;
+        }
+        is_new
+    }
+
     pub fn has_sent(&self, to: CellId, letter: LetterNo) -> bool {
         letter <= self.peers.get(&to).map_or(LetterNo(0), |peer| peer.sent)
     }

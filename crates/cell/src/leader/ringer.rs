@@ -4,9 +4,11 @@
 //! alarm of its own that brings its contents back. That alarm may be put on a sheet in its turn, so the books stay
 //! small however many timers there are.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
 use std::time::Duration;
 
+use rustc_hash::FxBuildHasher;
 use unzoned_api::host::Value;
 
 use super::attempt::Mint;
@@ -24,15 +26,16 @@ const WINDOW: usize = 128;
 const SHEET_WEIGHT: usize = 32;
 /// An alarm that has not been answered in this time is waiting for something, and leaves the window.
 const PROMPT: Duration = Duration::from_millis(100);
-/// One that has not been answered in this time is put off, for as long again as it is late.
+/// One that has not been answered in this time is put off, for about twice as long each time.
 const PATIENCE: Duration = Duration::from_secs(1);
+const FIRST_PAUSE_MS: u64 = 100;
 const LONGEST_PAUSE_MS: u64 = 30_000;
 
 #[derive(Debug)]
 pub(super) struct Ringer {
-    /// By when they ring. Some may have been cleared or put off since.
-    upcoming: BTreeSet<(u64, Alarm)>,
-    unanswered: VecDeque<(Time, Alarm)>,
+    /// By when they ring, with how often they have rung in vain. Some may have been cleared or put off since.
+    upcoming: BTreeMap<(u64, Alarm), u8>,
+    unanswered: VecDeque<(Time, Alarm, u8)>,
     /// What is left of the window.
     room: usize,
 }
@@ -40,16 +43,16 @@ pub(super) struct Ringer {
 impl Ringer {
     pub fn new(draft: &Draft) -> Ringer {
         let upcoming =
-            draft.books().alarms().iter().map(|(alarm, &ring_ms)| (ring_ms, alarm.clone())).collect();
+            draft.books().alarms().iter().map(|(alarm, &ring_ms)| ((ring_ms, alarm.clone()), 0)).collect();
         Ringer { upcoming, unanswered: VecDeque::new(), room: 0 }
     }
 
     pub fn poll(&mut self, now: Now, draft: &Draft) -> Option<Alarm> {
-        while self.room > 0 && self.upcoming.first()?.0 <= now.wall_ms() {
-            let (ring_ms, alarm) = self.upcoming.pop_first()?;
+        while self.room > 0 && self.upcoming.first_key_value()?.0.0 <= now.wall_ms() {
+            let ((ring_ms, alarm), tries) = self.upcoming.pop_first()?;
             if draft.books().alarms().get(&alarm) == Some(&ring_ms) {
                 self.room = self.room.saturating_sub(weight(&alarm));
-                self.unanswered.push_back((now.time, alarm.clone()));
+                self.unanswered.push_back((now.time, alarm.clone(), tries));
                 return Some(alarm);
             }
         }
@@ -60,32 +63,39 @@ impl Ringer {
     pub fn tidy(&mut self, cx: &mut Context, desk: &mut Desk, mint: &mut Mint) {
         let (now, limit) = (cx.now.time, cx.config.alarms_in_memory);
         let draft = &mut desk.holdings.draft;
-        self.unanswered.retain(|(_, alarm)| draft.books().alarms().contains_key(alarm));
-        while let Some((_, alarm)) = self.unanswered.pop_front_if(|(at, _)| now - *at >= PATIENCE) {
+        self.unanswered.retain(|(_, alarm, _)| draft.books().alarms().contains_key(alarm));
+        while let Some((_, alarm, tries)) = self.unanswered.pop_front_if(|(at, ..)| now - *at >= PATIENCE) {
             cx.counters.count(Event::AlarmsPutOff);
-            let late_ms = draft.books().alarms()[&alarm].saturating_sub(alarm.due_ms);
-            draft.ring_at(cx.now.wall_ms().max(alarm.due_ms) + late_ms.min(LONGEST_PAUSE_MS), alarm);
+            let ring_ms = cx.now.wall_ms().max(alarm.due_ms) + pause_ms(&alarm, tries);
+            self.upcoming.insert((ring_ms, alarm.clone()), tries.saturating_add(1));
+            draft.ring_at(ring_ms, alarm);
         }
         if draft.books().alarms().len() > limit && draft.books().slots() > 0 {
             fill_sheets(cx, desk, mint);
         }
         let draft = &mut desk.holdings.draft;
-        self.upcoming.extend(draft.new_alarms.drain(..));
+        draft.new_alarms.drain(..).for_each(|new| _ = self.upcoming.entry(new).or_default());
         if self.upcoming.len() > 2 * limit.max(draft.books().alarms().len()) {
-            self.upcoming.retain(|(ring_ms, alarm)| draft.books().alarms().get(alarm) == Some(ring_ms));
+            self.upcoming.retain(|(ring_ms, alarm), _| draft.books().alarms().get(alarm) == Some(ring_ms));
         }
 
         // The unanswered are the earliest. If they filled the half that stays in the books, a sheet's alarms would go
         // straight back to disk.
-        let prompt = self.unanswered.iter().rev().take_while(|(at, _)| now - *at < PROMPT);
-        let window = WINDOW.saturating_sub(prompt.map(|(_, alarm)| weight(alarm)).sum());
+        let prompt = self.unanswered.iter().rev().take_while(|(at, ..)| now - *at < PROMPT);
+        let window = WINDOW.saturating_sub(prompt.map(|(_, alarm, _)| weight(alarm)).sum());
         self.room = window.min((limit / 4).saturating_sub(self.unanswered.len()));
     }
 
     pub fn wake_at(&self, now: Now) -> Option<Time> {
-        let (ring_ms, _) = self.upcoming.first().filter(|_| self.room > 0)?;
+        let ((ring_ms, _), _) = self.upcoming.first_key_value().filter(|_| self.room > 0)?;
         Some(now.time + Duration::from_micros(ring_ms.saturating_mul(1000).saturating_sub(now.wall_us)))
     }
+}
+
+/// Alarms that a busy cell has refused together must not come back together.
+fn pause_ms(alarm: &Alarm, tries: u8) -> u64 {
+    let most = (FIRST_PAUSE_MS << tries.min(16)).min(LONGEST_PAUSE_MS);
+    most / 2 + FxBuildHasher.hash_one((alarm, tries)) % (most / 2)
 }
 
 fn weight(alarm: &Alarm) -> usize {

@@ -130,7 +130,7 @@ impl Planner {
             .filter(|id| !health.contains_key(id))
             .collect();
         // When most nodes seem gone the fault is more likely in what we see, and they will all be back.
-        if now - self.last_called > LONGEST_BLINK || away.len() >= health.len() {
+        if now - self.last_called > LONGEST_BLINK || away.len() > health.len() {
             self.away_since.clear();
         }
         self.last_called = now;
@@ -140,7 +140,7 @@ impl Planner {
             self.shares = (shares, now);
         }
         self.away_since.retain(|id, _| away.contains(id));
-        if away.len() < health.len() {
+        if away.len() <= health.len() {
             for id in away {
                 self.away_since.entry(id).or_insert(now);
             }
