@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use unzoned_api::host::Value;
 
-use crate::books::{Books, Letter, Op};
 use crate::disk::Damaged;
-use crate::leader::Session;
 use crate::replication;
+use crate::state::books::{Books, Letter, Op};
+use crate::state::session::Session;
 
 /// Decodes a log entry, and applies each of its changes to `object`.
 pub fn entry(entry: &[u8], object: &Bytes) -> Result<(), Damaged> {

@@ -13,19 +13,19 @@ use unzoned_api::Key;
 use unzoned_api::host::Logic;
 
 use self::queries::Queries;
-use crate::books::Books;
 use crate::disk::{Damaged, DiskReply, DiskRequest, Recovered};
 use crate::finding::Finding;
-use crate::leader::{Context, Diary, Leader, Stopwatch};
-use crate::overlay::Overlay;
+use crate::leader::{Context, Leader, Stopwatch};
 use crate::packet::{Body, CellMessage, Input, LeaderNews, Message, Packet};
 use crate::page::Page;
 use crate::query::Reply;
-use crate::replay::Replay;
 use crate::replication::{self, Chore, Committed, ReplicaId, Replication, Setting};
+use crate::state::books::Books;
+use crate::state::overlay::Overlay;
+use crate::state::replay::Replay;
 use crate::{
-    CellId, Census, Config, Counters, Era, Estate, Event, Latencies, Layout, NodeId, Now, Role, Routes,
-    Stage, Status, Time, Wish,
+    CellId, Census, Config, Counters, Era, Estate, Event, Latencies, Layout, NodeId, Now, Role, Stage,
+    Status, Time, Wish,
 };
 
 /// How many inputs are kept for a leader that is about to start, here or on another node.
@@ -117,22 +117,7 @@ impl Replica {
             queue_is_long: false,
             stopping: false,
             rng,
-            cx: Context {
-                now,
-                diary: Diary::new(cell, &config),
-                stuck: Default::default(),
-                commit_latencies: Latencies::default(),
-                config,
-                routes: Routes::new(layout.clone(), 0),
-                postmarks: Default::default(),
-                layout,
-                committed_books: books,
-                overlay: Overlay::default(),
-                counters: Counters::default(),
-                output: Output::default(),
-                congested: false,
-                stopwatch: Default::default(),
-            },
+            cx: Context::new(now, config, layout, books),
             leader: None,
             successor: None,
             held: VecDeque::new(),

@@ -4,11 +4,11 @@
 use std::collections::BTreeSet;
 
 use super::Replica;
-use crate::books::Op;
 use crate::disk::DiskRequest;
-use crate::leader::orders;
+use crate::leader::operate::orders;
 use crate::query::{Order, Query, Reply, Summary, Tallies};
 use crate::replication::Setting;
+use crate::state::books::Op;
 use crate::{Era, Now, Stage};
 
 /// More tools than this at once are told to come back later.

@@ -1,0 +1,317 @@
+//! The leader's books, which run ahead of the commit, and the entries that will catch up with them.
+//!
+//! **Nothing leaves early.** Whatever tells the world of the cell's state is put into the open entry's [`Outputs`].
+//! The room that sends takes them only as [`Released`], which only [`Draft::release`] makes, once that entry has
+//! committed. All else that it will send is a [`Hint`](crate::wire::mail::Hint) or a refusal.
+
+mod group;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use unzoned_api::Key;
+
+pub(crate) use self::group::GroupCommit;
+use crate::finding::Finding;
+use crate::planted::{self, Bug};
+use crate::request::Response;
+use crate::state::books::{Alarm, Books, Effect, Letter, LetterNo, Op};
+use crate::wire::mail::{Cargo, Parcel, Unnumbered};
+use crate::{CellId, GatewayId, Layout, Stage, Time};
+
+/// An entry is sealed between two tasks once it is this large.
+const FULL_ENTRY_BYTES: usize = 512 << 10;
+/// With this many entries uncommitted the next one stays open, and grows: that is the group commit.
+const MAX_IN_FLIGHT: usize = 4;
+/// With this much run ahead of the commit, no more jobs are run.
+pub(crate) const MAX_UNCOMMITTED_BYTES: usize = 16 << 20;
+
+/// The outputs of an entry that has committed.
+#[derive(Debug)]
+pub(crate) struct Released(Outputs);
+
+impl Released {
+    pub fn take_findings(&mut self) -> Vec<Finding> {
+        std::mem::take(&mut self.0.findings)
+    }
+
+    pub fn into_outputs(self) -> Outputs {
+        self.0
+    }
+
+    /// Lets something out early, if that is the bug that a test has planted.
+    pub fn forged(bug: Bug, fill: impl FnOnce(&mut Outputs)) -> Option<Released> {
+        let mut outputs = planted::is(bug).then(Outputs::default)?;
+        fill(&mut outputs);
+        Some(Released(outputs))
+    }
+}
+
+/// What waits for one entry to commit.
+#[derive(Debug, Default)]
+pub(crate) struct Outputs {
+    pub parcels: Vec<(CellId, Parcel)>,
+    pub unnumbered: Vec<(CellId, Unnumbered)>,
+    pub responses: Vec<(GatewayId, Response)>,
+    pub findings: Vec<Finding>,
+    /// Cells that are waiting to hear that we have taken their letters.
+    pub receipts: Vec<CellId>,
+    /// The letters that the entry takes. Nobody waits for these, so they are no reason to seal it.
+    pub taken: Vec<(CellId, LetterNo)>,
+    /// Mail that made no sense, which can only be if this entry never commits.
+    puzzle: Option<String>,
+}
+
+impl Outputs {
+    fn is_empty(&self) -> bool {
+        self.parcels.is_empty()
+            && self.unnumbered.is_empty()
+            && self.responses.is_empty()
+            && self.findings.is_empty()
+            && self.receipts.is_empty()
+            && self.puzzle.is_none()
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Draft {
+    layout: Arc<Layout>,
+    books: Books,
+    /// Where the open entry will go in the log.
+    index: u64,
+    open: Vec<u8>,
+    outputs: Outputs,
+    unproposed: VecDeque<(u64, Vec<u8>)>,
+    in_flight: VecDeque<InFlight>,
+    in_flight_bytes: usize,
+    /// Alarms set since somebody last looked, by when they ring.
+    new_alarms: Vec<(u64, Alarm)>,
+}
+
+#[derive(Debug)]
+struct InFlight {
+    index: u64,
+    bytes: usize,
+    proposed_at: Time,
+    outputs: Outputs,
+}
+
+impl Draft {
+    /// `books` must reflect the whole log, which ends at `last_index`.
+    pub fn new(layout: Arc<Layout>, books: Books, last_index: u64) -> Draft {
+        Draft {
+            layout,
+            books,
+            index: last_index + 1,
+            open: Vec::new(),
+            outputs: Outputs::default(),
+            unproposed: VecDeque::new(),
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            new_alarms: Vec::new(),
+        }
+    }
+
+    pub fn books(&self) -> &Books {
+        &self.books
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    pub fn set_layout(&mut self, layout: Arc<Layout>) {
+        self.layout = layout;
+    }
+
+    pub fn here(&self) -> CellId {
+        self.books.here()
+    }
+
+    /// The key's home, or a cell that has been, and knows the way.
+    pub fn home(&self, key: &Key) -> CellId {
+        let (logged, heard) = (self.books.homes().run(key.slot()), self.layout.homes.run(key.slot()));
+        let is_news = heard.version > logged.version && ![logged.holder, heard.holder].contains(&self.here());
+        if is_news { heard.holder } else { logged.holder }
+    }
+
+    /// Whether the cell may be lent or handed anything.
+    pub fn may_send(&self, to: CellId) -> bool {
+        let is_closing = self.layout.stage(to) == Some(Stage::Closing) || self.layout.is_gone(to);
+        !is_closing && self.is_open_to(to)
+    }
+
+    /// Whether the cell takes objects for good.
+    pub fn may_settle(&self, at: CellId) -> bool {
+        matches!(self.layout.stage(at), Some(Stage::Filling | Stage::Open)) && self.is_open_to(at)
+    }
+
+    /// A cell that is retiring, or has no slots yet, gives back whatever it is lent.
+    pub fn may_keep(&self) -> bool {
+        self.books.slots() > 0 && self.may_settle(self.here())
+    }
+
+    /// A layout that is older than this cell may name cells that went before its birth, and so without its farewell.
+    fn is_open_to(&self, cell: CellId) -> bool {
+        self.here().0 < self.layout.births && !self.books.is_closed_to(cell)
+    }
+
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+
+    /// Logs an op, enters it in the books, and holds the letters that it posts.
+    pub fn record(&mut self, op: Op) {
+        self.record_and(op, |_| {});
+    }
+
+    pub fn record_and(&mut self, op: Op, mut on_effect: impl FnMut(Effect<'_>)) {
+        op.encode(&mut self.open);
+        if let Op::Take { from, ref letter } = op {
+            self.outputs.taken.push((from, self.books.taken_from(from).next()));
+            if let Letter::Alarms(alarms) = letter {
+                self.new_alarms.extend(alarms.iter().map(|alarm| (alarm.due_ms, alarm.clone())));
+            }
+        }
+        self.books.apply(op, &mut |effect| match effect {
+            Effect::Posted(to, number, letter) => {
+                self.outputs.parcels.push((to, Parcel { number, letter: letter.clone(), cargo: None }));
+            }
+            other => on_effect(other),
+        });
+    }
+
+    /// Records an op that grants a loan or a copy, and sends the value along.
+    pub fn grant(&mut self, op: Op, cargo: Cargo) {
+        self.record(op);
+        self.outputs.parcels.last_mut().expect("a grant posts a letter").1.cargo = Some(cargo);
+    }
+
+    pub fn set_alarm(&mut self, alarm: Alarm) {
+        self.ring_at(alarm.due_ms, alarm);
+    }
+
+    /// Sets an alarm, or puts it off. It never rings before it is due.
+    pub fn ring_at(&mut self, ring_ms: u64, alarm: Alarm) {
+        self.new_alarms.push((ring_ms, alarm.clone()));
+        self.record(Op::SetAlarm { delay_ms: ring_ms - alarm.due_ms, alarm });
+    }
+
+    pub fn clear_alarm(&mut self, alarm: Alarm) {
+        if self.books.alarms().contains_key(&alarm) {
+            self.record(Op::ClearAlarm(alarm));
+        }
+    }
+
+    pub fn take_new_alarms(&mut self) -> impl Iterator<Item = (u64, Alarm)> {
+        self.new_alarms.drain(..)
+    }
+
+    pub fn respond(&mut self, gateway: GatewayId, response: Response) {
+        self.outputs.responses.push((gateway, response));
+    }
+
+    pub fn report(&mut self, finding: Finding) {
+        self.outputs.findings.push(finding);
+    }
+
+    pub fn send(&mut self, to: CellId, message: Unnumbered) {
+        self.outputs.unnumbered.push((to, message));
+    }
+
+    pub fn send_receipt(&mut self, to: CellId) {
+        self.outputs.receipts.push(to);
+    }
+
+    /// A deposed leader that does not know it yet gets mail that answers its successor. If this leader turns
+    /// out not to have been deposed, the mail was a broken invariant.
+    pub fn expect_to_be_deposed(&mut self, puzzle: String) {
+        self.outputs.puzzle = Some(puzzle);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.open.len() >= FULL_ENTRY_BYTES
+    }
+
+    /// Call it only between tasks.
+    pub fn seal_if_full(&mut self) {
+        if self.is_full() {
+            self.seal();
+        }
+    }
+
+    pub fn is_too_far_ahead(&self) -> bool {
+        self.uncommitted_bytes() >= MAX_UNCOMMITTED_BYTES
+    }
+
+    pub fn uncommitted_bytes(&self) -> usize {
+        self.open.len() + self.in_flight_bytes
+    }
+
+    pub fn has_nothing_in_flight(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    /// Whether somebody is waiting for the open entry, and there is room for it.
+    pub fn is_awaited(&self) -> bool {
+        !self.outputs.is_empty() && self.has_room()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.in_flight.len() < MAX_IN_FLIGHT
+    }
+
+    /// Closes the open entry, unless it is of no use. Never call it in the middle of a task.
+    pub fn seal(&mut self) {
+        if self.open.is_empty() && self.outputs.is_empty() {
+            return;
+        }
+        // The log keeps the entry for a long time, so it gets a buffer of its own size.
+        let entry = Op::entry(&self.open);
+        self.open.clear();
+        self.in_flight_bytes += entry.len();
+        let outputs = std::mem::take(&mut self.outputs);
+        self.in_flight.push_back(InFlight {
+            index: self.index,
+            bytes: entry.len(),
+            proposed_at: Time(0),
+            outputs,
+        });
+        self.unproposed.push_back((self.index, entry));
+        self.index += 1;
+    }
+
+    pub fn poll_entry(&mut self, now: Time) -> Option<(u64, Vec<u8>)> {
+        let position = self.in_flight.len() - self.unproposed.len();
+        self.in_flight.get_mut(position)?.proposed_at = now;
+        self.unproposed.pop_front()
+    }
+
+    /// Somebody else's entry has taken the next place in the log.
+    pub fn skip_index(&mut self) {
+        assert!(self.open.is_empty() && self.unproposed.is_empty(), "changes are stamped with their index");
+        self.index += 1;
+    }
+
+    /// The outputs of the oldest entry, if it has committed, and when it was proposed.
+    pub fn release(&mut self, committed: u64) -> Option<(Released, Time)> {
+        let entry = self.in_flight.pop_front_if(|entry| entry.index <= committed)?;
+        assert_eq!(entry.outputs.puzzle, None, "a leader in office got mail that its books cannot explain");
+        self.in_flight_bytes -= entry.bytes;
+        Some((Released(entry.outputs), entry.proposed_at))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cell_sends_nothing_away_on_the_word_of_a_layout_from_before_its_birth() {
+        let layout = Arc::new(Layout::founded(Vec::new(), vec![Vec::new(); 2], true));
+        for (here, may) in [(1, true), (2, false)] {
+            let draft = Draft::new(layout.clone(), Books::new(CellId(here), 2), 0);
+            assert_eq!([draft.may_send(CellId(0)), draft.may_settle(CellId(0))], [may; 2]);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! What a leader borrows from its replica, which outlives it.
+
+use std::sync::Arc;
+
+use super::stopwatch::Stopwatch;
+use crate::observe::diary::Diary;
+use crate::observe::stuck::StuckTasks;
+use crate::state::books::Books;
+use crate::state::overlay::Overlay;
+use crate::wire::postmark::Seen;
+use crate::{Config, Counters, Latencies, Layout, Now, Output, Routes};
+
+pub(crate) struct Context {
+    pub now: Now,
+    pub config: Config,
+    pub layout: Arc<Layout>,
+    pub committed_books: Books,
+    pub overlay: Overlay,
+    /// What the replica has heard of other cells' leaders, for the day when it leads.
+    pub routes: Routes,
+    pub postmarks: Seen,
+    pub counters: Counters,
+    pub commit_latencies: Latencies,
+    pub diary: Diary,
+    pub stuck: StuckTasks,
+    pub output: Output,
+    /// The driver's queue is too long.
+    pub congested: bool,
+    pub stopwatch: Stopwatch,
+}
+
+impl Context {
+    pub fn new(now: Now, config: Config, layout: Arc<Layout>, books: Books) -> Context {
+        Context {
+            now,
+            diary: Diary::new(books.here(), &config),
+            stuck: Default::default(),
+            commit_latencies: Latencies::default(),
+            config,
+            routes: Routes::new(layout.clone(), 0),
+            postmarks: Default::default(),
+            layout,
+            committed_books: books,
+            overlay: Overlay::default(),
+            counters: Counters::default(),
+            output: Output::default(),
+            congested: false,
+            stopwatch: Default::default(),
+        }
+    }
+}

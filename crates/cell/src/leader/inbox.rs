@@ -1,0 +1,210 @@
+//! Takes in another cell's mail: what it says of its sender's log, its receipt, its letters in order, and the rest.
+//!
+//! **A cut is passed on.** Whatever a cell sends after its cut is taken after the receiver's cut, so the cuts of
+//! all cells make one moment of the world, though they are logged at different times. This is the snapshot of
+//! Chandy and Lamport, with the marker on every message.
+
+use std::cmp::Ordering;
+
+use unzoned_api::Key;
+
+use super::commit::Released;
+use super::lending::Demands;
+use super::objects::heat;
+use super::tasks::Dispatch;
+use crate::packet::LeaderNews;
+use crate::planted::{self, Bug};
+use crate::state::books::{Letter, LetterNo, Note, Op, Tenure};
+use crate::wire::mail::{Hint, Location, Mail, Parcel, Unnumbered};
+use crate::{CellId, Era, Event, Position};
+
+/// Mail concerns every room that the scheduler works with.
+pub(super) struct Inbox<'a>(pub Dispatch<'a>);
+
+impl Inbox<'_> {
+    pub fn handle_mail(&mut self, mail: Mail) {
+        let (now, from) = (self.0.cx.now.time, mail.from.cell);
+        if self.0.cx.layout.is_gone(from) || !self.heed_dateline(&mail) {
+            return;
+        }
+        if !self.0.peers.has_sent(from, mail.taken) {
+            return self.puzzle(format!("cell {from} has taken {:?}, which was never sent", mail.taken));
+        }
+        self.0.peers.note_mail(now, &mail);
+        self.handle_receipt(from, mail.taken);
+        self.handle_news(mail.from);
+        for parcel in mail.parcels {
+            match parcel.number.cmp(&self.0.objects.draft.books().taken_from(from).next()) {
+                Ordering::Equal if !self.expects(from, &parcel.letter) => {
+                    return self.puzzle(format!("cell {from} sent {:?}", parcel.letter));
+                }
+                Ordering::Equal => self.take(from, parcel),
+                Ordering::Less if planted::is(Bug::TakeTransferTwice) => self.take(from, parcel),
+                Ordering::Less => {
+                    self.0.cx.counters.count(Event::LettersRepeated);
+                    self.0.peers.send_receipt(from);
+                }
+                Ordering::Greater => {
+                    self.0.cx.counters.count(Event::LettersOutOfOrder);
+                    self.0.peers.hint(from, Hint::Gap);
+                    break;
+                }
+            }
+            self.0.objects.draft.seal_if_full();
+        }
+        let books = self.0.objects.draft.books();
+        let early =
+            Released::forged(Bug::ReceiptBeforeCommit, |it| it.taken.push((from, books.taken_from(from))));
+        early.into_iter().for_each(|early| self.0.peers.release(now, early));
+        for message in mail.unnumbered {
+            match message {
+                Unnumbered::Hint(hint) => self.handle_hint(from, hint),
+                Unnumbered::Visit(visit) => self.0.handle_visit(from, *visit),
+                Unnumbered::AlarmDone(alarm) => self.0.objects.draft.clear_alarm(alarm),
+            }
+        }
+    }
+
+    pub fn handle_receipt(&mut self, by: CellId, through: LetterNo) {
+        let Dispatch { cx, objects, broker, jobs, .. } = &mut self.0;
+        for key in objects.acknowledged(by, through) {
+            if objects.holders(&key).is_empty() {
+                jobs.waiting.wake_all(cx.now.time, &key);
+            }
+            broker.touch(key);
+        }
+    }
+
+    pub fn handle_news(&mut self, news: LeaderNews) {
+        let Dispatch { cx, objects, peers, placement, broker, .. } = &mut self.0;
+        if peers.note_news(news) {
+            placement.handle_new_leader();
+            peers.resend(cx, objects, news.cell);
+            broker.ask_again();
+        }
+    }
+
+    /// Logs what must be logged before anything is taken. False if the mail is from replicas that have been given
+    /// up for lost, and must be dropped.
+    fn heed_dateline(&mut self, mail: &Mail) -> bool {
+        let Dispatch { cx, objects, peers, .. } = &mut self.0;
+        let (LeaderNews { cell, term, .. }, draft) = (mail.from, &mut objects.draft);
+        let known = draft.books().notes().of(cell);
+        if Era::of(term) < known.era && !planted::is(Bug::WelcomeTheLost) {
+            cx.counters.count(Event::MailFenced);
+            peers.tell_of_successor(cx, mail.from);
+            return false;
+        }
+        if mail.dateline.cut > draft.books().notes().cut && !planted::is(Bug::KeepCutToItself) {
+            cx.counters.count(Event::CutsPassedOn);
+            draft.record(Op::Note(Note::Cut(mail.dateline.cut)));
+        }
+        // Should that cell ever go on from survivors, counting letters shows whether they lack something that we
+        // have acted on. It does not if they missed a whole term, or the end of a timer whose alarm we clear.
+        let at = Position { term, index: mail.dateline.committed };
+        let clears_alarm = || mail.unnumbered.iter().any(|it| matches!(it, Unnumbered::AlarmDone(_)));
+        if term > known.heard.term || at > known.heard && clears_alarm() {
+            draft.record(Op::Note(Note::Heard { from: cell, at }));
+        }
+        true
+    }
+
+    fn expects(&self, from: CellId, letter: &Letter) -> bool {
+        // A successor may have given the same number to another loan than the one that we ran ahead with.
+        let ends_unsent_loan = match *letter {
+            Letter::Return { loan, .. } | Letter::Kept { loan, .. } => !self.0.peers.has_sent(from, loan),
+            _ => false,
+        };
+        self.0.objects.draft.books().expects(from, letter) && !ends_unsent_loan
+    }
+
+    fn puzzle(&mut self, what: String) {
+        self.0.cx.counters.count(Event::MailForSuccessor);
+        self.0.objects.draft.expect_to_be_deposed(what);
+    }
+
+    fn take(&mut self, from: CellId, parcel: Parcel) {
+        let Some(key) = parcel.letter.key().cloned() else {
+            return self.inherit(from, parcel.letter);
+        };
+        let Dispatch { cx, objects, peers, placement, broker, jobs } = &mut self.0;
+        let (keep, uses_per_s) =
+            parcel.cargo.as_ref().map_or((false, 0.0), |cargo| (cargo.keep, cargo.uses_per_s));
+        let keep =
+            keep && matches!(parcel.letter, Letter::Loan { keepable: true, .. }) && objects.draft.may_keep();
+        let location = |weight, read_mostly| Location { owner: from, weight, read_mostly };
+        match parcel.letter {
+            Letter::Loan { .. } if keep => placement.locations.forget(&key),
+            // What comes unasked belongs to a visitor, and is not worth remembering.
+            Letter::Loan { .. } | Letter::Copy { .. }
+                if !key.is_internal() && jobs.waiting.is_pinned(&key) =>
+            {
+                let is_copy = matches!(parcel.letter, Letter::Copy { .. });
+                placement.locations.note(key.clone(), location(heat::weight(uses_per_s), is_copy));
+            }
+            Letter::Revoke { .. } => jobs.waiting.note_copy_lost(&key),
+            Letter::Kept { .. } => {
+                placement.locations.note(key.clone(), location(objects.weight(cx.now.time, &key), false));
+            }
+            _ => {}
+        }
+        let count = objects.take(cx, from, &key, parcel);
+        if count > 0 {
+            peers.hint(from, Hint::Reads { key: key.clone(), count });
+        }
+        if keep {
+            objects.keep(cx, &key);
+        }
+        jobs.waiting.wake_all(cx.now.time, &key);
+        broker.handle_letter(key);
+    }
+
+    /// Takes a letter that is about no one object.
+    fn inherit(&mut self, from: CellId, letter: Letter) {
+        let Dispatch { cx, objects, jobs, .. } = &mut self.0;
+        // Keys that nobody has are ours now.
+        if let Letter::Slots(handover) = &letter {
+            let has_come = |key: &&Key| handover.run.slots.contains(&key.slot().0);
+            for key in Vec::from_iter(jobs.waiting.pinned_keys().filter(has_come).cloned()) {
+                jobs.waiting.wake_all(cx.now.time, &key);
+            }
+        }
+        objects.draft.record(Op::Take { from, letter });
+        objects.draft.send_receipt(from);
+    }
+
+    fn handle_hint(&mut self, from: CellId, hint: Hint) {
+        let Dispatch { cx, objects, peers, placement, broker, jobs } = &mut self.0;
+        let now = cx.now.time;
+        match hint {
+            Hint::Want(want) => broker.handle_want(cx, objects, peers, placement, want),
+            Hint::Recall { key, loan: id, age } => {
+                let is_current = match objects.tenure(&key) {
+                    Tenure::Borrowed { from: lender, loan, .. } => (lender, loan) == (from, id),
+                    _ => false,
+                };
+                if let Some(loan) = objects.loan(&key).filter(|_| is_current) {
+                    loan.recall = Some(loan.recall.map_or(age, |earlier| earlier.min(age)));
+                    broker.touch(key);
+                }
+            }
+            Hint::Location { key, location } => {
+                broker.handle_location(&key, location.weight);
+                jobs.waiting.wake_all(now, &key);
+                placement.locations.note(key, location);
+            }
+            Hint::OutOfReach { key, access, age } => {
+                if broker.is_asking(&key, age) {
+                    jobs.waiting.wake_all(now, &key);
+                    placement.handle_out_of_reach(now, key, access);
+                }
+            }
+            Hint::Forward(forward) => self.0.admit(*forward),
+            Hint::Gap => peers.handle_gap(cx, objects, from),
+            Hint::HowBusy => peers.send_receipt(from),
+            Hint::Reads { key, count } => {
+                objects.heat_mut(&key).into_iter().for_each(|it| it.note_copied_reads(count))
+            }
+        }
+    }
+}

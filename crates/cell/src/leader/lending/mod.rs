@@ -1,0 +1,203 @@
+//! Gets objects to the jobs that need them, in this cell and in others.
+//!
+//! It works one key at a time: [`Tending`] looks at the cell's right to the key and at who wants it,
+//! and takes the next step. The oldest job wins every conflict, so there is no deadlock. Hints may be lost,
+//! so whatever is still wanted is tended again on each sweep.
+
+mod tending;
+mod upkeep;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use unzoned_api::Key;
+use unzoned_api::host::Access;
+
+pub(crate) use self::tending::Tending;
+pub(crate) use self::upkeep::Upkeep;
+use super::Context;
+use super::objects::Objects;
+use super::peers::Peers;
+use super::placement::{MARGIN, Placement};
+use crate::state::books::Tenure;
+use crate::wire::errand::Age;
+use crate::wire::mail::{Hint, Want};
+use crate::{CellId, Time};
+
+/// A want that has not been repeated for this long is dropped.
+const WANT_LASTS: Duration = Duration::from_millis(350);
+/// A want follows locations for this many hops, and then goes by way of the home.
+const HOPS_BY_GUESS: u8 = 2;
+const MAX_HOPS: u8 = 8;
+
+/// What the broker must know of the jobs that wait in this cell.
+pub(crate) trait Demands {
+    fn demand(&self, key: &Key) -> Option<Demand>;
+    fn is_pinned(&self, key: &Key) -> bool;
+    fn pinned_keys(&self) -> impl Iterator<Item = &Key>;
+}
+
+/// What the waiting jobs want of one key.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Demand {
+    pub oldest: Age,
+    /// The weight of what the oldest job has here.
+    pub pull: f32,
+    /// The oldest job is about to be looked at, and may go elsewhere.
+    pub undecided: bool,
+    pub access: Access,
+    /// The object is the oldest job's own, and that job's session lives here.
+    pub follows: bool,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Broker {
+    /// Other cells' wants of our objects, oldest first, one for each cell.
+    wants: FxHashMap<Key, Vec<Queued>>,
+    /// Our own wants and recalls that are under way.
+    asked: FxHashMap<Key, Asked>,
+    untended: Vec<Key>,
+    /// Keys to tend at a later time, soonest first.
+    later: BinaryHeap<Reverse<(Time, Key)>>,
+}
+
+#[derive(Debug)]
+struct Queued {
+    want: Want,
+    at: Time,
+    /// Nobody asked: we want to be rid of the object.
+    gift: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Asked {
+    at: Time,
+    of: CellId,
+    age: Age,
+    access: Access,
+    tries: u8,
+    /// The owner has answered that the object weighs this much, and stays.
+    refused_at: Option<f32>,
+}
+
+impl Broker {
+    /// Something about the key may have changed.
+    pub fn touch(&mut self, key: Key) {
+        self.untended.push(key);
+    }
+
+    /// The key has changed hands, so what we asked about it is void.
+    pub fn handle_letter(&mut self, key: Key) {
+        self.asked.remove(&key);
+        self.touch(key);
+    }
+
+    pub fn handle_location(&mut self, key: &Key, weight: f32) {
+        if let Some(asked) = self.asked.get_mut(key) {
+            asked.refused_at = Some(weight);
+        }
+    }
+
+    pub fn handle_want(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        peers: &mut Peers,
+        placement: &Placement,
+        want: Want,
+    ) {
+        let (now, key) = (cx.now.time, &want.key);
+        if !matches!(objects.tenure(key), Tenure::Owned | Tenure::Lent { .. }) {
+            return pass_on(now, objects, peers, placement, want);
+        }
+        if want.by == objects.here() {
+            return;
+        }
+        if placement.reach(now, objects, peers).is_lost(key, want.access) {
+            return turn_down(peers, want);
+        }
+        objects.load(cx, key).heat.note_uses(now, want.access, 1);
+        let location = placement.locations.locate(now, objects, key);
+        let gets_copy =
+            want.access == Access::Read && (location.read_mostly || !objects.holders(key).is_empty());
+        if location.weight > want.pull + MARGIN && !gets_copy && !key.is_internal() {
+            return peers.hint(want.by, Hint::Location { key: want.key, location });
+        }
+        self.enqueue(Queued { want, at: now, gift: false });
+    }
+
+    /// Hands one of our objects to another cell for good, when nobody needs it. A cell that is retiring cannot wait
+    /// for that, and `insists`.
+    fn give(&mut self, now: Time, key: Key, to: CellId, insists: bool) {
+        if insists || !self.wants.contains_key(&key) {
+            let want = Want {
+                key,
+                by: to,
+                access: Access::Write,
+                age: if insists { Age::OLDEST } else { Age::YOUNGEST },
+                pull: f32::MAX,
+                follows: false,
+                hops: 0,
+                overdue: false,
+            };
+            self.enqueue(Queued { want, at: now, gift: true });
+        }
+    }
+
+    /// Whether a want of ours is under way, for a job of this age.
+    pub fn is_asking(&self, key: &Key, age: Age) -> bool {
+        self.asked.get(key).is_some_and(|asked| asked.age == age)
+    }
+
+    pub fn is_wanted(&self, key: &Key) -> bool {
+        self.wants.contains_key(key)
+    }
+
+    fn enqueue(&mut self, queued: Queued) {
+        self.touch(queued.want.key.clone());
+        let queue = self.wants.entry(queued.want.key.clone()).or_default();
+        queue.retain(|other| match other.gift {
+            true => other.want.age == Age::OLDEST && !queued.gift,
+            false => other.want.by != queued.want.by,
+        });
+        queue.insert(queue.partition_point(|other| other.want.age < queued.want.age), queued);
+    }
+
+    /// Drops what has lapsed, and has everything else looked at again.
+    pub fn sweep(&mut self, now: Time, demands: &impl Demands) {
+        self.wants.retain(|_, queue| {
+            queue.retain(|queued| now - queued.at < WANT_LASTS);
+            !queue.is_empty()
+        });
+        self.asked.retain(|key, _| demands.is_pinned(key) || self.wants.contains_key(key));
+        self.untended.extend(self.wants.keys().chain(demands.pinned_keys()).cloned());
+    }
+
+    /// A cell has a new leader, which knows nothing of what the last one was asked.
+    pub fn ask_again(&mut self) {
+        self.untended.extend(self.asked.drain().map(|(key, _)| key));
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.later.peek().map(|Reverse((at, _))| *at)
+    }
+}
+
+fn pass_on(now: Time, objects: &Objects, peers: &mut Peers, placement: &Placement, want: Want) {
+    if want.hops < MAX_HOPS {
+        let reach = placement.reach(now, objects, peers);
+        let Some(to) = reach.whom_to_ask(&want.key, want.hops < HOPS_BY_GUESS) else {
+            return turn_down(peers, want);
+        };
+        if want.overdue {
+            peers.doubt(now, to);
+        }
+        peers.hint(to, Hint::Want(Want { hops: want.hops + 1, ..want }));
+    }
+}
+
+fn turn_down(peers: &mut Peers, Want { key, by, access, age, .. }: Want) {
+    peers.hint(by, Hint::OutOfReach { key, access, age });
+}

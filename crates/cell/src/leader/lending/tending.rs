@@ -1,0 +1,233 @@
+//! The next step for one key. It depends on the cell's right to the key, and on who wants it.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use unzoned_api::Key;
+use unzoned_api::host::Access;
+
+use super::{Asked, Broker, Demand, Demands, Queued, pass_on};
+use crate::leader::Context;
+use crate::leader::objects::Objects;
+use crate::leader::peers::Peers;
+use crate::leader::placement::{Lending, Placement};
+use crate::state::books::{LoanId, Tenure};
+use crate::wire::mail::{Hint, Unnumbered, Want};
+use crate::{CellId, Event, Stage};
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// A loan that is used this often is kept.
+const USES_TO_KEEP: u32 = 6;
+/// It must also match what its owner would have used it for in this long, or a busy place would follow its visitors.
+const OWNERS_USES_TO_KEEP: Duration = Duration::from_millis(5);
+/// An object that is asked away this often rests for [`REST`] between loans, though no want waits longer.
+const RESTLESS_PER_S: f32 = 10.0;
+const REST: Duration = Duration::from_millis(22);
+
+/// The broker at work.
+pub(crate) struct Tending<'a, D> {
+    pub cx: &'a mut Context,
+    pub objects: &'a mut Objects,
+    pub peers: &'a mut Peers,
+    pub placement: &'a mut Placement,
+    pub broker: &'a mut Broker,
+    pub demands: &'a D,
+}
+
+impl<D: Demands> Tending<'_, D> {
+    /// Tends every key about which something may have changed. Call it only between tasks.
+    pub fn tend_all(&mut self) {
+        let (now, broker) = (self.cx.now.time, &mut *self.broker);
+        while broker.wake_at().is_some_and(|at| at <= now) {
+            broker.untended.extend(broker.later.pop().map(|Reverse((_, key))| key));
+        }
+        broker.untended.extend(self.placement.take_released());
+        for (key, to) in self.placement.take_gifts() {
+            let is_retiring = self.cx.layout.stage(self.objects.here()) >= Some(Stage::Retiring);
+            broker.give(now, key, to, is_retiring);
+        }
+        while let Some(key) = self.broker.untended.pop() {
+            self.tend(key);
+            self.objects.draft.seal_if_full();
+        }
+    }
+
+    /// Lends an object, and tells the borrower to keep it if it belongs there.
+    pub fn lend(&mut self, key: &Key, to: CellId, why: Lending) {
+        let (now, cx) = (self.cx.now, &mut *self.cx);
+        let keep = self.placement.handle_loan(now.time, self.objects.usage(), self.peers, (key, to), why);
+        tracing::trace!(target: "placement", kind = key.kind(), ?why, keep, "lent");
+        cx.counters.add(Event::ObjectsFollowed, (keep && why == Lending::Asked { follows: true }).into());
+        if keep {
+            cx.diary.note_gift(now, key, to, || self.objects.weight(now.time, key));
+        }
+        self.objects.lend(cx, key, to, keep);
+        self.broker.handle_letter(key.clone());
+    }
+
+    fn tend(&mut self, key: Key) {
+        if let Some(until) = self.placement.holds(self.cx.now.time, &key)
+            && self.objects.get(&key, Access::Write).is_some()
+        {
+            self.cx.counters.count(Event::LoansLingered);
+            return self.broker.later.push(Reverse((until, key)));
+        }
+        let demand = self.demands.demand(&key);
+        match self.objects.tenure(&key) {
+            Tenure::Owned => self.serve(key, demand),
+            Tenure::Lent { to, loan } => self.recall(key, demand, (to, loan)),
+            Tenure::Borrowed { keepable, .. } => self.end_loan(key, demand, keepable),
+            Tenure::Elsewhere { .. } => {
+                let wants =
+                    self.broker.wants.remove(&key).into_iter().flatten().filter(|queued| !queued.gift);
+                let now = self.cx.now.time;
+                wants.for_each(|queued| pass_on(now, self.objects, self.peers, self.placement, queued.want));
+                self.ask(key, demand);
+            }
+        }
+    }
+
+    /// The object is ours and here: copy it, call in its copies, or lend it.
+    fn serve(&mut self, key: Key, demand: Option<Demand>) {
+        let now = self.cx.now.time;
+        let mut wants = self.broker.wants.remove(&key).unwrap_or_default();
+        wants.retain(|Queued { want, .. }| self.peers.may_lend_to(now, &self.objects.draft, want.by));
+        let mut accesses =
+            wants.iter().map(|queued| queued.want.access).chain(demand.map(|demand| demand.access));
+        let writer_waits = accesses.any(|access| access == Access::Write);
+        // While a holder is silent the writer cannot go on anyway, so it must not hold up the readers.
+        let stuck = self.objects.holders(&key).iter().any(|holder| self.peers.is_quiet(now, holder.cell));
+        if writer_waits {
+            self.objects.revoke(self.cx, &key, |holder| !stuck || self.peers.is_quiet(now, holder));
+        }
+        if wants.is_empty() {
+            return;
+        }
+
+        let is_copied = !self.objects.holders(&key).is_empty();
+        let entry = self.objects.load(self.cx, &key);
+        let (is_loaded, read_mostly) = (entry.value().is_some(), entry.heat.is_read_mostly());
+        // An object that is pulled to and fro stays a while between loans, and each loan serves more tasks.
+        let last_lent =
+            entry.heat.last_lent.filter(|_| entry.heat.churn_per_s >= RESTLESS_PER_S && !key.is_internal());
+        let rests_until = last_lent.map_or(now, |(at, _)| at.min(wants[0].at) + REST);
+        if is_loaded && (is_copied || read_mostly) && (!writer_waits || stuck) {
+            for reader in wants.extract_if(.., |queued| queued.want.access == Access::Read) {
+                self.cx.counters.add(Event::CopiesGrantedPastWriter, writer_waits.into());
+                self.objects.copy(self.cx, &key, reader.want.by);
+            }
+        } else if now < rests_until {
+            self.cx.counters.count(Event::LoansDelayed);
+            self.broker.later.push(Reverse((rests_until, key.clone())));
+        } else if is_loaded && !is_copied && demand.is_none_or(|demand| wants[0].want.age < demand.oldest) {
+            // A reader that competes with a writer gets a loan too, because only a loan can be pinned.
+            let Queued { want, gift, .. } = wants.remove(0);
+            self.cx.counters.add(Event::PinsBroken, demand.is_some().into());
+            let why = if gift { Lending::Gift } else { Lending::Asked { follows: want.follows } };
+            self.lend(&key, want.by, why);
+        }
+        if !wants.is_empty() {
+            self.broker.wants.insert(key, wants);
+        }
+    }
+
+    /// The object is lent: tell the borrower who is waiting for it.
+    fn recall(&mut self, key: Key, demand: Option<Demand>, lent: (CellId, LoanId)) {
+        let (now, (to, loan)) = (self.cx.now.time, lent);
+        let others = self
+            .broker
+            .wants
+            .get(&key)
+            .into_iter()
+            .flatten()
+            .filter(|queued| queued.want.by != to && !queued.gift);
+        let Some(age) = others.map(|queued| queued.want.age).chain(demand.map(|demand| demand.oldest)).min()
+        else {
+            return;
+        };
+        if self
+            .broker
+            .asked
+            .get(&key)
+            .is_some_and(|asked| asked.age <= age && now - asked.at < ASK_AGAIN_AFTER)
+        {
+            return;
+        }
+        self.cx.counters.count(Event::LoansRecalled);
+        let asked = Asked { at: now, of: to, age, access: Access::Write, tries: 0, refused_at: None };
+        if self
+            .broker
+            .asked
+            .insert(key.clone(), asked)
+            .is_some_and(|before| now - before.at >= ASK_AGAIN_AFTER)
+        {
+            self.peers.doubt(now, to);
+        }
+        // A recall that overtook its loan would be ignored.
+        let recall = Hint::Recall { key, loan, age };
+        if self.peers.has_sent(to, loan) {
+            self.peers.hint(to, recall)
+        } else {
+            self.objects.draft.send(to, Unnumbered::Hint(recall))
+        }
+    }
+
+    /// The object is borrowed: keep it, return it, or hold on to it for a job that waits here.
+    fn end_loan(&mut self, key: Key, demand: Option<Demand>, keepable: bool) {
+        let keepable = keepable && self.objects.draft.may_keep();
+        let loan = self.objects.loan(&key).expect("a loan without its value is returned at once");
+        // Load is no reason to refuse: tasks that need two objects together run one at a time wherever they are.
+        if keepable
+            && loan.uses >= USES_TO_KEEP + (loan.uses_per_s * OWNERS_USES_TO_KEEP.as_secs_f32()) as u32
+        {
+            return self.objects.keep(self.cx, &key);
+        }
+        if demand.is_none_or(|demand| loan.recall.is_some_and(|recall| recall < demand.oldest)) {
+            self.cx.counters.add(Event::PinsBroken, demand.is_some().into());
+            self.objects.give_back(&key);
+            if demand.is_some() {
+                self.broker.handle_letter(key);
+            }
+        }
+    }
+
+    /// The object is another cell's: ask for it.
+    fn ask(&mut self, key: Key, demand: Option<Demand>) {
+        let Some(Demand { oldest: age, pull, access, follows, undecided: false }) = demand else { return };
+        if self.objects.get(&key, access).is_some() {
+            return;
+        }
+        let (now, before) = (self.cx.now.time, self.broker.asked.get(&key).copied());
+        let overdue = before.filter(|before| now - before.at >= ASK_AGAIN_AFTER);
+        let covered =
+            before.is_some_and(|it| it.age <= age && it.access >= access && it.refused_at.is_none());
+        if covered && overdue.is_none() {
+            return;
+        }
+        if let Some(overdue) = overdue {
+            self.peers.doubt(now, overdue.of);
+        }
+        // Either the location or the home may be the one that is dead, so they take turns.
+        let tries = before.map_or(0, |before| before.tries.wrapping_add(overdue.is_some().into()));
+        let by_guess = tries.is_multiple_of(2);
+        let reach = self.placement.reach(now, self.objects, self.peers);
+        let ask = |by_guess| reach.whom_to_ask(&key, by_guess);
+        let Some(of) = ask(by_guess).or_else(|| ask(true)) else { return };
+        // The job has heard what the object weighs, and is still here.
+        let pull = before.and_then(|before| before.refused_at).map_or(pull, |weight| pull.max(1.25 * weight));
+        self.broker.asked.insert(key.clone(), Asked { at: now, of, age, access, tries, refused_at: None });
+        self.peers.hint(
+            of,
+            Hint::Want(Want {
+                key,
+                by: self.objects.here(),
+                access,
+                age,
+                pull,
+                follows,
+                hops: 0,
+                overdue: overdue.is_some(),
+            }),
+        );
+    }
+}

@@ -1,0 +1,197 @@
+//! The leader's bounded cache of the objects that its cell owns, including those that are lent.
+
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+use unzoned_api::Key;
+use unzoned_api::host::Value;
+
+use super::heat::Heat;
+use crate::disk::{Changes, Damaged, DiskRequest, Stored};
+use crate::leader::Context;
+use crate::state::overlay::Change;
+use crate::{Event, Time};
+
+/// Roughly what an entry costs beyond its value.
+const ENTRY_BYTES: usize = 256;
+/// How many entries one call may look at, so that a cache full of pinned objects cannot stall the cell.
+const EVICTION_STEPS: usize = 2048;
+
+#[derive(Debug)]
+pub(crate) struct Cache {
+    entries: IndexMap<Key, Entry, FxBuildHasher>,
+    bytes: usize,
+    /// The clock algorithm's hand.
+    hand: usize,
+    /// Starts at random, so that the answer to an earlier leader's read is never taken for ours.
+    next_ticket: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Entry {
+    content: Content,
+    /// Until this entry of the log has been applied, nothing else has the value.
+    changed_at: u64,
+    recently_used: bool,
+    /// How many bytes of deltas have been logged since the whole value last was.
+    pub patched: usize,
+    pub heat: Heat,
+    /// When it came into memory or into the cell.
+    pub since: Time,
+    /// When the oldest of the copies that are out was granted.
+    pub copied_at: Time,
+}
+
+#[derive(Debug)]
+enum Content {
+    /// Being read from disk. `changes` are all that the answer might lack.
+    Loading {
+        ticket: u64,
+        changes: Changes,
+    },
+    Ready(Option<Value>),
+}
+
+/// A value costs its bytes, and about as much again once decoded.
+pub(crate) fn cost(value: &Option<Value>) -> usize {
+    ENTRY_BYTES + value.as_ref().map_or(0, |value| 2 * value.bytes().len())
+}
+
+impl Entry {
+    fn new(now: Time, content: Content) -> Entry {
+        Entry {
+            content,
+            changed_at: 0,
+            recently_used: true,
+            patched: 0,
+            heat: Heat::default(),
+            since: now,
+            copied_at: now,
+        }
+    }
+
+    pub fn value(&self) -> Option<&Option<Value>> {
+        match &self.content {
+            Content::Ready(value) => Some(value),
+            Content::Loading { .. } => None,
+        }
+    }
+
+    fn cost(&self) -> usize {
+        cost(self.value().unwrap_or(&None))
+    }
+
+    fn fill(&mut self, value: Option<Value>, total_bytes: &mut usize) {
+        *total_bytes = *total_bytes - self.cost() + cost(&value);
+        self.content = Content::Ready(value);
+    }
+}
+
+impl Cache {
+    pub fn new(first_ticket: u64) -> Cache {
+        Cache { entries: IndexMap::default(), bytes: 0, hand: 0, next_ticket: first_ticket }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.entries.keys()
+    }
+
+    pub fn get(&self, key: &Key) -> Option<&Entry> {
+        self.entries.get(key)
+    }
+
+    pub fn get_mut(&mut self, key: &Key) -> Option<&mut Entry> {
+        let entry = self.entries.get_mut(key)?;
+        entry.recently_used = true;
+        Some(entry)
+    }
+
+    /// The key's entry. If it has none, a read starts, unless the overlay has the whole value.
+    pub fn load(&mut self, cx: &mut Context, key: &Key) -> &mut Entry {
+        if !self.entries.contains_key(key) {
+            let changes = cx.overlay.changes(key);
+            let content = if changes.needs_base() {
+                self.next_ticket = self.next_ticket.wrapping_add(1);
+                cx.counters.count(Event::ObjectsLoaded);
+                cx.output.disk.push(DiskRequest::Load { ticket: self.next_ticket, key: key.clone() });
+                Content::Loading { ticket: self.next_ticket, changes }
+            } else {
+                let stored = changes.merge(None).expect("these deltas were made from the value before them");
+                Content::Ready(stored.map(|stored| Value::new(stored.bytes)))
+            };
+            self.insert(key, Entry::new(cx.now.time, content));
+        }
+        self.get_mut(key).expect("it is there now")
+    }
+
+    /// Returns whether this was a read that the cache still waited for.
+    pub fn handle_loaded(&mut self, ticket: u64, key: &Key, base: Option<Stored>) -> Result<bool, Damaged> {
+        let Some(entry) = self.entries.get_mut(key) else { return Ok(false) };
+        let Content::Loading { ticket: awaited, changes } = &entry.content else { return Ok(false) };
+        if *awaited != ticket {
+            return Ok(false);
+        }
+        let stored = changes.merge(base.filter(|_| changes.needs_base()))?;
+        if stored.is_none() && changes.ends_in_patch() {
+            return Err(Damaged(format!("{key} is missing from the store")));
+        }
+        entry.fill(stored.map(|stored| Value::new(stored.bytes)), &mut self.bytes);
+        Ok(true)
+    }
+
+    /// The object has this value as of the log's entry `index`.
+    pub fn set(&mut self, now: Time, key: &Key, index: u64, value: Option<Value>) -> &mut Entry {
+        let position = match self.entries.get_index_of(key) {
+            Some(position) => position,
+            None => self.insert(key, Entry::new(now, Content::Ready(None))),
+        };
+        let entry = &mut self.entries[position];
+        entry.fill(value, &mut self.bytes);
+        entry.changed_at = index;
+        entry
+    }
+
+    /// Applies a change that a borrower made.
+    pub fn apply(&mut self, cx: &mut Context, key: &Key, index: u64, change: Change) {
+        let entry = self.load(cx, key);
+        entry.changed_at = index;
+        match &mut entry.content {
+            Content::Loading { changes, .. } => changes.push(index, change),
+            Content::Ready(old) => {
+                let new = change
+                    .apply(old.as_ref().map(Value::bytes))
+                    .expect("it was made from the value that we lent");
+                self.set(cx.now.time, key, index, new.map(Value::new));
+            }
+        }
+    }
+
+    pub fn remove(&mut self, key: &Key) {
+        self.bytes -= self.entries.swap_remove(key).map_or(0, |entry| entry.cost());
+    }
+
+    /// Makes room, sparing what is `needed` and what only the cache has.
+    pub fn evict(&mut self, cx: &mut Context, limit: usize, applied: u64, needed: impl Fn(&Key) -> bool) {
+        for _ in 0..EVICTION_STEPS.min(2 * self.entries.len()) {
+            if self.bytes <= limit || self.entries.is_empty() {
+                return;
+            }
+            self.hand = (self.hand + 1) % self.entries.len();
+            let (key, entry) = self.entries.get_index_mut(self.hand).expect("the hand is in range");
+            let spared = std::mem::take(&mut entry.recently_used) || entry.changed_at > applied;
+            if !spared && entry.value().is_some() && !needed(key) {
+                cx.counters.count(Event::ObjectsEvicted);
+                self.bytes -= entry.cost();
+                self.entries.swap_remove_index(self.hand);
+            }
+        }
+    }
+
+    fn insert(&mut self, key: &Key, entry: Entry) -> usize {
+        self.bytes += entry.cost();
+        self.entries.insert_full(key.clone(), entry).0
+    }
+}

@@ -1,0 +1,153 @@
+//! What an owner remembers of how an object is used. It is a hint, and is lost with the leader.
+
+use std::time::Duration;
+
+use unzoned_api::host::Access;
+
+use crate::{CellId, Time};
+
+/// An object weighs one more for each this many uses a second.
+const USES_PER_WEIGHT: f32 = 20.0;
+/// An object of this weight draws its users after it.
+pub(crate) const HEAVY: f32 = 2.0;
+/// An object of this weight has a queue of tasks within moments of being lent.
+pub(crate) const HOT: f32 = 12.0;
+/// Two heavy objects belong in one cell if they are needed together this often, and in this share of the
+/// lighter one's uses. A busy place meets all its neighbours often, and still belongs with none of them.
+const OFTEN_PER_S: f32 = 8.0;
+const OFTEN_SHARE: f32 = 0.2;
+/// Reads and writes are compared over about this many seconds.
+const MIX_SECONDS: f32 = 8.0;
+/// Each write stalls the readers of an object that is copied, so it may be written only this often.
+const MAX_COPIED_WRITES_PER_S: f32 = 5.0;
+const READS_PER_COPIED_WRITE: f32 = 10.0;
+/// The counts stop here, so that an object that changes its ways is recognised within seconds.
+const MOST_WRITES: f32 = 1.25 * MAX_COPIED_WRITES_PER_S * MIX_SECONDS;
+const MOST_READS: f32 = 2.0 * READS_PER_COPIED_WRITE * MOST_WRITES;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Heat {
+    /// `None` until it is first used.
+    pub last_used: Option<Time>,
+    uses_per_s: f32,
+    /// How often it is lent because another cell asked.
+    pub churn_per_s: f32,
+    /// How often it is used together with another heavy object of this cell's.
+    pub joint_per_s: f32,
+    /// When it was last lent because another cell asked, and to whom.
+    pub last_lent: Option<(Time, CellId)>,
+    lent_in_a_row: u8,
+    pub kept_at: Option<Time>,
+    /// When it was last used by the player that it is named after, with the session living here.
+    pub attended_at: Option<Time>,
+    reads: f32,
+    writes: f32,
+    /// The cell that has used the object most of late, and by how many uses it leads all others together.
+    suitor: Option<(CellId, u8)>,
+    /// For how many votes in a row it has had no rival.
+    pub unopposed: u8,
+}
+
+pub(crate) fn weight(uses_per_s: f32) -> f32 {
+    1.0 + uses_per_s / USES_PER_WEIGHT
+}
+
+impl Heat {
+    /// For an object that has just been kept.
+    pub fn inherited(now: Time, uses_per_s: f32) -> Heat {
+        Heat { last_used: Some(now), kept_at: Some(now), uses_per_s, writes: 1.0, ..Heat::default() }
+    }
+
+    pub fn uses_per_s(&self, now: Time) -> f32 {
+        self.uses_per_s * (-self.idle_seconds(now)).exp()
+    }
+
+    pub fn weight(&self, now: Time) -> f32 {
+        weight(self.uses_per_s(now))
+    }
+
+    pub fn note_uses(&mut self, now: Time, access: Access, count: u32) {
+        let fading = (-self.idle_seconds(now) / MIX_SECONDS).exp();
+        let quickly = fading.powi(MIX_SECONDS as i32);
+        self.uses_per_s = self.uses_per_s * quickly + count as f32;
+        (self.churn_per_s, self.joint_per_s) = (self.churn_per_s * quickly, self.joint_per_s * quickly);
+        (self.reads, self.writes, self.last_used) = (self.reads * fading, self.writes * fading, Some(now));
+        match access {
+            Access::Read => self.reads = (self.reads + count as f32).min(MOST_READS),
+            Access::Write => self.writes = (self.writes + count as f32).min(MOST_WRITES),
+        }
+    }
+
+    /// Reads of a copy add no weight: they were not made here, and need not be.
+    pub fn note_copied_reads(&mut self, count: u32) {
+        self.reads = (self.reads + count as f32).min(MOST_READS);
+    }
+
+    /// A loan costs much more than a use. Counting it so makes an object that is pulled about stay put.
+    /// Returns how many in a row have gone to this cell.
+    pub fn note_asked_loan(&mut self, now: Time, to: CellId) -> u8 {
+        self.uses_per_s += if self.churn_per_s >= 3.0 { 2.0 } else { 0.0 };
+        self.churn_per_s += 1.0;
+        let is_repeat = self.last_lent.replace((now, to)).is_some_and(|(_, last)| last == to);
+        self.lent_in_a_row = if is_repeat { self.lent_in_a_row.saturating_add(1) } else { 1 };
+        self.lent_in_a_row
+    }
+
+    /// Whether something that happens so many times a second is a large part of this object's life.
+    pub fn is_often(&self, now: Time, per_s: f32) -> bool {
+        per_s >= OFTEN_PER_S.max(OFTEN_SHARE * self.uses_per_s(now))
+    }
+
+    pub fn was_kept_within(&self, now: Time, span: Duration) -> bool {
+        self.kept_at.is_some_and(|at| now - at < span)
+    }
+
+    pub fn is_read_mostly(&self) -> bool {
+        self.writes <= MAX_COPIED_WRITES_PER_S * MIX_SECONDS
+            && self.reads >= 1.5 + READS_PER_COPIED_WRITE * self.writes
+    }
+
+    /// Counts votes for `borrower`, or for the owner itself. Returns that cell's lead, if it is a borrower's.
+    pub fn court(&mut self, borrower: Option<CellId>, votes: u8) -> u8 {
+        let is_again = borrower.is_some() && self.suitor.map(|(cell, _)| cell) == borrower;
+        self.unopposed = if is_again { self.unopposed.saturating_add(1) } else { 0 };
+        self.suitor = match self.suitor {
+            Some((cell, lead)) if Some(cell) == borrower => Some((cell, (lead + votes).min(16))),
+            Some((cell, lead)) if lead > votes => Some((cell, lead - votes)),
+            _ => borrower.map(|cell| (cell, votes)),
+        };
+        self.suitor.filter(|(cell, _)| Some(*cell) == borrower).map_or(0, |(_, lead)| lead)
+    }
+
+    fn idle_seconds(&self, now: Time) -> f32 {
+        self.last_used.map_or(0.0, |at| now.0.saturating_sub(at.0) as f32 / 1e6)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(seconds: u64, per_s: u64, write_every: u64) -> (Heat, Time) {
+        let mut heat = Heat::default();
+        let at = |n| Time(n * 1_000_000 / per_s);
+        for n in 1..=seconds * per_s {
+            heat.note_uses(at(n), if n % write_every == 0 { Access::Write } else { Access::Read }, 1);
+        }
+        (heat, at(seconds * per_s))
+    }
+
+    #[test]
+    fn weight_follows_the_rate_of_use_and_fades_when_it_stops() {
+        let (heat, now) = after(10, 200, 1);
+        assert!((heat.weight(now) - 11.0).abs() < 0.1);
+        assert!(heat.weight(Time(now.0 + 10_000_000)) < 1.01);
+    }
+
+    #[test]
+    fn only_an_object_that_is_seldom_written_is_copied() {
+        assert!(after(30, 100, 100).0.is_read_mostly());
+        assert!(!after(30, 10, 3).0.is_read_mostly());
+        assert!(!after(30, 10_000, 100).0.is_read_mostly());
+    }
+}

@@ -1,0 +1,415 @@
+//! The objects that a leader can use: its cell's own, those it has borrowed, and read copies.
+//!
+//! Every step here is safe whenever the books allow it. Deciding when to take one is the broker's business.
+
+mod cache;
+pub(crate) mod heat;
+pub(crate) mod subjects;
+
+use std::ops::Deref;
+
+use indexmap::IndexMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use unzoned_api::Key;
+use unzoned_api::host::{Access, Value};
+
+use self::cache::Cache;
+pub(crate) use self::cache::Entry;
+use self::heat::Heat;
+use self::subjects::Subjects;
+use super::Context;
+use super::commit::Draft;
+use crate::disk::{Damaged, Stored};
+use crate::planted::{self, Bug};
+use crate::state::books::{CopyState, Effect, Holder, Letter, LetterNo, Op, Tenure};
+use crate::state::delta::Delta;
+use crate::state::overlay::Change;
+use crate::wire::errand::Age;
+use crate::wire::mail::{Cargo, Parcel};
+use crate::{CellId, Event, Time};
+
+/// The whole value is logged again after this many times its size in deltas, so that no replica has a
+/// long chain of them to apply when it takes over.
+const DELTAS_PER_PUT: usize = 8;
+
+#[derive(Debug)]
+pub(crate) struct Objects {
+    /// Its books say which of the objects may be used, and how.
+    pub draft: Draft,
+    cache: Cache,
+    /// Told of every change to one of our objects, and of every loan of one.
+    subjects: Subjects,
+    loans: FxHashMap<Key, Borrowed>,
+    copies: IndexMap<Key, ReadCopy, FxBuildHasher>,
+    copy_bytes: usize,
+}
+
+/// What only the borrower's leader has of a loan.
+#[derive(Debug)]
+pub(crate) struct Borrowed {
+    value: Option<Value>,
+    patched: usize,
+    attended: bool,
+    lender: CellId,
+    /// How hot its owner said it was.
+    pub uses_per_s: f32,
+    pub uses: u32,
+    /// The oldest task that waits for it elsewhere.
+    pub recall: Option<Age>,
+}
+
+#[derive(Debug)]
+struct ReadCopy {
+    value: Option<Value>,
+    reads: u32,
+}
+
+/// The objects as placement has them: it may look at anything and change their [`Heat`], but cannot reach the log.
+pub(crate) struct Usage<'a>(&'a mut Objects);
+
+impl Deref for Usage<'_> {
+    type Target = Objects;
+
+    fn deref(&self) -> &Objects {
+        self.0
+    }
+}
+
+impl Usage<'_> {
+    pub fn heat_mut(&mut self, key: &Key) -> Option<&mut Heat> {
+        self.0.heat_mut(key)
+    }
+
+    pub fn note_use(&mut self, now: Time, key: &Key, access: Access) -> Option<(CellId, f32)> {
+        self.0.note_use(now, key, access)
+    }
+}
+
+impl Objects {
+    pub fn new(cx: &mut Context, draft: Draft, first_ticket: u64) -> Objects {
+        let (cache, loans, copies) = (Cache::new(first_ticket), FxHashMap::default(), IndexMap::default());
+        let mut objects =
+            Objects { draft, cache, subjects: Subjects::default(), loans, copies, copy_bytes: 0 };
+        // The values of these went with the last leader.
+        for key in cx.committed_books.borrowed() {
+            cx.counters.count(Event::LoansWithoutValue);
+            objects.give_back(key);
+        }
+        objects
+    }
+
+    pub fn here(&self) -> CellId {
+        self.draft.here()
+    }
+
+    pub fn usage(&mut self) -> Usage<'_> {
+        Usage(self)
+    }
+
+    /// One of our objects, if it is in memory or on its way there.
+    pub fn cached(&self, key: &Key) -> Option<&Entry> {
+        self.cache.get(key)
+    }
+
+    pub fn heat_mut(&mut self, key: &Key) -> Option<&mut Heat> {
+        self.cache.get_mut(key).map(|entry| &mut entry.heat)
+    }
+
+    /// Brings one of our objects into memory. Its value may have to wait for the disk.
+    pub fn load(&mut self, cx: &mut Context, key: &Key) -> &mut Entry {
+        self.cache.load(cx, key)
+    }
+
+    /// Returns whether this was a read that was still waited for.
+    pub fn handle_loaded(&mut self, ticket: u64, key: &Key, stored: Option<Stored>) -> Result<bool, Damaged> {
+        self.cache.handle_loaded(ticket, key, stored)
+    }
+
+    pub fn cached_bytes(&self) -> usize {
+        self.cache.bytes()
+    }
+
+    /// What is cached or watched is taken to be ours, even if it does not exist.
+    pub fn keys_in_memory(&self) -> impl Iterator<Item = &Key> {
+        self.cache.keys().chain(self.subjects.all.keys())
+    }
+
+    pub fn subjects(&self) -> &Subjects {
+        &self.subjects
+    }
+
+    pub fn subjects_mut(&mut self) -> &mut Subjects {
+        &mut self.subjects
+    }
+
+    pub fn tenure(&self, key: &Key) -> Tenure {
+        let books = self.draft.books();
+        // Only our own objects are cached, and whoever asks is about to look there anyway.
+        match books.tenure_by_loan(key) {
+            Some(tenure) => tenure,
+            None if self.cache.get(key).is_some() => Tenure::Owned,
+            None => books.tenure(key),
+        }
+    }
+
+    pub fn holders(&self, key: &Key) -> &[Holder] {
+        self.draft.books().holders(key)
+    }
+
+    /// Whether the object is ours, in memory, and neither lent nor copied.
+    pub fn can_lend(&self, key: &Key) -> bool {
+        self.tenure(key) == Tenure::Owned && self.holders(key).is_empty() && self.size(key).is_some()
+    }
+
+    /// The size of one of our objects, if it is in memory.
+    pub fn size(&self, key: &Key) -> Option<usize> {
+        Some(self.cache.get(key)?.value()?.as_ref().map_or(0, |value| value.bytes().len()))
+    }
+
+    /// The object, if a task may use it so right now.
+    pub fn get(&self, key: &Key, access: Access) -> Option<&Option<Value>> {
+        // The loans are few, and so much quicker to look through than the books.
+        if let Some(loan) = self.loans.get(key) {
+            return Some(&loan.value);
+        }
+        let reading = access == Access::Read;
+        match self.tenure(key) {
+            Tenure::Owned if reading || self.holders(key).is_empty() || planted::is(Bug::SkipRecall) => {
+                self.cache.get(key)?.value()
+            }
+            Tenure::Elsewhere { .. } if reading => self.copies.get(key).map(|copy| &copy.value),
+            _ => None,
+        }
+    }
+
+    pub fn loan(&mut self, key: &Key) -> Option<&mut Borrowed> {
+        self.loans.get_mut(key)
+    }
+
+    /// The weight of an object that is owned or borrowed here.
+    pub fn weight(&self, now: Time, key: &Key) -> f32 {
+        match (self.cache.get(key), self.loans.get(key)) {
+            (Some(entry), _) => entry.heat.weight(now),
+            (None, loan) => heat::weight(loan.map_or(0.0, |loan| loan.uses_per_s)),
+        }
+    }
+
+    /// A finished task has used the object. Returns its owner and its weight, unless readers get copies of it.
+    pub fn note_use(&mut self, now: Time, key: &Key, access: Access) -> Option<(CellId, f32)> {
+        if let Some(Entry { heat, .. }) = self.cache.get_mut(key) {
+            heat.note_uses(now, access, 1);
+            // A session's place is decided by what its tasks touch: see `household`.
+            if !key.is_internal() {
+                heat.court(None, 1);
+            }
+            let draws = access == Access::Write || !heat.is_read_mostly();
+            return draws.then(|| (self.draft.here(), heat.weight(now)));
+        }
+        if let Some(loan) = self.loans.get_mut(key) {
+            loan.uses = loan.uses.saturating_add(1);
+            return Some((loan.lender, heat::weight(loan.uses_per_s)));
+        }
+        if let Some(copy) = self.copies.get_mut(key) {
+            copy.reads = copy.reads.saturating_add(1);
+        }
+        None
+    }
+
+    /// Writes an object that [`Objects::get`] gave for writing, or one whose key was just minted.
+    pub fn write(&mut self, now: Time, key: Key, new: Option<Value>) {
+        if let Some(loan) = self.loans.get_mut(&key) {
+            if let Some(change) = change_between(&loan.value, &new, &mut loan.patched) {
+                loan.value = new;
+                self.draft.record(Op::WriteBorrowed { key, change });
+            }
+            return;
+        }
+        let entry = self.cache.get(&key);
+        let (old, mut patched) =
+            (entry.and_then(Entry::value).unwrap_or(&None), entry.map_or(0, |entry| entry.patched));
+        if let Some(change) = change_between(old, &new, &mut patched) {
+            self.cache.set(now, &key, self.draft.index(), new).patched = patched;
+            self.subjects.note_change(&key);
+            self.draft.record(Op::Write { key, change });
+        }
+    }
+
+    /// Lends an object that is owned, in memory, and not copied.
+    pub fn lend(&mut self, cx: &mut Context, key: &Key, to: CellId, keep: bool) {
+        cx.counters.count(Event::LoansGranted);
+        self.subjects.touch(key);
+        let cargo = self.pack(cx.now.time, key).expect("only what is in memory is lent");
+        self.draft.grant(Op::Lend { key: key.clone(), to }, Cargo { keep, ..cargo });
+    }
+
+    /// Sends a copy of an object that is owned and in memory.
+    pub fn copy(&mut self, cx: &mut Context, key: &Key, to: CellId) {
+        cx.counters.count(Event::CopiesGranted);
+        if self.holders(key).is_empty() {
+            self.cache.load(cx, key).copied_at = cx.now.time;
+        }
+        let cargo = self.pack(cx.now.time, key).expect("only what is in memory is copied");
+        self.draft.grant(Op::Copy { key: key.clone(), to }, cargo);
+    }
+
+    /// Revokes the copies of those holders that are `chosen` and have not been told already.
+    pub fn revoke(&mut self, cx: &mut Context, key: &Key, chosen: impl Fn(CellId) -> bool) {
+        let granted = self.holders(key).iter().filter(|holder| matches!(holder.copy, CopyState::Granted(_)));
+        for from in granted.map(|holder| holder.cell).filter(|&cell| chosen(cell)).collect::<Vec<_>>() {
+            cx.counters.count(Event::CopiesRevoked);
+            self.draft.record(Op::Revoke { key: key.clone(), from });
+        }
+    }
+
+    pub fn give_back(&mut self, key: &Key) {
+        let uses = self.loans.remove(key).map_or(0, |loan| loan.uses);
+        self.draft.record(Op::Return { key: key.clone(), uses });
+    }
+
+    pub fn keep(&mut self, cx: &mut Context, key: &Key) {
+        cx.counters.count(Event::LoansKept);
+        let loan = self.loans.remove(key).expect("only a loan with its value is kept");
+        let value = loan.value.as_ref().map(|value| value.bytes().clone());
+        self.draft.record(Op::Keep { key: key.clone(), value, home: self.draft.home(key) });
+        let entry = self.cache.set(cx.now.time, key, self.draft.index(), loan.value);
+        entry.heat = Heat::inherited(cx.now.time, loan.uses_per_s + loan.uses as f32);
+        entry.heat.attended_at = loan.attended.then_some(cx.now.time);
+    }
+
+    /// Takes in the next letter from a cell, which is about `key`. Returns how often the copy was read, if it
+    /// revokes one.
+    pub fn take(&mut self, cx: &mut Context, from: CellId, key: &Key, parcel: Parcel) -> u32 {
+        let (Parcel { letter, cargo, .. }, now, index) = (parcel, cx.now.time, self.draft.index());
+        let mut reads = 0;
+        let mut valueless_loan = false;
+        match (&letter, cargo) {
+            (Letter::Loan { .. }, Some(Cargo { value, uses_per_s, attended, .. })) => {
+                let value = value.map(Value::new);
+                let loan =
+                    Borrowed { value, patched: 0, attended, lender: from, uses_per_s, uses: 0, recall: None };
+                self.loans.insert(key.clone(), loan);
+            }
+            (Letter::Loan { .. }, None) => valueless_loan = true,
+            (Letter::Copy { .. }, Some(cargo)) => self.hold_copy(key.clone(), cargo.value.map(Value::new)),
+            (Letter::Revoke { .. }, _) => {
+                reads = self.drop_copy(key);
+                self.draft.send_receipt(from);
+            }
+            (Letter::Return { changes, uses, .. }, _) => {
+                self.subjects.note_return(key, !changes.is_empty());
+                if changes.last() == Some(&Change::Delete) {
+                    cx.stuck.forget(key);
+                }
+                if let Some(entry) = self.cache.get_mut(key) {
+                    // The first use was counted when the loan was asked for.
+                    let access = if changes.is_empty() { Access::Read } else { Access::Write };
+                    entry.heat.note_uses(now, access, uses.saturating_sub(1));
+                }
+            }
+            (Letter::Kept { .. }, _) => self.subjects.note_change(key),
+            (Letter::Moved { .. }, _) => {
+                cx.counters.add(Event::NewsForwarded, (!self.draft.books().is_home(key)).into())
+            }
+            _ => {}
+        }
+        let leaves = matches!(letter, Letter::Kept { .. });
+        self.draft.record_and(Op::Take { from, letter }, |effect| match effect {
+            Effect::Changed(key, _) if leaves => self.cache.remove(&key),
+            Effect::Changed(key, change) => self.cache.apply(cx, &key, index, change),
+            _ => {}
+        });
+        if valueless_loan {
+            cx.counters.count(Event::LoansWithoutValue);
+            self.give_back(key);
+        }
+        reads
+    }
+
+    /// Our letters have been committed by their receiver. Returns the keys that have one copy fewer.
+    pub fn acknowledged(&mut self, by: CellId, through: LetterNo) -> Vec<Key> {
+        let mut revoked = Vec::new();
+        if self.draft.books().channel(by).is_some_and(|channel| channel.acknowledged < through) {
+            self.draft.record_and(Op::Acknowledged { by, through }, |effect| {
+                if let Effect::Revoked(key) = effect {
+                    revoked.push(key);
+                }
+            });
+        }
+        revoked
+    }
+
+    /// The value to send again with a letter, if what the letter grants still stands. If it does, the
+    /// object cannot have changed here since.
+    pub fn repack(&self, now: Time, to: CellId, number: LetterNo, letter: &Letter) -> Option<Cargo> {
+        let stands = match letter {
+            Letter::Loan { key, .. } => self.tenure(key) == Tenure::Lent { to, loan: number },
+            Letter::Copy { key } => {
+                self.holders(key).contains(&Holder { cell: to, copy: CopyState::Granted(number) })
+            }
+            _ => false,
+        };
+        self.pack(now, letter.key()?).filter(|_| stands)
+    }
+
+    pub fn evict(&mut self, cx: &mut Context, applied: u64, needed: impl Fn(&Key) -> bool) {
+        let (limit, draft) = (cx.config.cache_bytes.saturating_sub(self.copy_bytes), &self.draft);
+        let is_lent = |key: &Key| draft.books().tenure_by_loan(key).is_some();
+        self.cache.evict(cx, limit, applied, |key| needed(key) || is_lent(key) || self.subjects.is_due(key));
+    }
+
+    /// Forgets copies beyond a quarter of the cache. Their owners need not know: a copy that is missed is
+    /// asked for again.
+    pub fn trim_copies(&mut self, cx: &Context, needed: impl Fn(&Key) -> bool) {
+        let limit = cx.config.cache_bytes / 4;
+        if self.copy_bytes > limit {
+            self.copies.retain(|key, copy| {
+                let stays = self.copy_bytes <= limit / 2 || needed(key);
+                self.copy_bytes -= if stays { 0 } else { cache::cost(&copy.value) };
+                stays
+            });
+        }
+    }
+
+    fn pack(&self, now: Time, key: &Key) -> Option<Cargo> {
+        let entry = self.cache.get(key)?;
+        let value = entry.value()?.as_ref().map(|value| value.bytes().clone());
+        Some(Cargo {
+            value,
+            uses_per_s: entry.heat.uses_per_s(now),
+            keep: false,
+            attended: entry.heat.attended_at.is_some(),
+        })
+    }
+
+    fn hold_copy(&mut self, key: Key, value: Option<Value>) {
+        let reads = self.drop_copy(&key);
+        self.copy_bytes += cache::cost(&value);
+        self.copies.insert(key, ReadCopy { value, reads });
+    }
+
+    fn drop_copy(&mut self, key: &Key) -> u32 {
+        let Some(copy) = self.copies.swap_remove(key) else { return 0 };
+        self.copy_bytes -= cache::cost(&copy.value);
+        copy.reads
+    }
+}
+
+/// What to log for a write, if it changes anything. `patched` counts the deltas since the last whole value.
+fn change_between(old: &Option<Value>, new: &Option<Value>, patched: &mut usize) -> Option<Change> {
+    let (old, new) = (old.as_ref().map(Value::bytes), new.as_ref().map(Value::bytes));
+    if old == new {
+        return None;
+    }
+    let Some(new) = new else { return Some(Change::Delete) };
+    let delta = old.map(|old| Delta::between(old, new));
+    match delta.filter(|delta| 2 * delta.len() < new.len() && *patched < DELTAS_PER_PUT * new.len()) {
+        Some(delta) => {
+            *patched += delta.len();
+            Some(Change::Patch(delta))
+        }
+        None => {
+            *patched = 0;
+            Some(Change::Put(new.clone()))
+        }
+    }
+}

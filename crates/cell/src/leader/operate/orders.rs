@@ -1,0 +1,106 @@
+//! What a leader does on an operator's order: it logs a note, or loads a piece of a backup.
+
+use bytes::Bytes;
+use unzoned_api::Key;
+use unzoned_api::host::{TIMER_KIND, Timer, Value};
+
+use crate::leader::Context;
+use crate::leader::commit::{Draft, MAX_UNCOMMITTED_BYTES};
+use crate::leader::tasks::{SHEET_KIND, WORLD};
+use crate::query::{Order, Reply, Step};
+use crate::request::SESSION_KIND;
+use crate::state::books::{Alarm, Note, Op, Tenure};
+use crate::state::overlay::Change;
+use crate::state::session::Session;
+use crate::{CellId, Era, Stage};
+
+/// Whether the world waits for a backup to be loaded. Until it has begun, no task or alarm may see its objects.
+pub(crate) fn awaits_restore(cx: &Context, draft: &Draft) -> bool {
+    cx.layout.restored && !draft.books().begun()
+}
+
+/// A cell that is no founder notes which others it may ever have had dealings with.
+pub(crate) fn note_birth(cx: &Context, draft: &mut Draft) {
+    let here = draft.here();
+    if here.0 >= cx.layout.founders && draft.books().notes().elders.is_none() {
+        // One that is closing has nothing to deal in, and may go without our farewell.
+        let is_elder = |&cell: &CellId| cell < here && cx.layout.stage(cell) < Some(Stage::Closing);
+        draft.record(Op::Note(Note::Born(cx.layout.cell_ids().filter(is_elder).collect())));
+    }
+}
+
+/// What an order comes to, if it touches no object. It is at least one note, so that it makes an entry.
+pub(crate) fn notes(order: &Order, term: u64) -> Option<Vec<Note>> {
+    match *order {
+        Order::Cut(number) => Some(vec![Note::Cut(number)]),
+        Order::Fence(ref cells) => {
+            Some(cells.iter().map(|&(cell, era)| Note::Fence(cell, era)).chain([Note::Cut(0)]).collect())
+        }
+        Order::Release(era) => Some(vec![Note::Release(era.min(Era::of(term)))]),
+        Order::Restore(_) | Order::Load { .. } => None,
+    }
+}
+
+/// Logs at least one op, or says why not. `None` means later.
+pub(crate) fn record(cx: &Context, draft: &mut Draft, term: u64, order: Order) -> Result<(), Option<Reply>> {
+    let notes = match order {
+        Order::Restore(restore) => {
+            step_of(cx, draft, restore.backup)?;
+            vec![Note::Restore(restore)]
+        }
+        Order::Load { backup, objects } => {
+            match step_of(cx, draft, backup)? {
+                None => return Err(Some(Reply::NotHome)),
+                Some(Step::Loading) => load(cx, draft, objects)?,
+                Some(Step::Sealed | Step::Open) => {}
+            }
+            vec![Note::Cut(0)]
+        }
+        order => notes(&order, term).unwrap_or_default(),
+    };
+    notes.into_iter().for_each(|note| draft.record(Op::Note(note)));
+    Ok(())
+}
+
+/// Fails unless this backup is the one that the world is made of, or the first to be offered.
+fn step_of(cx: &Context, draft: &Draft, backup: u64) -> Result<Option<Step>, Option<Reply>> {
+    let refuse = |why: &str| Err(Some(Reply::Refused(why.into())));
+    match draft.books().notes().restore {
+        Some(restore) if restore.backup == backup => Ok(Some(restore.step)),
+        _ if !awaits_restore(cx, draft) => refuse("it is part of a live world"),
+        Some(_) => refuse("it holds part of another backup"),
+        None => Ok(None),
+    }
+}
+
+/// The objects go past the cache, which has none of them: nothing has run yet.
+fn load(cx: &Context, draft: &mut Draft, objects: Vec<(Key, Bytes)>) -> Result<(), Option<Reply>> {
+    if cx.congested || draft.uncommitted_bytes() > MAX_UNCOMMITTED_BYTES {
+        return Err(None);
+    }
+    // Writing the first is what begins the world. Alarms are set afresh, below.
+    let is_wanted = |key: &Key| key.as_str() != WORLD && key.kind() != SHEET_KIND;
+    let objects: Vec<_> = objects.into_iter().filter(|(key, _)| is_wanted(key)).collect();
+    let books = draft.books();
+    let rests_here = |key| books.tenure(key) == Tenure::Owned && !books.has_record(key);
+    if !objects.iter().all(|(key, _)| rests_here(key)) {
+        return Err(Some(Reply::NotHome));
+    }
+    for (key, bytes) in objects {
+        if let Some(due_ms) = alarm_ms(&key, &bytes) {
+            draft.set_alarm(Alarm { due_ms, key: key.clone() });
+        }
+        draft.record(Op::Write { key, change: Change::Put(bytes) });
+    }
+    Ok(())
+}
+
+/// A timer or a session says itself which alarm counts, so a backup holds no alarms.
+fn alarm_ms(key: &Key, bytes: &Bytes) -> Option<u64> {
+    let value = || Value::new(bytes.clone());
+    match key.kind() {
+        TIMER_KIND => Timer::from_value(&value()).map(|timer| timer.due_ms),
+        SESSION_KIND => Session::from_value(&value()).map(|session| session.alarm_ms),
+        _ => None,
+    }
+}

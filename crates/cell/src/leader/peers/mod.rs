@@ -1,0 +1,348 @@
+//! The leader's dealings with other nodes: it packs mail, resends letters, and knows who is answering.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Context;
+use super::commit::{Draft, Released};
+use super::objects::Objects;
+use crate::packet::{Body, CellMessage, Input, LeaderNews, Packet};
+use crate::request::{Request, Response};
+use crate::state::books::LetterNo;
+use crate::wire::mail::{Dateline, Hint, Load, Mail, Parcel, Unnumbered};
+use crate::{CellId, Event, GatewayId, Layout, Routes, Time};
+
+const FIRST_RESEND: Duration = Duration::from_millis(150);
+const LAST_RESEND: Duration = Duration::from_millis(1200);
+/// A cell that owes us an acknowledgement is quiet once it has said nothing for this long...
+const QUIET_AFTER: Duration = Duration::from_millis(200);
+/// ...or has talked of other things for this long.
+const DEAF_AFTER: Duration = Duration::from_secs(2);
+/// A cell that we doubt is probed three times in each election timeout. It is silent once it has missed this many,
+/// which is ample for a failover.
+const PROBES_TO_SILENCE: u32 = 15;
+/// Busy cells write to each other many times in this long.
+const MISSED_AFTER: Duration = Duration::from_millis(50);
+/// How long a cell's word that it is congested counts.
+const CONGESTION_LASTS: Duration = Duration::from_millis(20);
+/// A packet is closed once it is this large.
+const FULL_PACKET_BYTES: usize = 2 << 20;
+
+#[derive(Debug)]
+pub(crate) struct Peers {
+    here: LeaderNews,
+    routes: Routes,
+    peers: BTreeMap<CellId, Peer>,
+    /// Includes every peer that is not [settled](Peer::is_settled), so that a sweep need not look at the others.
+    unsettled: BTreeSet<CellId>,
+    /// The cells that have left something unanswered, and not written since: how often each has been probed, and when last.
+    doubted: BTreeMap<CellId, (u32, Time)>,
+    /// The mail that the next [`Peers::send`] sends, even if it is empty.
+    bags: BTreeMap<CellId, Bag>,
+    responses: BTreeMap<GatewayId, Vec<Response>>,
+}
+
+#[derive(Debug, Default)]
+struct Peer {
+    heard: Option<(Time, Load)>,
+    /// The last of our letters that has committed here, and so has been sent.
+    sent: LetterNo,
+    acknowledged: LetterNo,
+    unanswered: Option<Unanswered>,
+    /// The last of their letters that has committed here. The replica's books lag behind if its disk is slow.
+    taken: LetterNo,
+    ignores_gaps_until: Time,
+    /// The last of their letters that we have told them of.
+    receipt_sent: LetterNo,
+}
+
+impl Peer {
+    /// Whether neither side owes the other a receipt.
+    fn is_settled(&self) -> bool {
+        self.unanswered.is_none() && self.receipt_sent >= self.taken
+    }
+}
+
+#[derive(Debug)]
+struct Unanswered {
+    since: Time,
+    resend_at: Time,
+}
+
+#[derive(Debug, Default)]
+struct Bag {
+    parcels: Vec<Parcel>,
+    unnumbered: Vec<Unnumbered>,
+}
+
+impl Peers {
+    pub fn new(cx: &Context, here: LeaderNews, seed: u64) -> Peers {
+        let now = cx.now.time;
+        let peers = cx.committed_books.channels().filter(|&(cell, _)| !cx.layout.is_gone(cell)).map(
+            |(cell, channel)| {
+                let (sent, acknowledged) = (channel.last_posted(), channel.acknowledged);
+                let unanswered = (acknowledged < sent).then_some(Unanswered { since: now, resend_at: now });
+                (cell, Peer { sent, acknowledged, unanswered, taken: channel.taken, ..Peer::default() })
+            },
+        );
+        let (routes, peers) = (cx.routes.fork(seed), BTreeMap::from_iter(peers));
+        let unsettled = peers.keys().copied().collect();
+        let (doubted, bags, responses) = Default::default();
+        Peers { here, routes, peers, unsettled, doubted, bags, responses }
+    }
+
+    pub fn set_layout(&mut self, layout: Arc<Layout>) {
+        self.peers.retain(|&cell, _| !layout.is_gone(cell));
+        self.doubted.retain(|&cell, _| !layout.is_gone(cell));
+        self.routes.set_layout(layout);
+    }
+
+    pub fn news(&self) -> LeaderNews {
+        self.here
+    }
+
+    pub fn term(&self) -> u64 {
+        self.here.term
+    }
+
+    /// Sends a hint now.
+    pub fn hint(&mut self, to: CellId, hint: Hint) {
+        self.pack(to, Unnumbered::Hint(hint));
+    }
+
+    /// Answers `busy` now, which tells nothing of the cell's state.
+    pub fn refuse(&mut self, request: &Request) {
+        self.respond(request.connection.gateway, request.response(self.here.cell, request.busy()));
+    }
+
+    fn pack(&mut self, to: CellId, message: Unnumbered) {
+        // A new home may have itself on record as an object's owner, until the news of the last keep has come.
+        if to != self.here.cell {
+            self.bags.entry(to).or_default().unnumbered.push(message);
+        }
+    }
+
+    fn respond(&mut self, gateway: GatewayId, response: Response) {
+        self.responses.entry(gateway).or_default().push(response);
+    }
+
+    /// Tells a leader whose cell has gone on without it who leads now, which ends it.
+    pub fn tell_of_successor(&mut self, cx: &mut Context, LeaderNews { cell, leader, .. }: LeaderNews) {
+        if let Some((successor, postmark)) = self.routes.address(cell) {
+            let body = Body::News(LeaderNews { cell, leader: successor, term: postmark.term });
+            cx.output.packets.push(Packet { from: self.here.leader, to: leader, body });
+        }
+    }
+
+    /// Tells a cell how far we have taken its letters.
+    pub fn send_receipt(&mut self, to: CellId) {
+        self.bags.entry(to).or_default();
+    }
+
+    /// Sends what was waiting for an entry that has committed.
+    pub fn release(&mut self, now: Time, released: Released) {
+        let outputs = released.into_outputs();
+        for (to, parcel) in outputs.parcels {
+            let peer = self.unsettle(to);
+            peer.sent = parcel.number;
+            peer.unanswered.get_or_insert(Unanswered { since: now, resend_at: now + FIRST_RESEND });
+            self.bags.entry(to).or_default().parcels.push(parcel);
+        }
+        outputs.taken.into_iter().for_each(|(from, letter)| self.unsettle(from).taken = letter);
+        outputs.unnumbered.into_iter().for_each(|(to, message)| self.pack(to, message));
+        outputs.responses.into_iter().for_each(|(gateway, response)| self.respond(gateway, response));
+        outputs.receipts.into_iter().for_each(|to| self.send_receipt(to));
+    }
+
+    fn unsettle(&mut self, cell: CellId) -> &mut Peer {
+        let peer = self.peers.entry(cell).or_default();
+        if peer.is_settled() {
+            self.unsettled.insert(cell);
+        }
+        peer
+    }
+
+    pub fn note_mail(&mut self, now: Time, mail: &Mail) {
+        self.doubted.remove(&mail.from.cell);
+        let peer = self.peers.entry(mail.from.cell).or_default();
+        peer.heard = Some((now, mail.load));
+        if mail.taken > peer.acknowledged {
+            peer.acknowledged = mail.taken;
+            peer.unanswered =
+                (mail.taken < peer.sent).then(|| Unanswered { since: now, resend_at: now + FIRST_RESEND });
+        }
+    }
+
+    /// Returns whether the news is new. If so, the cell is silent no more.
+    pub fn note_news(&mut self, news: LeaderNews) -> bool {
+        let is_new = news.cell != self.here.cell && self.routes.learn(news);
+        if let Some((probes, _)) = self.doubted.get_mut(&news.cell).filter(|_| is_new) {
+            *probes = 0;
+        }
+        is_new
+    }
+
+    pub fn has_sent(&self, to: CellId, letter: LetterNo) -> bool {
+        letter <= self.peers.get(&to).map_or(LetterNo(0), |peer| peer.sent)
+    }
+
+    /// Whether the cell has shown a sign of life just now.
+    pub fn is_awake(&self, now: Time, cell: CellId) -> bool {
+        self.heard(cell).is_some_and(|(at, _)| now - at < QUIET_AFTER)
+    }
+
+    /// Something sent to the cell has gone unanswered. Unless it has written since, try another replica.
+    pub fn doubt(&mut self, now: Time, cell: CellId) {
+        if !self.is_awake(now, cell) && cell != self.here.cell && !self.routes.layout().is_gone(cell) {
+            self.routes.doubt(now, cell);
+            self.doubted.entry(cell).or_insert((0, now));
+        }
+    }
+
+    /// Whether the cell has answered nothing for longer than a failover takes.
+    pub fn is_silent(&self, cell: CellId) -> bool {
+        self.doubted.get(&cell).is_some_and(|&(probes, _)| probes > PROBES_TO_SILENCE)
+    }
+
+    pub fn any_silent(&self) -> bool {
+        self.doubted.keys().any(|&cell| self.is_silent(cell))
+    }
+
+    /// Whether the cell leaves our letters unanswered. Whatever is lent to it may be gone for a long time.
+    pub fn is_quiet(&self, now: Time, cell: CellId) -> bool {
+        let unanswered = self.peers.get(&cell).and_then(|peer| peer.unanswered.as_ref());
+        unanswered.is_some_and(|it| {
+            now - it.since >= if self.is_awake(now, cell) { DEAF_AFTER } else { QUIET_AFTER }
+        })
+    }
+
+    pub fn may_lend_to(&self, now: Time, draft: &Draft, cell: CellId) -> bool {
+        !self.is_quiet(now, cell) && draft.may_send(cell)
+    }
+
+    /// The cells that this one has had dealings with.
+    pub fn known(&self) -> impl ExactSizeIterator<Item = CellId> {
+        self.peers.keys().copied()
+    }
+
+    /// Whether the cell has not written just now.
+    pub fn misses(&self, now: Time, cell: CellId) -> bool {
+        self.heard(cell).is_none_or(|(at, _)| now - at >= MISSED_AFTER)
+    }
+
+    pub fn is_congested(&self, now: Time, cell: CellId) -> bool {
+        self.heard(cell).is_some_and(|(at, load)| load.congested && now - at < CONGESTION_LASTS)
+    }
+
+    /// The cell's load, when it last wrote.
+    pub fn heard(&self, cell: CellId) -> Option<(Time, Load)> {
+        self.peers.get(&cell)?.heard
+    }
+
+    /// Probes the cells that we doubt, resends letters that are overdue, and sends the receipts that found no mail to go with.
+    pub fn sweep(&mut self, cx: &mut Context, objects: &Objects) {
+        let now = cx.now.time;
+        for (&cell, (probes, at)) in &mut self.doubted {
+            if now - *at >= cx.config.election_timeout / 3 {
+                (*probes, *at) = (probes.saturating_add(1), now);
+                self.routes.doubt(now, cell);
+                self.bags.entry(cell).or_default().unnumbered.push(Unnumbered::Hint(Hint::HowBusy));
+            }
+        }
+        let mut overdue = Vec::new();
+        self.unsettled.retain(|&cell| {
+            let Some(peer) = self.peers.get(&cell) else { return false };
+            if peer.receipt_sent < peer.taken {
+                self.bags.entry(cell).or_default();
+            }
+            overdue
+                .extend(peer.unanswered.as_ref().filter(|it| now >= it.resend_at).map(|it| (cell, it.since)));
+            !peer.is_settled()
+        });
+        for (cell, since) in overdue {
+            if now - since >= FIRST_RESEND {
+                self.doubt(now, cell);
+            }
+            // A cell that is only slow must not be sent everything again. One that lacks letters says so.
+            self.resend_from(cx, objects, cell, self.peers[&cell].sent);
+        }
+    }
+
+    /// Each mail that is on its way reports the same gap, and one resend fills it.
+    pub fn handle_gap(&mut self, cx: &mut Context, objects: &Objects, from: CellId) {
+        if self.peers.get(&from).is_some_and(|peer| cx.now.time >= peer.ignores_gaps_until) {
+            cx.counters.count(Event::GapsReported);
+            self.resend(cx, objects, from);
+        }
+    }
+
+    /// Sends all letters again that the cell has not acknowledged.
+    pub fn resend(&mut self, cx: &mut Context, objects: &Objects, to: CellId) {
+        if let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.unanswered.is_some()) {
+            peer.ignores_gaps_until = cx.now.time + FIRST_RESEND / 3;
+            self.resend_from(cx, objects, to, LetterNo(0));
+        }
+    }
+
+    fn resend_from(&mut self, cx: &mut Context, objects: &Objects, to: CellId, first: LetterNo) {
+        let now = cx.now.time;
+        let Some(Peer { unanswered: Some(unanswered), sent, .. }) = self.peers.get_mut(&to) else { return };
+        unanswered.resend_at = now + (now - unanswered.since).clamp(FIRST_RESEND, LAST_RESEND);
+        let channel = objects.draft.books().channel(to).expect("letters were posted to it");
+        let fresh = std::mem::take(&mut self.bags.entry(to).or_default().parcels);
+        let before = fresh.first().map_or(sent.next(), |parcel| parcel.number);
+        let letters = channel.unacknowledged().filter(|(number, _)| (first..before).contains(number));
+        let again = letters.map(|(number, letter)| {
+            cx.counters.count(Event::LettersResent);
+            Parcel { number, letter: letter.clone(), cargo: objects.repack(now, to, number, letter) }
+        });
+        self.bags.entry(to).or_default().parcels = again.chain(fresh).collect();
+    }
+
+    pub fn send(&mut self, cx: &mut Context, load: Load, dateline: Dateline) {
+        let from = self.here.leader;
+        while let Some((cell, Bag { mut parcels, mut unnumbered })) = self.bags.pop_first() {
+            if cx.layout.is_gone(cell) {
+                self.peers.remove(&cell);
+                continue;
+            }
+            let peer = self.peers.entry(cell).or_default();
+            let taken = peer.taken;
+            peer.receipt_sent = taken;
+            while let Some((to, postmark)) = self.routes.address(cell) {
+                let some_parcels = take_packetful(&mut parcels, Parcel::size);
+                let rest = if parcels.is_empty() {
+                    take_packetful(&mut unnumbered, Unnumbered::size)
+                } else {
+                    Vec::new()
+                };
+                let mail =
+                    Mail { from: self.here, load, dateline, taken, parcels: some_parcels, unnumbered: rest };
+                let message = CellMessage::for_leader(Input::Mail(postmark, mail));
+                cx.output.packets.push(Packet { from, to, body: Body::Cell { cell, message } });
+                if parcels.is_empty() && unnumbered.is_empty() {
+                    break;
+                }
+            }
+        }
+        while let Some((GatewayId { node, shard }, mut all)) = self.responses.pop_first() {
+            while !all.is_empty() {
+                let responses = take_packetful(&mut all, Response::size);
+                cx.output.packets.push(Packet { from, to: node, body: Body::Gateway { shard, responses } });
+            }
+        }
+    }
+}
+
+/// Takes as many from the front as fill a packet.
+fn take_packetful<T>(items: &mut Vec<T>, size: impl Fn(&T) -> usize) -> Vec<T> {
+    let mut bytes = 0;
+    let overflow = items.iter().position(|item| {
+        let was_full = bytes >= FULL_PACKET_BYTES;
+        bytes += size(item);
+        was_full
+    });
+    let rest = overflow.map_or(Vec::new(), |at| items.split_off(at));
+    std::mem::replace(items, rest)
+}

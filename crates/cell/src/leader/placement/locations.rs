@@ -1,0 +1,135 @@
+//! The location cache: where other cells' objects were last seen, and so where a task should run.
+//!
+//! The light side travels: a task runs in the cell that holds the most weight of what it needs.
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use unzoned_api::Key;
+use unzoned_api::host::Access;
+
+use super::SETTLING;
+use crate::leader::objects::Objects;
+use crate::state::books::Tenure;
+use crate::wire::errand::Need;
+use crate::wire::mail::Location;
+use crate::{CellId, Time};
+
+/// How many locations are remembered: between this many and twice that.
+const LOCATIONS: usize = 1 << 16;
+/// Another cell must hold this much more weight for a task to go there.
+pub(crate) const MARGIN: f32 = 0.5;
+
+#[derive(Debug, Default)]
+pub(crate) struct Locations {
+    newer: FxHashMap<Key, Location>,
+    older: FxHashMap<Key, Location>,
+}
+
+/// Where a task's needs are.
+#[derive(Debug)]
+pub(crate) struct Reckoning {
+    pub weight_here: f32,
+    /// The cell that holds clearly more, with the heaviest need there and its weight.
+    pub better: Option<(CellId, Key, f32)>,
+    pub needs_other_cells: bool,
+}
+
+impl Locations {
+    pub fn note(&mut self, key: Key, location: Location) {
+        if self.newer.len() >= LOCATIONS {
+            std::mem::swap(&mut self.newer, &mut self.older);
+            self.newer.clear();
+        }
+        self.newer.insert(key, location);
+    }
+
+    pub fn forget(&mut self, key: &Key) {
+        self.newer.remove(key);
+        self.older.remove(key);
+    }
+
+    pub fn forget_cells(&mut self, is_void: impl Fn(CellId) -> bool) {
+        self.newer.retain(|_, location| !is_void(location.owner));
+        self.older.retain(|_, location| !is_void(location.owner));
+    }
+
+    /// What this cell knows or believes of an object.
+    pub fn locate(&self, now: Time, objects: &Objects, key: &Key) -> Location {
+        let (draft, here) = (&objects.draft, objects.draft.here());
+        let unseen = |owner| Location { owner, weight: 1.0, read_mostly: false };
+        let seen = || self.newer.get(key).or_else(|| self.older.get(key)).copied();
+        match objects.tenure(key) {
+            Tenure::Owned | Tenure::Lent { .. } => Location {
+                owner: here,
+                weight: objects.weight(now, key),
+                read_mostly: objects.cached(key).is_some_and(|entry| entry.heat.is_read_mostly()),
+            },
+            Tenure::Borrowed { from, .. } => Location { weight: objects.weight(now, key), ..unseen(from) },
+            Tenure::Elsewhere { owner: Some(owner) } if owner != here => {
+                Location { owner, ..seen().unwrap_or(unseen(owner)) }
+            }
+            Tenure::Elsewhere { .. } => {
+                seen().filter(|seen| seen.owner != here).unwrap_or_else(|| unseen(draft.home(key)))
+            }
+        }
+    }
+
+    /// Whom to ask for an object that is not ours. Unless `by_guess`, only what is certain to lead to it.
+    pub fn whom_to_ask(&self, now: Time, objects: &Objects, key: &Key, by_guess: bool) -> CellId {
+        match objects.tenure(key) {
+            Tenure::Elsewhere { owner: None } if !by_guess => objects.draft.home(key),
+            _ => self.locate(now, objects, key).owner,
+        }
+    }
+
+    /// Unless the task `has_travelled`, a session and its objects that an earlier task brought count at their home.
+    pub fn reckon(&self, now: Time, objects: &Objects, needs: &[Need], has_travelled: bool) -> Reckoning {
+        let here = objects.draft.here();
+        let (mut weight_here, mut needs_other_cells) = (0.0, false);
+        let mut others: SmallVec<[(CellId, f32, &Key, f32); 4]> = SmallVec::new();
+        for Need { key, access, own, .. } in needs {
+            let Location { owner, weight, read_mostly } = self.locate(now, objects, key);
+            // The player's own objects go where the session goes, so they hold a task back less than others do.
+            let weight = if *own { weight / 2.0 } else { weight };
+            let tenure = objects.tenure(key);
+            let at_hand = objects.get(key, *access).is_some();
+            needs_other_cells |= !at_hand && (tenure != Tenure::Owned || !objects.holders(key).is_empty());
+            if *access == Access::Read
+                && (read_mostly || at_hand && matches!(tenure, Tenure::Elsewhere { .. }))
+            {
+                continue;
+            }
+            if owner == here || at_hand && (has_travelled || !(*own || key.is_internal())) {
+                weight_here += weight;
+            } else if let Some((_, sum, heaviest, most)) = others.iter_mut().find(|(cell, ..)| *cell == owner)
+            {
+                *sum += weight;
+                if weight > *most {
+                    (*heaviest, *most) = (key, weight);
+                }
+            } else {
+                others.push((owner, weight, key, weight));
+            }
+        }
+        let best = others
+            .into_iter()
+            .max_by(|a, b| a.1.total_cmp(&b.1))
+            .filter(|best| best.1 > weight_here + MARGIN);
+        Reckoning {
+            weight_here,
+            better: best.map(|(cell, _, key, weight)| (cell, key.clone(), weight)),
+            needs_other_cells,
+        }
+    }
+
+    /// What to tell a cell that sent a task here for an object of this weight, if it is mistaken.
+    pub fn correction(&self, now: Time, objects: &Objects, key: &Key, believed: f32) -> Option<Location> {
+        let location = self.locate(now, objects, key);
+        let is_proven = objects.cached(key).is_some_and(|entry| now - entry.since >= SETTLING);
+        let mistaken = location.owner != objects.draft.here()
+            || location.read_mostly
+            || location.weight > 1.5 * believed + MARGIN
+            || is_proven && location.weight < believed / 1.5;
+        mistaken.then_some(location)
+    }
+}

@@ -1,0 +1,246 @@
+//! Hands slots to the cells that the layout names, and sends their idle objects after them. In a cell that is
+//! retiring, it sends every object home, and the alarms last.
+//!
+//! ```text
+//!   list some slots' objects ──> hand the slots over ──> send the idle ones home, at a bounded rate ──┐
+//!              ^──────────────────────────────────────────────────────────────────────────────────────┘
+//! ```
+//!
+//! Only the handover is logged. A new leader starts from the top, and what the last had yet to send drifts home.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use unzoned_api::Key;
+
+use crate::disk::DiskRequest;
+use crate::leader::Context;
+use crate::leader::commit::Draft;
+use crate::leader::objects::Objects;
+use crate::leader::peers::Peers;
+use crate::leader::placement::Placement;
+use crate::planted::{self, Bug};
+use crate::state::books::{Alarm, Op, Tenure};
+use crate::{CellId, Event, Move, Stage, Time};
+
+/// To find a batch's keys, the leader looks through all that it has in memory. So it rests this long for each.
+const REST_PER_KEY: Duration = Duration::from_micros(2);
+/// A batch is at least one in this many of those keys. Or else the mover would slow down as the memory fills, and
+/// players could make new keys faster than it moves them, whatever rate it is allowed.
+const SEEN_PER_MOVE: usize = 32;
+/// An object that has been used this lately is better off where it is.
+const IN_USE_FOR: Duration = Duration::from_secs(10);
+/// How many objects are read from disk before their turn.
+const READ_AHEAD: usize = 64;
+/// What a move costs beyond the object's bytes.
+const MOVE_BYTES: f32 = 1024.0;
+const ALARMS_AT_A_TIME: usize = 1024;
+
+#[derive(Debug)]
+pub(crate) struct Mover {
+    listing: Option<Listing>,
+    /// Starts at random, as the cache's does.
+    ticket: u64,
+    rests_until: Time,
+    /// How many keys it looked through for the last batch.
+    seen: usize,
+    /// Guests that should go home.
+    leaving: VecDeque<Key>,
+    /// How many bytes may be sent now.
+    allowance: f32,
+    allowed_at: Time,
+    /// The cell is retiring, and has come to its last slot. Until then, what is in use leaves by shedding.
+    is_clearing_out: bool,
+    /// Where in the books a retiring cell looks for more guests.
+    position: usize,
+}
+
+#[derive(Debug)]
+struct Listing {
+    to: CellId,
+    /// The slots, until the store has been asked.
+    unasked: Option<Range<u32>>,
+    answer: Option<(Range<u32>, Vec<Key>)>,
+}
+
+impl Mover {
+    pub fn new(now: Time, ticket: u64) -> Mover {
+        let (listing, leaving) = Default::default();
+        Mover {
+            listing,
+            ticket,
+            rests_until: now,
+            seen: 0,
+            leaving,
+            allowance: 0.0,
+            allowed_at: now,
+            is_clearing_out: false,
+            position: 0,
+        }
+    }
+
+    pub fn handle_listed(&mut self, ticket: u64, slots: Range<u32>, keys: Vec<Key>) {
+        if let Some(listing) = self.listing.as_mut().filter(|_| ticket == self.ticket) {
+            listing.answer = Some((slots, keys));
+        }
+    }
+
+    /// Whether the object should stay in memory until its turn.
+    pub fn wants(&self, key: &Key) -> bool {
+        self.leaving.iter().take(READ_AHEAD).any(|next| next == key)
+    }
+
+    /// No checkpoint may begin meanwhile. It could take an object from the overlay after the store had been read.
+    pub fn is_listing(&self) -> bool {
+        self.listing.is_some() && !planted::is(Bug::CheckpointWhileListing)
+    }
+
+    fn rest(&mut self, now: Time, keys: usize) {
+        // Never none at all, or listings would follow each other with no room for a checkpoint between them.
+        self.rests_until = now + REST_PER_KEY * keys.max(1) as u32;
+        self.seen = keys;
+    }
+
+    fn batch_keys(&self, cx: &Context) -> usize {
+        cx.config.handover_keys.max(self.seen / SEEN_PER_MOVE)
+    }
+
+    pub fn sweep(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        peers: &Peers,
+        placement: &mut Placement,
+    ) {
+        let is_retiring = cx.layout.stage(objects.here()) >= Some(Stage::Retiring);
+        if let Some(listing) = self.listing.take_if(|listing| listing.answer.is_some()) {
+            self.hand_over(cx, objects, peers, listing);
+        }
+        self.send_home(cx, objects, peers, placement);
+        if self.listing.is_none() && self.leaving.is_empty() && cx.now.time >= self.rests_until {
+            // Objects that are still here when the last slot goes could not be used, so the guests go before it.
+            let order = next_move(cx, &objects.draft);
+            let held = objects.draft.books().slots();
+            self.is_clearing_out = is_retiring && held <= 1;
+            if self.is_clearing_out {
+                self.find_guests(cx, objects, peers);
+                self.rest(cx.now.time, objects.draft.books().keys_on_record());
+            }
+            if let Some(Move { mut slots, to, .. }) = order.filter(|_| self.leaving.is_empty()) {
+                slots.end -= u32::from(held > 1 && slots.len() as u32 == held);
+                self.listing = Some(Listing { to, unasked: Some(slots), answer: None });
+            }
+        }
+        if let Some(slots) =
+            self.listing.as_mut().and_then(|it| it.unasked.take_if(|_| !cx.overlay.is_frozen()))
+        {
+            self.ticket = self.ticket.wrapping_add(1);
+            let enough = self.batch_keys(cx);
+            cx.output.disk.push(DiskRequest::List { ticket: self.ticket, slots, enough });
+        }
+        if is_retiring && objects.draft.books().slots() == 0 {
+            hand_over_alarms(cx, objects, peers);
+        }
+    }
+
+    /// An object is in the store, or in the overlay, or else in the cache.
+    fn hand_over(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        peers: &Peers,
+        Listing { to, answer, .. }: Listing,
+    ) {
+        let Some((mut slots, mut keys)) = answer else { return };
+        if !peers.may_lend_to(cx.now.time, &objects.draft, to) {
+            return self.rest(cx.now.time, self.seen);
+        }
+        let in_memory = cx.overlay.keys().chain(objects.keys_in_memory());
+        let mut seen = objects.draft.books().keys_on_record();
+        keys.extend(in_memory.inspect(|_| seen += 1).filter(|key| slots.contains(&key.slot().0)).cloned());
+        keys.sort_unstable_by(|a, b| (a.slot(), a).cmp(&(b.slot(), b)));
+        keys.dedup();
+        if let Some(last) = keys.get(self.batch_keys(cx)) {
+            slots.end = last.slot().0 + 1;
+            keys.retain(|key| slots.contains(&key.slot().0));
+        }
+        cx.counters.add(Event::SlotsHandedOver, slots.len() as u64);
+        self.rest(cx.now.time, seen);
+        self.leaving.extend(keys.iter().cloned());
+        objects.draft.record(Op::HandOver { slots, to, keys });
+        objects.draft.seal_if_full();
+    }
+
+    /// Goes on through the books, and queues the guests whose homes would take them.
+    fn find_guests(&mut self, cx: &Context, objects: &Objects, peers: &Peers) {
+        let books = objects.draft.books();
+        for _ in 0..books.keys_on_record() {
+            self.position = (self.position + 1) % books.keys_on_record();
+            let key = books.key_on_record(self.position).expect("the position is in range");
+            self.leaving.extend(home_for(cx.now.time, objects, peers, key).map(|_| key.clone()));
+            if self.leaving.len() >= self.batch_keys(cx) {
+                return;
+            }
+        }
+    }
+
+    fn send_home(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        peers: &Peers,
+        placement: &mut Placement,
+    ) {
+        let (now, rate) = (cx.now.time, cx.config.move_bytes_per_s as f32);
+        let elapsed = now - std::mem::replace(&mut self.allowed_at, now);
+        self.allowance = self.allowance.min(0.0) + rate * elapsed.as_secs_f32().min(0.05);
+        let mut position = 0;
+        while let Some(key) = self.leaving.get(position).filter(|_| position < READ_AHEAD) {
+            let last_used = objects.cached(key).and_then(|entry| entry.heat.last_used);
+            let stays = !self.is_clearing_out && last_used.is_some_and(|at| now - at < IN_USE_FOR);
+            let Some(home) = home_for(now, objects, peers, key).filter(|_| !stays) else {
+                self.leaving.remove(position);
+                continue;
+            };
+            objects.load(cx, key);
+            match objects.size(key) {
+                Some(bytes) if self.allowance > 0.0 && !peers.is_congested(now, home) => {
+                    self.allowance -= MOVE_BYTES + bytes as f32;
+                    cx.counters.count(Event::ObjectsResettled);
+                    placement.send_away(self.leaving.remove(position), home);
+                }
+                _ => position += 1,
+            }
+        }
+    }
+}
+
+/// The home of one of our guests, if it may go there now.
+fn home_for(now: Time, objects: &Objects, peers: &Peers, key: &Key) -> Option<CellId> {
+    let (draft, home) = (&objects.draft, objects.draft.home(key));
+    let is_ours = matches!(objects.tenure(key), Tenure::Owned);
+    (is_ours && home != objects.here() && draft.may_settle(home) && !peers.is_quiet(now, home))
+        .then_some(home)
+}
+
+/// The first slots that the cell should hand over, and still has.
+fn next_move(cx: &Context, draft: &Draft) -> Option<Move> {
+    let is_due =
+        |order: &&Move| order.from == draft.here() && order.to != order.from && draft.may_settle(order.to);
+    let order = cx.layout.moves.iter().find(is_due).filter(|_| draft.books().begun())?;
+    Some(Move { slots: order.rest(&cx.layout.homes, draft.books().homes())?, ..*order })
+}
+
+fn hand_over_alarms(cx: &mut Context, objects: &mut Objects, peers: &Peers) {
+    let (draft, mut heirs) = (&mut objects.draft, BTreeMap::<CellId, Vec<Alarm>>::new());
+    for alarm in draft.books().alarms().keys().take(ALARMS_AT_A_TIME) {
+        heirs.entry(draft.home(&alarm.key)).or_default().push(alarm.clone());
+    }
+    for (to, alarms) in heirs {
+        if draft.may_settle(to) && !peers.is_quiet(cx.now.time, to) {
+            cx.counters.add(Event::AlarmsHandedOver, alarms.len() as u64);
+            draft.record(Op::HandOverAlarms { to, alarms });
+        }
+    }
+}

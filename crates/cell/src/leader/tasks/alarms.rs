@@ -1,0 +1,139 @@
+//! Work that no player asks for: timers, the expiry of sessions, and the world's first handler.
+//!
+//! An alarm rings again and again until it is cleared. The timer that it names is consumed in the same
+//! record as the task that it starts, so that task runs exactly once.
+
+use bytes::Bytes;
+use unzoned_api::Key;
+use unzoned_api::host::{Access, Origin, Timer, Value};
+
+use super::presence;
+use super::ringer::{SHEET_KIND, open_sheet};
+use super::runner::{self, Assignment};
+use super::serving::Serving;
+use crate::leader::Context;
+use crate::leader::objects::Objects;
+use crate::query::Step;
+use crate::request::SESSION_KIND;
+use crate::state::books::{Alarm, Op};
+use crate::state::session::Session;
+use crate::wire::errand::Needs;
+use crate::wire::mail::Unnumbered;
+use crate::{CellId, Event, Stuck};
+
+/// Exists once the world's first handler has run.
+pub(crate) const WORLD: &str = "$world";
+/// An empty MessagePack map.
+const NO_ARGS: &[u8] = &[0x80];
+
+/// Does what an alarm is for, if that has not been done, and has the alarm cleared.
+pub(super) fn answer(serving: &mut Serving, alarm: &Alarm, set_by: CellId) -> Result<(), Needs> {
+    // The clock of the cell that set the alarm may be ahead of ours.
+    let now_ms = serving.cx.now.wall_ms().max(alarm.due_ms);
+    if let Some(value) = serving.require(&alarm.key, Access::Write)? {
+        if alarm.key.kind() == SESSION_KIND {
+            let session = Session::from_value(&value).filter(|session| session.alarm_ms == alarm.due_ms);
+            session.map_or(Ok(()), |session| presence::look_in(serving, &alarm.key, session, now_ms))?;
+        } else if alarm.key.kind() == SHEET_KIND {
+            open_sheet(&mut serving.objects.draft, &value);
+            rewind(serving, &alarm.key, None);
+        } else if let Some(timer) = Timer::from_value(&value).filter(|timer| timer.due_ms == alarm.due_ms)
+            && let Err(why) = fire(serving, &alarm.key, timer, now_ms)?
+        {
+            note_stuck(serving.cx, serving.objects, alarm, why);
+            return Ok(());
+        }
+    }
+    serving.cx.stuck.forget(&alarm.key);
+    let draft = &mut serving.objects.draft;
+    if set_by == draft.here() {
+        draft.clear_alarm(alarm.clone());
+    } else {
+        draft.send(set_by, Unnumbered::AlarmDone(alarm.clone()));
+    }
+    Ok(())
+}
+
+/// The alarm will ring again, later each time.
+pub(super) fn note_stuck(cx: &mut Context, objects: &Objects, Alarm { due_ms, key }: &Alarm, why: String) {
+    let value = objects.get(key, Access::Read).and_then(Option::as_ref);
+    let of_session = |value| Session::from_value(value).map(|it| ("(hook)".into(), it.identity.account));
+    let of_timer = |value| Timer::from_value(value).map(|it| (it.name, it.caller));
+    let names = value.and_then(|it| if key.kind() == SESSION_KIND { of_session(it) } else { of_timer(it) });
+    let (task, caller) = names.unwrap_or(("(unknown)".into(), "".into()));
+    let (cell, tried_ms) = (objects.here(), cx.now.wall_ms());
+    cx.stuck.note(Stuck { anchor: key.clone(), task, caller, due_ms: *due_ms, cell, tried_ms, why });
+}
+
+/// Leaves the timer as it is, and says why, if its task never settles on its objects.
+fn fire(serving: &mut Serving, key: &Key, timer: Timer, now_ms: u64) -> Result<Result<(), String>, Needs> {
+    let (Timer { name, args, caller, .. }, origin) = (&timer, Origin::Timer);
+    let assignment =
+        Assignment { name, args, caller, origin, now_ms, anchor: key, id: None, timer: Some(&timer) };
+    if let Err(rejection) = runner::run(serving, assignment)?.answer {
+        if serving.turn.is_unsettled() {
+            return Ok(Err(rejection.message));
+        }
+        if let Some(later) = timer.put_off(&rejection, now_ms) {
+            if timer.first_try_ms.is_none() {
+                tracing::warn!(task = %name, "a scheduled task is put off: {}", rejection.message);
+            }
+            rewind(serving, key, Some((later.due_ms, later.to_value())));
+            return Ok(Ok(()));
+        }
+        tracing::warn!(task = %name, code = %rejection.code, "a scheduled task was rejected: {}", rejection.message);
+    }
+    serving.cx.counters.count(Event::TimersFired);
+    let cancelled_itself = !matches!(serving.objects.get(key, Access::Write), Some(Some(_)));
+    let due_ms = timer.period_ms.and_then(|period_ms| timer.due_ms.checked_add(period_ms.max(1)));
+    let next =
+        due_ms.filter(|_| !cancelled_itself).map(|due_ms| (due_ms, Timer { due_ms, ..timer }.to_value()));
+    rewind(serving, key, next);
+    Ok(Ok(()))
+}
+
+/// Writes an object with its next alarm, or deletes it.
+fn rewind(serving: &mut Serving, key: &Key, next: Option<(u64, Value)>) {
+    let (due_ms, value) = next.unzip();
+    serving.objects.write(serving.cx.now.time, key.clone(), value);
+    if let Some(due_ms) = due_ms {
+        serving.objects.draft.set_alarm(Alarm { due_ms, key: key.clone() });
+    }
+}
+
+/// Each cell does this once. The first to hold [`WORLD`] runs the handler, and the others find it done.
+pub(super) fn begin(serving: &mut Serving) -> Result<(), Needs> {
+    let key = Key::from(WORLD);
+    let is_new = serving.require(&key, Access::Read)?.is_none();
+    if is_new && serving.cx.layout.restored {
+        // The handler ran in the world that was backed up. This one write opens all of the restored one.
+        if serving.objects.draft.books().notes().restore.is_none_or(|restore| restore.step < Step::Open) {
+            return Ok(());
+        }
+        serving.require(&key, Access::Write)?;
+        serving.objects.write(serving.cx.now.time, key, Some(Value::new(Bytes::new())));
+    } else if is_new {
+        serving.require(&key, Access::Write)?;
+        let (origin, now_ms) = (Origin::NewWorld, serving.cx.now.wall_ms());
+        let assignment = Assignment {
+            name: "",
+            args: NO_ARGS,
+            caller: "",
+            origin,
+            now_ms,
+            anchor: &key,
+            id: None,
+            timer: None,
+        };
+        if let Err(rejection) = runner::run(serving, assignment)?.answer {
+            tracing::error!(
+                "nobody can log in until the new world's handler succeeds: {}",
+                rejection.message
+            );
+            return Ok(());
+        }
+        serving.objects.write(serving.cx.now.time, key, Some(Value::new(Bytes::new())));
+    }
+    serving.objects.draft.record(Op::Begun);
+    Ok(())
+}

@@ -1,0 +1,109 @@
+//! One attempt at a task: the cell as a handler sees it. It changes nothing, and only notes what is touched.
+
+use unzoned_api::host::{Access, Host, Missing, Value};
+use unzoned_api::{Key, SLOTS, Slot};
+
+use super::waiting::Waiting;
+use crate::Run;
+use crate::leader::objects::Objects;
+use crate::state::books::Books;
+use crate::wire::errand::{Age, Need, Needs};
+
+pub(super) struct Attempt<'a> {
+    objects: &'a Objects,
+    waiting: &'a Waiting,
+    mint: &'a mut Mint,
+    age: Age,
+    /// In the order of first use.
+    pub touched: Needs,
+    /// Those of this attempt, and then the rest of those that earlier attempts were given.
+    minted: &'a mut Vec<Key>,
+    mints: usize,
+    pub missed: bool,
+}
+
+/// Makes keys that have never been used.
+#[derive(Debug)]
+pub(super) struct Mint {
+    /// The committed index at which this leader started. No other leader of the cell that has committed
+    /// anything started there.
+    era: u64,
+    count: u64,
+    /// The cell's slots take turns, so that none grows too large to hand over.
+    slot: u32,
+}
+
+impl Mint {
+    pub fn new(era: u64) -> Mint {
+        Mint { era, count: 0, slot: 0 }
+    }
+
+    /// The cell must hold a slot.
+    pub fn key(&mut self, books: &Books, kind: &str) -> Key {
+        let era = self.era;
+        loop {
+            let from = |slot| books.homes().within(slot..SLOTS);
+            let run = from(self.slot + 1).chain(from(0)).find(|run| run.holder == books.here());
+            let Run { slots, version, .. } = run.expect("a cell without slots runs nothing");
+            (self.slot, self.count) = (slots.start, self.count + 1);
+            // The version keeps these keys apart from those that the slot's earlier holders made.
+            let (slot, count) = (Slot(self.slot), self.count);
+            let key = Key::minted(kind, slot, format_args!("{version:x}.{era:x}.{count:x}"));
+            // Somebody may have guessed the key, and be relying on its absence.
+            if !books.has_record(&key) {
+                return key;
+            }
+        }
+    }
+}
+
+impl<'a> Attempt<'a> {
+    /// `touched` is what the runtime has already used for this task.
+    pub fn new(
+        objects: &'a Objects,
+        waiting: &'a Waiting,
+        mint: &'a mut Mint,
+        minted: &'a mut Vec<Key>,
+        age: Age,
+        touched: Needs,
+    ) -> Attempt<'a> {
+        Attempt { objects, waiting, mint, age, touched, minted, mints: 0, missed: false }
+    }
+
+    fn has_minted(&self, key: &Key) -> bool {
+        self.minted[..self.mints].contains(key)
+    }
+
+    pub fn may_write(&self, key: &Key) -> bool {
+        self.touched.iter().any(|need| need.key == *key && need.access == Access::Write)
+            || self.has_minted(key)
+    }
+}
+
+impl Host for Attempt<'_> {
+    fn get(&mut self, key: &Key, access: Access) -> Result<Option<Value>, Missing> {
+        if self.has_minted(key) {
+            return Ok(None);
+        }
+        match self.touched.iter_mut().find(|need| need.key == *key) {
+            Some(need) => need.access = need.access.max(access),
+            None => self.touched.push(Need::sure(key, access)),
+        }
+        let value = self.waiting.get(self.objects, key, access, self.age);
+        self.missed |= value.is_none();
+        value.cloned().ok_or(Missing)
+    }
+
+    fn mint(&mut self, kind: &str) -> Key {
+        // Since the last attempt the slot may have gone, or somebody may have come to rely on the key's absence.
+        let books = self.objects.draft.books();
+        let is_free = |key: &Key| key.kind() == kind && books.is_home(key) && !books.has_record(key);
+        match self.minted.get_mut(self.mints) {
+            Some(earlier) if is_free(earlier) => {}
+            Some(earlier) => *earlier = self.mint.key(books, kind),
+            None => self.minted.push(self.mint.key(books, kind)),
+        }
+        self.mints += 1;
+        self.minted[self.mints - 1].clone()
+    }
+}

@@ -1,0 +1,366 @@
+//! Moves jobs on: admits them, tries them, and sends them away or has their objects fetched.
+
+use rand::Rng;
+use unzoned_api::Key;
+use unzoned_api::host::Access;
+
+use super::job::{Job, Phase};
+use super::serving::Serving;
+use super::travel::travel;
+use super::waiting::{JobId, Waiting};
+use super::{Scheduler, alarms};
+use crate::leader::Context;
+use crate::leader::lending::{Broker, Tending};
+use crate::leader::objects::Objects;
+use crate::leader::objects::heat::HOT;
+use crate::leader::peers::Peers;
+use crate::leader::placement::Placement;
+use crate::observe::diary::Story;
+use crate::request::{Request, Work};
+use crate::state::books::Tenure;
+use crate::wire::errand::{Age, Errand, Need};
+use crate::wire::mail::{Forward, Hint, Unnumbered, Visit};
+use crate::{CellId, Event};
+
+/// How many jobs are looked at before the replica attends to its other duties.
+const JOBS_AT_A_TIME: usize = 256;
+/// How many alarms ring before the players get a turn.
+const ALARMS_AT_A_TIME: usize = 16;
+/// As a multiple of [`Config::max_waiting`](crate::Config): how many jobs may wait on silent cells.
+const STALLED_SHARE: usize = 4;
+/// A request this old has been sent before, and perhaps went to a replica that is dead.
+const RESENT_AFTER_US: u64 = 100_000;
+const MAX_FORWARDS: u8 = 3;
+const MAX_TRAVELS: u8 = 2;
+/// A job that may travel no more pulls its objects to it instead, which is the last thing that a hot one needs.
+const MAX_TRAVELS_TO_HOT: u8 = 8;
+
+/// The scheduler at work.
+pub(crate) struct Dispatch<'a> {
+    pub cx: &'a mut Context,
+    pub objects: &'a mut Objects,
+    pub peers: &'a mut Peers,
+    pub placement: &'a mut Placement,
+    pub broker: &'a mut Broker,
+    pub jobs: &'a mut Scheduler,
+}
+
+impl Dispatch<'_> {
+    /// Takes on an errand that starts here, or one that is looking for its anchor.
+    pub fn admit(&mut self, Forward { errand, born_us, forwards }: Forward) {
+        let Some(errand) = self.merge(errand) else { return };
+        if self.jobs.is_congested(self.cx, &self.objects.draft) {
+            self.placement.handle_refusal();
+            return self.refuse(&errand);
+        }
+        self.jobs.fresh.push_back(Box::new(Job { forwards, ..self.job(errand, born_us) }));
+    }
+
+    /// Takes on work of the cell's own.
+    pub fn enqueue(&mut self, errand: Errand, born_us: u64) {
+        if let Some(errand) = self.merge(errand) {
+            self.jobs.fresh.push_back(Box::new(self.job(errand, born_us)));
+        }
+    }
+
+    pub fn handle_visit(&mut self, from: CellId, visit: Visit) {
+        let Visit { errand, born_us, needs, travels, seed, retries, drawn_by: (key, believed) } = visit;
+        let story = Story::of_visitor(retries, travels, &key);
+        if let Some(location) =
+            self.placement.locations.correction(self.cx.now.time, self.objects, &key, believed)
+        {
+            self.peers.hint(from, Hint::Location { key, location });
+        }
+        let Some(errand) = self.merge(errand) else { return };
+        // Work has gone into this job already, so it is refused later than a new one would be.
+        if !self.jobs.has_room(self.cx) {
+            return self.refuse(&errand);
+        }
+        let mut job = Box::new(Job { needs, ..self.job(errand, born_us) });
+        (job.turn.travels, job.turn.waited, job.turn.story, job.turn.luck.seed) =
+            (travels, true, story, seed);
+        self.jobs.visitors.push_back(job);
+    }
+
+    /// Starts the alarms that are due. Under overload they go on at a trickle, whenever the leader `insists`.
+    pub fn ring(&mut self, insists: bool) {
+        for _ in 0..ALARMS_AT_A_TIME {
+            let (cx, draft) = (&*self.cx, &self.objects.draft);
+            if !self.jobs.has_room(cx) || !insists && !self.jobs.has_time_to_spare(cx, draft) {
+                break;
+            }
+            let Some(alarm) = self.jobs.ringer.poll(cx.now, draft) else { break };
+            let (born_us, set_by) = (alarm.due_ms.saturating_mul(1000), draft.here());
+            self.enqueue(Errand::Alarm { alarm, set_by }, born_us);
+        }
+    }
+
+    /// Works through some jobs. Those that have waited go first.
+    pub fn work(&mut self) {
+        let now = self.cx.now.time;
+        while self.jobs.fresh.front().is_some_and(|job| self.jobs.is_stale(now, job, job.turn.since)) {
+            let job = self.jobs.fresh.pop_front().expect("it was just seen");
+            self.refuse(&job.errand);
+        }
+        self.cx.stopwatch.start();
+        for done in 0..JOBS_AT_A_TIME {
+            let stopwatch = &self.cx.stopwatch;
+            if self.objects.draft.is_too_far_ahead()
+                || done > 0 && stopwatch.is_up() && (self.jobs.visitors.is_empty() || stopwatch.is_long_up())
+            {
+                break;
+            } else if let Some((since, id)) = self.jobs.waiting.poll_woken() {
+                let job = self.unpark(id);
+                match self.jobs.is_stale(now, &job, since) {
+                    true => self.refuse(&job.errand),
+                    false => self.review(job),
+                }
+            } else if let Some(job) = self.jobs.visitors.pop_front() {
+                self.review(job);
+            } else if self.jobs.admission.is_open(&self.jobs.waiting)
+                && let Some(mut job) = self.jobs.admission.pop()
+            {
+                job.turn.start_over(now);
+                self.start(job);
+            } else if let Some(job) = self.jobs.fresh.pop_front() {
+                self.start(job);
+            } else {
+                break;
+            }
+            self.objects.draft.seal_if_full();
+        }
+        self.jobs.full_slices =
+            if self.cx.stopwatch.is_up() { self.jobs.full_slices.saturating_add(1) } else { 0 };
+        // Or the broker would send their loans back.
+        for job in std::mem::take(&mut self.jobs.visitors) {
+            if let Some(errand) = self.merge(job.errand) {
+                self.park_awake(Box::new(Job { errand, ..*job }));
+            }
+        }
+        self.tending().tend_all();
+        self.jobs.ringer.tidy(self.cx, self.objects, &mut self.jobs.runner.mint);
+    }
+
+    fn start(&mut self, job: Box<Job>) {
+        let now = self.cx.now.time;
+        let elsewhere = |key: &&Key| matches!(self.objects.tenure(key), Tenure::Elsewhere { .. });
+        let Some(anchor) = job.errand.anchor().filter(elsewhere).filter(|_| job.forwards < MAX_FORWARDS)
+        else {
+            return self.attempt(job);
+        };
+        let guessed = self.placement.locations.whom_to_ask(now, self.objects, anchor, true);
+        let by_guess =
+            job.forwards == 0 && (self.peers.is_awake(now, guessed) || self.jobs.runner.rng.random());
+        let to = self
+            .placement
+            .reach(now, self.objects, self.peers)
+            .whom_to_ask(anchor, by_guess)
+            .unwrap_or(guessed);
+        self.cx.counters.count(Event::RequestsForwarded);
+        if self.cx.now.wall_us.saturating_sub(job.age.born_us) > RESENT_AFTER_US {
+            self.peers.doubt(now, to);
+        }
+        // An alarm may have been set a moment ago, and must not be answered before it has committed.
+        let is_ours = matches!(job.errand, Errand::Alarm { .. }) && job.forwards == 0;
+        let forward = Forward { errand: job.errand, born_us: job.age.born_us, forwards: job.forwards + 1 };
+        let hint = Hint::Forward(Box::new(forward));
+        if is_ours { self.objects.draft.send(to, Unnumbered::Hint(hint)) } else { self.peers.hint(to, hint) }
+    }
+
+    fn review(&mut self, mut job: Box<Job>) {
+        if job.turn.phase == Phase::Stalled {
+            job.needs.retain(|need| !self.has(need, job.age));
+        }
+        if self.is_ready(&job) { self.attempt(job) } else { self.wait(job) }
+    }
+
+    fn attempt(&mut self, mut job: Box<Job>) {
+        // It could mint no keys.
+        if self.objects.draft.books().slots() == 0 {
+            return self.refuse(&job.errand);
+        }
+        let Job { errand, age, turn, .. } = &mut *job;
+        let Dispatch { cx, objects, peers, placement, jobs: Scheduler { waiting, runner, .. }, .. } = self;
+        let serving = &mut Serving { cx, objects, peers, placement, waiting, runner, age: *age, turn };
+        let result = match errand {
+            Errand::Request(request) => serving.serve(request),
+            Errand::Alarm { alarm, set_by } => alarms::answer(serving, alarm, *set_by),
+            Errand::Begin => alarms::begin(serving),
+        };
+        if result.as_ref().is_err_and(Vec::is_empty) {
+            // To the back of the queue, or one long request would keep all others waiting.
+            self.jobs.fresh.push_back(Box::new(Job::new(cx.now.time, job.errand, job.age)));
+        } else if let Err(needs) = result {
+            let was_reserving = job.turn.is_reserving();
+            job.revise_needs(cx.now.time, needs);
+            cx.counters.add(Event::TasksReserving, (job.turn.is_reserving() && !was_reserving).into());
+            self.wait(job);
+        }
+    }
+
+    /// Sends the job to a better cell, or has what it lacks fetched.
+    fn wait(&mut self, mut job: Box<Job>) {
+        let now = self.cx.now.time;
+        let Some(errand) = self.merge(job.errand) else { return };
+        job.errand = errand;
+        let reach = self.placement.reach(now, self.objects, self.peers);
+        job.needs.retain(|need| need.sure || !reach.is_lost(&need.key, need.access));
+        if let Some(lost) = job.needs.iter().find(|need| reach.is_lost(&need.key, need.access)) {
+            self.cx.counters.count(Event::NeedsOutOfReach);
+            job.turn.story.note_wait(&lost.key);
+            return self.give_up(job);
+        }
+        for need in &mut job.needs {
+            match self.objects.tenure(&need.key) {
+                Tenure::Owned => _ = self.objects.load(self.cx, &need.key),
+                Tenure::Elsewhere { .. } if need.access == Access::Read && job.turn.shuns_copies() => {
+                    self.cx.counters.count(Event::CopiesShunned);
+                    need.access = Access::Write;
+                }
+                _ => {}
+            }
+        }
+        let reckoning = self.placement.locations.reckon(now, self.objects, &job.needs, job.turn.travels > 0);
+        if reckoning.needs_other_cells && !job.turn.waited && !self.jobs.admission.is_open(&self.jobs.waiting)
+        {
+            if self.jobs.admission.is_jammed(now) {
+                return self.refuse(&job.errand);
+            }
+            self.cx.counters.count(Event::TasksDeferred);
+            job.needs.clear();
+            return self.jobs.admission.push(job);
+        }
+        job.lives_here = job.errand.anchor().is_some_and(|anchor| self.objects.cached(anchor).is_some());
+        job.turn.waited |= reckoning.needs_other_cells;
+        let is_hot = reckoning.better.as_ref().is_some_and(|&(.., weight)| weight >= HOT);
+        let may_travel = job.turn.travels < if is_hot { MAX_TRAVELS_TO_HOT } else { MAX_TRAVELS }
+            && matches!(job.turn.phase, Phase::Gathering { .. })
+            && !job.turn.is_reserving()
+            && job.errand.anchor().is_some();
+        job.pull = if may_travel { reckoning.weight_here } else { f32::MAX };
+
+        let is_ready = self.is_ready(&job);
+        // What a job takes along is out of reach while its host is down, so the host must be seen to be up.
+        let is_up =
+            |cell| self.peers.is_awake(now, cell) && self.peers.may_lend_to(now, &self.objects.draft, cell);
+        match reckoning.better.filter(|(to, ..)| may_travel && !is_ready && is_up(*to)) {
+            Some((to, ..)) if self.peers.is_congested(now, to) => self.refuse(&job.errand),
+            Some((to, key, weight)) => travel(&mut self.tending(), *job, to, (key, weight)),
+            None => {
+                for need in job.needs.iter().filter(|need| self.objects.get(&need.key, need.access).is_none())
+                {
+                    job.turn.story.note_wait(&need.key);
+                    self.broker.touch(need.key.clone());
+                }
+                if is_ready { self.park_awake(job) } else { _ = self.jobs.waiting.park(job) }
+            }
+        }
+    }
+
+    /// Deals with the jobs that have waited too long.
+    pub fn sweep(&mut self) {
+        let (now, deadline) = (self.cx.now.time, self.cx.config.task_deadline);
+        let is_late = |job: &Job| {
+            now - job.turn.since >= deadline * if job.turn.phase == Phase::Expired { 2 } else { 1 }
+        };
+        let overdue =
+            self.jobs.waiting.iter().filter(|(_, job)| job.turn.is_out_of_patience(now) || is_late(job));
+        for id in overdue.map(|(id, _)| id).collect::<Vec<_>>() {
+            let mut job = self.unpark(id);
+            if !is_late(&job) && self.jobs.waiting.stalled() < STALLED_SHARE * self.cx.config.max_waiting {
+                self.cx.counters.count(Event::TasksStalled);
+                job.turn.stall();
+                job.needs.retain(|need| need.sure);
+                self.park_awake(job);
+            } else {
+                self.give_up(job);
+            }
+        }
+        let Scheduler { waiting, admission, .. } = self.jobs;
+        if self.peers.any_silent() {
+            let reach = self.placement.reach(now, self.objects, self.peers);
+            let is_lost = |need: &Need| reach.is_lost(&need.key, need.access);
+            let hopeless = waiting.iter().filter(|(_, job)| job.needs.iter().any(is_lost));
+            Vec::from_iter(hopeless.map(|(id, _)| id)).into_iter().for_each(|id| waiting.wake(now, id));
+        }
+        admission.sweep(self.cx, self.objects, self.peers, self.placement, waiting);
+        while let Some(job) = self.jobs.admission.pop_stale(now) {
+            self.refuse(&job.errand);
+        }
+        self.broker.sweep(now, &self.jobs.waiting);
+    }
+
+    fn tending(&mut self) -> Tending<'_, Waiting> {
+        let Dispatch { cx, objects, peers, placement, broker, jobs } = self;
+        Tending { cx, objects, peers, placement, broker, demands: &jobs.waiting }
+    }
+
+    /// A clock that runs ahead must not make a job the youngest for ever.
+    fn job(&self, errand: Errand, born_us: u64) -> Job {
+        let age = Age { born_us: born_us.min(self.cx.now.wall_us), cell: self.objects.here() };
+        Job::new(self.cx.now.time, errand, age)
+    }
+
+    fn has(&self, need: &Need, age: Age) -> bool {
+        self.jobs.waiting.get(self.objects, &need.key, need.access, age).is_some()
+    }
+
+    fn is_ready(&self, job: &Job) -> bool {
+        job.needs.iter().all(|need| !job.turn.waits_for(need) || self.has(need, job.age))
+    }
+
+    fn park_awake(&mut self, job: Box<Job>) {
+        let id = self.jobs.waiting.park(job);
+        self.jobs.waiting.wake(self.cx.now.time, id);
+    }
+
+    fn unpark(&mut self, id: JobId) -> Box<Job> {
+        let job = self.jobs.waiting.take(self.cx.now.time, id);
+        job.needs.iter().for_each(|need| self.broker.touch(need.key.clone()));
+        job
+    }
+
+    /// Has a task rejected in its session. Any other job is dropped: whoever sent it will try again, or give up.
+    fn give_up(&mut self, mut job: Box<Job>) {
+        match &job.errand {
+            Errand::Request(Request { work: Work::Tasks { session, .. }, .. })
+                if job.turn.phase != Phase::Expired && (job.turn.seq.is_some() || job.turn.travels > 0) =>
+            {
+                job.turn.phase = Phase::Expired;
+                job.needs = vec![Need::sure(session, Access::Write)];
+                self.park_awake(job);
+            }
+            Errand::Alarm { alarm, .. } => {
+                let why = format!("{} cannot be reached", job.turn.story.last_wait());
+                alarms::note_stuck(self.cx, self.objects, alarm, why)
+            }
+            _ => {}
+        }
+    }
+
+    /// If a copy of this errand is waiting already, the newer of the two takes its place. Otherwise the errand
+    /// is handed back.
+    fn merge(&mut self, errand: Errand) -> Option<Errand> {
+        let Some(waiting) = self.jobs.waiting.copy_of(&errand) else { return Some(errand) };
+        if let (Errand::Request(kept), Errand::Request(mut dropped)) = (waiting, errand)
+            && kept.ticket != dropped.ticket
+        {
+            if dropped.ticket.wrapping_sub(kept.ticket).cast_signed() > 0 {
+                std::mem::swap(kept, &mut dropped);
+            }
+            // A gateway passes on `busy` only once every copy has been refused, so none may vanish unanswered.
+            if matches!(dropped.work, Work::Tasks { .. }) {
+                self.peers.refuse(&dropped);
+            }
+        }
+        None
+    }
+
+    /// An alarm needs no answer: it will ring again.
+    fn refuse(&mut self, errand: &Errand) {
+        if let Errand::Request(request) = errand {
+            self.cx.counters.count(Event::RequestsRefused);
+            self.peers.refuse(request);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! A piece of work in a leader's hands, and what its attempts have shown that it needs.
+
+use std::time::Duration;
+
+use unzoned_api::Key;
+
+use crate::Time;
+use crate::observe::diary::Story;
+use crate::request::Seq;
+use crate::wire::errand::{Age, Errand, Need, Needs};
+
+/// How long a job holds its pins for an object that does not come. It doubles each time that it runs out.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// A job reserves what it has read once its needs have changed under it this often.
+const CHANGES_BEFORE_RESERVING: u8 = 2;
+/// A task is given up after this many attempts in a row that got no further than the best before them.
+const FUTILE_ATTEMPTS: u8 = 100;
+const COPIES_LOST_BEFORE_BORROWING: u8 = 4;
+
+#[derive(Debug)]
+pub(super) struct Job {
+    pub errand: Errand,
+    pub age: Age,
+    pub needs: Needs,
+    /// How often it has been passed on in search of its anchor.
+    pub forwards: u8,
+    /// The weight of what it has here, as last reckoned.
+    pub pull: f32,
+    /// Its session is this cell's, as last reckoned.
+    pub lives_here: bool,
+    pub turn: Turn,
+}
+
+/// The story of the job's present task. It starts afresh with each task of a request.
+#[derive(Debug)]
+pub(super) struct Turn {
+    pub seq: Option<Seq>,
+    pub since: Time,
+    pub travels: u8,
+    /// It has needed another cell.
+    pub waited: bool,
+    pub phase: Phase,
+    pub story: Story,
+    pub luck: Luck,
+    futile_attempts: u8,
+    changes: u8,
+    /// How many copies have been revoked while it waited.
+    pub copies_lost: u8,
+    stalls: u8,
+    /// The most objects that an attempt has touched since the last stall.
+    furthest: usize,
+    /// The most that any attempt has touched. Each new record starts the deadline afresh.
+    record: usize,
+}
+
+/// What a handler gets from outside the world. It may name objects after these, and if each attempt got others,
+/// each would ask for an object that the last had not fetched.
+#[derive(Debug, Default)]
+pub(super) struct Luck {
+    pub seed: Option<u64>,
+    /// The time stands still only once an attempt has been in vain, so that other tasks see a fresh one.
+    pub now_ms: Option<u64>,
+    /// In the order in which they were asked for.
+    pub minted: Vec<Key>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// It pins what it has, until its patience runs out.
+    Gathering { since: Time },
+    /// It has let go of everything, and waits only for what did not come.
+    Stalled,
+    /// Its deadline has passed. It needs only its session, to be rejected in.
+    Expired,
+}
+
+impl Turn {
+    pub fn new(now: Time, seq: Option<Seq>) -> Turn {
+        let phase = Phase::Gathering { since: now };
+        Turn {
+            seq,
+            since: now,
+            travels: 0,
+            waited: false,
+            phase,
+            story: Story::default(),
+            luck: Luck::default(),
+            futile_attempts: 0,
+            changes: 0,
+            copies_lost: 0,
+            stalls: 0,
+            furthest: 0,
+            record: 0,
+        }
+    }
+
+    /// It is this task's turn. A job that has only just found out which task is next keeps its story.
+    pub fn start(&mut self, now: Time, seq: Seq) {
+        if *self.seq.get_or_insert(seq) != seq {
+            *self = Turn::new(now, Some(seq));
+        }
+    }
+
+    /// It has come through admission.
+    pub fn start_over(&mut self, now: Time) {
+        let (story, luck) = (std::mem::take(&mut self.story), std::mem::take(&mut self.luck));
+        *self = Turn { story, luck, ..Turn::new(now, self.seq) };
+    }
+
+    /// Whether an attempt that has touched so many objects has got further than any before it.
+    pub fn is_record(&self, touched: usize) -> bool {
+        touched > self.record
+    }
+
+    pub fn is_unsettled(&self) -> bool {
+        self.futile_attempts >= FUTILE_ATTEMPTS
+    }
+
+    pub fn is_out_of_patience(&self, now: Time) -> bool {
+        matches!(self.phase, Phase::Gathering { since } if now - since >= PATIENCE * (1 << self.stalls.min(8)))
+    }
+
+    /// A copy cannot be pinned. A job that keeps losing them might never have all at once, so it borrows instead.
+    pub fn shuns_copies(&self) -> bool {
+        self.copies_lost >= COPIES_LOST_BEFORE_BORROWING
+    }
+
+    pub fn stall(&mut self) {
+        self.copies_lost = 0;
+        (self.phase, self.changes, self.stalls) = (Phase::Stalled, 0, self.stalls.saturating_add(1));
+    }
+
+    /// Whether younger writers must queue behind it.
+    pub fn is_reserving(&self) -> bool {
+        self.changes >= CHANGES_BEFORE_RESERVING && self.phase != Phase::Expired
+    }
+
+    /// A guess that stays away must not fail a task that may not need it.
+    pub fn waits_for(&self, need: &Need) -> bool {
+        need.sure || self.stalls == 0
+    }
+}
+
+impl Job {
+    pub fn new(now: Time, errand: Errand, age: Age) -> Job {
+        Job {
+            errand,
+            age,
+            needs: Needs::new(),
+            forwards: 0,
+            pull: 0.0,
+            lives_here: false,
+            turn: Turn::new(now, None),
+        }
+    }
+
+    /// An attempt was abandoned, having shown these needs.
+    pub fn revise_needs(&mut self, now: Time, needs: Needs) {
+        // An attempt stops at the first object that is missing, so only a different last one is a change.
+        let last_sure = |needs: &Needs| needs.iter().rfind(|need| need.sure).map(|need| need.key.clone());
+        let dropped = last_sure(&self.needs).is_some_and(|key| needs.iter().all(|need| need.key != key));
+        self.turn.changes = self.turn.changes.saturating_add(dropped.into());
+        // A task that finds its objects one by one keeps its pins for as long as it gets further each time.
+        let touched = needs.iter().filter(|need| need.sure).count();
+        let goes_on = match self.turn.phase {
+            Phase::Gathering { .. } => touched > self.turn.furthest,
+            Phase::Stalled => true,
+            Phase::Expired => false,
+        };
+        if goes_on {
+            (self.turn.phase, self.turn.furthest) = (Phase::Gathering { since: now }, touched);
+        }
+        if goes_on && self.turn.is_record(touched) {
+            (self.turn.since, self.turn.record, self.turn.futile_attempts) = (now, touched, 0);
+        } else {
+            self.turn.futile_attempts = self.turn.futile_attempts.saturating_add(1);
+        }
+        self.turn.story.retries = self.turn.story.retries.saturating_add(1);
+        self.needs = needs;
+    }
+}

@@ -1,0 +1,141 @@
+//! A job's way through a cell.
+//!
+//! ```text
+//!   admitted ──> attempt ──> done
+//!                 │   ^
+//!      misses an  │   │ has all that it needs
+//!         object  v   │
+//!                waiting ──> travels to a cell with more of its weight
+//!                 │   ^
+//!   patience ends v   │ the missing objects come
+//!                stalled ──> deadline: rejected as `unavailable`, as it is at once if it needs a silent cell
+//! ```
+
+mod admission;
+mod alarms;
+mod attempt;
+mod dispatch;
+mod job;
+mod presence;
+mod quota;
+mod ringer;
+mod rules;
+mod runner;
+mod serving;
+mod travel;
+mod waiting;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use unzoned_api::host::Logic;
+
+use self::admission::Admission;
+pub(crate) use self::alarms::WORLD;
+pub(crate) use self::dispatch::Dispatch;
+use self::job::Job;
+use self::ringer::Ringer;
+pub(crate) use self::ringer::SHEET_KIND;
+use self::runner::Runner;
+use self::waiting::Waiting;
+use super::Context;
+use super::commit::Draft;
+use crate::Time;
+use crate::wire::errand::Errand;
+
+/// A cell whose next job has been ready for this long admits no more.
+const MAX_DELAY: Duration = Duration::from_millis(50);
+/// A request that has been ready for this long is refused after all. It came in a burst, before the queue
+/// showed. To run it would keep everybody waiting, until their gateways sent everything twice.
+const STALE_AFTER: Duration = Duration::from_millis(100);
+/// But only after this many slices in a row have run out. Otherwise the queue is cheap and the thread was
+/// merely kept waiting, and to refuse a job would cost about as much as to finish it.
+const FULL_SLICES: u8 = 4;
+/// So few ready jobs are no queue, however long they wait: the cell's handlers are merely slow.
+const SHORT_QUEUE: usize = 8;
+
+/// The jobs in a leader's hands. [`Dispatch`] moves them on.
+pub(crate) struct Scheduler {
+    pub waiting: Waiting,
+    runner: Runner,
+    ringer: Ringer,
+    /// Admitted and not yet tried, or back for another turn.
+    fresh: VecDeque<Box<Job>>,
+    /// Have just come, with their loans. Most run at once, and never need to pin them.
+    visitors: VecDeque<Box<Job>>,
+    admission: Admission,
+    /// How many slices in a row have run out.
+    full_slices: u8,
+}
+
+impl Scheduler {
+    /// Call it before anything is logged.
+    pub fn new(cx: &Context, draft: &Draft, logic: Arc<dyn Logic>, seed: u64) -> Scheduler {
+        Scheduler {
+            waiting: Waiting::default(),
+            runner: Runner::new(logic, draft.index() - 1, seed),
+            ringer: Ringer::new(draft),
+            fresh: VecDeque::new(),
+            visitors: VecDeque::new(),
+            admission: Admission::new(&cx.config),
+            full_slices: 0,
+        }
+    }
+
+    pub fn rng(&mut self) -> &mut impl Rng {
+        &mut self.runner.rng
+    }
+
+    /// Whether new work is being refused.
+    pub fn is_congested(&self, cx: &Context, draft: &Draft) -> bool {
+        let ready_since =
+            self.fresh.front().map(|job| job.turn.since).into_iter().chain(self.waiting.woken_since());
+        let is_slow = cx.congested || ready_since.min().is_some_and(|since| cx.now.time - since > MAX_DELAY);
+        is_slow && self.has_queue() || self.active() >= cx.config.max_waiting || draft.is_too_far_ahead()
+    }
+
+    /// Whether so many visitors wait here that more would only tie up their objects.
+    pub fn has_crowd(&self) -> bool {
+        self.admission.is_overrun(&self.waiting)
+    }
+
+    pub fn has_work(&self, draft: &Draft) -> bool {
+        let is_ready = !self.fresh.is_empty()
+            || self.admission.len() > 0 && self.admission.is_open(&self.waiting)
+            || self.waiting.woken_since().is_some();
+        is_ready && !draft.is_too_far_ahead()
+    }
+
+    /// When the next alarm should ring, if there is time for it.
+    pub fn next_alarm(&self, cx: &Context, draft: &Draft) -> Option<Time> {
+        self.ringer.wake_at(cx.now).filter(|_| self.has_room(cx) && self.has_time_to_spare(cx, draft))
+    }
+
+    /// Whether the cell can take on work of its own, even if it refuses that of players.
+    fn has_room(&self, cx: &Context) -> bool {
+        self.active() < 2 * cx.config.max_waiting
+    }
+
+    /// Whether more work of the cell's own would keep no player waiting.
+    fn has_time_to_spare(&self, cx: &Context, draft: &Draft) -> bool {
+        self.admission.len() == 0 && !self.is_congested(cx, draft)
+    }
+
+    fn has_queue(&self) -> bool {
+        self.fresh.len() + self.waiting.woken() >= SHORT_QUEUE
+    }
+
+    fn is_stale(&self, now: Time, job: &Job, ready_since: Time) -> bool {
+        now - ready_since > STALE_AFTER
+            && self.full_slices >= FULL_SLICES
+            && self.has_queue()
+            && matches!(job.errand, Errand::Request(_))
+    }
+
+    fn active(&self) -> usize {
+        self.fresh.len() + self.visitors.len() + self.admission.len() + self.waiting.len()
+            - self.waiting.stalled()
+    }
+}

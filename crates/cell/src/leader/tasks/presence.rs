@@ -1,0 +1,174 @@
+//! A session's comings and goings, and the game's hooks for them.
+//!
+//! ```text
+//!   Arriving ── login ──> Present ── drop ──> Dropped
+//!      │                   │   ^──── resume ────┤
+//!      v            logout │                    │ the grace period ends
+//!   Refused                └──> leave: deleted <┘
+//! ```
+//!
+//! A hook's writes and the step that it belongs to are in one entry, so it runs exactly once. An `open` may make
+//! several sessions, one for each copy, so it runs no hook: the gateway picks one session and resumes it.
+
+use std::time::Duration;
+
+use unzoned_api::host::{Hook, Origin};
+use unzoned_api::{Key, Leaving, code};
+
+use super::job::Turn;
+use super::runner::{self, Assignment};
+use super::serving::Serving;
+use crate::Event;
+use crate::planted::{self, Bug};
+use crate::request::{Answer, Connection, Outcome};
+use crate::state::books::Alarm;
+use crate::state::session::{Presence, Session};
+use crate::wire::errand::Needs;
+
+/// A gateway touches an idle session this often within `drop_after`, so that a few touches may be lost.
+const HEARTBEATS: u32 = 4;
+
+/// A connection wants the session. Returns the answer if it may not have it.
+pub(super) fn arrive(
+    serving: &mut Serving,
+    key: &Key,
+    session: &mut Session,
+    connection: Connection,
+) -> Result<Option<Outcome>, Needs> {
+    let is_repeat = session.connection == connection;
+    match &session.presence {
+        Presence::Ignored => return Ok(None),
+        Presence::Present if is_repeat => return Ok(None),
+        Presence::Dropped if is_repeat => return Ok(Some(Outcome::Dropped)),
+        Presence::Refused(message) => return Ok(Some(Outcome::Refused { message: message.clone() })),
+        Presence::Arriving => {
+            if let Err(rejection) = run(serving, key, session, Hook::Login)? {
+                serving.cx.counters.count(Event::LoginsRefused);
+                enter(serving, key, session, Presence::Refused(rejection.message.clone()));
+                return Ok(Some(Outcome::Refused { message: rejection.message }));
+            }
+        }
+        Presence::Present | Presence::Dropped => {
+            // The player is back before anybody had noticed, but the game hears of both.
+            drop_out(serving, key, session, Some(Outcome::Superseded))?;
+            _ = run(serving, key, session, Hook::Resume)?;
+        }
+    }
+    enter(serving, key, session, Presence::Present);
+    Ok(None)
+}
+
+/// Shuts out the connection of a session that is present, and sends it `notice`.
+pub(super) fn drop_out(
+    serving: &mut Serving,
+    key: &Key,
+    session: &mut Session,
+    notice: Option<Outcome>,
+) -> Result<(), Needs> {
+    if session.presence == Presence::Present {
+        _ = run(serving, key, session, Hook::Drop)?;
+        serving.cx.counters.count(Event::SessionsDropped);
+        session.epoch += u64::from(!planted::is(Bug::TaskAfterDrop));
+        enter(serving, key, session, Presence::Dropped);
+        notice.into_iter().for_each(|notice| serving.notify(session.connection, notice));
+    }
+    Ok(())
+}
+
+/// Ends a session for good.
+pub(super) fn leave(serving: &mut Serving, key: &Key, session: &Session, why: Leaving) -> Result<(), Needs> {
+    if matches!(session.presence, Presence::Present | Presence::Dropped) {
+        _ = run(serving, key, session, Hook::Leave(why))?;
+    }
+    serving.cx.counters.count(match why {
+        Leaving::LoggedOut => Event::SessionsLoggedOut,
+        Leaving::Expired => Event::SessionsExpired,
+    });
+    serving.objects.draft.clear_alarm(Alarm { due_ms: session.alarm_ms, key: key.clone() });
+    serving.objects.write(serving.cx.now.time, key.clone(), None);
+    Ok(())
+}
+
+/// The session's alarm has rung. If it has been quiet for too long, it takes one step towards its end.
+pub(super) fn look_in(
+    serving: &mut Serving,
+    key: &Key,
+    mut session: Session,
+    now_ms: u64,
+) -> Result<(), Needs> {
+    if session.used_ms + allowance_ms(serving, &session.presence) <= now_ms {
+        if session.presence != Presence::Present {
+            return leave(serving, key, &session, Leaving::Expired);
+        }
+        drop_out(serving, key, &mut session, Some(Outcome::Dropped))?;
+        serving.cx.counters.count(Event::SessionsFellSilent);
+    }
+    let due_ms = session.used_ms + allowance_ms(serving, &session.presence);
+    set_alarm(serving, key, &mut session, due_ms.max(now_ms + 1));
+    serving.objects.write(serving.cx.now.time, key.clone(), Some(session.to_value()));
+    Ok(())
+}
+
+/// How long a session may stay unused.
+pub(super) fn allowance_ms(serving: &Serving, presence: &Presence) -> u64 {
+    let (patience, ttl) = (serving.runner.patience.unwrap_or_default(), serving.cx.config.session_ttl);
+    let allowance = match presence {
+        Presence::Ignored => ttl,
+        Presence::Arriving | Presence::Refused(_) | Presence::Present => patience.drop_after,
+        Presence::Dropped => patience.grace_period.unwrap_or(ttl),
+    };
+    allowance.as_millis() as u64
+}
+
+/// How often the session's gateway must touch it, if its silence would be noticed.
+pub(super) fn heartbeat(serving: &Serving, session: &Session) -> Option<Duration> {
+    let drop_after = serving.runner.patience.unwrap_or_default().drop_after;
+    (session.presence == Presence::Present).then_some(drop_after / HEARTBEATS)
+}
+
+fn enter(serving: &mut Serving, key: &Key, session: &mut Session, presence: Presence) {
+    let due_ms = serving.cx.now.wall_ms() + allowance_ms(serving, &presence);
+    // An alarm that is too early only sets the next.
+    if due_ms < session.alarm_ms {
+        serving.objects.draft.clear_alarm(Alarm { due_ms: session.alarm_ms, key: key.clone() });
+        set_alarm(serving, key, session, due_ms);
+    }
+    session.presence = presence;
+    serving.save(key.clone(), session);
+}
+
+fn set_alarm(serving: &mut Serving, key: &Key, session: &mut Session, due_ms: u64) {
+    let (draft, mut alarm) = (&mut serving.objects.draft, Alarm { due_ms, key: key.clone() });
+    // After a clock has gone back, an older alarm may have this very time, and be about to be cleared.
+    while draft.books().alarms().contains_key(&alarm) {
+        alarm.due_ms += 1;
+    }
+    session.alarm_ms = alarm.due_ms;
+    draft.set_alarm(alarm);
+}
+
+fn run(serving: &mut Serving, key: &Key, session: &Session, hook: Hook) -> Result<Answer, Needs> {
+    let assignment = Assignment {
+        name: hook.name(),
+        args: key.name().as_bytes(),
+        caller: &session.identity.account,
+        origin: Origin::Hook(hook),
+        now_ms: serving.cx.now.wall_ms(),
+        anchor: key,
+        id: None,
+        timer: None,
+    };
+    let answer = runner::run(serving, assignment)?.answer;
+    // The job may have another hook to run.
+    *serving.turn = Turn::new(serving.cx.now.time, None);
+    if let Err(rejection) = &answer
+        && (hook != Hook::Login || rejection.code == code::PANICKED)
+    {
+        serving.cx.counters.count(Event::HooksFailed);
+        let count = serving.cx.counters.get(Event::HooksFailed);
+        if count.is_power_of_two() {
+            tracing::warn!(hook = hook.name(), count, reason = ?rejection.message, "a hook failed");
+        }
+    }
+    Ok(answer)
+}

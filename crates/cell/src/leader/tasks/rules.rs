@@ -1,0 +1,49 @@
+//! Runs the game's rules that say who may watch what. They change nothing.
+
+use unzoned_api::host::{Access, Call, Origin, Permit, Rejection};
+use unzoned_api::{Key, code};
+
+use super::attempt::Attempt;
+use super::serving::Serving;
+use crate::Event;
+use crate::feed::{Verdict, call_name};
+use crate::request::Identity;
+use crate::wire::errand::{Need, Needs};
+
+/// Asks the rules about one watcher, as a task of its session would run, or says what they need first.
+pub(super) fn judge(
+    serving: &mut Serving,
+    session: &Key,
+    who: &Identity,
+    key: &Key,
+) -> Result<Verdict, Needs> {
+    let Serving { cx, objects, waiting, runner, age, turn, .. } = serving;
+    let call = Call {
+        name: &call_name(key),
+        args: key.as_str().as_bytes(),
+        caller: &who.account,
+        origin: Origin::Watcher { operator: who.operator },
+        now_ms: cx.now.wall_ms(),
+        seed: *turn.luck.seed.get_or_insert_with(|| rand::Rng::random(&mut runner.rng)),
+    };
+    let mut attempt = Attempt::new(
+        objects,
+        waiting,
+        &mut runner.mint,
+        &mut turn.luck.minted,
+        *age,
+        vec![Need::sure(session, Access::Write)],
+    );
+    let result = runner.logic.run(&call, &mut attempt);
+    if attempt.missed {
+        return Err(attempt.touched);
+    }
+    cx.counters.count(Event::WatchersJudged);
+    Ok(match result.map(|effects| Permit::from_reply(&effects.reply)) {
+        Ok(Some(Permit { view, is_fickle })) => {
+            Verdict::Allowed { view, may_lapse: is_fickle || attempt.touched.len() > 1 }
+        }
+        Ok(None) => Verdict::Refused(Rejection::new(code::FORBIDDEN, "the game has named no view")),
+        Err(rejection) => Verdict::Refused(rejection),
+    })
+}

@@ -1,0 +1,176 @@
+//! Runs one handler, and logs what it did. Either all of a task goes into the open entry, or nothing.
+
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use unzoned_api::host::{
+    Access, Call, Effects, Host, Logic, Missing, Origin, Patience, Rejection, Timer, Value,
+};
+use unzoned_api::{Key, code};
+
+use super::attempt::{Attempt, Mint};
+use super::job::Turn;
+use super::quota::{self, Bill, Receipts};
+use super::serving::Serving;
+use crate::Event;
+use crate::leader::Context;
+use crate::leader::placement::is_own;
+use crate::observe::diary::Heading;
+use crate::planted::{self, Bug};
+use crate::request::Answer;
+use crate::state::books::Alarm;
+use crate::wire::errand::{Age, Need, Needs};
+
+pub(super) struct Runner {
+    pub logic: Arc<dyn Logic>,
+    /// `None` if the game has no hooks.
+    pub patience: Option<Patience>,
+    pub mint: Mint,
+    pub rng: SmallRng,
+}
+
+/// A task that is ready to be tried.
+pub(super) struct Assignment<'a> {
+    pub name: &'a str,
+    pub args: &'a [u8],
+    pub caller: &'a str,
+    pub origin: Origin,
+    pub now_ms: u64,
+    /// The session or timer that it belongs to, which the cell has for writing.
+    pub anchor: &'a Key,
+    /// The object for the caller's own id, if it gave one.
+    pub id: Option<Key>,
+    /// The anchor, if it is a timer.
+    pub timer: Option<&'a Timer>,
+}
+
+impl<'a> Assignment<'a> {
+    pub fn heading(&self, Age { born_us, .. }: Age) -> Heading<'a> {
+        Heading { name: self.name, caller: self.caller, anchor: self.anchor, born_us }
+    }
+}
+
+pub(super) struct Finished {
+    pub answer: Answer,
+    pub wrote: bool,
+}
+
+impl Runner {
+    pub fn new(logic: Arc<dyn Logic>, era: u64, seed: u64) -> Runner {
+        Runner { patience: logic.patience(), logic, mint: Mint::new(era), rng: SmallRng::seed_from_u64(seed) }
+    }
+}
+
+/// Finishes the task, or says what it needs first.
+pub(super) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, Needs> {
+    let Serving { cx, objects, peers, placement, waiting, runner, age, turn } = serving;
+    let Assignment { name, args, caller, origin, anchor, .. } = task;
+    let seed = *turn.luck.seed.get_or_insert_with(|| runner.rng.random());
+    let call = Call { name, args, caller, origin, now_ms: turn.luck.now_ms.unwrap_or(task.now_ms), seed };
+    if turn.is_unsettled() {
+        return Ok(Finished { answer: Err(give_up(cx, turn, &task, *age)), wrote: false });
+    }
+    let mut touched = Needs::with_capacity(8);
+    touched.push(Need::sure(anchor, Access::Write));
+    let mut attempt = Attempt::new(objects, waiting, &mut runner.mint, &mut turn.luck.minted, *age, touched);
+
+    let first_reply = task.id.as_ref().map_or(Ok(None), |id| attempt.get(id, Access::Write));
+    let result = match first_reply {
+        Ok(Some(reply)) if !planted::is(Bug::ForgetIds) => {
+            cx.counters.count(Event::IdsRepeated);
+            return Ok(Finished { answer: Ok(reply.bytes().clone()), wrote: false });
+        }
+        Ok(_) => Some(runner.logic.run(&call, &mut attempt)),
+        Err(_) => None,
+    };
+    let charged = result.filter(|_| !attempt.missed).and_then(|it| charge(cx, &task, it, &mut attempt).ok());
+    for need in &mut attempt.touched[1..] {
+        need.own = is_own(&call, &need.key);
+    }
+    let Some((result, receipts)) = charged else {
+        cx.counters.count(Event::AttemptsAbandoned);
+        let mut needs = attempt.touched;
+        if !turn.is_record(needs.len()) {
+            turn.luck.now_ms = Some(call.now_ms);
+        }
+        placement.prefetch.learn(&call, &needs, false);
+        let usage = task.id.as_ref().and_then(|_| quota::key_of(caller));
+        placement.prefetch.guess(&call, runner.logic.references(name, args), usage, &mut needs);
+        return Err(needs);
+    };
+    for (key, _) in result.iter().flat_map(|effects| &effects.writes) {
+        assert!(attempt.may_write(key), "the task {name} wrote {key} without asking for it");
+    }
+
+    let (now, touched) = (cx.now.time, attempt.touched);
+    if turn.waited {
+        tracing::trace!(target: "placement", task = name, "waited");
+        cx.counters.count(Event::TasksWaited);
+        placement.prefetch.learn(&call, &touched, result.is_ok());
+    }
+    cx.diary.note_task(cx.now, task.heading(*age), &turn.story, &touched, result.as_ref().err());
+    placement.handle_task(cx, objects.usage(), peers, caller, &touched);
+    receipts.into_iter().for_each(|(key, value)| objects.write(now, key, value));
+    let effects = match result {
+        Ok(effects) => effects,
+        Err(rejection) => {
+            cx.counters.count(Event::TasksRejected);
+            return Ok(Finished { answer: Err(rejection), wrote: false });
+        }
+    };
+    cx.counters.count(Event::TasksCommitted);
+    let id = task.id.map(|id| (id, Some(Value::new(effects.reply.clone()))));
+    let wrote = !effects.writes.is_empty();
+    for (key, value) in effects.writes.into_iter().chain(id) {
+        if value.is_none() {
+            cx.stuck.forget(&key);
+        }
+        objects.write(now, key, value);
+    }
+    effects.alarms.into_iter().for_each(|(key, due_ms)| objects.draft.set_alarm(Alarm { due_ms, key }));
+    Ok(Finished { answer: Ok(effects.reply), wrote })
+}
+
+/// Counts what the task leaves behind against the quotas, which may turn it into a rejection.
+fn charge(
+    cx: &mut Context,
+    task: &Assignment,
+    result: Result<Effects, Rejection>,
+    attempt: &mut Attempt,
+) -> Result<(Result<Effects, Rejection>, Receipts), Missing> {
+    let mut bill = Bill::default();
+    if let Ok(effects) = &result {
+        bill.add_timers(effects, attempt)?;
+        task.id.iter().for_each(|_| bill.add_id(task.caller, &effects.reply));
+    }
+    let is_used_up = |timer: &&Timer| match &result {
+        _ if timer.period_ms.is_some() => false,
+        Ok(effects) => effects.writes.iter().all(|(key, _)| key != task.anchor),
+        Err(rejection) => timer.put_off(rejection, task.now_ms).is_none(),
+    };
+    task.timer.filter(is_used_up).into_iter().for_each(|timer| bill.add_timer(timer, -1));
+    match bill.settle(&cx.config, cx.now.wall_ms(), attempt)? {
+        Ok(receipts) => Ok((result, receipts)),
+        Err(rejection) => {
+            cx.counters.count(Event::TasksOverQuota);
+            charge(cx, task, Err(rejection), attempt)
+        }
+    }
+}
+
+fn give_up(cx: &mut Context, turn: &Turn, task: &Assignment, age: Age) -> Rejection {
+    cx.counters.count(Event::TasksRejected);
+    cx.counters.count(Event::TasksUnsettled);
+    let message = format!(
+        "each attempt at `{}` asked for other objects, the last for {}: take names only from its arguments and `tx`",
+        task.name,
+        turn.story.last_wait(),
+    );
+    if task.timer.is_none() {
+        cx.stuck.complain(task.name, task.anchor, &message);
+    }
+    let rejection = Rejection::new(code::UNSETTLED, message);
+    cx.diary.note_task(cx.now, task.heading(age), &turn.story, &[], Some(&rejection));
+    rejection
+}

@@ -1,0 +1,248 @@
+//! Serves a gateway's request: opens, resumes or ends a session, or runs its tasks in order.
+
+use unzoned_api::host::{Access, Origin, Rejection, Value};
+use unzoned_api::{Key, Leaving};
+
+use super::job::{Phase, Turn};
+use super::runner::{self, Assignment, Finished, Runner};
+use super::waiting::Waiting;
+use super::{presence, rules};
+use crate::leader::Context;
+use crate::leader::commit::Released;
+use crate::leader::objects::Objects;
+use crate::leader::peers::Peers;
+use crate::leader::placement::Placement;
+use crate::planted::Bug;
+use crate::request::{Connection, Identity, Outcome, Request, Response, SESSION_KIND, Task, Work};
+use crate::state::books::{Alarm, Tenure};
+use crate::state::session::{Presence, Session};
+use crate::wire::errand::{Age, Need, Needs};
+use crate::{CellId, Event};
+
+/// After this many of one request's tasks, the others get a turn.
+const TASKS_AT_A_TIME: usize = 64;
+
+/// One go at a request.
+pub(super) struct Serving<'a> {
+    pub cx: &'a mut Context,
+    pub objects: &'a mut Objects,
+    pub peers: &'a mut Peers,
+    pub placement: &'a mut Placement,
+    pub waiting: &'a Waiting,
+    pub runner: &'a mut Runner,
+    pub age: Age,
+    pub turn: &'a mut Turn,
+}
+
+impl Serving<'_> {
+    /// Takes the tasks that it finishes off the request. Fails with what the rest needs, which is
+    /// nothing if it has only had its turn.
+    pub fn serve(&mut self, request: &mut Request) -> Result<(), Needs> {
+        let key = match &request.work {
+            Work::Open { identity } => {
+                self.open(request, identity.clone());
+                return Ok(());
+            }
+            Work::Resume { session, .. }
+            | Work::Tasks { session, .. }
+            | Work::Watch { session, .. }
+            | Work::Drop { session }
+            | Work::Logout { session, .. } => session.clone(),
+            // Orders go straight to the publisher, and are never a job.
+            Work::Orders(_) => return Ok(()),
+        };
+        let value = self.require(&key, Access::Write)?;
+        let session = value.as_ref().filter(|_| key.kind() == SESSION_KIND).and_then(Session::from_value);
+        let owner = match self.objects.tenure(&key) {
+            Tenure::Borrowed { from, .. } => from,
+            _ => self.objects.here(),
+        };
+        let outcome = match (session, &request.work) {
+            (Some(session), Work::Resume { identity, .. }) if session.identity == *identity => {
+                self.resume(request, key, session)?
+            }
+            (Some(session), Work::Tasks { epoch, .. }) if session.epoch == *epoch => {
+                return self.run_tasks(request, key, session, owner);
+            }
+            (Some(session), Work::Logout { epoch, .. }) if session.epoch == *epoch => {
+                presence::leave(self, &key, &session, Leaving::LoggedOut)?;
+                Outcome::LoggedOut
+            }
+            (Some(session), Work::Tasks { .. } | Work::Logout { .. }) => {
+                let is_dropped =
+                    session.presence == Presence::Dropped && session.connection == request.connection;
+                if is_dropped { Outcome::Dropped } else { Outcome::Superseded }
+            }
+            (Some(mut session), Work::Drop { .. }) => {
+                if session.connection == request.connection {
+                    presence::drop_out(self, &key, &mut session, None)?;
+                }
+                Outcome::Dropped
+            }
+            (Some(session), Work::Watch { key: watched, .. }) => {
+                Outcome::Verdict(rules::judge(self, &key, &session.identity, watched)?)
+            }
+            _ => Outcome::UnknownSession,
+        };
+        self.respond(request, owner, outcome);
+        Ok(())
+    }
+
+    fn open(&mut self, request: &Request, identity: Identity) {
+        let here = self.objects.here();
+        if !self.objects.draft.books().begun() || !self.objects.draft.may_keep() {
+            return self.peers.refuse(request);
+        }
+        self.cx.counters.count(Event::SessionsOpened);
+        let has_hooks = self.runner.patience.is_some() && !identity.operator;
+        let presence = if has_hooks { Presence::Arriving } else { Presence::Ignored };
+        let ttl_ms = presence::allowance_ms(self, &presence);
+        let mut session =
+            Session::new(identity, request.connection, request.born_us, self.cx.now.wall_ms(), ttl_ms);
+        session.presence = presence;
+        let key = self.runner.mint.key(self.objects.draft.books(), SESSION_KIND);
+        self.objects.draft.set_alarm(Alarm { due_ms: session.alarm_ms, key: key.clone() });
+        let outcome =
+            if has_hooks { Outcome::Made { session: key.clone() } } else { self.opened(&key, &session) };
+        self.save(key, &mut session);
+        self.respond(request, here, outcome);
+    }
+
+    /// A resume is a write, so that a deposed leader cannot answer it with an old `next`.
+    fn resume(&mut self, request: &Request, key: Key, mut session: Session) -> Result<Outcome, Needs> {
+        if session.has_overtaken(request.born_us) {
+            return Ok(request.busy());
+        }
+        let is_login = session.presence == Presence::Arriving;
+        if let Some(refusal) = presence::arrive(self, &key, &mut session, request.connection)? {
+            return Ok(refusal);
+        }
+        self.cx.counters.add(Event::SessionsResumed, (!is_login).into());
+        if let Some(shut_out) = session.resume(request.connection, request.born_us) {
+            self.notify(shut_out, Outcome::Superseded);
+        }
+        let outcome = self.opened(&key, &session);
+        self.save(key, &mut session);
+        Ok(outcome)
+    }
+
+    fn opened(&self, key: &Key, session: &Session) -> Outcome {
+        let heartbeat = presence::heartbeat(self, session);
+        Outcome::Opened { session: key.clone(), epoch: session.epoch, next: session.next, heartbeat }
+    }
+
+    fn run_tasks(
+        &mut self,
+        request: &mut Request,
+        key: Key,
+        mut session: Session,
+        owner: CellId,
+    ) -> Result<(), Needs> {
+        let Work::Tasks { ack, tasks, .. } = &mut request.work else { unreachable!("it has tasks") };
+        session.acknowledge(*ack);
+        let mut tasks = std::mem::take(tasks);
+        let (first, mut blocked) = (session.next, None);
+        let keeps_alive = tasks.is_empty();
+        if keeps_alive {
+            self.respond(request, owner, Outcome::Alive);
+        }
+        while let Some(task) = tasks.front() {
+            if let Some(outcome) = session.outcome_without_running(task.seq) {
+                let is_busy = matches!(outcome, Outcome::Busy { .. });
+                self.cx.counters.count(if is_busy { Event::RequestsRefused } else { Event::AnswersRepeated });
+                self.respond(request, owner, outcome);
+                tasks.drain(..if is_busy { tasks.len() } else { 1 });
+                continue;
+            }
+            let has_had_its_turn = session.next - first >= TASKS_AT_A_TIME as u64
+                || session.next > first && (self.objects.draft.is_full() || self.cx.stopwatch.is_up());
+            if has_had_its_turn {
+                blocked = Some(Needs::new());
+                break;
+            }
+            match self.run_task(&key, &session, task) {
+                Ok(Finished { answer, wrote }) => {
+                    session.finish(answer.clone());
+                    let response = request.response(owner, Outcome::Finished { seq: task.seq, answer });
+                    let early = Released::forged(Bug::ReadWithoutConfirming, |early| {
+                        early
+                            .responses
+                            .extend((!wrote).then(|| (request.connection.gateway, response.clone())))
+                    });
+                    early.into_iter().for_each(|early| self.peers.release(self.cx.now.time, early));
+                    self.objects.draft.respond(request.connection.gateway, response);
+                    tasks.pop_front();
+                }
+                Err(needs) => {
+                    blocked = Some(needs);
+                    break;
+                }
+            }
+        }
+        if session.next > first || keeps_alive {
+            self.save(key, &mut session);
+        }
+        if let Work::Tasks { tasks: rest, .. } = &mut request.work {
+            *rest = tasks;
+        }
+        blocked.map_or(Ok(()), Err)
+    }
+
+    fn run_task(&mut self, key: &Key, session: &Session, task: &Task) -> Result<Finished, Needs> {
+        self.turn.start(self.cx.now.time, task.seq);
+        let assignment = Assignment {
+            name: &task.name,
+            args: &task.args,
+            caller: &session.identity.account,
+            origin: if session.identity.operator { Origin::Operator } else { Origin::Player },
+            now_ms: self.cx.now.wall_ms(),
+            anchor: key,
+            id: task.id.as_ref().map(|id| session.key_of_id(id)),
+            timer: None,
+        };
+        if self.turn.phase == Phase::Expired {
+            self.cx.counters.count(Event::TasksRejected);
+            self.cx.counters.count(Event::TasksUnavailable);
+            let message = "an object that the task needs could not be reached in time; nothing changed, so try again later";
+            let rejection = Rejection::new("unavailable", message);
+            self.cx.stuck.complain(
+                &task.name,
+                key,
+                &format!("{} cannot be reached", self.turn.story.last_wait()),
+            );
+            self.cx.diary.note_task(
+                self.cx.now,
+                assignment.heading(self.age),
+                &self.turn.story,
+                &[],
+                Some(&rejection),
+            );
+            return Ok(Finished { answer: Err(rejection), wrote: false });
+        }
+        runner::run(self, assignment)
+    }
+
+    pub fn require(&self, key: &Key, access: Access) -> Result<Option<Value>, Needs> {
+        self.waiting
+            .get(self.objects, key, access, self.age)
+            .cloned()
+            .ok_or_else(|| vec![Need::sure(key, access)])
+    }
+
+    pub fn save(&mut self, key: Key, session: &mut Session) {
+        session.used_ms = self.cx.now.wall_ms();
+        self.objects.note_use(self.cx.now.time, &key, Access::Write);
+        self.objects.write(self.cx.now.time, key, Some(session.to_value()));
+    }
+
+    /// Tells a connection something that it has not asked.
+    pub fn notify(&mut self, connection: Connection, outcome: Outcome) {
+        let notice =
+            Response { connection: connection.number, ticket: 0, session_at: self.objects.here(), outcome };
+        self.objects.draft.respond(connection.gateway, notice);
+    }
+
+    fn respond(&mut self, request: &Request, session_at: CellId, outcome: Outcome) {
+        self.objects.draft.respond(request.connection.gateway, request.response(session_at, outcome));
+    }
+}

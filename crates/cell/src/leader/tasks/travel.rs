@@ -1,0 +1,43 @@
+//! A job's departure for another cell.
+
+use unzoned_api::Key;
+use unzoned_api::host::Access;
+
+use super::job::Job;
+use crate::leader::lending::{Demands, Tending};
+use crate::leader::objects::heat::HEAVY;
+use crate::leader::placement::Lending;
+use crate::wire::errand::Need;
+use crate::wire::mail::{Unnumbered, Visit};
+use crate::{CellId, Event};
+
+/// Sends a job to another cell, with those of its objects that are light and free.
+pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, drawn_by: (Key, f32)) {
+    let now = here.cx.now.time;
+    here.cx.counters.count(Event::TasksTravelled);
+    let anchor = job.errand.anchor().expect("only a job with an anchor travels");
+    let is_heading_home = job.needs.iter().any(|need| need.own && need.key == drawn_by.0);
+    let vote = (to, if is_heading_home { 1.0 } else { drawn_by.1 });
+    let moves = here.placement.handle_departure(now, here.objects.usage(), here.peers, anchor, vote);
+    here.cx.counters.add(Event::HouseholdsMoved, moves.into());
+    let player = job.needs.iter().find(|need| need.own && moves).map(|need| need.key.name());
+    let mut belongings = player.map_or(Vec::new(), |it| here.placement.belongings(now, here.objects, it));
+    for Need { key, access, .. } in &job.needs {
+        let is_free = here.objects.can_lend(key)
+            && !here.broker.is_wanted(key)
+            && here.placement.holds(now, key).is_none()
+            && here.demands.demand(key).is_none_or(|demand| job.age < demand.oldest);
+        let Some(heat) = here.objects.heat_mut(key).filter(|_| is_free) else { continue };
+        let is_light = heat.weight(now) < HEAVY.max(drawn_by.1 / 4.0) || key.is_internal();
+        if is_light && (*access == Access::Write || !heat.is_read_mostly()) {
+            heat.note_uses(now, *access, 1);
+            let stays = belongings.extract_if(.., |own| own == key).count() > 0 || moves && key == anchor;
+            here.lend(key, to, if stays { Lending::Gift } else { Lending::Carried });
+        }
+    }
+    here.placement.send_away(belongings, to);
+    let Job { errand, age, needs, turn, .. } = job;
+    let (travels, seed, retries) = (turn.travels + 1, turn.luck.seed, turn.story.retries);
+    let visit = Visit { errand, born_us: age.born_us, needs, travels, seed, retries, drawn_by };
+    here.objects.draft.send(to, Unnumbered::Visit(Box::new(visit)));
+}

@@ -1,0 +1,252 @@
+//! The jobs that wait for objects, and their pins and reservations.
+//!
+//! A waiting job pins every key that it needs, whether the object is here yet or not. A pin stops an object
+//! from leaving for a younger job. It never stops another job in this cell from using the object; only a
+//! reservation does that.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use unzoned_api::Key;
+use unzoned_api::host::{Access, Value};
+
+use super::job::{Job, Phase};
+use crate::Time;
+use crate::leader::lending::{Demand, Demands};
+use crate::leader::objects::Objects;
+use crate::wire::errand::{Age, Errand, ErrandId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct JobId(u64);
+
+#[derive(Debug, Default)]
+pub(crate) struct Waiting {
+    jobs: FxHashMap<JobId, Parked>,
+    by_errand: FxHashMap<ErrandId, JobId>,
+    pins: FxHashMap<Key, Pins>,
+    /// The jobs whose objects have changed hands, and since when.
+    woken: VecDeque<(Time, JobId)>,
+    next_id: u64,
+    stalled: usize,
+    reserving: usize,
+}
+
+#[derive(Debug)]
+struct Parked {
+    job: Box<Job>,
+    woken: bool,
+}
+
+/// Those who wait for one key, oldest first. Nearly always there is one.
+#[derive(Debug, Default)]
+struct Pins {
+    queue: SmallVec<[Pin; 1]>,
+    writers: u32,
+    reservations: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Pin {
+    age: Age,
+    job: JobId,
+    access: Access,
+    reserves: bool,
+    follows: bool,
+}
+
+impl Pins {
+    fn place(&self, age: Age, job: JobId) -> usize {
+        self.queue.partition_point(|pin| (pin.age, pin.job) < (age, job))
+    }
+
+    fn insert(&mut self, pin: Pin) {
+        self.queue.insert(self.place(pin.age, pin.job), pin);
+        self.writers += u32::from(pin.access == Access::Write);
+        self.reservations += u32::from(pin.reserves);
+    }
+
+    fn remove(&mut self, age: Age, job: JobId) {
+        let pin = self.queue.remove(self.place(age, job));
+        self.writers -= u32::from(pin.access == Access::Write);
+        self.reservations -= u32::from(pin.reserves);
+    }
+}
+
+impl Waiting {
+    pub fn len(&self) -> usize {
+        self.jobs.len()
+    }
+
+    /// How many wait for something that does not seem to be coming.
+    pub fn stalled(&self) -> usize {
+        self.stalled
+    }
+
+    pub(super) fn park(&mut self, job: Box<Job>) -> JobId {
+        self.next_id += 1;
+        let (id, reserving) = (JobId(self.next_id), job.turn.is_reserving());
+        for need in &job.needs {
+            let (reserves, follows) = (reserving && need.sure, need.own && job.lives_here);
+            let pin = Pin { age: job.age, job: id, access: need.access, reserves, follows };
+            self.pins.entry(need.key.clone()).or_default().insert(pin);
+        }
+        self.stalled += usize::from(job.turn.phase == Phase::Stalled);
+        self.reserving += usize::from(reserving);
+        self.by_errand.insert(job.errand.id(), id);
+        self.jobs.insert(id, Parked { job, woken: false });
+        id
+    }
+
+    /// Takes a job out, and drops its pins. Those that its reservations held up are woken.
+    pub(super) fn take(&mut self, now: Time, id: JobId) -> Box<Job> {
+        let job = self.jobs.remove(&id).expect("only a waiting job is taken").job;
+        let reserving = job.turn.is_reserving();
+        for need in &job.needs {
+            let pins = self.pins.get_mut(&need.key).expect("its pins are on record, each key once");
+            pins.remove(job.age, id);
+            if pins.queue.is_empty() {
+                self.pins.remove(&need.key);
+            } else if reserving {
+                // Only those, or two jobs that both reserve would wake each other for as long as they wait.
+                for pin in pins.queue.iter().filter(|pin| pin.age > job.age && pin.access == Access::Write) {
+                    wake(&mut self.jobs, &mut self.woken, now, pin.job);
+                }
+            }
+        }
+        self.stalled -= usize::from(job.turn.phase == Phase::Stalled);
+        self.reserving -= usize::from(reserving);
+        self.by_errand.remove(&job.errand.id());
+        job
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (JobId, &Job)> {
+        self.jobs.iter().map(|(&id, parked)| (id, &*parked.job))
+    }
+
+    /// The copy of this errand that is waiting already.
+    pub(super) fn copy_of(&mut self, errand: &Errand) -> Option<&mut Errand> {
+        let id = self.by_errand.get(&errand.id())?;
+        Some(&mut self.jobs.get_mut(id).expect("errands are on record with their jobs").job.errand)
+    }
+
+    /// The object, if a job of this age may use it so right now.
+    pub(super) fn get<'a>(
+        &self,
+        objects: &'a Objects,
+        key: &Key,
+        access: Access,
+        age: Age,
+    ) -> Option<&'a Option<Value>> {
+        objects.get(key, access).filter(|_| !self.is_reserved(key, access, age))
+    }
+
+    /// Whether a job of this age must wait its turn to use the key so.
+    fn is_reserved(&self, key: &Key, access: Access, age: Age) -> bool {
+        let reserved = || self.pins.get(key).filter(|pins| pins.reservations > 0);
+        let by_older =
+            |pins: &Pins| pins.queue.iter().take_while(|pin| pin.age < age).any(|pin| pin.reserves);
+        self.reserving > 0 && access == Access::Write && reserved().is_some_and(by_older)
+    }
+
+    pub fn note_copy_lost(&mut self, key: &Key) {
+        for pin in self.pins.get(key).into_iter().flat_map(|pins| &pins.queue) {
+            let turn = &mut self.jobs.get_mut(&pin.job).expect("only a waiting job has pins").job.turn;
+            turn.copies_lost = turn.copies_lost.saturating_add(1);
+        }
+    }
+
+    pub(super) fn wake(&mut self, now: Time, id: JobId) {
+        wake(&mut self.jobs, &mut self.woken, now, id);
+    }
+
+    pub fn wake_all(&mut self, now: Time, key: &Key) {
+        let Some(pins) = self.pins.get(key) else { return };
+        for pin in &pins.queue {
+            wake(&mut self.jobs, &mut self.woken, now, pin.job);
+        }
+    }
+
+    /// The next job to look at, and when it was woken.
+    pub(super) fn poll_woken(&mut self) -> Option<(Time, JobId)> {
+        loop {
+            let (since, id) = self.woken.pop_front()?;
+            if let Some(parked) = self.jobs.get_mut(&id) {
+                parked.woken = false;
+                return Some((since, id));
+            }
+        }
+    }
+
+    pub fn woken(&self) -> usize {
+        self.woken.len()
+    }
+
+    /// When the job that is next to be looked at was woken.
+    pub fn woken_since(&self) -> Option<Time> {
+        self.woken.front().map(|(since, _)| *since)
+    }
+}
+
+impl Demands for Waiting {
+    fn demand(&self, key: &Key) -> Option<Demand> {
+        let pins = self.pins.get(key)?;
+        let Pin { age: oldest, job, follows, .. } = pins.queue[0];
+        let access = if pins.writers == 0 { Access::Read } else { Access::Write };
+        let Parked { job, woken } = &self.jobs[&job];
+        Some(Demand { oldest, pull: job.pull, undecided: *woken, access, follows })
+    }
+
+    fn is_pinned(&self, key: &Key) -> bool {
+        self.pins.contains_key(key)
+    }
+
+    fn pinned_keys(&self) -> impl Iterator<Item = &Key> {
+        self.pins.keys()
+    }
+}
+
+fn wake(jobs: &mut FxHashMap<JobId, Parked>, woken: &mut VecDeque<(Time, JobId)>, now: Time, id: JobId) {
+    if !std::mem::replace(&mut jobs.get_mut(&id).expect("only a waiting job is woken").woken, true) {
+        woken.push_back((now, id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::CellId;
+    use crate::state::books::Alarm;
+    use crate::wire::errand::Need;
+
+    /// A job whose needs have changed often enough that it reserves `root`.
+    fn reserving(born_us: u64) -> Box<Job> {
+        let alarm = Alarm { due_ms: born_us, key: "timer".into() };
+        let (errand, age) = (Errand::Alarm { alarm, set_by: CellId(0) }, Age { born_us, cell: CellId(0) });
+        let mut job = Job::new(Time(0), errand, age);
+        for leaf in ["a", "b", "c"] {
+            job.revise_needs(
+                Time(0),
+                ["root", leaf].map(|key| Need::sure(&key.into(), Access::Write)).into(),
+            );
+        }
+        assert!(job.turn.is_reserving());
+        Box::new(job)
+    }
+
+    #[test]
+    fn two_jobs_that_reserve_one_object_do_not_keep_waking_each_other() {
+        let mut waiting = Waiting::default();
+        let older = waiting.park(reserving(1));
+        waiting.park(reserving(2));
+        waiting.wake(Time(0), older);
+        let looks = std::iter::from_fn(|| {
+            let (_, id) = waiting.poll_woken()?;
+            let job = waiting.take(Time(0), id);
+            let born_us = job.age.born_us;
+            waiting.park(job);
+            Some(born_us)
+        });
+        assert_eq!(Vec::from_iter(looks.take(5)), [1, 2]);
+    }
+}

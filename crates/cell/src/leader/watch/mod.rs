@@ -1,0 +1,268 @@
+//! The leader's end of the gateways' [feeds](crate::feed): takes their orders, and shows them what has changed.
+//!
+//! It looks at objects between tasks, as the draft has them, and its pushes wait for the open entry as answers do.
+//! Only an owner shows an object. What a borrower writes is shown when the loan ends.
+
+mod views;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use unzoned_api::Key;
+use unzoned_api::host::{Logic, Value};
+
+use super::Context;
+use super::commit::Released;
+use super::objects::Objects;
+use super::objects::subjects::{Absence, Subject, Subjects};
+use super::peers::Peers;
+use super::placement::Placement;
+use crate::feed::{Content, Delta, LEASE, Lens, Order, Orders, Push, Round, SubscriptionId, TICK, Update};
+use crate::planted::{self, Bug};
+use crate::request::{Connection, Outcome, Response};
+use crate::state::books::{LoanId, Tenure};
+use crate::wire::errand::Age;
+use crate::wire::mail::Hint;
+use crate::{CellId, Event, GatewayId, Time};
+
+/// The least time between two passes. It is well under a tick, so an object that seldom changes hardly waits.
+const PASS_INTERVAL: Duration = Duration::from_millis(10);
+/// A pass ends at either of these, and leaves the rest for the next.
+const PASS_UPDATES: usize = 4096;
+const PASS_BYTES: usize = 1 << 20;
+/// A subject that stays lent for this long is recalled, and again as often.
+const RECALL_AFTER: Duration = Duration::from_millis(30);
+
+pub(crate) struct Publisher {
+    logic: Arc<dyn Logic>,
+    feeds: BTreeMap<GatewayId, Feed>,
+    /// Starts at random.
+    last_incarnation: u64,
+    has_orders: bool,
+    next_pass: Time,
+    /// The updates and the bytes of this pass so far.
+    spent: (usize, usize),
+}
+
+#[derive(Default)]
+struct Feed {
+    /// The gateway's name for it.
+    name: u64,
+    incarnation: u64,
+    pushes: u64,
+    taken: Round,
+    renewed_at: Time,
+    owes_push: bool,
+    keys: FxHashMap<SubscriptionId, Key>,
+    updates: Vec<Update>,
+}
+
+impl Publisher {
+    pub fn new(logic: Arc<dyn Logic>, seed: u64) -> Publisher {
+        let (feeds, has_orders, next_pass, spent) = Default::default();
+        Publisher { logic, feeds, last_incarnation: seed, has_orders, next_pass, spent }
+    }
+
+    pub fn handle_orders(&mut self, now: Time, subjects: &mut Subjects, from: Connection, orders: Orders) {
+        let (Connection { gateway, number: name }, Orders { round, orders }) = (from, orders);
+        if self.feeds.get(&gateway).is_some_and(|feed| feed.name != name) {
+            self.drop_feed(subjects, gateway);
+        }
+        let feed = self.feeds.entry(gateway).or_insert_with(|| {
+            self.last_incarnation = self.last_incarnation.wrapping_add(1);
+            Feed { name, incarnation: self.last_incarnation, ..Feed::default() }
+        });
+        (feed.renewed_at, feed.owes_push, self.has_orders) = (now, true, true);
+        if round <= feed.taken {
+            return;
+        }
+        feed.taken = round;
+        for order in orders {
+            match order {
+                Order::Subscribe { id, key, lens } => {
+                    if let Some(other) = feed.keys.insert(id, key.clone()).filter(|other| *other != key) {
+                        subjects.cancel(&other, gateway, id);
+                    }
+                    subjects.subscribe(key, gateway, id, lens, round);
+                }
+                Order::Cancel(id) => {
+                    feed.keys.remove(&id).into_iter().for_each(|key| subjects.cancel(&key, gateway, id));
+                }
+            }
+        }
+    }
+
+    /// Drops the feeds of gateways that have gone silent.
+    pub fn sweep(&mut self, cx: &mut Context, subjects: &mut Subjects) {
+        let lapsed = self.feeds.iter().filter(|(_, feed)| cx.now.time - feed.renewed_at >= LEASE);
+        for gateway in Vec::from_iter(lapsed.map(|(&gateway, _)| gateway)) {
+            cx.counters.count(Event::FeedsLapsed);
+            self.drop_feed(subjects, gateway);
+        }
+    }
+
+    fn drop_feed(&mut self, subjects: &mut Subjects, gateway: GatewayId) {
+        for (id, key) in self.feeds.remove(&gateway).into_iter().flat_map(|feed| feed.keys) {
+            subjects.cancel(&key, gateway, id);
+        }
+    }
+
+    /// A leader that cannot commit piles up no pushes: its subjects merely stay due.
+    pub fn wake_at(&self, objects: &Objects) -> Option<Time> {
+        let has_work = self.has_orders || !objects.subjects().due.is_empty();
+        let has_room = objects.draft.has_room() || planted::is(Bug::PushBeforeCommit);
+        (has_work && has_room).then_some(self.next_pass)
+    }
+
+    /// Makes a pass, if one is due. Call it only between tasks.
+    pub fn work(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        peers: &mut Peers,
+        placement: &Placement,
+    ) {
+        if self.wake_at(objects).is_none_or(|at| cx.now.time < at) {
+            return;
+        }
+        (self.next_pass, self.has_orders, self.spent) = (cx.now.time + PASS_INTERVAL, false, (0, 0));
+        let mut subjects = std::mem::take(objects.subjects_mut());
+        for _ in 0..subjects.due.len() {
+            let has_room = self.spent.0 < PASS_UPDATES && self.spent.1 < PASS_BYTES;
+            let Some(key) = subjects.due.pop_front_if(|_| has_room) else { break };
+            let subject = subjects.all.get_mut(&key).expect("a subject is dropped only here");
+            subject.is_due =
+                !subject.subscribers.is_empty() && self.attend(cx, objects, peers, placement, &key, subject);
+            if subject.subscribers.is_empty() {
+                subjects.all.remove(&key);
+            } else if subject.is_due {
+                subjects.due.push_back(key);
+            }
+        }
+        *objects.subjects_mut() = subjects;
+        self.push(cx, objects, peers);
+    }
+
+    /// Does what can be done for a subject now. True if more is left.
+    fn attend(
+        &mut self,
+        cx: &mut Context,
+        objects: &mut Objects,
+        peers: &mut Peers,
+        placement: &Placement,
+        key: &Key,
+        subject: &mut Subject,
+    ) -> bool {
+        let now = cx.now.time;
+        let is_lent = match objects.tenure(key) {
+            Tenure::Owned => false,
+            Tenure::Lent { to, loan } => {
+                recall_if_late(cx, peers, key, subject, (to, loan));
+                true
+            }
+            Tenure::Borrowed { .. } | Tenure::Elsewhere { .. } => {
+                for subscriber in subject.subscribers.drain(..) {
+                    cx.counters.count(Event::SubscriptionsMoved);
+                    // One that has only been looking for the object must not be led in circles by old locations.
+                    let by_guess = subscriber.confirmed.is_some();
+                    let content =
+                        Content::Moved(placement.locations.whom_to_ask(now, objects, key, by_guess));
+                    let update = Update { id: subscriber.id, round: subscriber.asked, content };
+                    self.add(subscriber.gateway, update).keys.remove(&subscriber.id);
+                }
+                return false;
+            }
+        };
+        if !is_lent || planted::is(Bug::ShowWhileLent) {
+            subject.confirm();
+        }
+        if !subject.has_changed && subject.subscribers.iter().all(|it| it.answered == it.confirmed) {
+            return is_lent;
+        }
+        if now < subject.next_at {
+            return true;
+        }
+        let Some(value) = objects.load(cx, key).value() else { return true };
+        self.show(cx, key, subject, value);
+        is_lent
+    }
+
+    fn show(&mut self, cx: &mut Context, key: &Key, subject: &mut Subject, value: &Option<Value>) {
+        let mut shown = SmallVec::<[((Lens, bool), Content); 2]>::new();
+        let stored = value.as_ref().map(Value::bytes);
+        for subscriber in &mut subject.subscribers {
+            let is_owed = subject.has_changed || subscriber.answered != subscriber.confirmed;
+            let Some(round) = subscriber.confirmed.filter(|_| is_owed) else { continue };
+            let way =
+                (subscriber.lens, subscriber.lens == Lens::Stored && subscriber.answered == Some(round));
+            let at = shown.iter().position(|(other, _)| *other == way).unwrap_or_else(|| {
+                let content = match (way, subject.stored.as_ref().zip(stored)) {
+                    ((Lens::View(view), _), _) => views::show(cx, &*self.logic, key, view, value),
+                    ((Lens::Stored, true), Some((old, new))) => Content::Edited(Delta::between(old, new)),
+                    ((Lens::Stored, _), _) => Content::Shown(stored.cloned()),
+                };
+                shown.push((way, content));
+                shown.len() - 1
+            });
+            subscriber.answered = Some(round);
+            self.add(subscriber.gateway, Update { id: subscriber.id, round, content: shown[at].1.clone() });
+        }
+        subject.stored =
+            stored.filter(|_| subject.subscribers.iter().any(|it| it.lens == Lens::Stored)).cloned();
+        (subject.has_changed, subject.next_at) = (false, cx.now.time + TICK);
+    }
+
+    fn add(&mut self, gateway: GatewayId, update: Update) -> &mut Feed {
+        self.spent = (self.spent.0 + 1, self.spent.1 + update.size());
+        let feed = self.feeds.get_mut(&gateway).expect("subscribers are dropped with their feed");
+        feed.updates.push(update);
+        feed.owes_push = true;
+        feed
+    }
+
+    fn push(&mut self, cx: &mut Context, objects: &mut Objects, peers: &mut Peers) {
+        for (&gateway, feed) in self.feeds.iter_mut().filter(|(_, feed)| feed.owes_push) {
+            (feed.owes_push, feed.pushes) = (false, feed.pushes + 1);
+            let updates = std::mem::take(&mut feed.updates);
+            cx.counters.count(Event::Pushes);
+            cx.counters.add(Event::UpdatesPushed, updates.len() as u64);
+            let push =
+                Push { incarnation: feed.incarnation, number: feed.pushes, taken: feed.taken, updates };
+            let outcome = Outcome::Push(Box::new(push));
+            let response = Response { connection: feed.name, ticket: 0, session_at: objects.here(), outcome };
+            match Released::forged(Bug::PushBeforeCommit, |early| {
+                early.responses.push((gateway, response.clone()))
+            }) {
+                Some(early) => peers.release(cx.now.time, early),
+                None => objects.draft.respond(gateway, response),
+            }
+        }
+    }
+}
+
+/// A borrower whose tasks never stop needing the object would hold it for good. The recall is as old as the
+/// watchers' wait, so the tasks that came before that finish first.
+fn recall_if_late(
+    cx: &mut Context,
+    peers: &mut Peers,
+    key: &Key,
+    subject: &mut Subject,
+    lent: (CellId, LoanId),
+) {
+    let (now, (to, loan)) = (cx.now.time, lent);
+    subject.absence.take_if(|absence| absence.loan != loan);
+    let absence = subject.absence.get_or_insert(Absence {
+        loan,
+        noticed_us: cx.now.wall_us,
+        recall_at: now + RECALL_AFTER,
+    });
+    if now >= absence.recall_at && peers.has_sent(to, loan) && !peers.is_quiet(now, to) {
+        cx.counters.count(Event::SubjectsRecalled);
+        absence.recall_at = now + RECALL_AFTER;
+        let age = Age { born_us: absence.noticed_us, cell: peers.news().cell };
+        peers.hint(to, Hint::Recall { key: key.clone(), loan, age });
+    }
+}

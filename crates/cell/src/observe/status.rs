@@ -1,0 +1,76 @@
+//! What a replica tells operators and the planner about itself.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use unzoned_api::Key;
+
+use crate::state::books::Books;
+use crate::{CellId, Census, Layout, NodeId, Petition, Roll, Run, Stage};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Has not caught up since it started, so it neither votes nor counts.
+    Recovering,
+    Follower,
+    Leader,
+    /// The cell has moved on without this node. Stop the replica and erase its data.
+    Dismissed,
+}
+
+/// A replica at a glance.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub cell: CellId,
+    pub role: Role,
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    /// The nodes whose replicas vote.
+    pub voters: Vec<NodeId>,
+    /// From a leader: the roll that the cell has committed.
+    #[serde(skip)]
+    pub roll: Option<Roll>,
+    /// For a muster that this replica has called.
+    #[serde(skip)]
+    pub petition: Option<Petition>,
+    pub applied: u64,
+    /// Whether the cell knows that the world's first handler has run. Until then it opens no sessions.
+    pub begun: bool,
+    /// It leads, and is about to pass that on.
+    pub is_handing_over: bool,
+    /// From a leader that is at work.
+    pub estate: Option<Estate>,
+    /// Why the replica cannot go on by itself, if an operator should know.
+    pub trouble: Option<String>,
+    pub tasks_per_s: u64,
+    pub waiting: usize,
+    pub cached_bytes: usize,
+    /// The object that this cell lent most often in the last full second, and how often.
+    pub most_moved: Option<(Key, u32)>,
+    /// The last one that was asked for.
+    #[serde(skip)]
+    pub census: Option<Arc<Census>>,
+}
+
+/// What the planner must know of a cell to move slots and retire cells. It seldom changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Estate {
+    pub slots: Vec<Run>,
+    /// It is retiring, and has nothing left.
+    pub is_empty: bool,
+    /// It is closing, has nothing, and has had every other cell's farewell. This is final.
+    pub is_closed: bool,
+}
+
+impl Estate {
+    /// `books` must be committed.
+    pub(crate) fn of(books: &Books, layout: &Layout) -> Estate {
+        let (here, stage) = (books.here(), layout.stage(books.here()));
+        let is_empty = stage >= Some(Stage::Retiring) && books.is_empty();
+        let has_left =
+            |cell| cell == here || books.channel(cell).is_some_and(|channel| channel.closed_by_peer);
+        let is_closed = is_empty && stage == Some(Stage::Closing) && layout.cell_ids().all(has_left);
+        Estate { slots: books.homes().runs_of(here).collect(), is_empty, is_closed }
+    }
+}

@@ -1,0 +1,391 @@
+//! The books: all of a cell's replicated state except the objects' bytes.
+//!
+//! Every replica applies each committed [`Op`] to its books. The leader also keeps a second set that runs
+//! ahead of the commit. Both go through [`Books::apply`], whose assertions are the rules of ownership.
+
+mod channel;
+mod claim;
+mod homes;
+mod notes;
+mod op;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+use unzoned_api::Key;
+
+pub(crate) use self::channel::Channel;
+use self::claim::{Claim, Loan, Title};
+pub(crate) use self::claim::{CopyState, Holder, Tenure};
+pub(crate) use self::homes::{Handover, Stamp};
+pub(crate) use self::notes::{Note, Notes};
+pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Op};
+use crate::disk::Damaged;
+use crate::planted::{self, Bug};
+use crate::state::format::{self, FORMAT};
+use crate::state::overlay::Change;
+use crate::{CellId, Run, SlotMap};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Books {
+    here: CellId,
+    /// The truth about this cell's own slots. Of the rest, it names no cell that this one has said farewell to.
+    homes: SlotMap,
+    /// How many of them are this cell's.
+    slots: u32,
+    /// No keep that this cell knows of is later.
+    clock: Stamp,
+    /// There may be millions, and to look one up is to wait for memory. Only a move changes one.
+    titles: IndexMap<Key, Title, FxBuildHasher>,
+    /// Few enough to stay in the processor's cache.
+    claims: IndexMap<Key, Claim, FxBuildHasher>,
+    channels: BTreeMap<CellId, Channel>,
+    /// With the time at which each rings next.
+    alarms: BTreeMap<Alarm, u64>,
+    begun: bool,
+    notes: Box<Notes>,
+}
+
+/// What an op means beyond the books.
+pub(crate) enum Effect<'a> {
+    /// An object in this cell's store changes.
+    Changed(Key, Change),
+    /// A letter is ready to be sent, once its entry has committed.
+    Posted(CellId, LetterNo, &'a Letter),
+    /// One copy fewer is out.
+    Revoked(Key),
+}
+
+impl Books {
+    /// Those of a cell whose log is empty, in a world that began with so many cells.
+    pub fn new(here: CellId, founders: u32) -> Books {
+        let homes = SlotMap::founded(founders);
+        let slots = homes.runs_of(here).map(|run| run.slots.len() as u32).sum();
+        Books { here, homes, slots, ..Books::default() }
+    }
+
+    pub fn here(&self) -> CellId {
+        self.here
+    }
+
+    pub fn slots(&self) -> u32 {
+        self.slots
+    }
+
+    pub fn homes(&self) -> &SlotMap {
+        &self.homes
+    }
+
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(&(FORMAT, self)).expect("the books are plain data").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Books, Damaged> {
+        let bytes = format::strip("the checkpoint", bytes)?;
+        postcard::from_bytes(bytes).map_err(|error| Damaged(format!("the checkpoint: {error}")))
+    }
+
+    pub fn tenure(&self, key: &Key) -> Tenure {
+        self.tenure_by_loan(key).unwrap_or_else(|| match self.titles.get(key) {
+            Some(Title::Guest) => Tenure::Owned,
+            Some(&Title::Away(owner, _)) => Tenure::Elsewhere { owner: Some(owner) },
+            None if self.is_home(key) => Tenure::Owned,
+            None => Tenure::Elsewhere { owner: None },
+        })
+    }
+
+    /// The tenure of an object that is lent or borrowed.
+    pub fn tenure_by_loan(&self, key: &Key) -> Option<Tenure> {
+        self.claims.get(key)?.tenure()
+    }
+
+    pub fn holders(&self, key: &Key) -> &[Holder] {
+        self.claims.get(key).map_or(&[], |claim| &claim.holders)
+    }
+
+    pub fn has_record(&self, key: &Key) -> bool {
+        self.claims.contains_key(key) || self.titles.contains_key(key)
+    }
+
+    /// The keys on record, by position, for sweeps that take a few at a time. A key may come twice.
+    pub fn key_on_record(&self, position: usize) -> Option<&Key> {
+        match position.checked_sub(self.titles.len()) {
+            Some(position) => self.claims.get_index(position).map(|(key, _)| key),
+            None => self.titles.get_index(position).map(|(key, _)| key),
+        }
+    }
+
+    pub fn keys_on_record(&self) -> usize {
+        self.titles.len() + self.claims.len()
+    }
+
+    pub fn borrowed(&self) -> impl Iterator<Item = &Key> {
+        self.claims
+            .iter()
+            .filter(|(_, claim)| matches!(claim.loan, Some(Loan::In { .. })))
+            .map(|(key, _)| key)
+    }
+
+    /// The objects that this cell has granted another a copy of.
+    pub fn copied_to(&self, cell: CellId) -> impl Iterator<Item = &Key> {
+        let copied =
+            self.claims.iter().filter(move |(_, claim)| claim.holders.iter().any(|it| it.cell == cell));
+        copied.map(|(key, _)| key)
+    }
+
+    pub fn is_closed_to(&self, peer: CellId) -> bool {
+        self.channel(peer).is_some_and(|channel| channel.closed)
+    }
+
+    /// Whether nothing would be lost with the cell.
+    pub fn is_empty(&self) -> bool {
+        self.keys_on_record() == 0
+            && self.alarms.is_empty()
+            && self.slots == 0
+            && self.channels.values().all(|channel| channel.unacknowledged().next().is_none())
+    }
+
+    pub fn channel(&self, peer: CellId) -> Option<&Channel> {
+        self.channels.get(&peer)
+    }
+
+    pub fn channels(&self) -> impl Iterator<Item = (CellId, &Channel)> {
+        self.channels.iter().map(|(&peer, channel)| (peer, channel))
+    }
+
+    pub fn taken_from(&self, peer: CellId) -> LetterNo {
+        self.channel(peer).map_or(LetterNo(0), |channel| channel.taken)
+    }
+
+    pub fn alarms(&self) -> &BTreeMap<Alarm, u64> {
+        &self.alarms
+    }
+
+    pub fn begun(&self) -> bool {
+        self.begun
+    }
+
+    pub fn notes(&self) -> &Notes {
+        &self.notes
+    }
+
+    /// Whether this cell could be sent that letter now. If not, these books are not the cell's latest.
+    pub fn expects(&self, from: CellId, letter: &Letter) -> bool {
+        match letter {
+            Letter::Loan { key, .. } | Letter::Copy { key } => {
+                matches!(self.tenure(key), Tenure::Elsewhere { .. })
+            }
+            Letter::Return { key, loan, .. } | Letter::Kept { key, loan } => {
+                self.tenure(key) == Tenure::Lent { to: from, loan: *loan }
+            }
+            Letter::Slots(handover) => {
+                let is_older = |run: Run| run.holder != self.here && run.version < handover.run.version;
+                self.homes.within(handover.run.slots.clone()).all(is_older)
+            }
+            Letter::Revoke { .. } | Letter::Moved { .. } | Letter::Alarms(_) | Letter::Farewell => true,
+        }
+    }
+
+    /// Applies a committed op. The leader that made it has checked it against these same books, so only builds
+    /// with debug assertions check it again.
+    pub fn replay(&mut self, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
+        if cfg!(debug_assertions) { self.apply(op, effects) } else { self.enter(op, effects) }
+    }
+
+    pub fn apply(&mut self, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
+        let is_owned = |key| self.tenure(key) == Tenure::Owned;
+        match &op {
+            Op::Write { key, .. } => {
+                let is_alone = self.holders(key).is_empty() || planted::is(Bug::SkipRecall);
+                // The leader found the object in its cache, which is as good as a title and spares a lookup.
+                let is_ours =
+                    if cfg!(debug_assertions) { is_owned(key) } else { self.tenure_by_loan(key).is_none() };
+                assert!(is_ours && is_alone, "writing {key} without the sole right to it");
+            }
+            Op::Lend { key, .. } => {
+                assert!(is_owned(key) && self.holders(key).is_empty(), "lending {key} without the sole right")
+            }
+            Op::Copy { key, .. } => assert!(is_owned(key), "copying {key}, which is not ours"),
+            Op::Take { from, letter } => {
+                assert!(self.expects(*from, letter), "taking {letter:?} from cell {from}")
+            }
+            Op::HandOver { slots, .. } => assert!(self.holds(slots.clone()), "handing over others' slots"),
+            Op::Farewell(to) => {
+                assert!(self.homes.runs_of(*to).next().is_none(), "news of keeps may still go to cell {to}")
+            }
+            _ => {}
+        }
+        self.enter(op, effects);
+    }
+
+    fn enter(&mut self, op: Op, effects: &mut impl FnMut(Effect<'_>)) {
+        match op {
+            Op::Write { key, change } => effects(Effect::Changed(key, change)),
+            Op::WriteBorrowed { key, change } => {
+                let Some(Claim { loan: Some(Loan::In { changes, .. }), .. }) = self.claims.get_mut(&key)
+                else {
+                    panic!("writing {key}, which is not borrowed");
+                };
+                if !change.builds_on_earlier() {
+                    changes.clear();
+                }
+                changes.push(change);
+            }
+            Op::Lend { key, to } => {
+                let claim = self.claims.entry(key.clone()).or_default();
+                let keepable = claim.unsettled == 0 || planted::is(Bug::KeepUnsettled);
+                let stamp = Stamp(self.clock.0 + 1);
+                let id = post(&mut self.channels, to, Letter::Loan { key, keepable, stamp }, effects);
+                claim.loan = Some(Loan::Out { to, id, stamp, owes_news: false });
+            }
+            Op::Copy { key, to } => {
+                let claim = self.claims.entry(key.clone()).or_default();
+                let letter = post(&mut self.channels, to, Letter::Copy { key }, effects);
+                claim.set_holder(to, CopyState::Granted(letter));
+            }
+            Op::Revoke { key, from } => {
+                let claim = self.claims.get_mut(&key).expect("only a granted copy is revoked");
+                let letter = post(&mut self.channels, from, Letter::Revoke { key }, effects);
+                claim.set_holder(from, CopyState::Revoked(letter));
+            }
+            Op::Return { key, uses } => {
+                let Some(Loan::In { from, id, changes, .. }) = self.edit(&key, |claim| claim.loan.take())
+                else {
+                    panic!("returning {key}, which is not borrowed");
+                };
+                post(&mut self.channels, from, Letter::Return { key, loan: id, changes, uses }, effects);
+            }
+            Op::Keep { key, value, home } => self.keep(key, value, home, effects),
+            Op::Take { from, letter } => self.take(from, letter, effects),
+            Op::Acknowledged { by, through } => self.acknowledged(by, through, effects),
+            Op::SetAlarm { alarm, delay_ms } => {
+                let ring_ms = alarm.due_ms.saturating_add(delay_ms);
+                self.alarms.insert(alarm, ring_ms);
+            }
+            Op::ClearAlarm(alarm) => drop(self.alarms.remove(&alarm)),
+            Op::Begun => self.begun = true,
+            Op::HandOver { slots, to, keys } => {
+                let letter = self.hand_over(slots, to, keys);
+                post(&mut self.channels, to, letter, effects);
+            }
+            Op::HandOverAlarms { to, alarms } => {
+                alarms.iter().for_each(|alarm| _ = self.alarms.remove(alarm));
+                post(&mut self.channels, to, Letter::Alarms(alarms), effects);
+            }
+            Op::Learn(run) => self.homes.learn(run),
+            Op::Farewell(to) => {
+                post(&mut self.channels, to, Letter::Farewell, effects);
+                self.channels.entry(to).or_default().closed = true;
+            }
+            Op::Note(note) => self.note(note),
+        }
+    }
+
+    fn keep(&mut self, key: Key, value: Option<Bytes>, home: CellId, effects: &mut impl FnMut(Effect<'_>)) {
+        let claim = self.claims.get_mut(&key).expect("only a borrowed object is kept");
+        let Some(Loan::In { from, id, keepable: true, stamp, .. }) = claim.loan.take() else {
+            panic!("keeping {key} without leave");
+        };
+        claim.unsettled += 1;
+        self.clock = self.clock.max(stamp);
+        post(&mut self.channels, from, Letter::Kept { key: key.clone(), loan: id }, effects);
+        if self.is_home(&key) {
+            self.titles.swap_remove(&key);
+        } else {
+            self.titles.insert(key.clone(), Title::Guest);
+            post(
+                &mut self.channels,
+                home,
+                Letter::Moved { key: key.clone(), owner: self.here, stamp },
+                effects,
+            );
+        }
+        effects(Effect::Changed(key, value.map_or(Change::Delete, Change::Put)));
+    }
+
+    fn take(&mut self, from: CellId, letter: Letter, effects: &mut impl FnMut(Effect<'_>)) {
+        let channel = self.channels.entry(from).or_default();
+        channel.taken = channel.taken.next();
+        let number = channel.taken;
+        let end_loan = |key: &Key, claim: &mut Claim, loan| match claim.loan.take() {
+            Some(Loan::Out { to, id, stamp, owes_news }) if (to, id) == (from, loan) => (stamp, owes_news),
+            other => panic!("cell {from} ends a loan of {key}, but the books have {other:?}"),
+        };
+        match letter {
+            Letter::Loan { key, keepable, stamp } => self.edit(&key, |claim| {
+                claim.loan = Some(Loan::In { from, id: number, keepable, stamp, changes: Vec::new() });
+            }),
+            // A copy lives only in its leader's memory, and goes with it.
+            Letter::Copy { .. } | Letter::Revoke { .. } => {}
+            Letter::Return { key, loan, changes, .. } => {
+                self.edit(&key, |claim| end_loan(&key, claim, loan));
+                changes.into_iter().for_each(|change| effects(Effect::Changed(key.clone(), change)));
+            }
+            Letter::Kept { key, loan } => {
+                let (stamp, owes_news) = self.edit(&key, |claim| end_loan(&key, claim, loan));
+                match self.is_home(&key) {
+                    true => self.titles.insert(key.clone(), Title::Away(from, stamp)),
+                    false => self.titles.swap_remove(&key),
+                };
+                if owes_news && !self.is_home(&key) {
+                    let news = Letter::Moved { key: key.clone(), owner: from, stamp };
+                    post(&mut self.channels, self.homes.holder(key.slot()), news, effects);
+                }
+                effects(Effect::Changed(key, Change::Delete));
+            }
+            Letter::Moved { key, owner, stamp } => match self.homes.holder(key.slot()) {
+                home if home == self.here => self.note_move(&key, owner, stamp),
+                home => _ = post(&mut self.channels, home, Letter::Moved { key, owner, stamp }, effects),
+            },
+            Letter::Slots(handover) => self.take_over(*handover),
+            Letter::Alarms(alarms) => self.alarms.extend(alarms.iter().map(|it| (it.clone(), it.due_ms))),
+            Letter::Farewell => channel.closed_by_peer = true,
+        }
+    }
+
+    fn acknowledged(&mut self, by: CellId, through: LetterNo, effects: &mut impl FnMut(Effect<'_>)) {
+        while let Some((number, letter)) = self.channels.entry(by).or_default().pop_through(through) {
+            match letter {
+                Letter::Kept { key, .. } => self.edit(&key, |claim| claim.unsettled -= 1),
+                Letter::Revoke { key } => {
+                    // The holder stays if it has been granted another copy since.
+                    let gone = Holder { cell: by, copy: CopyState::Revoked(number) };
+                    self.edit(&key, |claim| claim.holders.retain(|holder| *holder != gone));
+                    effects(Effect::Revoked(key));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Changes a key's record, and forgets it if it then says nothing.
+    fn edit<T>(&mut self, key: &Key, change: impl FnOnce(&mut Claim) -> T) -> T {
+        let mut entry = match self.claims.entry(key.clone()) {
+            indexmap::map::Entry::Occupied(entry) => entry,
+            vacant => vacant.insert_entry(Claim::default()),
+        };
+        let result = change(entry.get_mut());
+        if *entry.get() == Claim::default() {
+            entry.swap_remove();
+        }
+        result
+    }
+}
+
+fn post(
+    channels: &mut BTreeMap<CellId, Channel>,
+    to: CellId,
+    letter: Letter,
+    effects: &mut impl FnMut(Effect<'_>),
+) -> LetterNo {
+    let channel = channels.entry(to).or_default();
+    let ends_loan = matches!(letter, Letter::Return { .. } | Letter::Kept { .. });
+    assert!(!channel.closed || ends_loan, "posting {letter:?} to cell {to} after the farewell");
+    effects(Effect::Posted(to, channel.last_posted().next(), &letter));
+    channel.post(letter)
+}

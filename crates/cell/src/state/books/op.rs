@@ -1,0 +1,179 @@
+//! What a cell writes in its log. An entry is a run of [`Op`]s, and never ends in the middle of a task.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use unzoned_api::Key;
+
+use super::{Handover, Note, Stamp};
+use crate::disk::Damaged;
+use crate::state::format::{self, FORMAT};
+use crate::state::overlay::Change;
+use crate::{CellId, Run};
+
+/// A letter's place among those that one cell has sent to another, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LetterNo(pub u64);
+
+impl LetterNo {
+    pub fn next(self) -> LetterNo {
+        LetterNo(self.0 + 1)
+    }
+}
+
+/// A loan is known by the letter that granted it.
+pub(crate) type LoanId = LetterNo;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Op {
+    /// A change to an object that the cell owns.
+    Write {
+        key: Key,
+        change: Change,
+    },
+    /// A change to one that it has borrowed, which goes back with it.
+    WriteBorrowed {
+        key: Key,
+        change: Change,
+    },
+    Lend {
+        key: Key,
+        to: CellId,
+    },
+    Copy {
+        key: Key,
+        to: CellId,
+    },
+    Revoke {
+        key: Key,
+        from: CellId,
+    },
+    /// Ends a loan by sending back its changes. `uses` tells the owner how hot the object is.
+    Return {
+        key: Key,
+        uses: u32,
+    },
+    /// Ends a loan by becoming the owner. `home` is told, and passes it on if it has handed the slot on.
+    Keep {
+        key: Key,
+        value: Option<Bytes>,
+        home: CellId,
+    },
+    /// Takes in the next letter from a cell.
+    Take {
+        from: CellId,
+        letter: Letter,
+    },
+    /// A cell has committed our letters up to this one.
+    Acknowledged {
+        by: CellId,
+        through: LetterNo,
+    },
+    /// It rings this long after it is due, if it has been put off.
+    SetAlarm {
+        alarm: Alarm,
+        delay_ms: u64,
+    },
+    ClearAlarm(Alarm),
+    /// The world's first handler has run, here or elsewhere.
+    Begun,
+    /// `keys` has every object in these slots that the cell owns, and perhaps more.
+    HandOver {
+        slots: Range<u32>,
+        to: CellId,
+        keys: Vec<Key>,
+    },
+    HandOverAlarms {
+        to: CellId,
+        alarms: Vec<Alarm>,
+    },
+    /// Where other cells' slots have gone.
+    Learn(Run),
+    /// Promises a cell that is closing that it will be lent, copied, handed and told nothing more.
+    Farewell(CellId),
+    Note(Note),
+}
+
+/// A message that grants, ends or gives back a right. Letters are taken exactly once, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Letter {
+    Loan {
+        key: Key,
+        keepable: bool,
+        /// That of the keep, if it comes to one.
+        stamp: Stamp,
+    },
+    Copy {
+        key: Key,
+    },
+    Revoke {
+        key: Key,
+    },
+    Return {
+        key: Key,
+        loan: LoanId,
+        changes: Vec<Change>,
+        uses: u32,
+    },
+    /// To the lender: the sender owns the object now.
+    Kept {
+        key: Key,
+        loan: LoanId,
+    },
+    /// To the home: who owns the object now.
+    Moved {
+        key: Key,
+        owner: CellId,
+        stamp: Stamp,
+    },
+    Slots(Box<Handover>),
+    Alarms(Vec<Alarm>),
+    Farewell,
+}
+
+impl Letter {
+    /// The one object that it is about.
+    pub fn key(&self) -> Option<&Key> {
+        match self {
+            Letter::Loan { key, .. }
+            | Letter::Copy { key }
+            | Letter::Revoke { key }
+            | Letter::Return { key, .. }
+            | Letter::Kept { key, .. }
+            | Letter::Moved { key, .. } => Some(key),
+            Letter::Slots(_) | Letter::Alarms(_) | Letter::Farewell => None,
+        }
+    }
+}
+
+/// A reminder to look at a timer or a session. It rings at least once, in the cell that set it or its heir, wherever
+/// the object has gone since. The object decides whether anything happens.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Alarm {
+    pub due_ms: u64,
+    pub key: Key,
+}
+
+impl Op {
+    pub fn encode(&self, entry: &mut Vec<u8>) {
+        postcard::to_io(self, entry).expect("an op is plain data");
+    }
+
+    /// The log entry with these encoded ops. Unless it is empty, its first byte is its format.
+    pub fn entry(ops: &[u8]) -> Vec<u8> {
+        if ops.is_empty() { Vec::new() } else { [&[FORMAT], ops].concat() }
+    }
+
+    pub fn in_entry(entry: &[u8]) -> Result<&[u8], Damaged> {
+        if entry.is_empty() { Ok(entry) } else { format::strip("a log entry", entry) }
+    }
+
+    /// Takes the first op off an entry.
+    pub fn decode(entry: &mut &[u8]) -> Result<Op, Damaged> {
+        let (op, rest) =
+            postcard::take_from_bytes(entry).map_err(|error| Damaged(format!("a log entry: {error}")))?;
+        *entry = rest;
+        Ok(op)
+    }
+}

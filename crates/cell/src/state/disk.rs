@@ -1,0 +1,127 @@
+//! What a replica asks of its disk: a log, and a store of objects with a checkpoint.
+//!
+//! Requests of different kinds may be served in any order and at the same time, except that `Append` and
+//! `Truncate` keep their order. A replica has at most one `Append` outstanding, and at most one of
+//! `Checkpoint`, `Stage` and `Install`. There is no error reply: a node whose disk fails stops.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+pub use raft::eraftpb::Entry;
+use serde::{Deserialize, Serialize};
+use unzoned_api::Key;
+
+pub use crate::state::delta::Delta;
+pub use crate::state::overlay::{Changes, CheckpointJob, Patched};
+
+#[derive(Debug)]
+pub enum DiskRequest {
+    /// Write, atomically, and sync. Answered by `Appended`.
+    Append(Append),
+    /// The log's entries before this index are no longer needed. Need not be synced, and has no answer.
+    Truncate { before: u64 },
+    /// Answered by `Loaded`.
+    Load { ticket: u64, key: Key },
+    /// Merge each object's changes into the store, in as many steps as suits it. Once all of them are
+    /// durable, replace the checkpoint and sync. Answered by `Checkpointed`.
+    Checkpoint(CheckpointJob),
+    /// Read objects in an order of the store's own, from the first after `after`, until they exceed `max_bytes`. Checkpoints
+    /// may be written meanwhile. Answered by `Scanned`.
+    Scan { ticket: u64, after: Option<Key>, max_bytes: usize },
+    /// Name the objects in these slots, but stop at the end of the slot in which they reach `enough`. Answered by
+    /// `Listed`.
+    List { ticket: u64, slots: Range<u32>, enough: usize },
+    /// Put objects aside, unseen by `Load` and `Scan`. If `first`, drop what was put aside earlier.
+    /// Answered by `Staged`.
+    Stage { first: bool, objects: Vec<(Key, Stored)> },
+    /// Atomically and durably replace all objects by the staged ones, and the checkpoint by this one.
+    /// Answered by `Installed`.
+    Install(Checkpoint),
+    /// Drop this, on a thread that no task is waiting for. Has no answer.
+    Free(Garbage),
+}
+
+/// Memory that would take milliseconds to free.
+pub struct Garbage {
+    _contents: Box<dyn Send>,
+}
+
+impl Garbage {
+    pub(crate) fn new(contents: impl Send + 'static) -> Garbage {
+        Garbage { _contents: Box::new(contents) }
+    }
+}
+
+impl std::fmt::Debug for Garbage {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Garbage")
+    }
+}
+
+#[derive(Debug)]
+pub enum DiskReply {
+    Appended,
+    Loaded {
+        ticket: u64,
+        key: Key,
+        stored: Option<Stored>,
+    },
+    /// With the result of [`CheckpointJob::checkpoint`].
+    Checkpointed(Checkpoint),
+    /// `objects` is empty when there are no more.
+    Scanned {
+        ticket: u64,
+        objects: Vec<(Key, Stored)>,
+    },
+    /// `slots` are those that it got through.
+    Listed {
+        ticket: u64,
+        slots: Range<u32>,
+        keys: Vec<Key>,
+    },
+    Staged,
+    Installed,
+}
+
+#[derive(Debug, Default)]
+pub struct Append {
+    /// First drop every entry in the log.
+    pub reset: bool,
+    /// Consecutive. They replace any entries at or after the first one's index.
+    pub entries: Vec<Entry>,
+    /// Replaces the last state.
+    pub state: Option<Bytes>,
+}
+
+/// All of a cell's replicated state except its objects, as of one entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub index: u64,
+    pub term: u64,
+    pub books: Bytes,
+}
+
+/// An object in the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    /// The index of the last entry whose changes are in `bytes`. It makes replaying the log harmless,
+    /// so neither checkpoints nor scans need be atomic.
+    pub stamp: u64,
+    pub bytes: Bytes,
+}
+
+/// What a disk held when its replica started. The default is an empty disk.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    /// Stays the same from one start to the next only if the disk is proved to have lost nothing that it has
+    /// answered for. A value that has once been replaced never comes back.
+    pub lineage: u64,
+    pub checkpoint: Option<Checkpoint>,
+    pub state: Option<Bytes>,
+    pub entries: Vec<Entry>,
+}
+
+/// The disk holds something that no replica wrote. Start again with an empty one.
+#[derive(Debug, thiserror::Error)]
+#[error("the replica's data is damaged: {0}")]
+pub struct Damaged(pub String);

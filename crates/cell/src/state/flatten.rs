@@ -1,0 +1,138 @@
+//! Works out one cell's objects at a backup's cut, away from the cluster, so that each key has one value.
+//!
+//! A [`Rerun`] replays the cell's log from a checkpoint to the cut. What is then under way between cells is settled
+//! as the cells themselves would: each returns what it has borrowed, and takes the letters that are left.
+//! That needs the other cells' [`Dealings`], so each cell is replayed twice, and only one is in memory at a time.
+
+use std::collections::BTreeMap;
+
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+use unzoned_api::Key;
+
+use crate::disk::{Changes, Checkpoint, Damaged, Stored};
+use crate::planted::{self, Bug};
+use crate::query::Tallies;
+use crate::state::books::{Books, Effect, Letter, LetterNo, Note, Op, Tenure};
+use crate::{CellId, Layout, SlotMap};
+
+/// About what a change takes in memory, beyond its bytes.
+const OVERHEAD_BYTES: usize = 128;
+
+pub struct Rerun {
+    books: Books,
+    index: u64,
+    changes: IndexMap<Key, Changes, FxBuildHasher>,
+    changed_bytes: usize,
+}
+
+/// What one cell has under way at the cut.
+pub struct Dealings {
+    pub cell: CellId,
+    pub tallies: Tallies,
+    /// By receiver. The loans that were returned after the cut have no numbers.
+    letters: BTreeMap<CellId, Vec<(Option<LetterNo>, Letter)>>,
+}
+
+impl Rerun {
+    pub fn new(cell: CellId, layout: &Layout, checkpoint: Option<&Checkpoint>) -> Result<Rerun, Damaged> {
+        Ok(Rerun {
+            books: checkpoint.map_or(Ok(Books::new(cell, layout.founders)), |it| Books::decode(&it.books))?,
+            index: checkpoint.map_or(0, |it| it.index),
+            changes: IndexMap::default(),
+            changed_bytes: 0,
+        })
+    }
+
+    /// Replays the log's next entry, as far as the cut. True if that was in it.
+    pub fn enter(&mut self, entry: &[u8], cut: u64) -> Result<bool, Damaged> {
+        let mut entry = Op::in_entry(entry)?;
+        self.index += 1;
+        while !entry.is_empty() {
+            match Op::decode(&mut entry)? {
+                Op::Note(Note::Cut(number)) if number >= cut => return Ok(true),
+                op => self.apply(op, |_, _| {}),
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns every loan, and says what the other cells have yet to take.
+    pub fn settle(&mut self) -> Dealings {
+        let outboxes = self.books.channels().map(|(to, channel)| {
+            (to, channel.unacknowledged().map(|(number, letter)| (Some(number), letter.clone())).collect())
+        });
+        let (mut letters, tallies): (BTreeMap<_, Vec<_>>, _) = (outboxes.collect(), Tallies::of(&self.books));
+        for key in
+            self.books.borrowed().filter(|_| !planted::is(Bug::ForgetLoans)).cloned().collect::<Vec<_>>()
+        {
+            let post = |to, letter: &Letter| letters.entry(to).or_default().push((None, letter.clone()));
+            self.apply(Op::Return { key, uses: 0 }, post);
+        }
+        Dealings { cell: self.books.here(), tallies, letters }
+    }
+
+    /// Takes what another cell has left for this one. Returns, in words, each letter that these books cannot
+    /// explain. There are none unless a cell has lost the end of its log.
+    pub fn receive(&mut self, dealings: &Dealings) -> Vec<String> {
+        let (from, mut puzzles) = (dealings.cell, Vec::new());
+        let taken = self.books.taken_from(from);
+        let letters = dealings.letters.get(&self.books.here()).into_iter().flatten();
+        self.index += 1;
+        for (_, letter) in letters.filter(|(number, _)| number.is_none_or(|number| number > taken)) {
+            // The other letters change neither a value nor its owner.
+            let matters = matches!(letter, Letter::Return { .. } | Letter::Kept { .. } | Letter::Slots(_));
+            if matters && self.books.expects(from, letter) {
+                self.apply(Op::Take { from, letter: letter.clone() }, |_, _| {});
+            } else if let Letter::Return { key, changes, .. } = letter {
+                let lost = format!("{key} lacks the changes that cell {from} made while it had it on loan");
+                puzzles.extend((!changes.is_empty()).then_some(lost));
+            }
+        }
+        puzzles
+    }
+
+    /// The memory that the changes take which have not been folded into their objects.
+    pub fn changed_bytes(&self) -> usize {
+        self.changed_bytes
+    }
+
+    /// Brings an object up to date. Give it each of the cell's objects, and then call [`Rerun::take_rest`].
+    pub fn fold(&mut self, key: &Key, stored: Stored) -> Result<Option<Stored>, Damaged> {
+        match self.changes.swap_remove(key) {
+            Some(changes) => changes.merge(Some(stored)),
+            None => Ok(Some(stored)),
+        }
+    }
+
+    /// The objects that have changed and were not folded, which are the new ones.
+    pub fn take_rest(&mut self) -> impl Iterator<Item = (Key, Result<Option<Stored>, Damaged>)> + use<> {
+        self.changed_bytes = 0;
+        std::mem::take(&mut self.changes).into_iter().map(|(key, changes)| (key, changes.merge(None)))
+    }
+
+    /// The keys that the books have a record of. The others rest at home.
+    pub fn keys_on_record(&self) -> impl Iterator<Item = &Key> {
+        (0..).map_while(|position| self.books.key_on_record(position))
+    }
+
+    /// The truth about this cell's own slots, and hints about the rest.
+    pub fn homes(&self) -> &SlotMap {
+        self.books.homes()
+    }
+
+    pub fn owns(&self, key: &Key) -> bool {
+        matches!(self.books.tenure(key), Tenure::Owned | Tenure::Lent { .. })
+    }
+
+    fn apply(&mut self, op: Op, mut post: impl FnMut(CellId, &Letter)) {
+        self.books.replay(op, &mut |effect| match effect {
+            Effect::Changed(key, change) => {
+                self.changed_bytes += change.len() + OVERHEAD_BYTES;
+                self.changes.entry(key).or_default().push(self.index, change);
+            }
+            Effect::Posted(to, _, letter) => post(to, letter),
+            _ => {}
+        });
+    }
+}

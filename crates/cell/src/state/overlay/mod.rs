@@ -1,0 +1,149 @@
+//! The committed changes that the store does not hold yet.
+//!
+//! A replica does not apply a delta when it commits. It files it under its key, and the checkpoint merges
+//! it into the store later, on another thread. So followers never read an object, and need no cache.
+
+mod changes;
+mod layer;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use unzoned_api::Key;
+
+pub(crate) use self::changes::Change;
+pub use self::changes::{Changes, Patched};
+use self::layer::Layer;
+use crate::disk::{Checkpoint, Garbage};
+use crate::state::books::Books;
+use crate::state::delta::Delta;
+
+#[derive(Debug, Default)]
+pub(crate) struct Overlay {
+    /// What the checkpoint in progress is writing.
+    frozen: Option<Arc<Layer>>,
+    recent: Layer,
+}
+
+impl Overlay {
+    /// Files a change. Nothing may be read until [`Overlay::link`].
+    pub fn push(&mut self, key: Key, index: u64, change: &Change) {
+        self.recent.push(key, index, change);
+    }
+
+    pub fn link(&mut self) {
+        self.recent.link();
+    }
+
+    fn file(&mut self, key: Key, index: u64, change: Change) {
+        self.push(key, index, &change);
+        self.link();
+    }
+
+    /// The keys that have changes. One may come twice.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.frozen.as_deref().into_iter().chain([&self.recent]).flat_map(Layer::keys)
+    }
+
+    /// All that a read of the store, started now, might lack.
+    pub fn changes(&self, key: &Key) -> Changes {
+        let mut all = Changes::default();
+        self.frozen.as_deref().into_iter().chain([&self.recent]).for_each(|layer| layer.read(key, &mut all));
+        all
+    }
+
+    /// The memory that the changes since the last checkpoint began take.
+    pub fn recent_bytes(&self) -> usize {
+        self.recent.bytes()
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.frozen.is_some()
+    }
+
+    /// Starts a checkpoint of everything up to this entry.
+    pub fn freeze(&mut self, index: u64, term: u64, books: Books) -> CheckpointJob {
+        assert!(!self.is_frozen(), "one checkpoint at a time");
+        let fresh = self.recent.successor();
+        let objects = Arc::new(std::mem::replace(&mut self.recent, fresh));
+        self.frozen = Some(objects.clone());
+        CheckpointJob { index, term, books, objects }
+    }
+
+    /// The checkpoint is in the store.
+    pub fn thaw(&mut self) -> Garbage {
+        Garbage::new(self.frozen.take())
+    }
+}
+
+/// The work of one checkpoint, to be done off the cell's thread.
+#[derive(Debug)]
+pub struct CheckpointJob {
+    index: u64,
+    term: u64,
+    books: Books,
+    objects: Arc<Layer>,
+}
+
+impl CheckpointJob {
+    /// A job that puts or deletes whole objects, for testing a store.
+    pub fn for_tests(index: u64, term: u64, objects: Vec<(Key, Option<Bytes>)>) -> CheckpointJob {
+        CheckpointJob::with_deltas_for_tests(index, term, objects, [])
+    }
+
+    /// The same, with deltas after the whole objects.
+    pub fn with_deltas_for_tests(
+        index: u64,
+        term: u64,
+        objects: Vec<(Key, Option<Bytes>)>,
+        deltas: impl IntoIterator<Item = (Key, Delta)>,
+    ) -> CheckpointJob {
+        let mut overlay = Overlay::default();
+        for (key, bytes) in objects {
+            overlay.file(key, index, bytes.map_or(Change::Delete, Change::Put));
+        }
+        deltas.into_iter().for_each(|(key, delta)| overlay.file(key, index, Change::Patch(delta)));
+        overlay.freeze(index, term, Books::default())
+    }
+
+    /// The objects that changed since the last checkpoint, in no particular order.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.objects.keys()
+    }
+
+    pub fn changes(&self, key: &Key) -> Changes {
+        let mut changes = Changes::default();
+        self.objects.read(key, &mut changes);
+        changes
+    }
+
+    /// Encodes the checkpoint.
+    pub fn checkpoint(&self) -> Checkpoint {
+        Checkpoint { index: self.index, term: self.term, books: self.books.encode() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_read_during_a_checkpoint_sees_the_frozen_changes_too() {
+        let (mut overlay, key) = (Overlay::default(), Key::from("x"));
+        overlay.file(key.clone(), 1, Change::Put("a".into()));
+        overlay.freeze(1, 1, Books::default());
+        overlay.file(key.clone(), 2, Change::Patch(Delta::between(b"a", b"ab")));
+        assert_eq!(overlay.changes(&key).merge(None).unwrap().unwrap().bytes, "ab");
+    }
+
+    #[test]
+    fn a_change_that_is_larger_than_a_page_is_read_back_with_those_around_it() {
+        let (mut overlay, key) = (Overlay::default(), Key::from("x"));
+        let versions = [vec![1; 10], vec![2; 200_000], vec![2; 200_001]];
+        overlay.file(key.clone(), 1, Change::Put(versions[0].clone().into()));
+        for (index, pair) in (2..).zip(versions.windows(2)) {
+            overlay.file(key.clone(), index, Change::Patch(Delta::between(&pair[0], &pair[1])));
+        }
+        assert_eq!(overlay.changes(&key).merge(None).unwrap().unwrap().bytes, versions[2]);
+    }
+}

@@ -1,0 +1,179 @@
+//! A session: an object like any other, which each of its tasks writes.
+//!
+//! It holds the next sequence number and the answers not yet acknowledged. Send order, reading one's own
+//! writes and at-most-once follow from that, with no mechanism of their own.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use unzoned_api::Key;
+use unzoned_api::host::Value;
+
+use crate::finding::SessionRecord;
+use crate::planted::{self, Bug};
+use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, Seq, answer_size};
+
+/// A session with this many bytes of answers unacknowledged runs no more tasks.
+const MAX_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
+/// A resume that was born up to this long before the present connection is taken to have been overtaken.
+/// Beyond that, the gateways' clocks are more likely to disagree.
+const OVERTAKEN_WITHIN_US: u64 = 30_000_000;
+
+/// The fields that every task changes come near the end, which keeps its delta short.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Session {
+    pub identity: Identity,
+    pub connection: Connection,
+    connected_us: u64,
+    /// Raised by each resume and drop, which shuts out the connections before it.
+    pub epoch: u64,
+    /// The one alarm that counts.
+    pub alarm_ms: u64,
+    pub used_ms: u64,
+    pub next: Seq,
+    /// Those of the tasks just before `next`.
+    answers: VecDeque<Answer>,
+    pub presence: Presence,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub(crate) enum Presence {
+    /// It is an operator's, or the game had no hooks when it was opened.
+    Ignored,
+    Arriving,
+    /// Kept for a while, so that every copy of the login gets the same answer.
+    Refused(String),
+    Present,
+    Dropped,
+}
+
+impl Session {
+    pub fn new(
+        identity: Identity,
+        connection: Connection,
+        connected_us: u64,
+        now_ms: u64,
+        ttl_ms: u64,
+    ) -> Session {
+        let (used_ms, alarm_ms) = (now_ms, now_ms + ttl_ms);
+        Session {
+            identity,
+            connection,
+            connected_us,
+            epoch: 1,
+            alarm_ms,
+            used_ms,
+            next: 1,
+            answers: VecDeque::new(),
+            presence: Presence::Ignored,
+        }
+    }
+
+    pub fn from_value(value: &Value) -> Option<Session> {
+        postcard::from_bytes(value.bytes()).ok()
+    }
+
+    pub fn to_value(&self) -> Value {
+        let bytes = postcard::to_io(self, Vec::with_capacity(96 + self.unacknowledged_bytes()));
+        Value::new(bytes.expect("a session is plain data").into())
+    }
+
+    pub fn into_record(self) -> SessionRecord {
+        let Session { identity, connection, epoch, used_ms, next, answers, presence, .. } = self;
+        let (node, presence, answers) = (connection.gateway.node, presence.into(), answers.into());
+        SessionRecord { identity, node, presence, epoch, used_ms, next, answers }
+    }
+
+    /// Whether a resume is a straggler from a connection that the player has already given up.
+    pub fn has_overtaken(&self, born_us: u64) -> bool {
+        (1..OVERTAKEN_WITHIN_US).contains(&self.connected_us.saturating_sub(born_us))
+    }
+
+    /// Returns the connection that this shuts out. The same resume may come twice.
+    pub fn resume(&mut self, connection: Connection, born_us: u64) -> Option<Connection> {
+        let before = std::mem::replace(&mut self.connection, connection);
+        self.connected_us = born_us;
+        self.epoch += u64::from(before != connection && !planted::is(Bug::TaskAfterResume));
+        (before != connection).then_some(before)
+    }
+
+    pub fn acknowledge(&mut self, through: Seq) {
+        let unacknowledged = (self.next - 1).saturating_sub(through);
+        self.answers.drain(..self.answers.len().saturating_sub(unacknowledged as usize));
+    }
+
+    /// What to say to a task that is not to be run now. `None` if it is.
+    pub fn outcome_without_running(&self, seq: Seq) -> Option<Outcome> {
+        if seq < self.next {
+            let answer =
+                seq.checked_sub(self.next - self.answers.len() as u64).map(|at| &self.answers[at as usize]);
+            return Some(
+                answer.map_or(Outcome::Forgotten { seq }, |it| Outcome::Finished { seq, answer: it.clone() }),
+            );
+        }
+        let full = self.answers.len() >= MAX_UNACKNOWLEDGED
+            || self.unacknowledged_bytes() >= MAX_UNACKNOWLEDGED_BYTES;
+        (seq > self.next && !planted::is(Bug::TaskOutOfTurn) || full).then_some(Outcome::Busy { seq })
+    }
+
+    pub fn finish(&mut self, answer: Answer) {
+        self.answers.push_back(answer);
+        self.next += 1;
+    }
+
+    fn unacknowledged_bytes(&self) -> usize {
+        self.answers.iter().map(answer_size).sum()
+    }
+
+    /// The object that remembers one of this account's own ids for a task, for good.
+    pub fn key_of_id(&self, id: &str) -> Key {
+        let Identity { account, operator } = &self.identity;
+        Key::new(if *operator { "$operator_id" } else { "$id" }, &format!("{}:{account}:{id}", account.len()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{GatewayId, NodeId};
+
+    fn connection(number: u64) -> Connection {
+        Connection { gateway: GatewayId { node: NodeId(1), shard: 0 }, number }
+    }
+
+    fn after_tasks(count: usize) -> Session {
+        let mut session =
+            Session::new(Identity { account: "7".into(), operator: false }, connection(1), 0, 0, 1);
+        (1..=count).for_each(|n| session.finish(Ok(n.to_string().into())));
+        session
+    }
+
+    #[test]
+    fn an_answer_is_repeated_until_it_is_acknowledged() {
+        let mut session = after_tasks(3);
+        session.acknowledge(1);
+        let outcomes = [1, 2, 4, 5].map(|seq| session.outcome_without_running(seq));
+        let second = Outcome::Finished { seq: 2, answer: Ok("2".into()) };
+        assert_eq!(
+            outcomes,
+            [Some(Outcome::Forgotten { seq: 1 }), Some(second), None, Some(Outcome::Busy { seq: 5 })]
+        );
+    }
+
+    #[test]
+    fn a_client_that_never_acknowledges_gets_busy() {
+        let mut session = after_tasks(MAX_UNACKNOWLEDGED);
+        assert_eq!(session.outcome_without_running(session.next), Some(Outcome::Busy { seq: session.next }));
+        session.acknowledge(u64::MAX);
+        assert_eq!(session.outcome_without_running(session.next), None);
+    }
+
+    #[test]
+    fn a_resume_that_comes_twice_raises_the_epoch_once() {
+        let mut session = after_tasks(0);
+        assert_eq!(session.resume(connection(2), 5), Some(connection(1)));
+        assert_eq!(session.resume(connection(2), 5), None);
+        assert_eq!(session.epoch, 2);
+    }
+}

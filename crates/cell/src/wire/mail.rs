@@ -1,0 +1,171 @@
+//! What one cell's leader sends to another's.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use unzoned_api::Key;
+use unzoned_api::host::Access;
+
+use super::errand::{Age, Errand, Needs};
+use crate::CellId;
+use crate::packet::LeaderNews;
+use crate::state::books::{Alarm, Letter, LetterNo, LoanId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Mail {
+    pub from: LeaderNews,
+    pub load: Load,
+    pub dateline: Dateline,
+    /// The last of the receiver's letters that the sender has committed.
+    pub taken: LetterNo,
+    /// Taken first, so that a task arrives after the loans that it brings.
+    pub parcels: Vec<Parcel>,
+    pub unnumbered: Vec<Unnumbered>,
+}
+
+/// What each mail says of its sender's log.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Dateline {
+    /// The sender's latest cut. It may not have committed, which can only make the receiver's cut earlier.
+    pub cut: u64,
+    pub committed: u64,
+}
+
+/// How busy a cell is.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Load {
+    pub tasks_per_s: u32,
+    /// It is refusing new work.
+    pub congested: bool,
+}
+
+/// A letter on its way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Parcel {
+    pub number: LetterNo,
+    pub letter: Letter,
+    /// Goes with a loan or a copy, unless the sender no longer has it in memory. Neither side logs it.
+    pub cargo: Option<Cargo>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Cargo {
+    /// `None` if the object does not exist.
+    pub value: Option<Bytes>,
+    pub uses_per_s: f32,
+    /// The owner thinks that the object belongs with the borrower.
+    pub keep: bool,
+    /// It is a player's own, and has been living with the session.
+    pub attended: bool,
+}
+
+/// A message that changes no rights, so it needs no number and may be lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Unnumbered {
+    Hint(Hint),
+    Visit(Box<Visit>),
+    /// What the alarm was for has been done, so the cell that set it can clear it.
+    AlarmDone(Alarm),
+}
+
+/// A message that tells nothing of what its sender has run ahead, and so need not wait for a commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Hint {
+    Want(Want),
+    /// A task of this age is waiting for a loan to come back.
+    Recall {
+        key: Key,
+        loan: LoanId,
+        age: Age,
+    },
+    Location {
+        key: Key,
+        location: Location,
+    },
+    /// Answers the want of a task of this age: the way to the object leads through a cell that is silent.
+    OutOfReach {
+        key: Key,
+        access: Access,
+        age: Age,
+    },
+    Forward(Box<Forward>),
+    /// A letter came before one that precedes it.
+    Gap,
+    /// How often a copy was read before it was revoked.
+    Reads {
+        key: Key,
+        count: u32,
+    },
+    /// Asks for any mail at all, since each tells its sender's load.
+    HowBusy,
+}
+
+/// Asks for a loan or a copy. Passed on until it finds the owner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Want {
+    pub key: Key,
+    pub by: CellId,
+    pub access: Access,
+    pub age: Age,
+    /// The weight that the task has where it is. An object that outweighs it stays, and sends a location.
+    pub pull: f32,
+    /// It is named after a player whose session lives in the asking cell.
+    pub follows: bool,
+    pub hops: u8,
+    /// An earlier want went unanswered, perhaps because a cell on the way passed it to a dead replica.
+    pub overdue: bool,
+}
+
+/// Where an object was, and how much it weighed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Location {
+    pub owner: CellId,
+    pub weight: f32,
+    /// Readers get copies, so it does not draw them.
+    pub read_mostly: bool,
+}
+
+/// A job that is looking for its session or timer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Forward {
+    pub errand: Errand,
+    pub born_us: u64,
+    pub forwards: u8,
+}
+
+/// A job that moves to another cell, behind the loans that it takes along.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Visit {
+    pub errand: Errand,
+    pub born_us: u64,
+    pub needs: Needs,
+    pub travels: u8,
+    /// That of its random numbers, once it has made an attempt.
+    pub seed: Option<u64>,
+    /// How many attempts it has made, for the diary.
+    pub retries: u8,
+    /// The heaviest object that drew the job, with the weight that the sender believes it has.
+    pub drawn_by: (Key, f32),
+}
+
+impl Parcel {
+    pub fn size(&self) -> usize {
+        let changes = match &self.letter {
+            Letter::Return { changes, .. } => changes.iter().map(|change| change.len() + 4).sum(),
+            Letter::Slots(handover) => 64 * handover.titles.len(),
+            Letter::Alarms(alarms) => 64 * alarms.len(),
+            _ => 0,
+        };
+        let value = self.cargo.as_ref().and_then(|cargo| cargo.value.as_ref());
+        self.letter.key().map_or(0, |key| key.as_str().len()) + 32 + changes + value.map_or(0, Bytes::len)
+    }
+}
+
+impl Unnumbered {
+    pub fn size(&self) -> usize {
+        match self {
+            Unnumbered::Visit(visit) => visit.errand.size() + 64 * visit.needs.len(),
+            Unnumbered::Hint(Hint::Forward(forward)) => forward.errand.size(),
+            _ => 64,
+        }
+    }
+}

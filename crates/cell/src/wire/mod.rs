@@ -1,0 +1,10 @@
+//! What crosses the network: between gateways and cells, between cells, and from operators' tools.
+
+pub(crate) mod errand;
+pub mod feed;
+pub(crate) mod mail;
+pub mod packet;
+pub(crate) mod postmark;
+pub mod query;
+pub mod request;
+pub(crate) mod routes;

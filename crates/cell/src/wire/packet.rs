@@ -1,0 +1,104 @@
+//! What travels between nodes. Packets may be lost, late, repeated or reordered.
+
+use serde::{Deserialize, Serialize};
+
+use crate::request::{Request, Response};
+use crate::wire::mail::Mail;
+use crate::{CellId, NodeId, Postmark, replication};
+
+/// `to` may equal `from`: a driver delivers such a packet without encoding it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Packet {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    /// For the node's replica of this cell. Dropped if it has none.
+    Cell { cell: CellId, message: CellMessage },
+    /// For one of the node's gateways.
+    Gateway { shard: u16, responses: Vec<Response> },
+    /// For every replica and gateway on the node.
+    News(LeaderNews),
+}
+
+/// A cell has a leader that is ready for work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderNews {
+    pub cell: CellId,
+    pub leader: NodeId,
+    pub term: u64,
+}
+
+/// Opaque to drivers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CellMessage(pub(crate) Message);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Replication(replication::Message),
+    /// A follower passes this on to its leader, unless it has been passed on before.
+    ForLeader {
+        input: Input,
+        passed_on: bool,
+    },
+    TakeCensus {
+        number: u64,
+    },
+}
+
+/// What a leader takes in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Input {
+    Requests(Postmark, Vec<Request>),
+    Mail(Postmark, Mail),
+}
+
+impl Input {
+    pub fn sender(&self) -> Option<NodeId> {
+        match self {
+            Input::Requests(_, requests) => requests.first().map(|request| request.connection.gateway.node),
+            Input::Mail(_, mail) => Some(mail.from.leader),
+        }
+    }
+}
+
+impl CellMessage {
+    /// A gateway's requests. A leader that the postmark does not name drops them, and sends news of itself.
+    pub fn requests(postmark: Postmark, requests: Vec<Request>) -> CellMessage {
+        CellMessage::for_leader(Input::Requests(postmark, requests))
+    }
+
+    /// Asks a replica for a [`Census`](crate::Census), which then comes with its status.
+    pub fn take_census(number: u64) -> CellMessage {
+        CellMessage(Message::TakeCensus { number })
+    }
+
+    pub(crate) fn for_leader(input: Input) -> CellMessage {
+        CellMessage(Message::ForLeader { input, passed_on: false })
+    }
+
+    /// Whether this passes between the replicas of one cell. Such messages keep the cell alive, so a
+    /// driver that must drop or delay something should pick the others.
+    pub fn is_replication(&self) -> bool {
+        matches!(self.0, Message::Replication(_))
+    }
+}
+
+/// The bytes were not a packet.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed packet: {0}")]
+pub struct Malformed(#[from] postcard::Error);
+
+impl Packet {
+    /// Appends the packet to `buffer`. Framing is the driver's business.
+    pub fn encode(&self, buffer: &mut Vec<u8>) {
+        *buffer = postcard::to_extend(self, std::mem::take(buffer)).expect("a packet is plain data");
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Packet, Malformed> {
+        Ok(postcard::from_bytes(bytes)?)
+    }
+}
