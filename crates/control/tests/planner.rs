@@ -101,11 +101,15 @@ impl World {
                 Vec::from_iter(map.cells.iter().map(|(&cell, wish)| (cell, wish.seats.clone(), wish.stage)));
             (cells, map.nodes.len(), map.homes.clone(), map.moves.clone(), map.opened)
         };
-        let mut changes = 0;
+        let (mut changes, mut other_writes) = (0, 0);
         for _ in 0..seconds {
             self.now = self.now + Duration::from_secs(1);
             if let Some(next) = self.planner.plan(self.now, &self.map, &self.health()) {
-                changes += u64::from(plan(&next) != plan(&self.map));
+                let is_change = plan(&next) != plan(&self.map);
+                changes += u64::from(is_change);
+                // A node is marked as away, struck off the rolls, and given up. Then the map must rest.
+                other_writes = if is_change { 0 } else { other_writes + 1 };
+                assert!(other_writes <= 3, "the planner keeps writing the map: {next:?}");
                 self.map = next;
             }
         }

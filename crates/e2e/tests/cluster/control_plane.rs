@@ -3,7 +3,7 @@
 use std::fs;
 
 use unzoned_client::{Client, Options};
-use unzoned_e2e::{Cluster, Program, until};
+use unzoned_e2e::{Cluster, Crash, Program, until};
 
 use crate::load::Load;
 use crate::{append, cluster, entries};
@@ -39,7 +39,7 @@ async fn tasks_failover_and_restarts_carry_on_without_etcd() {
     let cluster = cluster(&[]).await;
     let load = Load::start(&cluster).await;
     cluster.kill_etcd().await;
-    cluster.kill(0).await;
+    cluster.crash(&[0], Crash::PowerCut).await;
     load.goes_on().await;
     let _restarted = cluster.start_by_hand(0);
     until("the node to be ready", async || cluster.status().await["nodes"][0]["ready"] == true).await;

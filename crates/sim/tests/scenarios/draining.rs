@@ -47,9 +47,9 @@ fn a_power_cut_just_after_a_drain_does_not_make_a_muster_wait_for_the_node_that_
         });
 
         // The simulator puts an empty spare in its place, which would answer for it.
-        stage.apply(Fault::Crash(node));
+        stage.apply(Fault::PowerCut(node));
         for &other in &others {
-            stage.apply(Fault::Crash(other));
+            stage.apply(Fault::PowerCut(other));
             stage.apply(Fault::DiskLatency(other, Latency(MS)));
             stage.apply(Fault::Start(other));
         }

@@ -35,7 +35,7 @@ fn an_idle_player_stays_present_and_is_dropped_in_time_when_its_node_dies() {
     play(|world, _, life| {
         world.run_for(5 * DROP_AFTER);
         assert_eq!(life(world), [Event::Login]);
-        world.cluster.apply(Fault::Crash(NodeId(1)));
+        world.cluster.apply(Fault::PowerCut(NodeId(1)));
         world.run_for(DROP_AFTER + SECOND);
         assert_eq!(life(world), [Event::Login, Event::Drop]);
         world.run_for(GRACE - 3 * SECOND);
@@ -48,7 +48,7 @@ fn an_idle_player_stays_present_and_is_dropped_in_time_when_its_node_dies() {
 #[test]
 fn a_player_who_is_back_before_anybody_has_noticed_still_drops_and_resumes() {
     play(|world, player, life| {
-        world.cluster.apply(Fault::Crash(NodeId(1)));
+        world.cluster.apply(Fault::PowerCut(NodeId(1)));
         world.move_player(player, NodeId(3));
         world.run_for(DROP_AFTER + 2 * GRACE);
         assert_eq!(life(world), [Event::Login, Event::Drop, Event::Resume]);

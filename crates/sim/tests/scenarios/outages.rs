@@ -20,7 +20,7 @@ fn only_tasks_that_need_a_cell_without_a_majority_fail() {
         let lists: Vec<String> = living.iter().map(|&cell| stage.list_in(cell, "x")).collect();
         let lists: Vec<&str> = lists.iter().map(String::as_str).collect();
 
-        dead.iter().for_each(|&node| stage.apply(Fault::Crash(node)));
+        dead.iter().for_each(|&node| stage.apply(Fault::PowerCut(node)));
         let doomed = stage.send(needy, &[], &[lists[0], lost], None);
         stage.commit(carefree, &[], &lists);
         assert!(matches!(stage.await_answer(doomed), Answer::Rejected { code, .. } if code == "unavailable"));
@@ -110,12 +110,12 @@ fn the_replicas_of_a_node_that_stays_away_are_rebuilt_and_can_then_stand_another
         let x = &stage.list_in(A, "x");
         let (gone, player) = (stage.leader(A), stage.add_player(None));
         stage.commit(player, &[], &[x]);
-        stage.apply(Fault::Crash(gone));
+        stage.apply(Fault::PowerCut(gone));
         stage.await_new_layout(gone);
         stage.settle();
 
         let next = stage.leader(A);
-        stage.apply(Fault::Crash(next));
+        stage.apply(Fault::PowerCut(next));
         stage.commit(player, &[], &[x]);
     });
 }
@@ -149,9 +149,9 @@ fn a_new_leader_of_a_home_finds_an_owner_whose_first_replica_is_dead() {
 
         // The home's next leader starts too late to hear who leads A now.
         let [owner, home] = [A, C].map(|cell| stage.leader(cell));
-        stage.apply(Fault::Crash(owner));
+        stage.apply(Fault::PowerCut(owner));
         stage.run_for(SECOND);
-        stage.apply(Fault::Crash(home));
+        stage.apply(Fault::PowerCut(home));
         stage.run_for(SECOND);
         let stranger = stage.player_in(CellId(4));
         stage.commit(stranger, &[], &[x]);
@@ -172,7 +172,7 @@ fn a_leader_whose_own_disk_hangs_still_trades_with_other_cells() {
         stage.commit(writer, &[], &[x]);
         stage.commit(player, &[x], &[]);
         // A restart ends the writes that hang.
-        stage.apply(Fault::Crash(node));
+        stage.apply(Fault::PowerCut(node));
     });
 }
 
@@ -180,7 +180,7 @@ fn a_leader_whose_own_disk_hangs_still_trades_with_other_cells() {
 fn a_muster_does_not_wait_for_a_replaced_node_though_only_the_leader_knew_of_that() {
     play(4, 3, |stage| {
         let (leader, gone) = (stage.leader(A), stage.cluster.layout().replicas(A)[1]);
-        stage.apply(Fault::Crash(gone));
+        stage.apply(Fault::PowerCut(gone));
         stage.until("a new layout", |world| !world.cluster.layout().replicas(A).contains(&gone));
         // Ask after every step, to cut the leader off before its news of the commit arrives.
         stage.run_while(1, |world| {

@@ -40,7 +40,7 @@ fn forget_a_move(meanwhile: impl Fn(&mut Stage)) {
         move_the_seat(stage, A);
         stage.commit(player, &[], &[x]);
         meanwhile(stage);
-        for fault in [Fault::Crash(NEW), Fault::Damage(LEADER, Damage::OldCopy), Fault::Start(LEADER)] {
+        for fault in [Fault::PowerCut(NEW), Fault::Damage(LEADER, Damage::OldCopy), Fault::Start(LEADER)] {
             stage.apply(fault);
         }
         stage.apply(Fault::Heal(cut));
