@@ -45,7 +45,17 @@ write the change checks it. These verdicts come from reading the changes to test
 | `a9110d8` | The independent check lets a cursor of `listening` pass the end of its membership, if the leave was sent before `listening` came. | **The old judge was wrong, and no promise was broken.** It demanded one snapshot of the inbox and the channels, which are not in step. In seed 203 a leave was sent 1 ms after `listen`, and the cursor was one past the end. `left` followed, and nothing was lost or wrongly delivered. The same record was judged again, not rerun. **The new judge is stricter in two ways:** a channel's cursor may skip nothing sent after `listening` came, and a message must belong to the membership that the client has been told of. **But it was gentler than it had to be,** in two ways that have since been closed: it also excused a leave that was answered before `listen` was sent, which is no race. And neither judge checks that the inbox's cursor skips nothing sent after `listening` came. All 19 `listening`s of that record meet both demands, which `a2e25c5` added. |
 | `64ba4d8`, and two commits after | A drain under load gets a second 100 s, with slower players, if they made keys faster than the seed allows a cell to move them. | **The old test was wrong for such seeds, and the new one is a little gentler than it has to be.** Two readers narrowed the excuse: a cell must be retiring, and its mover must have kept half its pace. That last rule was not read again. New keys are still counted over the whole world, and the cache's size is the one it began with. See [79](79-seats-that-move.md). |
 | `ab8ae70` | The TypeScript client puts up with eight late copies of a login, not four. | **As strict.** It follows a change to the client, and still pins the exact number. No test pins it in Rust. |
-| `sim/src/pieces.rs` | Seed 2750100367 failed because the channels' lists were too long for one reply. They are now read in pieces, which must match a digest taken at one instant. | **Not yet checked** by somebody else. [The argument](95-rebuilding-and-its-evidence.md#reading-in-pieces). |
+| `sim/src/pieces.rs` | Seed 2750100367 failed because the channels' lists were too long for one reply. They are now read in pieces, which must match a digest taken at one instant. | **The old test was wrong, and the new one is as strict,** but for a collision of a 64-bit digest. The checkers see one whole reading, with the first task's times. [The argument](95-rebuilding-and-its-evidence.md#reading-in-pieces). |
+| `sim/src/cluster.rs` | A cluster with a dead node counts as healthy though a leaving voter stays, or a newborn cell has not begun. | **The old judge was wrong for these, and the new one was gentler than it had to be.** It allowed any number of extra voters, and excused a newborn even after the dead node had lost its seats. Now there may be no more voters than seats, and the dead node must have one. A world with a dead node is still excused from finishing a reshaping, and more seeds now use that. |
+| `sim/src/fairness.rs` | It replaces `is_fair`, and crashes come in two kinds. | **Harsher in what it allows:** crashes and reshaping beside a dead node, and a death in an unwell cluster. But only half of single crashes now cost a vote, so musters are rarer, and the seeds that once failed replay other events. No second node of three ever dies during a rebuild. |
+| the scenarios | `Crash` became `PowerCut`. | **As strict,** since that is what a crash used to be. But four files had kept some `Crash`es, so the power cut after a drain held no muster. They are all power cuts now, and pass. |
+| `observing.rs` | The most moved object need not come first, but must be the only one that is no purse. | **The old test was wrong:** purses move while the world is made. **The new one is stricter** about what moved, and no longer checks the order. |
+| `control/tests/planner.rs` | `pass` counts changes of plan, not writes of the map. | **The old count was wrong once absences were written down, and the new one was gentler than it had to be:** it would have missed a planner that writes for ever. It now fails at the fourth such write in a row. |
+| `membership.rs` | A lost node's successor is promoted before it is removed, and the quorum need only be a majority of the seats. | The second is **as strict,** since every step is still pinned. **For the first, the old test was not wrong.** In the new order there are four voters, one of them dead, and the death of the newcomer then stops the cell. |
+| `9985523` | The test of cut links restarts its nodes one at a time. | **As strict about cuts.** The old one was wrong only where a machine cannot prove its disk, and passes on Linux. Its restart of every process without etcd is back, as a test of its own. The other restart without etcd is a power cut again. |
+| `chaos/tests/faults/rebuild.rs` | Kills became power cuts. | **The same faults, but two tests no longer check what their names say.** The lost node is off the roll before its rebuild starts. `await_plea` is met by a plea for other nodes, and the cell then goes on without the lost one. Only the judging of the history still counts. |
+| `second-failure` | The second node is killed, and never loses power. | **A power cut at any moment would be wrong, but this is gentler than it has to be.** One is covered once the dead node is off every roll. Only `e2e` and the simulator try that. |
+| `sim/src/record.rs` | It accepts `unsettled` and `over_quota`. | **As strict.** Each is accepted only from one new task, which no seed draws. |
 
 ## Open
 

@@ -48,6 +48,16 @@ async fn tasks_failover_and_restarts_carry_on_without_etcd() {
 }
 
 #[tokio::test]
+#[cfg(target_os = "linux")]
+async fn every_process_can_restart_at_once_without_etcd() {
+    let cluster = cluster(&[]).await;
+    let load = Load::start(&cluster).await;
+    cluster.down().await;
+    let _restarted = [0, 1, 2].map(|node| cluster.start_by_hand(node));
+    load.audit(&cluster).await;
+}
+
+#[tokio::test]
 async fn a_wiped_etcd_gets_the_map_back_from_the_nodes() {
     survives_a_wiped_etcd(async |cluster| {
         // This node can learn who it is only from etcd, and it is there first.
