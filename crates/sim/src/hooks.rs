@@ -16,7 +16,7 @@ use crate::lines::Up;
 use crate::player::Player;
 use crate::workload::{Order, account_of};
 use crate::world::PATIENCE;
-use crate::{World, game};
+use crate::{World, game, unruly};
 
 /// Seeds from here on play a game with hooks.
 pub const FIRST_SEED_WITH_HOOKS: u64 = 1_000_000_000;
@@ -49,16 +49,22 @@ pub fn draw(dice: &mut Dice) -> Patience {
     Patience { drop_after: millis(dice.scale(1000..=8000)), grace_period }
 }
 
-pub fn add_to(game: Handlers, patience: Patience) -> Handlers {
+pub fn add_to(game: Handlers, patience: Patience, sets_timers: bool) -> Handlers {
+    let note = move |tx: &Tx, session: &str, event| {
+        if sets_timers {
+            tx.schedule(unruly::tick())?;
+        }
+        note(tx, session, event)
+    };
     let game = game.task(sign).task(read_diary).drop_after(patience.drop_after);
     game.grace_period(patience.grace_period.expect("the simulator sets one"))
-        .on_login(|tx, session| {
+        .on_login(move |tx, session| {
             note(tx, session, Event::Login)?;
             if tx.rng().random_bool(0.1) { Err(reject!("not now")) } else { Ok(()) }
         })
-        .on_drop(|tx, session| note(tx, session, Event::Drop))
-        .on_resume(|tx, session| note(tx, session, Event::Resume))
-        .on_leave(|tx, session, why| {
+        .on_drop(move |tx, session| note(tx, session, Event::Drop))
+        .on_resume(move |tx, session| note(tx, session, Event::Resume))
+        .on_leave(move |tx, session, why| {
             note(tx, session, if why == Leaving::LoggedOut { Event::Logout } else { Event::Expiry })
         })
 }

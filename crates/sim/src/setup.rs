@@ -52,6 +52,8 @@ pub struct Setup {
     pub storm: Micros,
     /// Whether the game has hooks.
     pub hooks: Option<Patience>,
+    /// Whether each of them also sets a timer.
+    pub hooks_set_timers: bool,
     /// Whether players talk and listen.
     pub chatter: Option<Chatter>,
     /// Whether an operator takes backups.
@@ -84,6 +86,7 @@ impl Setup {
             cache_changes: 0.0,
             storm: 0,
             hooks: None,
+            hooks_set_timers: false,
             chatter: None,
             chores: None,
             society: None,
@@ -228,6 +231,7 @@ impl Setup {
             cache_changes: 0.0,
             storm,
             hooks: None,
+            hooks_set_timers: false,
             chatter: None,
             chores: None,
             society: None,

@@ -70,7 +70,8 @@ impl World {
         }
         self.settle();
         if !self.cluster.setup.temper.menaces.is_empty() {
-            self.silence_ends_by = self.now() + 2 * self.cluster.setup.cell.election_timeout.as_micros() as u64;
+            self.silence_ends_by =
+                self.now() + 2 * self.cluster.setup.cell.election_timeout.as_micros() as u64;
         }
         self.await_answers();
         // What follows gives players tasks, which must not come after a logout.

@@ -101,7 +101,7 @@ fn flood(tx: &mut Tx, mark: Mark, timers: u64, after_ms: u64, spread_ms: u64) ->
 }
 
 #[task]
-fn tick(tx: &mut Tx) -> Result<()> {
+pub fn tick(tx: &mut Tx) -> Result<()> {
     let tally = Ref::<Tally>::named(tx.caller());
     match tx.try_write(&tally)? {
         Some(mut tally) => tally.0 += 1,

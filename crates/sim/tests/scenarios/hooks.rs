@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use unzoned_api::host::Patience;
 use unzoned_cell::NodeId;
+use unzoned_check::Answer;
 use unzoned_check::hooks::Event;
-use unzoned_sim::{FIRST_SEED_WITH_HOOKS, Fault, MS, SECOND, Setup, World, run};
+use unzoned_sim::{FIRST_SEED_WITH_HOOKS, Fault, MS, SECOND, Setup, Unruly, World, run};
 
 const DROP_AFTER: u64 = 4 * SECOND;
 const GRACE: u64 = 10 * SECOND;
@@ -66,4 +67,25 @@ fn hooks_run_once_and_in_order_under_random_faults() {
     for path in ["logins_refused", "sessions_fell_silent", "sessions_logged_out", "sessions_expired"] {
         assert!(coverage.times(path) > 0, "{path} was never reached");
     }
+}
+
+#[test]
+fn an_account_that_has_used_up_its_timers_cannot_dodge_its_hooks() {
+    let (drop_after, grace) = (Duration::from_micros(DROP_AFTER), Duration::from_micros(GRACE));
+    let hooks = Some(Patience { drop_after, grace_period: Some(grace) });
+    let mut setup = Setup { hooks, hooks_set_timers: true, ..Setup::quiet(0, 3, 3) };
+    setup.cell.account_timers = 10;
+    let mut world = World::new(setup);
+    world.settle();
+    let [player, _, reader] = [1, 2, 2].map(|node| world.add_player(Some(NodeId(node))));
+    world.run_for(5 * SECOND);
+    let session = world.session_name(player).unwrap().to_owned();
+    let flood = world.send_unruly(player, Unruly::Flood { timers: 10, after_ms: 3_600_000, spread_ms: 0 });
+    world.run_for(SECOND);
+    assert!(matches!(world.answer(flood), Some(Answer::Committed(_))));
+
+    world.cluster.apply(Fault::PowerCut(NodeId(1)));
+    world.run_for(DROP_AFTER + GRACE + 2 * SECOND);
+    let life = world.diary(reader, 0).into_iter().filter(|(name, _)| *name == session);
+    assert_eq!(Vec::from_iter(life.map(|(_, event)| event)), [Event::Login, Event::Drop, Event::Expiry]);
 }

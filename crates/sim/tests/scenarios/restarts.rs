@@ -89,6 +89,23 @@ fn a_node_whose_seat_has_been_given_away_can_stand_in_until_its_successor_votes(
 }
 
 #[test]
+fn a_cell_outlives_a_newcomer_that_dies_just_as_it_gets_its_vote() {
+    survives(5, |stage, [_, dead, _]| {
+        let old = seats(stage, A);
+        stage.apply(Fault::PowerCut(dead));
+        stage.until("a new voter", |world| {
+            world.cluster.leader(A).is_some_and(|(_, it)| it.voters.iter().any(|id| !old.contains(id)))
+        });
+        let newcomer = seats(stage, A).into_iter().find(|id| !old.contains(id)).expect("it has a seat");
+        stage.apply(Fault::PowerCut(newcomer));
+        stage.run_for(5 * SECOND);
+        let statuses = Vec::from_iter(stage.cluster.statuses().filter(|(_, it)| it.cell == A));
+        assert!(stage.cluster.leader(A).is_some(), "{statuses:?}");
+        stage.apply(Fault::Start(newcomer));
+    });
+}
+
+#[test]
 fn no_muster_is_held_while_a_slow_majority_could_still_elect() {
     survives(4, |stage, seats| {
         let musters = stage.coverage().times("musters_joined");

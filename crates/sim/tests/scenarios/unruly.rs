@@ -1,6 +1,7 @@
 //! Tasks that make up their objects' names, never settle, or set timers by the thousand.
 
-use unzoned_cell::Config;
+use unzoned_api::Key;
+use unzoned_cell::{CellId, Config};
 use unzoned_check::Answer;
 use unzoned_sim::{Fault, MS, SECOND, Unruly};
 
@@ -93,5 +94,41 @@ fn an_account_has_one_quota_of_timers_in_all_cells_and_gets_it_back_as_they_run(
             stage.run_for(6 * SECOND);
         }
         assert_eq!(answer(stage, first, Unruly::Count(200)), "committed");
+    });
+}
+
+#[test]
+fn timers_that_wait_for_a_lost_cell_do_not_hold_up_those_of_other_accounts() {
+    play(7, 3, |stage| {
+        let layout = stage.cluster.layout();
+        let is_spared = |cell: CellId, lost| {
+            layout.replicas(cell).iter().all(|node| !layout.replicas(lost)[..2].contains(node))
+        };
+        // Two players share each account.
+        let home = |kind, player: usize| layout.home(&Key::new(kind, &(player / 2).to_string()));
+        let lost = home("tally", 0);
+        let cell = layout.cell_ids().find(|&cell| is_spared(cell, lost)).expect("some cell is spared");
+        let flooder = stage.player_in(cell);
+        assert_eq!(flooder / 2, 0);
+        let bystander = loop {
+            let player = stage.player_in(cell);
+            if player > 1 && ["tally", "$usage"].iter().all(|kind| is_spared(home(kind, player), lost)) {
+                break player;
+            }
+        };
+        for _ in 0..20 {
+            let flood = Unruly::Flood { timers: 1000, after_ms: 10_000, spread_ms: 0 };
+            assert_eq!(answer(stage, flooder, flood), "committed");
+        }
+        let timer = Unruly::Flood { timers: 1, after_ms: 15_000, spread_ms: 0 };
+        assert_eq!(answer(stage, bystander, timer), "committed");
+        layout.replicas(lost)[..2].iter().for_each(|&node| stage.apply(Fault::Crash(node)));
+        let fired = stage.coverage().times("timers_fired");
+        stage.run_for(15 * SECOND);
+        let due_at = stage.now();
+        stage.run_while(100 * MS, |world| {
+            (world.coverage().times("timers_fired") == fired).then(|| "waiting for the timer".into())
+        });
+        assert!(stage.now() - due_at < SECOND, "it ran {} ms late", (stage.now() - due_at) / MS);
     });
 }
