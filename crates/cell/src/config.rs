@@ -16,6 +16,8 @@ pub struct Config {
     pub max_backlog_bytes: usize,
     /// How much log is kept from before the checkpoint, for replicas that are a little behind.
     pub retained_log_bytes: usize,
+    /// A busy leader sends replicas that are behind this much log in each of Raft's ticks, or more if it grows fast.
+    pub catch_up_bytes: usize,
     /// The size of each piece of a snapshot.
     pub snapshot_chunk_bytes: usize,
     /// The fastest that a replica pulls a snapshot.
@@ -58,6 +60,7 @@ impl Default for Config {
             checkpoint_bytes: 96 << 20,
             max_backlog_bytes: 96 << 20,
             retained_log_bytes: 64 << 20,
+            catch_up_bytes: 256 << 10,
             snapshot_chunk_bytes: 1 << 20,
             snapshot_bytes_per_s: 64 << 20,
             move_bytes_per_s: 4 << 20,

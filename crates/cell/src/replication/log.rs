@@ -8,6 +8,7 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
 use super::membership::{Membership, ReplicaId};
+use super::pace::Pace;
 use crate::disk::{Checkpoint, Damaged};
 
 /// Centuries away, and far enough from the end that counting on cannot overflow.
@@ -59,6 +60,7 @@ pub(crate) struct Log {
     pub checkpoint: Option<Checkpoint>,
     /// The last entry handed to the books.
     pub applied: Position,
+    pub pace: Pace,
     /// The place just before the first of `entries`.
     base: Position,
     entries: VecDeque<Entry>,
@@ -215,20 +217,30 @@ impl Storage for Log {
         low: u64,
         high: u64,
         max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
         let first = self.base.index + 1;
         if low < first {
             return Err(StorageError::Compacted.into());
         }
-        let (max_size, mut size) = (max_size.into().unwrap_or(u64::MAX), 0);
+        // Only a read for a follower may be put off. Raft asks again at the next proposal, answer or heartbeat.
+        let pace = (context.can_async() && low <= self.applied.index).then_some(&self.pace);
+        let allowed = pace.map_or(u64::MAX, |pace| pace.left_bytes() as u64);
+        if allowed == 0 {
+            return Err(StorageError::LogTemporarilyUnavailable.into());
+        }
+        let (max_size, mut size) = (max_size.into().unwrap_or(u64::MAX).min(allowed), 0);
         let range = self.entries.range((low - first) as usize..(high - first) as usize);
         let fitting = range.take_while(|entry| {
             let is_first = size == 0;
             size += size_of(entry) as u64;
             is_first || size <= max_size
         });
-        Ok(fitting.cloned().collect())
+        let entries: Vec<_> = fitting.cloned().collect();
+        if let Some(pace) = pace {
+            pace.note_sent(entries.iter().map(size_of).sum());
+        }
+        Ok(entries)
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {

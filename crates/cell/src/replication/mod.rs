@@ -9,6 +9,7 @@ mod log;
 mod membership;
 mod message;
 mod muster;
+mod pace;
 mod reading;
 mod recovery;
 mod report;
@@ -271,6 +272,8 @@ impl Replication {
         if self.dismissed {
             return None;
         }
+        let members = self.group.membership().members().count();
+        self.group.log_mut().pace.tick(config.catch_up_bytes, members);
         self.recovery.tick(setting, &mut self.group);
         if !self.recovery.is_pledged() {
             self.group.tick(now, setting.rank(&self.group));

@@ -1,0 +1,70 @@
+//! How fast a leader sends committed entries to replicas that lack them.
+//!
+//! Raft would send a replica that returns all that it has missed at once. The leader's thread would encode
+//! tens of megabytes while its tasks waited, and nobody is waiting for those entries: they have committed without
+//! that replica. So they go a little each tick, unless the cell has stopped committing.
+
+use std::cell::Cell;
+
+#[derive(Debug, Default)]
+pub(super) struct Pace {
+    /// In this tick.
+    committed_bytes: usize,
+    allowed_bytes: usize,
+    /// Raft reads the log through a shared reference.
+    sent_bytes: Cell<usize>,
+}
+
+impl Pace {
+    pub fn note_committed(&mut self, bytes: usize) {
+        self.committed_bytes += bytes;
+    }
+
+    pub fn note_sent(&self, bytes: usize) {
+        self.sent_bytes.set(self.sent_bytes.get().saturating_add(bytes));
+    }
+
+    pub fn left_bytes(&self) -> usize {
+        self.allowed_bytes.saturating_sub(self.sent_bytes.get())
+    }
+
+    pub fn tick(&mut self, least_bytes: usize, members: usize) {
+        let allowed_bytes = match self.committed_bytes {
+            // Either the cell is idle, and nobody is disturbed, or it needs the laggard for its majority.
+            0 => self.allowed_bytes.saturating_mul(2),
+            // One share more than there are followers, so they gain on the log even if all of them are behind.
+            bytes => bytes * members,
+        };
+        *self = Pace { allowed_bytes: allowed_bytes.max(least_bytes), ..Pace::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What may be sent after each tick in which so much committed.
+    fn allowances(committed_bytes: &[usize]) -> Vec<usize> {
+        let mut pace = Pace::default();
+        let next = |&bytes: &usize| {
+            pace.note_committed(bytes);
+            pace.tick(100, 3);
+            let left = pace.left_bytes();
+            pace.note_sent(left);
+            assert_eq!(pace.left_bytes(), 0);
+            left
+        };
+        committed_bytes.iter().map(next).collect()
+    }
+
+    #[test]
+    fn laggards_gain_on_the_log_however_fast_it_grows() {
+        assert_eq!(allowances(&[1, 50, 1_000_000, 1]), [100, 150, 3_000_000, 100]);
+    }
+
+    #[test]
+    fn the_limit_lifts_while_nothing_commits() {
+        assert_eq!(allowances(&[1, 0, 0, 0, 1]), [100, 200, 400, 800, 100]);
+        assert_eq!(allowances(&[0; 100])[99], usize::MAX);
+    }
+}
