@@ -283,7 +283,8 @@ fn draw_cell(dice: &mut Dice) -> unzoned_cell::Config {
         linger: millis(dice, 1, 60, usual.linger),
         ..usual
     };
-    unzoned_cell::Config { max_backlog_bytes: drawn.checkpoint_bytes, ..drawn }
+    let (max_backlog_bytes, catch_up_bytes) = (drawn.checkpoint_bytes, drawn.snapshot_chunk_bytes / 4);
+    unzoned_cell::Config { max_backlog_bytes, catch_up_bytes, ..drawn }
 }
 
 fn draw_gateway(dice: &mut Dice, cell: &unzoned_cell::Config) -> unzoned_gateway::Config {
