@@ -100,4 +100,5 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [82](82-first-real-machines.md) The first runs on many machines
 - [93](93-routing-round-cuts-sooner.md) Routing round cut links sooner
 - [94](94-what-connections-can-hold.md) What connections can hold
+- [96](96-the-second-stall.md) The second stall
 - [100](100-seeing-the-path.md) A network's delay on one machine, and one command for many

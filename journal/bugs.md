@@ -152,3 +152,4 @@ Nothing is known that loses a commit, gives a wrong answer or fails a seed.
 | A task that named an object after a minted key, a random number or the time never committed. Scheduled, it spun for good | The review | [Attempts share their luck](92-tasks-that-get-nowhere.md) |
 | Two lost cells of twelve stopped 63% of the commits | The review | [What needs a silent cell is rejected at once](92-tasks-that-get-nowhere.md#a-cell-that-is-silent) |
 | One account's timers took 900 MiB on each node, and stalled other players for 4 s when they fell due | The review | [Sheets, a window and quotas](97-timers-on-disk-and-quotas.md) |
+| A leader sent a returning replica all that it had missed at once, and kept its own tasks waiting for up to 78 ms | The failover benchmark | [Committed entries are paced](96-the-second-stall.md) |
