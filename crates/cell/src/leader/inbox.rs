@@ -200,6 +200,7 @@ impl Inbox<'_> {
                 }
             }
             Hint::Forward(forward) => self.0.admit(*forward),
+            Hint::AlarmStuck(alarm) => self.0.put_off(alarm, self.0.objects.here()),
             Hint::Gap => peers.handle_gap(cx, objects, from),
             Hint::HowBusy => peers.send_receipt(from),
             Hint::Reads { key, count } => {

@@ -115,14 +115,16 @@ impl Membership {
         if let Some(next) = self.superseded().and_then(without) {
             return Some(next);
         }
-        let unwished = self.voters.iter().copied().filter(|&id| id != leader && !seats.contains(&id.node()));
+        let mut unwished =
+            self.voters.iter().copied().filter(|&id| id != leader && !seats.contains(&id.node()));
         if self.voters.len() > seats.len() && self.superseded().is_none() {
             return without(unwished.min_by_key(|&id| answers(id))?);
         }
-        // A learner's old self is dead for certain, and goes first where that keeps the quorum. Any other voter
-        // may yet be of use, and goes after. Either way the cell can bear as many faults as it could before.
+        // A learner's old self is dead for certain, and a voter that is off the roll counts for nothing. Those go first
+        // where that keeps the quorum, or the cell would depend on the learner. Any other may yet be of use, and goes after.
         let learner = self.learners.iter().copied().find(|&id| health(id) == Health::CaughtUp)?;
-        old_self(learner).filter(|_| !has_vacancy).and_then(without).or_else(|| {
+        let useless = old_self(learner).or_else(|| unwished.find(|id| !self.roll.nodes.contains(&id.node())));
+        useless.filter(|_| !has_vacancy).and_then(without).or_else(|| {
             next.learners.retain(|&id| id != learner);
             next.voters.push(learner);
             Some(next).filter(can_commit)
@@ -220,6 +222,14 @@ mod tests {
         assert_eq!(now.next(id(11), &wish, &[], third_is(Health::Silent)), None);
         let next = now.next(id(11), &wish, &[], third_is(Health::Absent)).unwrap();
         assert_eq!((next.roll.nodes, next.voters), ([1, 2].map(NodeId).into(), now.voters));
+    }
+
+    #[test]
+    fn a_voter_that_is_off_the_roll_leaves_before_its_successor_votes() {
+        let (wish, voters, learners) = (wish(&[1, 2, 4]), [11, 21, 31].map(id).into(), vec![id(41)]);
+        let now = Membership { roll: wish.roll.clone(), voters, learners, ..Membership::default() };
+        let health = |replica| if replica == id(31) { Health::Gone } else { Health::CaughtUp };
+        assert_eq!(now.next(id(11), &wish, &[], health).unwrap().voters, [11, 21].map(id));
     }
 
     #[test]

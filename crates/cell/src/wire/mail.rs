@@ -88,6 +88,8 @@ pub(crate) enum Hint {
         age: Age,
     },
     Forward(Box<Forward>),
+    /// What the alarm is for needs a cell that is silent.
+    AlarmStuck(Alarm),
     /// A letter came before one that precedes it.
     Gap,
     /// How often a copy was read before it was revoked.

@@ -36,13 +36,16 @@ pub fn recovered(input: &[u8]) -> bool {
     let state = parts.next().filter(|state| !state.is_empty()).map(Bytes::copy_from_slice);
     let checkpoint = parts.next().and_then(|checkpoint| postcard::from_bytes(checkpoint).ok());
     let entries = parts.filter_map(|entry| Entry::parse_from_bytes(entry).ok()).collect();
-    let (disk, layout) = (Recovered { lineage: 0, checkpoint, state, entries }, rig::layout(3, true));
-    let (node, cell) = (NodeId(1), CellId(0));
-    let Ok(mut replica) =
-        Replica::new(rig::START, node, cell, 1, Config::default(), layout, GAME.clone(), disk)
-    else {
+    let mut disk = Recovered { lineage: 0, checkpoint, state, entries };
+    let (node, cell, layout) = (NodeId(1), CellId(0), rig::layout(3, true));
+    let start =
+        |disk| Replica::new(rig::START, node, cell, 1, Config::default(), layout.clone(), GAME.clone(), disk);
+    if start(disk.clone()).is_err() {
         return false;
-    };
+    }
+    // The first poll believes the ops of entries that are known to have committed. `log` has their decoding.
+    disk.entries.iter_mut().filter(|entry| entry.context.is_empty()).for_each(|entry| entry.data.clear());
+    let Ok(mut replica) = start(disk) else { return false };
     replica.poll(rig::START, &mut Output::default());
     replica.status();
     true

@@ -201,6 +201,16 @@ fn a_replica_that_restarts_does_not_vote_twice_in_one_term() {
 
 #[test]
 fn a_caller_with_an_old_disk_and_an_old_roll_is_not_granted_its_muster() {
+    muster_on_an_old_roll(false);
+}
+
+/// It becomes the planner, so it sees its own petition before it sees the newer roll.
+#[test]
+fn a_caller_with_an_old_roll_does_not_grant_its_own_muster_when_etcd_returns() {
+    muster_on_an_old_roll(true);
+}
+
+fn muster_on_an_old_roll(stops_etcd: bool) {
     play(4, 3, |stage| {
         let cell = stage.cluster.layout().cell_ids().find(|&cell| stage.leader(cell) == NodeId(1)).unwrap();
         let ([caller, behind, replaced], x) = (seats(stage, cell), &stage.list_in(cell, "x"));
@@ -214,6 +224,7 @@ fn a_caller_with_an_old_disk_and_an_old_roll_is_not_granted_its_muster() {
         let cut = stage.isolate(behind);
         stage.commit(player, &[], &[x]);
         let [from_etcd, _] = [caller, replaced].map(|node| stage.cut(Cut::between(&[node], &[ETCD])));
+        stage.apply(Fault::EtcdDown(stops_etcd));
         stage.apply(Fault::Pause(newcomer));
         stage.apply(Fault::Damage(caller, Damage::OldCopy));
         [Fault::Start(caller), Fault::Start(replaced), Fault::Heal(cut)]
@@ -221,6 +232,7 @@ fn a_caller_with_an_old_disk_and_an_old_roll_is_not_granted_its_muster() {
             .for_each(|it| stage.apply(it));
         stage.run_for(5 * SECOND);
         stage.apply(Fault::Heal(from_etcd));
+        stage.apply(Fault::EtcdDown(false));
         stage.run_for(5 * SECOND);
     });
 }
@@ -281,9 +293,11 @@ fn these_scenarios_fail_without_the_rules_that_they_guard() {
     use crate::stage::fails_with;
 
     fails_with(Bug::CountOffRoll, a_node_that_is_back_counts_for_nothing_until_etcd_has_it_on_the_roll_again);
-    for bug in [Bug::TrustOldRoll, Bug::GrantOldPetition] {
-        fails_with(bug, a_caller_with_an_old_disk_and_an_old_roll_is_not_granted_its_muster);
-    }
+    fails_with(Bug::TrustOldRoll, a_caller_with_an_old_disk_and_an_old_roll_is_not_granted_its_muster);
+    fails_with(
+        Bug::GrantOldPetition,
+        a_caller_with_an_old_roll_does_not_grant_its_own_muster_when_etcd_returns,
+    );
     fails_with(
         Bug::HeedOldWish,
         a_new_leader_with_an_old_wish_does_not_count_a_node_that_has_been_struck_off,

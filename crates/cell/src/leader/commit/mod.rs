@@ -15,7 +15,7 @@ pub(crate) use self::group::GroupCommit;
 use crate::finding::Finding;
 use crate::planted::{self, Bug};
 use crate::request::Response;
-use crate::state::books::{Alarm, Books, Effect, Letter, LetterNo, Op};
+use crate::state::books::{Alarm, Books, Effect, Letter, LetterNo, Op, Ring};
 use crate::wire::mail::{Cargo, Parcel, Unnumbered};
 use crate::{CellId, GatewayId, Layout, Stage, Time};
 
@@ -85,7 +85,7 @@ pub(crate) struct Draft {
     in_flight: VecDeque<InFlight>,
     in_flight_bytes: usize,
     /// Alarms set since somebody last looked, by when they ring.
-    new_alarms: Vec<(u64, Alarm)>,
+    new_alarms: Vec<(Ring, Alarm)>,
 }
 
 #[derive(Debug)]
@@ -170,7 +170,7 @@ impl Draft {
         if let Op::Take { from, ref letter } = op {
             self.outputs.taken.push((from, self.books.taken_from(from).next()));
             if let Letter::Alarms(alarms) = letter {
-                self.new_alarms.extend(alarms.iter().map(|alarm| (alarm.due_ms, alarm.clone())));
+                self.new_alarms.extend(alarms.iter().map(|alarm| (alarm.first_ring(), alarm.clone())));
             }
         }
         self.books.apply(op, &mut |effect| match effect {
@@ -188,13 +188,13 @@ impl Draft {
     }
 
     pub fn set_alarm(&mut self, alarm: Alarm) {
-        self.ring_at(alarm.due_ms, alarm);
+        self.ring_at(alarm.first_ring(), alarm);
     }
 
-    /// Sets an alarm, or puts it off. It never rings before it is due.
-    pub fn ring_at(&mut self, ring_ms: u64, alarm: Alarm) {
-        self.new_alarms.push((ring_ms, alarm.clone()));
-        self.record(Op::SetAlarm { delay_ms: ring_ms - alarm.due_ms, alarm });
+    /// Sets an alarm, or puts it off.
+    pub fn ring_at(&mut self, ring: Ring, alarm: Alarm) {
+        self.new_alarms.push((ring, alarm.clone()));
+        self.record(Op::SetAlarm { delay_ms: ring.at_ms - alarm.due_ms, tries: ring.tries, alarm });
     }
 
     pub fn clear_alarm(&mut self, alarm: Alarm) {
@@ -203,7 +203,7 @@ impl Draft {
         }
     }
 
-    pub fn take_new_alarms(&mut self) -> impl Iterator<Item = (u64, Alarm)> {
+    pub fn take_new_alarms(&mut self) -> impl Iterator<Item = (Ring, Alarm)> {
         self.new_alarms.drain(..)
     }
 

@@ -17,7 +17,7 @@ use crate::leader::peers::Peers;
 use crate::leader::placement::Placement;
 use crate::observe::diary::Story;
 use crate::request::{Request, Work};
-use crate::state::books::Tenure;
+use crate::state::books::{Alarm, Tenure};
 use crate::wire::errand::{Age, Errand, Need};
 use crate::wire::mail::{Forward, Hint, Unnumbered, Visit};
 use crate::{CellId, Event};
@@ -95,6 +95,14 @@ impl Dispatch<'_> {
         }
     }
 
+    /// Has an alarm that cannot be answered for now ring again later.
+    pub fn put_off(&mut self, alarm: Alarm, set_by: CellId) {
+        match set_by == self.objects.here() {
+            true => self.jobs.ringer.handle_stuck(self.cx, &mut self.objects.draft, alarm),
+            false => self.peers.hint(set_by, Hint::AlarmStuck(alarm)),
+        }
+    }
+
     /// Works through some jobs. Those that have waited go first.
     pub fn work(&mut self) {
         let now = self.cx.now.time;
@@ -156,6 +164,11 @@ impl Dispatch<'_> {
             .reach(now, self.objects, self.peers)
             .whom_to_ask(anchor, by_guess)
             .unwrap_or(guessed);
+        if let Errand::Alarm { alarm, set_by } = &job.errand
+            && self.peers.is_silent(to)
+        {
+            return self.put_off(alarm.clone(), *set_by);
+        }
         self.cx.counters.count(Event::RequestsForwarded);
         if self.cx.now.wall_us.saturating_sub(job.age.born_us) > RESENT_AFTER_US {
             self.peers.doubt(now, to);
@@ -330,9 +343,10 @@ impl Dispatch<'_> {
                 job.needs = vec![Need::sure(session, Access::Write)];
                 self.park_awake(job);
             }
-            Errand::Alarm { alarm, .. } => {
+            Errand::Alarm { alarm, set_by } => {
                 let why = format!("{} cannot be reached", job.turn.story.last_wait());
-                alarms::note_stuck(self.cx, self.objects, alarm, why)
+                alarms::note_stuck(self.cx, self.objects, alarm, why);
+                self.put_off(alarm.clone(), *set_by);
             }
             _ => {}
         }

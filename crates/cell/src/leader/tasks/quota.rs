@@ -75,9 +75,10 @@ impl Bill {
         &mut self.0[at]
     }
 
+    /// Without `limits`, all is counted and nothing refused.
     pub fn settle(
         self,
-        config: &Config,
+        limits: Option<&Config>,
         now_ms: u64,
         host: &mut dyn Host,
     ) -> Result<Result<Receipts, Rejection>, Missing> {
@@ -85,7 +86,7 @@ impl Bill {
         for line in self.0.iter().filter(|line| line.timers != 0 || line.ids != 0) {
             let Some(key) = key_of(&line.account) else { continue };
             let usage = host.get(&key, Access::Write)?.and_then(|it| postcard::from_bytes(it.bytes()).ok());
-            let usage = match line.charge(usage.unwrap_or_default(), config, now_ms / DAY_MS) {
+            let usage = match line.charge(usage.unwrap_or_default(), limits, now_ms / DAY_MS) {
                 Ok(usage) => usage,
                 Err(message) => return Ok(Err(Rejection::new(code::OVER_QUOTA, message))),
             };
@@ -97,9 +98,11 @@ impl Bill {
 }
 
 impl Line {
-    fn charge(&self, before: Usage, config: &Config, day: u64) -> Result<Usage, String> {
+    fn charge(&self, before: Usage, limits: Option<&Config>, day: u64) -> Result<Usage, String> {
         let (account, timers) = (&self.account, before.timers.saturating_add_signed(self.timers));
         let ids_that_day = self.ids + if before.day == day { before.ids_that_day } else { 0 };
+        let usage = Usage { timers, day, ids_that_day };
+        let Some(config) = limits else { return Ok(usage) };
         if self.timers > 0 && timers > config.account_timers {
             return Err(format!(
                 "account {account} may have at most {} scheduled tasks pending: wait for some to run, or cancel some",
@@ -113,7 +116,7 @@ impl Line {
                 config.account_ids_per_day
             ));
         }
-        Ok(Usage { timers, day, ids_that_day })
+        Ok(usage)
     }
 }
 
@@ -124,7 +127,7 @@ mod tests {
     fn charge(before: (u64, u64), timers: i64, ids: u64, day: u64) -> Option<(u64, u64)> {
         let config = Config { account_timers: 3, account_ids_per_day: 5, ..Config::default() };
         let before = Usage { timers: before.0, day: 0, ids_that_day: before.1 };
-        let after = Line { account: "7".into(), timers, ids }.charge(before, &config, day).ok()?;
+        let after = Line { account: "7".into(), timers, ids }.charge(before, Some(&config), day).ok()?;
         Some((after.timers, after.ids_that_day))
     }
 

@@ -4,7 +4,7 @@
 //! alarm of its own that brings its contents back. That alarm may be put on a sheet in its turn, so the books stay
 //! small however many timers there are.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use super::attempt::Mint;
 use crate::leader::Context;
 use crate::leader::commit::Draft;
 use crate::leader::objects::Objects;
-use crate::state::books::{Alarm, Op};
+use crate::state::books::{Alarm, Op, Ring};
 use crate::{Config, Event, Now, Time};
 
 pub(crate) const SHEET_KIND: &str = "$alarms";
@@ -30,73 +30,81 @@ const PROMPT: Duration = Duration::from_millis(100);
 /// One that has not been answered in this time is put off, for about twice as long each time.
 const PATIENCE: Duration = Duration::from_secs(1);
 const FIRST_PAUSE_MS: u64 = 100;
-const LONGEST_PAUSE_MS: u64 = 30_000;
+const LONGEST_PAUSE_MS: u64 = 24_000;
 
 #[derive(Debug)]
 pub(super) struct Ringer {
-    /// By when they ring, with how often they have rung in vain. Some may have been cleared or put off since.
-    upcoming: BTreeMap<(u64, Alarm), u8>,
-    unanswered: VecDeque<(Time, Alarm, u8)>,
+    /// Some may have been cleared or put off since.
+    upcoming: BTreeSet<(Ring, Alarm)>,
+    unanswered: VecDeque<(Time, Alarm)>,
     /// What is left of the window.
     room: usize,
 }
 
 impl Ringer {
     pub fn new(draft: &Draft) -> Ringer {
-        let upcoming =
-            draft.books().alarms().iter().map(|(alarm, &ring_ms)| ((ring_ms, alarm.clone()), 0)).collect();
+        let upcoming = draft.books().alarms().iter().map(|(alarm, &ring)| (ring, alarm.clone())).collect();
         Ringer { upcoming, unanswered: VecDeque::new(), room: 0 }
     }
 
     pub fn poll(&mut self, now: Now, draft: &Draft) -> Option<Alarm> {
-        while self.room > 0 && self.upcoming.first_key_value()?.0.0 <= now.wall_ms() {
-            let ((ring_ms, alarm), tries) = self.upcoming.pop_first()?;
-            if draft.books().alarms().get(&alarm) == Some(&ring_ms) {
+        while self.room > 0 && self.upcoming.first()?.0.at_ms <= now.wall_ms() {
+            let (ring, alarm) = self.upcoming.pop_first()?;
+            if draft.books().alarms().get(&alarm) == Some(&ring) {
                 self.room = self.room.saturating_sub(weight(&alarm));
-                self.unanswered.push_back((now.time, alarm.clone(), tries));
+                self.unanswered.push_back((now.time, alarm.clone()));
                 return Some(alarm);
             }
         }
         None
     }
 
+    /// The alarm needs a cell that is silent. It makes way for others at once.
+    pub fn handle_stuck(&mut self, cx: &mut Context, draft: &mut Draft, alarm: Alarm) {
+        if let Some(place) = self.unanswered.iter().rposition(|(_, other)| *other == alarm) {
+            self.unanswered.remove(place);
+            put_off(cx, draft, alarm, PATIENCE.as_millis() as u64);
+        }
+    }
+
     /// Catches up with the alarms that have been set and cleared. Call it only between tasks.
     pub fn tidy(&mut self, cx: &mut Context, objects: &mut Objects, mint: &mut Mint) {
         let (now, limit) = (cx.now.time, cx.config.alarms_in_memory);
         let draft = &mut objects.draft;
-        self.unanswered.retain(|(_, alarm, _)| draft.books().alarms().contains_key(alarm));
-        while let Some((_, alarm, tries)) = self.unanswered.pop_front_if(|(at, ..)| now - *at >= PATIENCE) {
-            cx.counters.count(Event::AlarmsPutOff);
-            let ring_ms = cx.now.wall_ms().max(alarm.due_ms) + pause_ms(&alarm, tries);
-            self.upcoming.insert((ring_ms, alarm.clone()), tries.saturating_add(1));
-            draft.ring_at(ring_ms, alarm);
+        self.unanswered.retain(|(_, alarm)| draft.books().alarms().contains_key(alarm));
+        while let Some((_, alarm)) = self.unanswered.pop_front_if(|(at, _)| now - *at >= PATIENCE) {
+            put_off(cx, draft, alarm, 0);
         }
         if draft.books().alarms().len() > limit && draft.books().slots() > 0 {
             fill_sheets(cx, objects, mint);
         }
         let draft = &mut objects.draft;
-        draft.take_new_alarms().for_each(|new| _ = self.upcoming.entry(new).or_default());
+        self.upcoming.extend(draft.take_new_alarms());
         if self.upcoming.len() > 2 * limit.max(draft.books().alarms().len()) {
-            self.upcoming.retain(|(ring_ms, alarm), _| draft.books().alarms().get(alarm) == Some(ring_ms));
+            self.upcoming.retain(|(ring, alarm)| draft.books().alarms().get(alarm) == Some(ring));
         }
 
         // The unanswered are the earliest. If they filled the half that stays in the books, a sheet's alarms would go
         // straight back to disk.
-        let prompt = self.unanswered.iter().rev().take_while(|(at, ..)| now - *at < PROMPT);
-        let window = WINDOW.saturating_sub(prompt.map(|(_, alarm, _)| weight(alarm)).sum());
+        let prompt = self.unanswered.iter().rev().take_while(|(at, _)| now - *at < PROMPT);
+        let window = WINDOW.saturating_sub(prompt.map(|(_, alarm)| weight(alarm)).sum());
         self.room = window.min((limit / 4).saturating_sub(self.unanswered.len()));
     }
 
     pub fn wake_at(&self, now: Now) -> Option<Time> {
-        let ((ring_ms, _), _) = self.upcoming.first_key_value().filter(|_| self.room > 0)?;
-        Some(now.time + Duration::from_micros(ring_ms.saturating_mul(1000).saturating_sub(now.wall_us)))
+        let (ring, _) = self.upcoming.first().filter(|_| self.room > 0)?;
+        Some(now.time + Duration::from_micros(ring.at_ms.saturating_mul(1000).saturating_sub(now.wall_us)))
     }
 }
 
-/// Alarms that a busy cell has refused together must not come back together.
-fn pause_ms(alarm: &Alarm, tries: u8) -> u64 {
-    let most = (FIRST_PAUSE_MS << tries.min(16)).min(LONGEST_PAUSE_MS);
-    most / 2 + FxBuildHasher.hash_one((alarm, tries)) % (most / 2)
+fn put_off(cx: &mut Context, draft: &mut Draft, alarm: Alarm, extra_ms: u64) {
+    let Some(&Ring { tries, .. }) = draft.books().alarms().get(&alarm) else { return };
+    cx.counters.count(Event::AlarmsPutOff);
+    let pause_ms = (FIRST_PAUSE_MS << tries.min(16)).min(LONGEST_PAUSE_MS);
+    // Alarms that a busy cell has refused together must not come back together.
+    let jitter_ms = FxBuildHasher.hash_one((&alarm, tries)) % (pause_ms / 4);
+    let at_ms = cx.now.wall_ms().max(alarm.due_ms) + extra_ms + pause_ms + jitter_ms;
+    draft.ring_at(Ring { at_ms, tries: tries.saturating_add(1) }, alarm);
 }
 
 fn weight(alarm: &Alarm) -> usize {
@@ -106,8 +114,8 @@ fn weight(alarm: &Alarm) -> usize {
 fn fill_sheets(cx: &mut Context, objects: &mut Objects, mint: &mut Mint) {
     let Config { alarms_in_memory, .. } = cx.config;
     let alarms = objects.draft.books().alarms();
-    let mut alarms = Vec::from_iter(alarms.iter().map(|(alarm, &ring_ms)| (ring_ms, alarm.clone())));
-    alarms.sort_by_key(|&(ring_ms, _)| ring_ms);
+    let mut alarms = Vec::from_iter(alarms.iter().map(|(alarm, &ring)| (ring, alarm.clone())));
+    alarms.sort_by_key(|&(ring, _)| ring);
     for sheet in alarms[alarms_in_memory / 2..].chunks((alarms_in_memory / SHEETS).max(4)) {
         cx.counters.count(Event::AlarmSheetsFilled);
         let (key, bytes) = (
@@ -118,13 +126,14 @@ fn fill_sheets(cx: &mut Context, objects: &mut Objects, mint: &mut Mint) {
         let draft = &mut objects.draft;
         sheet.iter().for_each(|(_, alarm)| draft.record(Op::ClearAlarm(alarm.clone())));
         // After its first alarm, so that this rings before the next sheet is opened, even if all are due together.
-        draft.set_alarm(Alarm { due_ms: sheet[0].0.saturating_add(1), key });
+        draft.set_alarm(Alarm { due_ms: sheet[0].0.at_ms.saturating_add(1), key });
         objects.draft.seal_if_full();
     }
 }
 
 /// Sets a sheet's alarms again, in whichever cell has the sheet by now.
 pub(super) fn open_sheet(draft: &mut Draft, sheet: &Value) {
-    let alarms: Vec<(u64, Alarm)> = postcard::from_bytes(sheet.bytes()).expect("only a leader writes sheets");
-    alarms.into_iter().for_each(|(ring_ms, alarm)| draft.ring_at(ring_ms, alarm));
+    let alarms: Vec<(Ring, Alarm)> =
+        postcard::from_bytes(sheet.bytes()).expect("only a leader writes sheets");
+    alarms.into_iter().for_each(|(ring, alarm)| draft.ring_at(ring, alarm));
 }

@@ -150,7 +150,9 @@ fn charge(
         Err(rejection) => timer.put_off(rejection, task.now_ms).is_none(),
     };
     task.timer.filter(is_used_up).into_iter().for_each(|timer| bill.add_timer(timer, -1));
-    match bill.settle(&cx.config, cx.now.wall_ms(), attempt)? {
+    // A hook runs only once, so a player must not be able to have it refused.
+    let limits = (!matches!(task.origin, Origin::Hook(_))).then_some(&cx.config);
+    match bill.settle(limits, cx.now.wall_ms(), attempt)? {
         Ok(receipts) => Ok((result, receipts)),
         Err(rejection) => {
             cx.counters.count(Event::TasksOverQuota);

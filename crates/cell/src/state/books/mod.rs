@@ -24,7 +24,7 @@ use self::claim::{Claim, Loan, Title};
 pub(crate) use self::claim::{CopyState, Holder, Tenure};
 pub(crate) use self::homes::{Handover, Stamp};
 pub(crate) use self::notes::{Note, Notes};
-pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Op};
+pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Op, Ring};
 use crate::disk::Damaged;
 use crate::planted::{self, Bug};
 use crate::state::format::{self, FORMAT};
@@ -46,7 +46,7 @@ pub(crate) struct Books {
     claims: IndexMap<Key, Claim, FxBuildHasher>,
     channels: BTreeMap<CellId, Channel>,
     /// With the time at which each rings next.
-    alarms: BTreeMap<Alarm, u64>,
+    alarms: BTreeMap<Alarm, Ring>,
     begun: bool,
     notes: Box<Notes>,
 }
@@ -162,7 +162,7 @@ impl Books {
         self.channel(peer).map_or(LetterNo(0), |channel| channel.taken)
     }
 
-    pub fn alarms(&self) -> &BTreeMap<Alarm, u64> {
+    pub fn alarms(&self) -> &BTreeMap<Alarm, Ring> {
         &self.alarms
     }
 
@@ -263,9 +263,9 @@ impl Books {
             Op::Keep { key, value, home } => self.keep(key, value, home, effects),
             Op::Take { from, letter } => self.take(from, letter, effects),
             Op::Acknowledged { by, through } => self.acknowledged(by, through, effects),
-            Op::SetAlarm { alarm, delay_ms } => {
-                let ring_ms = alarm.due_ms.saturating_add(delay_ms);
-                self.alarms.insert(alarm, ring_ms);
+            Op::SetAlarm { alarm, delay_ms, tries } => {
+                let ring = Ring { at_ms: alarm.due_ms.saturating_add(delay_ms), tries };
+                self.alarms.insert(alarm, ring);
             }
             Op::ClearAlarm(alarm) => drop(self.alarms.remove(&alarm)),
             Op::Begun => self.begun = true,
@@ -343,7 +343,9 @@ impl Books {
                 home => _ = post(&mut self.channels, home, Letter::Moved { key, owner, stamp }, effects),
             },
             Letter::Slots(handover) => self.take_over(*handover),
-            Letter::Alarms(alarms) => self.alarms.extend(alarms.iter().map(|it| (it.clone(), it.due_ms))),
+            Letter::Alarms(alarms) => {
+                self.alarms.extend(alarms.iter().map(|it| (it.clone(), it.first_ring())))
+            }
             Letter::Farewell => channel.closed_by_peer = true,
         }
     }

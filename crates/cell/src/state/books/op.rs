@@ -74,6 +74,7 @@ pub(crate) enum Op {
     SetAlarm {
         alarm: Alarm,
         delay_ms: u64,
+        tries: u8,
     },
     ClearAlarm(Alarm),
     /// The world's first handler has run, here or elsewhere.
@@ -153,6 +154,19 @@ impl Letter {
 pub(crate) struct Alarm {
     pub due_ms: u64,
     pub key: Key,
+}
+
+/// When an alarm rings, which is never before it is due, and how often it has rung in vain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ring {
+    pub at_ms: u64,
+    pub tries: u8,
+}
+
+impl Alarm {
+    pub fn first_ring(&self) -> Ring {
+        Ring { at_ms: self.due_ms, tries: 0 }
+    }
 }
 
 impl Op {
