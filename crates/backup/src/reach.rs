@@ -94,7 +94,11 @@ impl<'a, R: Reach> Cluster<'a, R> {
 
     /// The nodes worth asking about a cell, with the one that is thought to lead it last.
     pub fn replicas(&self, cell: CellId) -> Vec<NodeId> {
-        let mut nodes = self.layout().replicas(cell).to_vec();
+        let layout = self.layout();
+        let mut nodes = layout.replicas(cell).to_vec();
+        // A leader may have lost its seat, but is always on the roll.
+        let roll = layout.cells.get(&cell).into_iter().flat_map(|wish| &wish.roll.nodes);
+        nodes.extend(roll.filter(|node| !layout.replicas(cell).contains(node)));
         let leader = self.leaders.borrow().get(&cell).or(nodes.first()).copied();
         nodes.retain(|&node| Some(node) != leader);
         nodes.extend(leader);

@@ -26,6 +26,8 @@ pub(crate) enum Message {
     Muster {
         nonce: u64,
         of: Option<Likeness>,
+        /// That of the roll which is called, unless an operator has overruled it.
+        edition: Option<u64>,
     },
     Report {
         nonce: u64,

@@ -38,6 +38,7 @@ use self::retention::Retention;
 use self::snapshot::{Download, Uploads};
 use self::steward::{GONE_AFTER, Steward, Survey};
 use crate::disk::{Checkpoint, Damaged, DiskRequest, Garbage, Recovered, Stored};
+use crate::planted::{self, Bug};
 use crate::{Config, Counters, Era, Event, NodeId, Petition, Role, Roll, Time, Wish};
 
 /// The circumstances of one call.
@@ -137,7 +138,10 @@ impl Replication {
                     && is_leaderless(setting, group)
                     && !setting.wish.needs(id.node());
             }
-            Message::Muster { nonce, of } => {
+            Message::Muster { nonce, of, edition } => {
+                // etcd would never grant it, so to answer would only cost this replica its vote.
+                let is_stale = edition.is_some_and(|edition| edition < setting.wish.roll.edition);
+                let of = of.filter(|_| !is_stale || planted::is(Bug::TrustOldRoll));
                 recovery.handle_muster(setting, group, (from, nonce), of, counters)
             }
             Message::Report { nonce, report } => {

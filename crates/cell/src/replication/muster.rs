@@ -109,7 +109,8 @@ impl Caller {
         if self.trouble.is_some() || hellos.keys().next() != Some(&here) {
             return None;
         }
-        let summons = |report: &Report| Message::Muster { nonce, of: Some(report.likeness()) };
+        let edition = decree.is_none().then_some(roll.edition);
+        let summons = |report: &Report| Message::Muster { nonce, of: Some(report.likeness()), edition };
         Some(Round {
             petition: Petition { nonce, edition: roll.edition },
             deadline: now + PATIENCE * timeout,
@@ -142,7 +143,7 @@ impl Caller {
             }
             None if setting.wish.roll.edition == round.petition.edition => {
                 round.awaits_grant = true;
-                round.tell_all(Message::Muster { nonce, of: None });
+                round.tell_all(Message::Muster { nonce, of: None, edition: None });
                 self.trouble = Some("it has lost its majority, and needs etcd to found itself again".into());
                 return Vec::new();
             }

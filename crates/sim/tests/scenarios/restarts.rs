@@ -238,6 +238,28 @@ fn muster_on_an_old_roll(stops_etcd: bool) {
 }
 
 #[test]
+fn a_muster_on_an_old_roll_costs_no_vote_of_a_replica_that_knows_better() {
+    play(4, 3, |stage| {
+        let cell = stage.cluster.layout().cell_ids().find(|&cell| stage.leader(cell) == NodeId(1)).unwrap();
+        let [caller, behind, replaced] = seats(stage, cell);
+        stage.apply(Fault::BackUp(caller));
+        stage.apply(Fault::Crash(replaced));
+        stage.await_new_layout(replaced);
+        stage.settle();
+        let newcomer = seats(stage, cell)[2];
+
+        let cut = stage.cut(Cut::between(&[newcomer], &[caller, behind, replaced]));
+        stage.cut(Cut::between(&[caller, replaced], &[ETCD]));
+        stage.apply(Fault::Damage(caller, Damage::OldCopy));
+        [caller, replaced].into_iter().for_each(|node| stage.apply(Fault::Start(node)));
+        stage.run_for(5 * SECOND);
+        [Fault::Crash(caller), Fault::Heal(cut)].into_iter().for_each(|fault| stage.apply(fault));
+        stage.run_for(5 * SECOND);
+        assert!(stage.cluster.leader(cell).is_some());
+    });
+}
+
+#[test]
 fn a_new_leader_with_an_old_wish_does_not_count_a_node_that_has_been_struck_off() {
     play(3, 3, |stage| {
         let [leader, struck, heir] = seats(stage, A);
@@ -302,6 +324,7 @@ fn these_scenarios_fail_without_the_rules_that_they_guard() {
         Bug::HeedOldWish,
         a_new_leader_with_an_old_wish_does_not_count_a_node_that_has_been_struck_off,
     );
+    fails_with(Bug::TrustOldRoll, a_muster_on_an_old_roll_costs_no_vote_of_a_replica_that_knows_better);
     fails_with(Bug::StrikeOnOldReport, a_report_from_before_a_node_came_back_does_not_strike_it_off_again);
     fails_with(Bug::ForgetVote, a_replica_that_restarts_does_not_vote_twice_in_one_term);
 }
