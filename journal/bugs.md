@@ -56,6 +56,25 @@ write the change checks it. These verdicts come from reading the changes to test
 | `chaos/tests/faults/rebuild.rs` | Kills became power cuts. | **The same faults, but two tests no longer check what their names say.** The lost node is off the roll before its rebuild starts. `await_plea` is met by a plea for other nodes, and the cell then goes on without the lost one. Only the judging of the history still counts. |
 | `second-failure` | The second node is killed, and never loses power. | **A power cut at any moment would be wrong, but this is gentler than it has to be.** One is covered once the dead node is off every roll. Only `e2e` and the simulator try that. |
 | `sim/src/record.rs` | It accepts `unsettled` and `over_quota`. | **As strict.** Each is accepted only from one new task, which no seed draws. |
+| `silence_ends_by` | The audit tries again if a task that was sent within 600 ms of the cluster's recovery is `unavailable`. | **Not yet checked.** |
+| `fuzz`, `recovered` | The ops of entries are taken out before the first poll, which now believes those that are known to have committed. | **Not yet checked.** |
+| `every_planted_bug_is_caught` | Six bugs of the roll are left to scenarios, because at most one seed in 180 catches them. | **Not yet checked.** |
+
+## Found by 100,800 seeds and by review, after the roll
+
+None lost data or gave a wrong answer. 21 seeds failed.
+
+| what happened | cause | cure |
+|---|---|---|
+| Timers ran minutes late after an outage (6 seeds) | An alarm was put off for as long as it was late, and those that were refused together came back together | The pause goes by the tries, which are logged, and has jitter |
+| A task was `unavailable` just after the faults had ended (9 seeds) | A silence ended only at the next probe. In some seeds the task was sent in the very microsecond of the healing | News of a leader ends it. The audit now allows 600 ms for the rest: see the table above |
+| No rebuild with exactly half of the nodes dead (2) | The planner took that for a fault in its own view | Only if more than half are |
+| A cell waited for an operator after one node's death (1) | That node, on an old disk and cut off from etcd, had called a muster on an old roll, and a sound replica gave up its vote for it | A replica ignores a muster on a roll that it knows to be old |
+| A salvage never ended (1) | The only survivor had lost its seat, and was not asked | Tools ask all on the roll |
+| A shrinking took over 100 s (1) | Three sweeps for each batch of two keys | Two |
+| A player at the quota of timers could dodge `on_drop` and `on_leave` | A hook that set a timer was rejected, and counted as run | Hooks are charged, and never refused |
+| A cell stopped if a newcomer died just as it got its vote | It was promoted before the dead voter was removed: four voters, two of them dead | A voter that is off the roll goes first |
+| 20,000 timers that needed a lost cell made another account's timer 16 s late | Each held its place among the ringing alarms for 100 ms | They make way at once |
 
 ## Open
 

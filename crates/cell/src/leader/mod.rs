@@ -28,6 +28,8 @@ mod placement;
 mod reshape;
 mod stopwatch;
 mod tasks;
+#[cfg(test)]
+mod testing;
 mod watch;
 
 use std::ops::Range;

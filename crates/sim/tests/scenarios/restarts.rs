@@ -289,15 +289,11 @@ fn a_report_from_before_a_node_came_back_does_not_strike_it_off_again() {
         stage.apply(Fault::Resume(struck));
         stage.until("its return", |world| world.cluster.map().cells[&cell].roll.nodes.contains(&struck));
         stage.apply(Fault::Pause(struck));
-        // The leader has been sent the new wish, and its last report outlasts the other's lease.
-        let renewed_at = stage.now();
-        stage.run_while(MS, |world| {
-            let roll = world.cluster.leader(cell).and_then(|(_, status)| status.roll);
-            let is_done =
-                roll.is_some_and(|it| it.nodes.contains(&struck)) && world.now() > renewed_at + 100 * MS;
-            (!is_done).then(|| "waiting for the leader to count it".into())
-        });
+        // The leader is sent the new wish, but its last report is from before that commits, and outlasts the other's lease.
+        let held = stage.hold(cell, "MsgAppend ");
+        stage.run_for(200 * MS);
         stage.cut(Cut::between(&[leader], &[ETCD]));
+        stage.apply(Fault::Heal(held));
         stage.run_for(5 * SECOND);
     });
 }

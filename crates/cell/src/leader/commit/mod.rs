@@ -307,6 +307,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn outputs_come_back_only_when_their_own_entry_has_committed() {
+        let mut draft = crate::leader::testing::Bench::new(CellId(0)).objects.draft;
+        for to in [1, 2] {
+            draft.send_receipt(CellId(to));
+            draft.seal();
+        }
+        let mut released = |committed| draft.release(committed).map(|(it, _)| it.into_outputs().receipts);
+        assert_eq!(
+            [0, 1, 1, 2].map(&mut released),
+            [None, Some(vec![CellId(1)]), None, Some(vec![CellId(2)])]
+        );
+    }
+
+    #[test]
     fn a_cell_sends_nothing_away_on_the_word_of_a_layout_from_before_its_birth() {
         let layout = Arc::new(Layout::founded(Vec::new(), vec![Vec::new(); 2], true));
         for (here, may) in [(1, true), (2, false)] {

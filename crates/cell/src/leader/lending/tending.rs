@@ -231,3 +231,47 @@ impl<D: Demands> Tending<'_, D> {
         );
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leader::testing::{A, B, Bench, C, x};
+    use crate::wire::errand::Age;
+
+    /// At most one job, which was born then and waits to write.
+    struct Waiter(Option<u64>);
+
+    impl Demands for Waiter {
+        fn demand(&self, _: &Key) -> Option<Demand> {
+            let oldest = Age { born_us: self.0?, cell: A };
+            Some(Demand { oldest, pull: 1.0, undecided: false, access: Access::Write, follows: false })
+        }
+
+        fn is_pinned(&self, _: &Key) -> bool {
+            self.0.is_some()
+        }
+
+        fn pinned_keys(&self) -> impl Iterator<Item = &Key> {
+            std::iter::empty()
+        }
+    }
+
+    fn borrower(waiter: Waiter, wants: [(CellId, u64); 2]) -> Option<CellId> {
+        let Bench { cx, objects, peers } = &mut Bench::owner("value");
+        let (broker, placement) = (&mut Broker::default(), &mut Placement::default());
+        for (by, born_us) in wants {
+            let (age, access) = (Age { born_us, cell: by }, Access::Write);
+            let want = Want { key: x(), by, access, age, pull: 9.0, follows: false, hops: 0, overdue: false };
+            broker.handle_want(cx, objects, peers, placement, want);
+        }
+        Tending { cx, objects, peers, placement, broker, demands: &waiter }.tend_all();
+        if let Tenure::Lent { to, .. } = objects.tenure(&x()) { Some(to) } else { None }
+    }
+
+    #[test]
+    fn an_object_goes_to_the_oldest_job_wherever_that_is() {
+        assert_eq!(borrower(Waiter(None), [(B, 7), (C, 5)]), Some(C));
+        assert_eq!(borrower(Waiter(Some(6)), [(B, 5), (C, 7)]), Some(B));
+        assert_eq!(borrower(Waiter(Some(4)), [(B, 5), (C, 7)]), None);
+    }
+}

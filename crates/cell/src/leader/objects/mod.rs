@@ -413,3 +413,34 @@ fn change_between(old: &Option<Value>, new: &Option<Value>, patched: &mut usize)
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leader::testing::{B, Bench, x};
+
+    #[test]
+    fn a_lent_object_is_the_borrowers_alone_and_comes_back_with_what_it_wrote() {
+        let (mut owner, mut borrower) = (Bench::owner("old"), Bench::new(B));
+        owner.objects.lend(&mut owner.cx, &x(), B, false);
+        owner.deliver(&mut borrower);
+        assert_eq!((owner.read(Access::Read), borrower.read(Access::Write)), (None, Some(&b"old"[..])));
+        borrower.write("new");
+        borrower.objects.give_back(&x());
+        borrower.deliver(&mut owner);
+        assert_eq!((owner.read(Access::Write), borrower.read(Access::Read)), (Some(&b"new"[..]), None));
+    }
+
+    #[test]
+    fn while_a_copy_is_out_both_may_read_and_neither_may_write() {
+        let (mut owner, mut reader) = (Bench::owner("old"), Bench::new(B));
+        owner.objects.copy(&mut owner.cx, &x(), B);
+        owner.deliver(&mut reader);
+        for cell in [owner, reader] {
+            assert_eq!(
+                [Access::Read, Access::Write].map(|access| cell.read(access)),
+                [Some(&b"old"[..]), None]
+            );
+        }
+    }
+}

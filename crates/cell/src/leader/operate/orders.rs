@@ -104,3 +104,16 @@ fn alarm_ms(key: &Key, bytes: &Bytes) -> Option<u64> {
         _ => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leader::testing::{Bench, x};
+
+    #[test]
+    fn a_backup_is_not_loaded_into_a_live_world() {
+        let Bench { cx, objects, .. } = &mut Bench::owner("value");
+        let order = Order::Load { backup: 1, objects: vec![(x(), "other".into())] };
+        assert!(matches!(record(cx, &mut objects.draft, 2, order), Err(Some(Reply::Refused(_)))));
+    }
+}

@@ -346,3 +346,37 @@ fn take_packetful<T>(items: &mut Vec<T>, size: impl Fn(&T) -> usize) -> Vec<T> {
     let rest = overflow.map_or(Vec::new(), |at| items.split_off(at));
     std::mem::replace(items, rest)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leader::testing::{B, Bench, x};
+
+    fn letters(bench: &mut Bench) -> usize {
+        bench.sent().iter().map(|(_, mail)| mail.parcels.len()).sum()
+    }
+
+    #[test]
+    fn a_letter_waits_for_its_commit_and_is_resent_while_it_is_unanswered() {
+        let mut owner = Bench::owner("value");
+        owner.objects.lend(&mut owner.cx, &x(), B, false);
+        assert_eq!(letters(&mut owner), 0);
+        owner.commit();
+        assert_eq!([letters(&mut owner), letters(&mut owner)], [1, 0]);
+        owner.pass(FIRST_RESEND.as_millis() as u64);
+        assert_eq!(letters(&mut owner), 1);
+    }
+
+    #[test]
+    fn a_cell_that_misses_its_probes_is_silent_until_it_has_a_new_leader() {
+        let mut bench = Bench::owner("value");
+        bench.peers.doubt(bench.cx.now.time, B);
+        for _ in 0..=PROBES_TO_SILENCE {
+            assert!(!bench.peers.is_silent(B));
+            bench.pass(100);
+        }
+        assert!(bench.peers.is_silent(B));
+        bench.peers.note_news(LeaderNews { cell: B, leader: crate::NodeId(2), term: 9 });
+        assert!(!bench.peers.is_silent(B));
+    }
+}

@@ -133,3 +133,21 @@ impl Locations {
         mistaken.then_some(location)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leader::testing::{B, Bench, x};
+
+    #[test]
+    fn a_task_is_drawn_by_a_heavy_object_unless_it_could_have_a_copy() {
+        let (Bench { cx, objects, .. }, far) = (Bench::owner("value"), Key::from("far/~2000.1"));
+        let drawn_to = |weight, read_mostly| {
+            let mut locations = Locations::default();
+            locations.note(far.clone(), Location { owner: B, weight, read_mostly });
+            let needs = [Need::sure(&x(), Access::Write), Need::sure(&far, Access::Read)];
+            locations.reckon(cx.now.time, &objects, &needs, false).better.map(|(cell, ..)| cell)
+        };
+        assert_eq!([drawn_to(1.0, false), drawn_to(5.0, false), drawn_to(5.0, true)], [None, Some(B), None]);
+    }
+}

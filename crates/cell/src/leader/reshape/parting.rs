@@ -50,3 +50,19 @@ pub(crate) fn attend(cx: &mut Context, objects: &mut Objects, placement: &mut Pl
     }
     is_done
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::leader::testing::{B, Bench};
+
+    #[test]
+    fn no_farewell_goes_to_a_cell_that_is_still_known_to_have_slots() {
+        let Bench { cx, objects, .. } = &mut Bench::owner("value");
+        Arc::make_mut(&mut cx.layout).cells.get_mut(&B).unwrap().stage = Stage::Closing;
+        assert!(!attend(cx, objects, &mut Placement::default()));
+        assert!(!objects.draft.books().is_closed_to(B));
+    }
+}

@@ -266,3 +266,46 @@ fn recall_if_late(
         peers.hint(to, Hint::Recall { key: key.clone(), loan, age });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use unzoned_api::Handlers;
+
+    use super::*;
+    use crate::NodeId;
+    use crate::leader::testing::{B, Bench, x};
+    use crate::packet::Body;
+
+    /// The updates that a new subscriber gets before the commit, and after it.
+    fn updates(mut bench: Bench) -> [usize; 2] {
+        let mut publisher = Publisher::new(Arc::new(Handlers::new()), 1);
+        let from = Connection { gateway: GatewayId { node: NodeId(1), shard: 0 }, number: 1 };
+        let orders = vec![Order::Subscribe { id: SubscriptionId(1), key: x(), lens: Lens::Stored }];
+        publisher.handle_orders(
+            bench.cx.now.time,
+            bench.objects.subjects_mut(),
+            from,
+            Orders { round: Round(1), orders },
+        );
+        publisher.work(&mut bench.cx, &mut bench.objects, &mut bench.peers, &Placement::default());
+        [false, true].map(|commits| {
+            commits.then(|| bench.commit());
+            bench.peers.send(&mut bench.cx, Default::default(), Default::default());
+            let responses = bench.cx.output.packets.drain(..).flat_map(|packet| match packet.body {
+                Body::Gateway { responses, .. } => responses,
+                _ => Vec::new(),
+            });
+            responses
+                .map(|it| if let Outcome::Push(push) = it.outcome { push.updates.len() } else { 0 })
+                .sum()
+        })
+    }
+
+    #[test]
+    fn a_watcher_is_shown_an_object_after_a_commit_and_not_while_it_is_lent() {
+        assert_eq!(updates(Bench::owner("value")), [0, 1]);
+        let mut owner = Bench::owner("value");
+        owner.objects.lend(&mut owner.cx, &x(), B, false);
+        assert_eq!(updates(owner), [0, 0]);
+    }
+}

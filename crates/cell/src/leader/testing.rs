@@ -1,0 +1,110 @@
+//! The lower rooms of one leader, for the tests of each room. There is no Raft: an entry commits when a test says so.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use unzoned_api::Key;
+use unzoned_api::host::{Access, Value};
+
+use super::Context;
+use super::commit::Draft;
+use super::objects::Objects;
+use super::peers::Peers;
+use crate::packet::{Body, CellMessage, Input, LeaderNews, Message};
+use crate::state::books::Books;
+use crate::wire::mail::Mail;
+use crate::{CellId, Config, Layout, NodeId, Now, Time};
+
+pub const A: CellId = CellId(0);
+pub const B: CellId = CellId(1);
+pub const C: CellId = CellId(2);
+
+pub struct Bench {
+    pub cx: Context,
+    pub objects: Objects,
+    pub peers: Peers,
+}
+
+/// A key whose home is [`A`].
+pub fn x() -> Key {
+    Key::from("x/~0.1")
+}
+
+impl Bench {
+    pub fn new(cell: CellId) -> Bench {
+        let layout =
+            Arc::new(Layout::founded(Vec::new(), (1..=3).map(|node| vec![NodeId(node)]).collect(), true));
+        let now = Now { time: Time(10_000_000), wall_us: 10_000_000 };
+        let mut cx = Context::new(now, Config::default(), layout.clone(), Books::new(cell, 3));
+        let peers = Peers::new(&cx, LeaderNews { cell, leader: layout.replicas(cell)[0], term: 2 }, 1);
+        let objects = Objects::new(&mut cx, Draft::new(layout, Books::new(cell, 3), 0), 1);
+        Bench { cx, objects, peers }
+    }
+
+    /// [`A`], with [`x`] written and committed.
+    pub fn owner(value: &'static str) -> Bench {
+        let mut bench = Bench::new(A);
+        bench.write(value);
+        bench.commit();
+        bench
+    }
+
+    pub fn write(&mut self, value: &'static str) {
+        self.objects.write(self.cx.now.time, x(), Some(Value::new(value.into())));
+    }
+
+    pub fn read(&self, access: Access) -> Option<&[u8]> {
+        Some(self.objects.get(&x(), access)?.as_ref()?.bytes())
+    }
+
+    pub fn commit(&mut self) {
+        let draft = &mut self.objects.draft;
+        draft.seal();
+        while draft.poll_entry(self.cx.now.time).is_some() {}
+        while let Some((released, _)) = draft.release(u64::MAX) {
+            self.peers.release(self.cx.now.time, released);
+        }
+    }
+
+    pub fn pass(&mut self, millis: u64) {
+        self.cx.now.time = self.cx.now.time + Duration::from_millis(millis);
+        self.peers.sweep(&mut self.cx, &self.objects);
+    }
+
+    /// What has left for other cells since the last call.
+    pub fn sent(&mut self) -> Vec<(CellId, Mail)> {
+        self.peers.send(&mut self.cx, Default::default(), Default::default());
+        let mail = self.cx.output.packets.drain(..).filter_map(|packet| match packet.body {
+            Body::Cell {
+                cell,
+                message: CellMessage(Message::ForLeader { input: Input::Mail(_, mail), .. }),
+            } => Some((cell, mail)),
+            _ => None,
+        });
+        mail.collect()
+    }
+
+    /// Commits, and has `to` take the letters.
+    pub fn deliver(&mut self, to: &mut Bench) {
+        self.commit();
+        for parcel in self.sent().into_iter().flat_map(|(_, mail)| mail.parcels) {
+            to.objects.take(&mut to.cx, self.objects.here(), &x(), parcel);
+        }
+    }
+}
+
+#[test]
+fn each_room_uses_only_those_below_it() {
+    let rooms =
+        ["commit", "objects", "peers", "placement", "lending", "tasks", "watch", "reshape", "operate"];
+    for (floor, room) in rooms.iter().enumerate() {
+        for file in std::fs::read_dir(format!("{}/src/leader/{room}", env!("CARGO_MANIFEST_DIR"))).unwrap() {
+            let path = file.unwrap().path();
+            let text = std::fs::read_to_string(&path).unwrap();
+            for above in &rooms[floor + 1..] {
+                let is_used = ["leader", "super"].iter().any(|by| text.contains(&format!("{by}::{above}::")));
+                assert!(!is_used, "{} uses {above}", path.display());
+            }
+        }
+    }
+}
