@@ -59,7 +59,7 @@ pub enum Bug {
     HeedOldWish,
     /// etcd strikes nodes off a roll on a report of an earlier edition.
     StrikeOnOldReport,
-    /// etcd grants a muster that has heard an earlier edition of the roll.
+    /// Replicas answer, and etcd grants, a muster that has heard an earlier edition of the roll.
     GrantOldPetition,
     /// A replica takes up its old identity, whatever has become of its disk.
     TrustAnyDisk,

@@ -141,7 +141,8 @@ impl Replication {
             Message::Muster { nonce, of, edition } => {
                 // etcd would never grant it, so to answer would only cost this replica its vote.
                 let is_stale = edition.is_some_and(|edition| edition < setting.wish.roll.edition);
-                let of = of.filter(|_| !is_stale || planted::is(Bug::TrustOldRoll));
+                let is_trusting = planted::is(Bug::TrustOldRoll) || planted::is(Bug::GrantOldPetition);
+                let of = of.filter(|_| !is_stale || is_trusting);
                 recovery.handle_muster(setting, group, (from, nonce), of, counters)
             }
             Message::Report { nonce, report } => {
