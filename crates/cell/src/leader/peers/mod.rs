@@ -194,10 +194,19 @@ impl Peers {
 
     /// Something sent to the cell has gone unanswered. Unless it has written since, try another replica.
     pub fn doubt(&mut self, now: Time, cell: CellId) {
-        if !self.is_awake(now, cell) && cell != self.here.cell && !self.routes.layout().is_gone(cell) {
+        if self.probe(now, cell) {
             self.routes.doubt(now, cell);
+        }
+    }
+
+    /// Unless the cell has written just now, finds out whether it is there. Mail goes the known way meanwhile.
+    pub fn probe(&mut self, now: Time, cell: CellId) -> bool {
+        let is_due =
+            !self.is_awake(now, cell) && cell != self.here.cell && !self.routes.layout().is_gone(cell);
+        if is_due {
             self.doubted.entry(cell).or_insert((0, now));
         }
+        is_due
     }
 
     /// Whether the cell has answered nothing for longer than a failover takes.
