@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use unzoned_cell::{CellId, NodeId, Role, Status};
 
 use super::{Act, Fault};
-use crate::rig::{Dial, Health, Link, Signal, Trouble};
+use crate::rig::{Crash, Dial, Health, Link, Signal, Trouble};
 use crate::until;
 
 const MOST_BLOWS: usize = 3;
@@ -25,6 +25,7 @@ const MISSES_THAT_FAIL: usize = 3;
 pub enum Blow {
     Kill,
     Restart,
+    PowerCut,
     Pause,
     Cut,
 }
@@ -103,8 +104,14 @@ impl Act<'_> {
     /// Stops and starts a node that a cell cannot do without, since another is gone for good. Half of the time
     /// that is before the rebuild, and otherwise during it. The cell must recover by itself.
     pub async fn strike_survivor(&mut self) -> Result<Vec<Blow>> {
+        let blow = *[Blow::Kill, Blow::Restart, Blow::PowerCut].choose(&mut self.rng).unwrap();
+        if blow == Blow::PowerCut {
+            // Any sooner, and the cell would rightly wait for the dead node or an operator.
+            self.await_living_rolls().await?;
+        }
         if self.rng.random() {
-            sleep(self.time(100, 12_000)).await;
+            // The rebuild begins about six seconds after the dead node has left the rolls.
+            sleep(self.time(100, if blow == Blow::PowerCut { 6000 } else { 12_000 })).await;
         } else {
             self.slow_disks();
             self.await_transfer().await?;
@@ -114,20 +121,30 @@ impl Act<'_> {
         let is_short =
             |it: &Status| it.voters.iter().filter(is_alive).count() < self.rig.shape.replicas.into();
         let survivor = health.voters().filter(|(_, it)| is_short(it)).choose(&mut self.rng);
-        let (blow, signal) =
-            if self.rng.random() { (Blow::Kill, Signal::KILL) } else { (Blow::Restart, Signal::TERM) };
         let mut landed = Vec::new();
         if let Some((node, Status { cell, .. })) = survivor {
             let (name, length) = (self.names(&[node]), self.time(50, 8000));
             self.say(format_args!("{blow} {name} for {length:?}, while cell {cell} lacks a replica"));
-            // The power stays on. Without the proof of its disk, the cell would rightly wait for an operator.
-            self.rig.stop(&[node], signal).await?;
+            match blow {
+                Blow::PowerCut => self.rig.crash(&[node], Crash::PowerCut).await?,
+                Blow::Restart => self.rig.stop(&[node], Signal::TERM).await?,
+                _ => self.rig.crash(&[node], Crash::Kill).await?,
+            }
             sleep(length).await;
             self.rig.restart(&[node])?;
             landed.push(blow);
         }
         self.set_sync_delay(0);
         Ok(landed)
+    }
+
+    async fn await_living_rolls(&self) -> Result<()> {
+        until("the dead node to leave every roll", async || {
+            let (health, map) = (self.rig.health().await, self.rig.map().await);
+            let is_alive = |id: &NodeId| health.answering().any(|(_, node)| node.id == *id);
+            map.is_some_and(|map| map.cells.values().flat_map(|wish| &wish.roll.nodes).all(is_alive))
+        })
+        .await
     }
 
     fn slow_disks(&mut self) {
@@ -144,6 +161,7 @@ impl Act<'_> {
         match blow {
             Blow::Kill => return self.stop(&[node], Signal::KILL).await,
             Blow::Restart => return self.stop(&[node], Signal::TERM).await,
+            Blow::PowerCut => unreachable!("only `strike_survivor` draws it"),
             Blow::Pause | Blow::Cut => self.say(format_args!("{} for {length:?}", self.names(&[node]))),
         }
         if blow == Blow::Pause {
