@@ -5,10 +5,9 @@ use unzoned_cell::NodeId;
 use unzoned_chaos::game::Order;
 use unzoned_chaos::lists::Round;
 use unzoned_chaos::rig::Crash;
-use unzoned_chaos::within;
 use unzoned_check::Answer;
 
-use crate::{CROWD, conclude, homed_in, on_cluster};
+use crate::{CROWD, commit, conclude, homed_in, on_cluster};
 
 const FLAGS: &str = "--gateways 1 --task-deadline-ms 2000";
 
@@ -45,20 +44,12 @@ async fn lose_a_majority(crash: Crash) {
             Answer::Rejected { code, .. } if code == "unavailable" => {}
             other => bail!("a task that needs the lost cell got {other:?}"),
         }
-        // `unavailable` is a fair answer on a slow machine, so each is asked until it commits.
-        let commits = async |order: &Order, node| {
-            let insist = async {
-                while !matches!(round.ask(order, Some(node)).await?, Answer::Committed(_)) {}
-                anyhow::Ok(())
-            };
-            within("a task to commit", insist).await?
-        };
         for (&node, key) in survivors.iter().zip(&mut spared_lists) {
-            commits(&append(key), node).await?;
+            commit(&round, &append(key), node).await?;
         }
 
         rig.restart(&victims)?;
-        commits(&needy, victims[0]).await?;
+        commit(&round, &needy, victims[0]).await?;
         conclude(rig, round).await
     })
     .await;

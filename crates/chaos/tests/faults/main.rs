@@ -17,11 +17,12 @@ use std::path::Path;
 
 use anyhow::Result;
 use unzoned_cell::{CellId, Layout};
-use unzoned_chaos::game::list;
+use unzoned_chaos::game::{Order, list};
 use unzoned_chaos::judge::judge;
 use unzoned_chaos::lists::{Crowd, Round};
 use unzoned_chaos::rig::{Rig, Shape};
-use unzoned_check::{History, Key};
+use unzoned_chaos::within;
+use unzoned_check::{Answer, History, Key};
 
 const CROWD: Crowd = Crowd { list_players: 12, list_rate: 400 };
 
@@ -57,6 +58,15 @@ async fn conclude(rig: &Rig, mut round: Round) -> Result<History> {
     round.finish().await?;
     let history = round.into_record().history;
     judge(&history).map(|()| history)
+}
+
+/// Asks at `node` until the task commits, since `unavailable` is a fair answer on a slow machine.
+async fn commit(round: &Round, order: &Order, node: usize) -> Result<()> {
+    let insist = async {
+        while !matches!(round.ask(order, Some(node)).await?, Answer::Committed(_)) {}
+        Ok(())
+    };
+    within("a task to commit", insist).await?
 }
 
 /// Names of lists whose home is `cell`.
