@@ -10,7 +10,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `45b61e5` | The client that never reads asks for one answer again and again, not for 200 different ones. | **The old test was wrong.** A session stops at 2 MiB of unacknowledged answers, and the kernel buffers that much, so the node had no backlog and could not know that the client was deaf. The new test has the same deadline and final condition, and also makes another player commit throughout. Neither tells the limit of 16 MiB from that of 10 s. |
 | `85e5892` | The simulator's jitter is drawn from a range that is 500 µs longer. | **The simulator was wrong:** in fair weather the range was empty. No check changed, and the weather is no milder. |
 | `2d4a58f` | A node that lost its data counts as sound only once its seat has been filled. | **The simulator was wrong:** it could wipe a second replica of a cell before the first was replaced, which is more than a minority. Its check of `next` became stricter in the same commit. |
-| `cd6204d` | After a node is gone for good, the random fault tests wait for the rebuild before the next fault. | **The old test demanded more than we promise, and the new one is gentler.** One seat gone and another restarted stops a cell: the first of the [known limits](../docs/guarantees.md). Other tests lose a majority and check the answers, but this schedule no longer injects later faults during such a rebuild. If that limit is lifted, take the wait out. The named test `crashes_during_a_rebuild_...` has since put those faults back, and demands right answers and a full recovery. |
+| `cd6204d` | After a node is gone for good, the random fault tests wait for the rebuild before the next fault. | **The old test demanded more than we promise, and the new one is gentler.** One seat gone and another restarted stops a cell: the first of the [known limits](../docs/guarantees.md). Other tests lose a majority and check the answers, but this schedule no longer injects later faults during such a rebuild. If that limit is lifted, take the wait out. The named test `after_power_cuts_during_a_rebuild_...` has since put those faults back, and demands right answers and a full recovery. |
 | `3e0d4e1` | The simulator's scenarios replace an absent node after 25 s, not 60 s. | **As strict.** Both are inside the scenarios' 100 s of patience, and no assertion changed. |
 | `fb1bc5e` | The model of swaps got a longer log, and lost its restart with the right disk. | **Weaker in that respect,** since no model test had such a restart any more. The old size is back as a test of its own. |
 | `0a86385` | The simulator got new faults and habits. | **Stricter.** But a seed that once failed need not replay the same events now, so only a scenario pins a bug down for good. |
@@ -53,12 +53,14 @@ write the change checks it. These verdicts come from reading the changes to test
 | `control/tests/planner.rs` | `pass` counts changes of plan, not writes of the map. | **The old count was wrong once absences were written down, and the new one was gentler than it had to be:** it would have missed a planner that writes for ever. It now fails at the fourth such write in a row. |
 | `membership.rs` | A lost node's successor is promoted before it is removed, and the quorum need only be a majority of the seats. | The second is **as strict,** since every step is still pinned. **For the first, the old test was not wrong.** In the new order there are four voters, one of them dead, and the death of the newcomer then stops the cell. |
 | `9985523` | The test of cut links restarts its nodes one at a time. | **As strict about cuts.** The old one was wrong only where a machine cannot prove its disk, and passes on Linux. Its restart of every process without etcd is back, as a test of its own. The other restart without etcd is a power cut again. |
-| `chaos/tests/faults/rebuild.rs` | Kills became power cuts. | **The same faults, but two tests no longer check what their names say.** The lost node is off the roll before its rebuild starts. `await_plea` is met by a plea for other nodes, and the cell then goes on without the lost one. Only the judging of the history still counts. |
-| `second-failure` | The second node is killed, and never loses power. | **A power cut at any moment would be wrong, but this is gentler than it has to be.** One is covered once the dead node is off every roll. Only `e2e` and the simulator try that. |
+| `chaos/tests/faults/rebuild.rs` | Kills became power cuts. | **The same faults, but two tests no longer check what their names say.** The lost node is off the roll before its rebuild starts. `await_plea` is met by a plea for other nodes, and the cell then goes on without the lost one. Only the judging of the history still counts. They have since been rewritten as three, which name the node that must be asked for, and demand a commit in the cell. The rewriting has not been checked by anybody else. |
+| `second-failure` | The second node is killed, and never loses power. | **A power cut at any moment would be wrong, but this is gentler than it has to be.** One is covered once the dead node is off every roll. A third of the draws now try that. |
 | `sim/src/record.rs` | It accepts `unsettled` and `over_quota`. | **As strict.** Each is accepted only from one new task, which no seed draws. |
-| `silence_ends_by` | The audit tries again if a task that was sent within 600 ms of the cluster's recovery is `unavailable`. | **Not yet checked.** |
-| `fuzz`, `recovered` | The ops of entries are taken out before the first poll, which now believes those that are known to have committed. | **Not yet checked.** |
-| `every_planted_bug_is_caught` | Six bugs of the roll are left to scenarios, because at most one seed in 180 catches them. | **Not yet checked.** |
+| `silence_ends_by` | The audit tries again if a task that was sent within 600 ms of the cluster's recovery is `unavailable`. | **The old test was wrong, and the new one is a little gentler than it has to be.** A silence is promised to end within 600 ms of a cell's return, so an `unavailable` in that time breaks nothing. The limit is the promised one, goes by when the task was sent, and is off in seeds without faults. But it is counted from when the whole cluster is healthy, and not from the cell's return. And it excuses any `unavailable`, even one that took the whole deadline, or in a run in which no cell was ever silent. |
+| `fuzz`, `recovered` | The ops of entries are taken out before the first poll, which now believes those that are known to have committed. | **The old target was wrong by its own rule,** that it stops where a replica believes its checksummed disk. **The new one is as strict about the start,** which still gets the whole input, and about changes of membership. `log` decodes ops. But the ops of every entry are taken out, and not only of those that have committed, and a second start that fails where the first did not is passed over. Nothing shows here that a committed entry which cannot be decoded is handled as damage. |
+| `every_planted_bug_is_caught` | Six bugs of the roll are left to scenarios, because at most one seed in 180 catches them. | **The old test was wrong for two of them, and the new one is gentler for the other four.** No seed of 1,000 caught `count-off-roll` or `forget-vote`. The others were caught by 2 to 11 of the 2,000 seeds with plots, so a search can find them, and nothing now notices if the seeds stop reaching those rules. Each of the six does have a scenario that must fail with it. But any panic counts as that failure, even one in the staging, and nothing ties the list of six to those scenarios. |
+| `muster_on_an_old_roll` | `grant-old-petition` must be caught by a second form of the scenario, in which etcd is stopped, and no longer by the first. | **As strict.** The first form is still played with the same faults, and must still fail with `trust-old-roll`. The second must pass without the bug and fail with it. It relies on the caller becoming the planner, which it does not assert, but the planted bug would go uncaught if that changed. Neither form asserts that the cell has no leader while the newcomer is paused: only the invariants and the history judge that. |
+| `a_report_from_before_a_node_came_back_...` | The leader's appends are held for 200 ms before it is cut off from etcd. It used to be cut off once it had committed the new roll. | **The old staging was wrong, and the new one is as strict.** The old one waited for the commit, after which the leader may report the new roll, and so needed luck to leave an old report behind. The new one prevents that commit, and must still fail with `strike-on-old-report`. It asserts neither that an append was held, nor that the node stays on the roll: the invariant that no leader counts a node which is struck off is its only check. |
 
 ## Found by 100,800 seeds and by review, after the roll
 
