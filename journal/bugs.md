@@ -59,7 +59,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `silence_ends_by` | The audit tries again if a task that was sent within 600 ms of the cluster's recovery is `unavailable`. | **The old test was wrong, and the new one is a little gentler than it has to be.** A silence is promised to end within 600 ms of a cell's return, so an `unavailable` in that time breaks nothing. The limit is the promised one, goes by when the task was sent, and is off in seeds without faults. But it is counted from when the whole cluster is healthy, and not from the cell's return. And it excuses any `unavailable`, even one that took the whole deadline, or in a run in which no cell was ever silent. |
 | `fuzz`, `recovered` | The ops of entries are taken out before the first poll, which now believes those that are known to have committed. | **The old target was wrong by its own rule,** that it stops where a replica believes its checksummed disk. **The new one is as strict about the start,** which still gets the whole input, and about changes of membership. `log` decodes ops. But the ops of every entry are taken out, and not only of those that have committed, and a second start that fails where the first did not is passed over. Nothing shows here that a committed entry which cannot be decoded is handled as damage. |
 | `every_planted_bug_is_caught` | Six bugs of the roll are left to scenarios, because at most one seed in 180 catches them. | **The old test was wrong for two of them, and the new one is gentler for the other four.** No seed of 1,000 caught `count-off-roll` or `forget-vote`. The others were caught by 2 to 11 of the 2,000 seeds with plots, so a search can find them, and nothing now notices if the seeds stop reaching those rules. Each of the six does have a scenario that must fail with it. But any panic counts as that failure, even one in the staging, and nothing ties the list of six to those scenarios. |
-| `muster_on_an_old_roll` | `grant-old-petition` must be caught by a second form of the scenario, in which etcd is stopped, and no longer by the first. | **As strict.** The first form is still played with the same faults, and must still fail with `trust-old-roll`. The second must pass without the bug and fail with it. It relies on the caller becoming the planner, which it does not assert, but the planted bug would go uncaught if that changed. Neither form asserts that the cell has no leader while the newcomer is paused: only the invariants and the history judge that. |
+| `muster_on_an_old_roll` | `grant-old-petition` must be caught by a second form of the scenario, in which etcd is stopped, and no longer by the first. Since `c7fbc80` that bug also makes replicas answer a muster on an old roll. | **The old test stopped reaching its point, and the new one is gentler.** Both forms must pass, and each must fail with a planted bug. But that bug now takes out two rules, so no scenario needs the planner's own check of the edition: with only that check removed, all 75 passed. No test of the planner has a petition either. And neither form asserts that a petition was made. |
 | `a_report_from_before_a_node_came_back_...` | The leader's appends are held for 200 ms before it is cut off from etcd. It used to be cut off once it had committed the new roll. | **The old staging was wrong, and the new one is as strict.** The old one waited for the commit, after which the leader may report the new roll, and so needed luck to leave an old report behind. The new one prevents that commit, and must still fail with `strike-on-old-report`. It asserts neither that an append was held, nor that the node stays on the roll: the invariant that no leader counts a node which is struck off is its only check. |
 
 ## Found by 100,800 seeds and by review, after the roll
@@ -82,6 +82,11 @@ None lost data or gave a wrong answer. 21 seeds failed.
 ## Open
 
 Nothing is known that loses a commit, gives a wrong answer or fails a seed.
+
+**A leader that cannot commit is never taken for silent.** In `after_power_cuts_during_a_rebuild_...` one node is dead and another's disk hangs, so two cells of four keep their leaders
+and commit nothing. Such a leader still answers probes, so tasks that need its cell wait out their deadline, and the two sound cells commit about one task a second or none. Of eight runs on a busy machine,
+one failed, because 100 tasks did not commit in 120 s, and one stalled for over a minute. That is before any power is cut or any successor is promoted, so the order of changes of membership is not the cause.
+Meanwhile `status` shows a leader for both cells, and their newcomers ask for nodes to be started that are running.
 
 ## Faults of the simulator itself
 
