@@ -75,6 +75,7 @@ None lost data or gave a wrong answer. 21 seeds failed.
 | A cell waited for an operator after one node's death (1) | That node, on an old disk and cut off from etcd, had called a muster on an old roll, and a sound replica gave up its vote for it | A replica ignores a muster on a roll that it knows to be old |
 | A salvage never ended (1) | The only survivor had lost its seat, and was not asked | Tools ask all on the roll |
 | A shrinking took over 100 s (1) | Three sweeps for each batch of two keys | Two |
+| With one node dead and a disk hung on another, the sound cells committed about one task a second, in two of eight runs of a fault test | The two cells that could not commit kept their leaders, which answered probes, so they never counted as silent | Mail says whether its sender has committed nothing for 0.9 s, and such mail is no sign of life |
 | A player at the quota of timers could dodge `on_drop` and `on_leave` | A hook that set a timer was rejected, and counted as run | Hooks are charged, and never refused |
 | A cell stopped if a newcomer died just as it got its vote | It was promoted before the dead voter was removed: four voters, two of them dead | A voter that is off the roll goes first |
 | 20,000 timers that needed a lost cell made another account's timer 16 s late | Each held its place among the ringing alarms for 100 ms | They make way at once |
@@ -83,10 +84,7 @@ None lost data or gave a wrong answer. 21 seeds failed.
 
 Nothing is known that loses a commit, gives a wrong answer or fails a seed.
 
-**A leader that cannot commit is never taken for silent.** In `after_power_cuts_during_a_rebuild_...` one node is dead and another's disk hangs, so two cells of four keep their leaders
-and commit nothing. Such a leader still answers probes, so tasks that need its cell wait out their deadline, and the two sound cells commit about one task a second or none. Of eight runs on a busy machine,
-one failed, because 100 tasks did not commit in 120 s, and one stalled for over a minute. That is before any power is cut or any successor is promoted, so the order of changes of membership is not the cause.
-Meanwhile `status` shows a leader for both cells, and their newcomers ask for nodes to be started that are running.
+A newcomer to a cell that cannot commit says that it waits for nodes to be started, though they are running. It is only the message that is wrong.
 
 ## Faults of the simulator itself
 

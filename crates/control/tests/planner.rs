@@ -481,6 +481,21 @@ fn a_move_that_was_made_and_undone_is_dropped_from_a_map_that_has_gone_back_in_t
 }
 
 #[test]
+fn a_muster_is_granted_only_for_the_present_edition_of_the_roll_and_only_once() {
+    let (mut world, cell) = (World::opened("aaa", 3), CellId(0));
+    let mut ask = |nonce, edition| {
+        let mut health = world.health();
+        health.values_mut().next().unwrap().petitions.push((cell, unzoned_cell::Petition { nonce, edition }));
+        world.map = world.planner.plan(world.now, &world.map, &health).unwrap_or(world.map.clone());
+        let wish = &world.map.cells[&cell];
+        (wish.granted, wish.roll.edition)
+    };
+    let (_, edition) = ask(1, u64::MAX);
+    assert_eq!(ask(2, edition), (Some(2), edition + 1));
+    assert_eq!(ask(3, edition), (Some(2), edition + 1));
+}
+
+#[test]
 fn a_node_that_is_away_leaves_the_rolls_in_two_writes_and_returns_in_one() {
     let mut world = World::opened("abc", 3);
     let rolls =

@@ -206,7 +206,11 @@ impl World {
             let turns = left.iter().zip(players.iter().cycle());
             let marks: Vec<Mark> =
                 turns.map(|(key, &player)| self.submit(player, |mark| order(mark, key))).collect();
+            let sent_at = self.now();
             self.await_answers();
+            // A task that has waited out its deadline has no excuse.
+            let is_early =
+                is_early && self.now() - sent_at < self.cluster.setup.cell.task_deadline.as_micros() as u64;
             let mut marks = marks.into_iter();
             left.retain(|key| match marks.next().map(|mark| (mark, self.answer(mark))) {
                 Some((_, Some(Answer::Committed(_)))) => false,

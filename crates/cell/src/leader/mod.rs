@@ -61,6 +61,8 @@ use crate::{Event, Now, Time};
 
 /// How often timeouts are looked for, and ops that nobody waits for are committed.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
+/// In election timeouts: how long a leader may commit nothing before it tells other cells not to count on it.
+const STUCK_AFTER: u32 = 3;
 const BEGIN_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Leader {
@@ -261,10 +263,15 @@ impl Leader {
     }
 
     pub fn send(&mut self, cx: &mut Context, committed: u64) {
+        let stuck = self.objects.draft.stuck_for(cx.now.time) > STUCK_AFTER * cx.config.election_timeout;
         let draft = &self.objects.draft;
         let dateline = Dateline { cut: draft.books().notes().cut, committed };
         let congested = self.jobs.is_congested(cx, draft) || self.jobs.has_crowd();
-        self.peers.send(cx, Load { tasks_per_s: self.placement.tasks_per_s() as u32, congested }, dateline);
+        self.peers.send(
+            cx,
+            Load { tasks_per_s: self.placement.tasks_per_s() as u32, congested, stuck },
+            dateline,
+        );
     }
 
     pub fn wake_at(&self, cx: &Context) -> Time {

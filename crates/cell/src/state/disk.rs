@@ -114,7 +114,7 @@ pub struct Stored {
 #[derive(Clone, Debug, Default)]
 pub struct Recovered {
     /// Stays the same from one start to the next only if the disk is proved to have lost nothing that it has
-    /// answered for. A value that has once been replaced never comes back.
+    /// answered for. The driver must never go back to a value that it has replaced.
     pub lineage: u64,
     pub checkpoint: Option<Checkpoint>,
     pub state: Option<Bytes>,

@@ -36,6 +36,8 @@ pub(crate) struct Load {
     pub tasks_per_s: u32,
     /// It is refusing new work.
     pub congested: bool,
+    /// It has a leader, but cannot commit, as when a follower that it needs has a disk that hangs.
+    pub stuck: bool,
 }
 
 /// A letter on its way.

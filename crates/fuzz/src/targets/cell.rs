@@ -45,7 +45,7 @@ pub fn recovered(input: &[u8]) -> bool {
     }
     // The first poll believes the ops of entries that are known to have committed. `log` has their decoding.
     disk.entries.iter_mut().filter(|entry| entry.context.is_empty()).for_each(|entry| entry.data.clear());
-    let Ok(mut replica) = start(disk) else { return false };
+    let mut replica = start(disk).expect("a start does not look at ops");
     replica.poll(rig::START, &mut Output::default());
     replica.status();
     true

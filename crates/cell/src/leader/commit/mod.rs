@@ -8,6 +8,7 @@ mod group;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use unzoned_api::Key;
 
@@ -84,6 +85,8 @@ pub(crate) struct Draft {
     unproposed: VecDeque<(u64, Vec<u8>)>,
     in_flight: VecDeque<InFlight>,
     in_flight_bytes: usize,
+    /// Since when entries have been proposed and none has committed.
+    waits_since: Option<Time>,
     /// Alarms set since somebody last looked, by when they ring.
     new_alarms: Vec<(Ring, Alarm)>,
 }
@@ -108,6 +111,7 @@ impl Draft {
             unproposed: VecDeque::new(),
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
+            waits_since: None,
             new_alarms: Vec::new(),
         }
     }
@@ -248,6 +252,11 @@ impl Draft {
         self.open.len() + self.in_flight_bytes
     }
 
+    /// For how long there have been entries in flight and no commit. Call it often.
+    pub fn stuck_for(&mut self, now: Time) -> Duration {
+        if self.in_flight.is_empty() { Duration::ZERO } else { now - *self.waits_since.get_or_insert(now) }
+    }
+
     pub fn has_nothing_in_flight(&self) -> bool {
         self.in_flight.is_empty()
     }
@@ -298,6 +307,7 @@ impl Draft {
         let entry = self.in_flight.pop_front_if(|entry| entry.index <= committed)?;
         assert_eq!(entry.outputs.puzzle, None, "a leader in office got mail that its books cannot explain");
         self.in_flight_bytes -= entry.bytes;
+        self.waits_since = None;
         Some((Released(entry.outputs), entry.proposed_at))
     }
 }

@@ -164,7 +164,9 @@ impl Peers {
     }
 
     pub fn note_mail(&mut self, now: Time, mail: &Mail) {
-        self.doubted.remove(&mail.from.cell);
+        if !mail.load.stuck {
+            self.doubted.remove(&mail.from.cell);
+        }
         let peer = self.peers.entry(mail.from.cell).or_default();
         peer.heard = Some((now, mail.load));
         if mail.taken > peer.acknowledged {
@@ -187,9 +189,9 @@ impl Peers {
         letter <= self.peers.get(&to).map_or(LetterNo(0), |peer| peer.sent)
     }
 
-    /// Whether the cell has shown a sign of life just now.
+    /// Whether the cell has shown a sign of life just now, and is able to commit.
     pub fn is_awake(&self, now: Time, cell: CellId) -> bool {
-        self.heard(cell).is_some_and(|(at, _)| now - at < QUIET_AFTER)
+        self.heard(cell).is_some_and(|(at, load)| now - at < QUIET_AFTER && !load.stuck)
     }
 
     /// Something sent to the cell has gone unanswered. Unless it has written since, try another replica.
