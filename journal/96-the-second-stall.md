@@ -52,3 +52,8 @@ One paced run still had a stall. It was the noisiest, and out of the tick before
 **The cost** is a slower catch-up. Ten seconds after a killed node was started, it had taken back one or two of its four cells, where before it had all four.
 
 **Not measured:** a node that is away for so long that it needs snapshots. They have a rate limit of their own, 64 MiB a second for each cell.
+
+## Later: the pace was too slow for a rebuild
+
+Seed 2750018171 rebuilt seven busy cells one after the other, at up to 20 s each, and ran out of time. The pace had been meant for a replica that was away for a second.
+The allowance now grows while it is used up, to eight times its size. The figures above are from before that change.

@@ -6,8 +6,15 @@
 
 use std::cell::Cell;
 
+/// While a laggard takes all that it is allowed, the least allowance grows by its own size in this many ticks...
+const TICKS_TO_GROW: usize = 16;
+/// ...up to this multiple. A cell is short of a copy until the laggard is done.
+const MOST_GROWTH: usize = 8;
+
 #[derive(Debug, Default)]
 pub(super) struct Pace {
+    /// In how many ticks in a row the allowance has been used up.
+    full_ticks: usize,
     /// In this tick.
     committed_bytes: usize,
     allowed_bytes: usize,
@@ -35,7 +42,10 @@ impl Pace {
             // One share more than there are followers, so they gain on the log even if all of them are behind.
             bytes => bytes * members,
         };
-        *self = Pace { allowed_bytes: allowed_bytes.max(least_bytes), ..Pace::default() };
+        let full_ticks =
+            if self.sent_bytes.get() > 0 && self.left_bytes() == 0 { self.full_ticks + 1 } else { 0 };
+        let least_bytes = least_bytes * MOST_GROWTH.min(1 + full_ticks / TICKS_TO_GROW);
+        *self = Pace { full_ticks, allowed_bytes: allowed_bytes.max(least_bytes), ..Pace::default() };
     }
 }
 
@@ -60,6 +70,12 @@ mod tests {
     #[test]
     fn laggards_gain_on_the_log_however_fast_it_grows() {
         assert_eq!(allowances(&[1, 50, 1_000_000, 1]), [100, 150, 3_000_000, 100]);
+    }
+
+    #[test]
+    fn a_long_catch_up_gathers_speed_up_to_a_limit() {
+        let allowed = allowances(&[1; 200]);
+        assert_eq!([allowed[15], allowed[16], allowed[199]], [100, 200, 800]);
     }
 
     #[test]
