@@ -5,19 +5,18 @@
 //! early. Only after a second and a half is the connection given up with nothing to take its place.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use bytes::Buf;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::time::sleep;
 use unzoned_cell::NodeId;
 
 use super::inbound::RECEIPT_DELAY;
 use super::outbox::Outbox;
 use super::stream::{self, Lock, Stream};
+use super::wire::Wire;
 
 /// Silence is counted in waits of this length, so that a pause of our own is only one of them.
 const WAIT: Duration = Duration::from_millis(50);
@@ -31,24 +30,15 @@ const DEAD_AFTER: Duration = Duration::from_millis(1500);
 pub type Doubt = watch::Sender<bool>;
 
 pub struct Connection {
-    stream: Stream,
+    wire: Arc<Wire>,
     pub relay: Option<NodeId>,
     /// Kept open until this one has had a receipt. Before that, the receiver would take its end for a crash.
     predecessor: Option<Box<Connection>>,
 }
 
-/// What the two halves of a connection know between them.
-#[derive(Default)]
-struct Debt {
-    writing: AtomicBool,
-    /// Something was written that no receipt has followed.
-    owed: AtomicBool,
-    incurred: Notify,
-}
-
 impl Connection {
     pub fn new(stream: Stream, relay: Option<NodeId>) -> Connection {
-        Connection { stream, relay, predecessor: None }
+        Connection { wire: Arc::new(Wire::new(stream)), relay, predecessor: None }
     }
 
     pub fn replacing(mut self, mut predecessor: Connection) -> Connection {
@@ -59,12 +49,11 @@ impl Connection {
 
     /// Returns why the connection ended. If it is cancelled instead, it may have written half a frame.
     pub async fn carry(&mut self, outbox: &Outbox, lock: &Lock, doubt: &Doubt) -> anyhow::Error {
-        let debt = Debt::default();
-        let distrust = lock.distrust(&self.stream);
-        let (receipts, frames) = tokio::io::split(&mut self.stream);
+        let distrust = self.wire.with_stream(|stream| lock.distrust(stream));
+        let _lent = outbox.lend(self.wire.clone(), doubt.subscribe());
         let Err(error) = tokio::select! {
-            ended = write(frames, outbox, &debt, doubt) => ended,
-            ended = expect_receipts(receipts, &debt, doubt, || self.predecessor = None) => ended,
+            ended = write(&self.wire, outbox, doubt) => ended,
+            ended = expect_receipts(&self.wire, doubt, || self.predecessor = None) => ended,
             error = distrust => Err(error),
         };
         stream::plainly(error)
@@ -74,52 +63,45 @@ impl Connection {
 impl Drop for Connection {
     /// A reset, so that the kernel stops trying to deliver stale packets.
     fn drop(&mut self) {
-        drop(socket2::SockRef::from(self.stream.socket()).set_linger(Some(Duration::ZERO)));
+        let reset =
+            |stream: &Stream| socket2::SockRef::from(stream.socket()).set_linger(Some(Duration::ZERO));
+        drop(self.wire.with_stream(reset));
     }
 }
 
-async fn write(
-    mut stream: impl AsyncWrite + Unpin,
-    outbox: &Outbox,
-    debt: &Debt,
-    doubt: &Doubt,
-) -> anyhow::Result<Infallible> {
+async fn write(wire: &Wire, outbox: &Outbox, doubt: &Doubt) -> anyhow::Result<Infallible> {
     let mut doubt = doubt.subscribe();
     loop {
-        outbox.wait().await;
-        // Whoever lost a packet is about to send it again, and will wait twice as long if that is lost too.
-        doubt.wait_for(|is_in_doubt| !is_in_doubt).await?;
-        let (urgent, ordinary) = outbox.take();
-        if !debt.owed.swap(true, Relaxed) {
-            debt.incurred.notify_one();
+        let turn = async {
+            outbox.wait().await;
+            // Whoever lost a packet is about to send it again, and will wait twice as long if that is lost too.
+            doubt.wait_for(|is_in_doubt| !is_in_doubt).await.map(drop)
+        };
+        tokio::select! {
+            // Even in doubt: half a TLS record earns no receipt.
+            () = wire.left_over() => {}
+            turn = turn => turn.map(|()| wire.begin_write(outbox))?,
         }
-        debt.writing.store(true, Relaxed);
-        stream.write_all_buf(&mut Buf::chain(&urgent[..], &ordinary[..])).await?;
-        stream.flush().await?;
-        debt.writing.store(false, Relaxed);
+        wire.finish_write().await?;
     }
 }
 
 async fn expect_receipts(
-    mut stream: impl AsyncRead + Unpin,
-    debt: &Debt,
+    wire: &Wire,
     doubt: &Doubt,
     mut on_receipt: impl FnMut(),
 ) -> anyhow::Result<Infallible> {
-    let (mut silence, mut lateness, mut receipts) = (Duration::ZERO, Duration::ZERO, [0; 64]);
+    let (mut silence, mut lateness) = (Duration::ZERO, Duration::ZERO);
     loop {
         let wait = async {
-            while !debt.owed.load(Relaxed) {
-                debt.incurred.notified().await;
-            }
+            wire.debt().await;
             sleep(WAIT).await;
         };
         tokio::select! {
             biased;
-            read = stream.read(&mut receipts) => {
-                ensure!(read? > 0, "it hung up");
+            receipt = wire.receipt() => {
+                ensure!(receipt?, "it hung up");
                 on_receipt();
-                debt.owed.store(debt.writing.load(Relaxed), Relaxed);
                 lateness = silence.saturating_sub(RECEIPT_DELAY).clamp(lateness * 7 / 8, MAX_LATENESS);
                 silence = Duration::ZERO;
             }

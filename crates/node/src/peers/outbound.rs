@@ -37,17 +37,23 @@ impl Links {
         Links { caller: caller.into(), reactor, outboxes: Arc::default(), board }
     }
 
-    /// Sends packets, with one wake-up for each link. Returns how many were dropped at once. More may be later.
+    /// Sends packets, with one write for each link. Returns how many were dropped at once. More may be later.
+    ///
+    /// The caller's thread writes only to the links that have replication's packets, which are few in a cluster
+    /// of any size. A leader may have answers for every node, and no time for so many system calls.
     pub fn send<'a>(&self, packets: impl IntoIterator<Item = &'a Packet>) -> usize {
-        let (mut dropped, mut used) = (0, Vec::<(NodeId, Arc<Outbox>)>::new());
+        let (mut dropped, mut used) = (0, Vec::<(NodeId, Arc<Outbox>, bool)>::new());
         for packet in packets {
-            let at = used.iter().position(|(to, _)| *to == packet.to).unwrap_or_else(|| {
-                used.push((packet.to, self.outbox(packet.to)));
+            let at = used.iter().position(|(to, ..)| *to == packet.to).unwrap_or_else(|| {
+                used.push((packet.to, self.outbox(packet.to), false));
                 used.len() - 1
             });
-            dropped += usize::from(!Self::push(&used[at].1, packet));
+            let (_, outbox, replicates) = &mut used[at];
+            *replicates |= matches!(&packet.body, Body::Cell { message, .. } if message.is_replication());
+            dropped += usize::from(!Self::push(outbox, packet));
         }
-        used.iter().for_each(|(_, outbox)| outbox.flush());
+        used.iter().filter(|(.., replicates)| !replicates).for_each(|(_, outbox, _)| outbox.flush());
+        used.iter().filter(|(.., replicates)| *replicates).for_each(|(_, outbox, _)| outbox.flush_now());
         dropped
     }
 
@@ -84,7 +90,7 @@ impl Links {
     pub(super) fn send_frame(&self, to: NodeId, frame: &[u8]) {
         let outbox = self.outbox(to);
         outbox.push(frame, true);
-        outbox.flush();
+        outbox.flush_now();
     }
 
     /// Counters of all that has gone to other nodes, by their names in the metrics.

@@ -1,11 +1,13 @@
 //! The frames that wait to go to one node. Replication overtakes the rest, and neither lane starves.
 
 use std::collections::VecDeque;
-
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
+
+use super::wire::Wire;
 
 /// A lane that holds this much drops frames. So one frame always fits in an empty lane.
 const URGENT_BYTES: usize = 64 << 20;
@@ -14,6 +16,8 @@ const ORDINARY_BYTES: usize = 32 << 20;
 const CHUNK_BYTES: usize = 256 << 10;
 /// A chunk starts with this much room, which spares most of them from growing.
 const FIRST_BYTES: usize = 32 << 10;
+/// More than this is left to the link. A sender has other work, and so much is no quick write.
+const QUICK_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -24,6 +28,17 @@ pub struct Outbox {
     lanes: Mutex<(Lane, Lane)>,
     arrival: Notify,
     sent: Mutex<Sent>,
+    /// The connection in use, and whether it is in doubt.
+    wire: Mutex<Option<(Arc<Wire>, watch::Receiver<bool>)>>,
+}
+
+/// Once this is dropped, no sender writes to the wire.
+pub struct Lent<'a>(&'a Outbox);
+
+impl Drop for Lent<'_> {
+    fn drop(&mut self) {
+        *self.0.wire.lock() = None;
+    }
 }
 
 /// All that has been taken to be written. What was dropped is not in it.
@@ -84,6 +99,25 @@ impl Outbox {
         self.arrival.notify_one();
     }
 
+    /// As [`Outbox::flush`], but on the caller's own thread if the connection is free. It never blocks.
+    pub fn flush_now(&self) {
+        if self.bytes() <= QUICK_BYTES
+            && let Some(Some((wire, is_in_doubt))) = self.wire.try_lock().as_deref()
+            && !*is_in_doubt.borrow()
+        {
+            wire.try_write(self);
+        }
+        if !self.is_empty() {
+            self.flush();
+        }
+    }
+
+    /// Lets senders write to a connection themselves.
+    pub fn lend(&self, wire: Arc<Wire>, is_in_doubt: watch::Receiver<bool>) -> Lent<'_> {
+        *self.wire.lock() = Some((wire, is_in_doubt));
+        Lent(self)
+    }
+
     /// Returns once there is something to take.
     pub async fn wait(&self) {
         while self.is_empty() {
@@ -91,9 +125,13 @@ impl Outbox {
         }
     }
 
-    fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
+        self.bytes() == 0
+    }
+
+    fn bytes(&self) -> usize {
         let lanes = self.lanes.lock();
-        lanes.0.bytes + lanes.1.bytes == 0
+        lanes.0.bytes + lanes.1.bytes
     }
 
     /// One write's worth: a chunk of urgent frames, and a chunk of ordinary ones. Either may be empty.
