@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -19,6 +19,9 @@ use unzoned_cell::Latencies;
 
 use crate::Stats;
 use crate::error::{Result, Trouble};
+
+/// A file grows by this many zeros at a time, so that most syncs find its size and its blocks on disk already.
+static ZEROS: [u8; 256 << 10] = [0; 256 << 10];
 
 #[derive(Default)]
 pub(super) struct Meter {
@@ -86,11 +89,11 @@ impl FileSystem for Files {
     }
 
     fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor { file, offset: 0 })
+        Ok(Cursor { file, offset: 0, room: 0..0 })
     }
 
     fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor { file, offset: 0 })
+        Ok(Cursor { file, offset: 0, room: 0..0 })
     }
 }
 
@@ -130,6 +133,23 @@ impl Handle for LogFile {
 pub(super) struct Cursor {
     file: Arc<LogFile>,
     offset: u64,
+    /// What the engine has asked for beyond the file's end. It cuts off what it has not used of that when it closes
+    /// the file. Zeros anywhere else would stay, and be taken for damage.
+    room: Range<u64>,
+}
+
+impl Cursor {
+    /// If the last write has made the file longer, makes it longer still. A small log is left as it is.
+    fn write_ahead(&mut self) -> io::Result<()> {
+        let LogFile { file, meter, sync_each_write, .. } = &*self.file;
+        if self.offset <= self.room.start || self.offset < ZEROS.len() as u64 || *sync_each_write {
+            return Ok(());
+        }
+        let zeros = &ZEROS[..ZEROS.len().min(self.room.end.saturating_sub(self.offset) as usize)];
+        meter.attempt("writing", || file.write_all_at(zeros, self.offset))?;
+        self.room.start = self.offset + zeros.len() as u64;
+        Ok(())
+    }
 }
 
 impl Read for Cursor {
@@ -150,6 +170,7 @@ impl Write for Cursor {
         if *sync_each_write {
             self.file.sync()?;
         }
+        self.write_ahead()?;
         Ok(bytes.len())
     }
 
@@ -172,12 +193,13 @@ impl Seek for Cursor {
 impl WriteExt for Cursor {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
         self.file.truncate(offset)?;
-        self.offset = offset as u64;
+        (self.offset, self.room) = (offset as u64, 0..0);
         Ok(())
     }
 
-    /// Space that is reserved but unwritten still costs a metadata update at each sync. Reused files do not.
-    fn allocate(&mut self, _offset: usize, _size: usize) -> io::Result<()> {
+    /// Space that is reserved but unwritten still costs a metadata update at each sync, so this only takes note.
+    fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
+        self.room = offset as u64..(offset + size) as u64;
         Ok(())
     }
 }
