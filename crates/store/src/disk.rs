@@ -21,10 +21,7 @@ impl Disk {
     pub fn submit(&self, request: DiskRequest) {
         // Recursive, since a reply's callback may submit.
         if let Some(open) = &*self.port.open.read_recursive() {
-            open.queues.push(
-                Caller { at: crate::trial::us(), port: self.port.clone(), _busy: open.busy.clone() },
-                request,
-            );
+            open.queues.push(Caller { port: self.port.clone(), _busy: open.busy.clone() }, request);
         }
     }
 }
@@ -57,7 +54,6 @@ impl Port {
 
 /// Travels with a request.
 pub(crate) struct Caller {
-    pub(crate) at: u64,
     port: Arc<Port>,
     _busy: Sender<Infallible>,
 }

@@ -30,7 +30,6 @@ mod log;
 mod objects;
 mod record;
 mod store;
-pub mod trial;
 mod workers;
 
 pub use disk::Disk;

@@ -18,8 +18,7 @@ use crate::alarm::Alarm;
 use crate::disk::Caller;
 use crate::engines::Engines;
 use crate::log::Change;
-use crate::{Fault, Options, trial};
-use std::sync::atomic::Ordering::Relaxed;
+use crate::{Fault, Options};
 
 /// A reader with more loads waiting holds its answers back for this long, and wakes each cell once for all.
 const GATHER: Duration = Duration::from_micros(200);
@@ -148,40 +147,18 @@ impl Worker {
     fn append(&self, changes: &Receiver<(Caller, Change)>, chores: &Chores) -> Result<(), Fault> {
         let log = &self.engines.log;
         let mut group = Vec::new();
-        let mut replied_at = 0;
         for first in changes {
             let mut bytes = 0;
-            let leads = |caller: &Caller| trial::LEADS[caller.cell().0 as usize % 256].load(Relaxed);
-            let left = |caller: &Caller, us: u64| {
-                Duration::from_micros((caller.at + us).saturating_sub(trial::us()))
-            };
-            let lazy = trial::on(trial::LAZY_LEADER) && leads(&first.0);
-            let second = lazy.then(|| changes.recv_timeout(left(&first.0, 1500)).ok()).flatten();
-            if trial::on(trial::GATHER_SYNC) && changes.is_empty() {
-                thread::sleep(left(&second.as_ref().unwrap_or(&first).0, 200));
-            }
-            while trial::on(trial::LINGER)
-                && trial::UNSETTLED.load(Relaxed) > 0
-                && trial::us() < replied_at + 300
-            {
-                thread::yield_now();
-            }
-            for (caller, change) in iter::once(first).chain(second).chain(changes.try_iter()) {
-                trial::since(if leads(&caller) { "log-queue-own" } else { "7-log-queue" }, caller.at);
+            for (caller, change) in iter::once(first).chain(changes.try_iter()) {
                 bytes += change.bytes();
                 group.push((caller, change));
                 if bytes >= GROUP_BYTES {
                     break;
                 }
             }
-            let began = trial::us();
             self.alarm.guard(|| log.write(group.iter().map(|(caller, change)| (caller.cell(), change))))?;
-            trial::since("sync", began);
-            replied_at = trial::us();
-            trial::UNSETTLED.store(0, Relaxed);
             for (caller, change) in group.drain(..) {
                 if let Change::Append(_) = change {
-                    trial::UNSETTLED.fetch_add(1, Relaxed);
                     self.reply(caller, DiskReply::Appended)?;
                 }
             }

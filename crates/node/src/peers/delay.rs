@@ -90,10 +90,7 @@ impl<T> Held<T> {
     }
 
     fn pop(&mut self, now: Instant) -> Option<(NodeId, T)> {
-        self.items.first_entry().filter(|first| first.key().0 <= now).map(|first| {
-            unzoned_store::trial::note("delay-late", (now - first.key().0).as_micros() as u64);
-            first.remove()
-        })
+        self.items.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
     }
 }
 

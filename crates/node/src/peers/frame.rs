@@ -28,7 +28,6 @@ pub enum Kind {
     /// These two measure the round trip: see [`super::arrivals`].
     Probe,
     Echo,
-    Stamp,
 }
 
 /// Appends a frame whose body `encode` appends. False, with nothing appended, if it is too long.

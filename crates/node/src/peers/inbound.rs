@@ -172,9 +172,6 @@ async fn read_frames(
                 }
                 Kind::Probe => batch.add(Arrival::Probe(postcard::from_bytes(&body)?)),
                 Kind::Echo => batch.add(Arrival::Echo(postcard::from_bytes(&body)?)),
-                Kind::Stamp => {
-                    unzoned_store::trial::since("3-socket-to-reader", postcard::from_bytes(&body)?)
-                }
                 Kind::Offence => bans.learn(postcard::from_bytes(&body)?),
                 Kind::Hello | Kind::Welcome | Kind::Relay => bail!("it repeated the handshake"),
             }

@@ -49,8 +49,7 @@ impl Links {
                 used.len() - 1
             });
             let (_, outbox, replicates) = &mut used[at];
-            *replicates |= unzoned_store::trial::on(unzoned_store::trial::ALL_DIRECT)
-                || matches!(&packet.body, Body::Cell { message, .. } if message.is_replication());
+            *replicates |= matches!(&packet.body, Body::Cell { message, .. } if message.is_replication());
             dropped += usize::from(!Self::push(outbox, packet));
         }
         used.iter().filter(|(.., replicates)| !replicates).for_each(|(_, outbox, _)| outbox.flush());

@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use super::wire::Wire;
-use unzoned_store::trial;
 
 /// A lane that holds this much drops frames. So one frame always fits in an empty lane.
 const URGENT_BYTES: usize = 64 << 20;
@@ -55,16 +54,12 @@ struct Lane {
     /// Each with how many frames it holds.
     chunks: VecDeque<(Vec<u8>, u64)>,
     bytes: usize,
-    since: u64,
 }
 
 impl Lane {
     fn push(&mut self, frame: &[u8], limit: usize) -> bool {
         if self.bytes >= limit {
             return false;
-        }
-        if self.bytes == 0 {
-            self.since = trial::us();
         }
         let (chunk, frames) = match self.chunks.back_mut() {
             Some(last) if last.0.len() + frame.len() <= CHUNK_BYTES => last,
@@ -106,8 +101,7 @@ impl Outbox {
 
     /// As [`Outbox::flush`], but on the caller's own thread if the connection is free. It never blocks.
     pub fn flush_now(&self) {
-        if trial::on(trial::DIRECT)
-            && self.bytes() <= QUICK_BYTES
+        if self.bytes() <= QUICK_BYTES
             && let Some(Some((wire, is_in_doubt))) = self.wire.try_lock().as_deref()
             && !*is_in_doubt.borrow()
         {
@@ -144,16 +138,7 @@ impl Outbox {
     pub fn take(&self) -> (Vec<u8>, Vec<u8>) {
         let (mut lanes, mut sent) = (self.lanes.lock(), self.sent.lock());
         sent.writes += 1;
-        trial::note("n-write", 0);
-        let mut urgent = lanes.0.pop(&mut sent);
-        if !urgent.is_empty() {
-            trial::since("2-outbox", lanes.0.since);
-            urgent.extend(super::frame::of(super::frame::Kind::Stamp, &trial::us()));
-        }
-        if lanes.1.bytes > 0 {
-            trial::since("outbox-ordinary", lanes.1.since);
-        }
-        (urgent, lanes.1.pop(&mut sent))
+        (lanes.0.pop(&mut sent), lanes.1.pop(&mut sent))
     }
 
     pub fn sent(&self) -> Sent {

@@ -66,7 +66,6 @@ impl Wire {
 
     /// Takes one write from the outbox, for [`Wire::finish_write`], unless another is under way.
     pub fn begin_write(&self, outbox: &Outbox) {
-        unzoned_store::trial::note("n-link-write", 0);
         self.begin(&mut self.state.lock(), outbox);
     }
 

@@ -31,7 +31,6 @@ pub enum Mail {
 pub struct Mailbox {
     state: Mutex<State>,
     waker: Waker,
-    arrival: parking_lot::Condvar,
 }
 
 #[derive(Default)]
@@ -39,7 +38,6 @@ struct State {
     mail: Vec<Mail>,
     bytes: usize,
     asleep: bool,
-    stamps: Vec<u64>,
 }
 
 impl Mailbox {
@@ -47,7 +45,7 @@ impl Mailbox {
     pub fn new() -> std::io::Result<(Arc<Mailbox>, Poll)> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), WAKER)?;
-        Ok((Arc::new(Mailbox { state: Mutex::default(), waker, arrival: Default::default() }), poll))
+        Ok((Arc::new(Mailbox { state: Mutex::default(), waker }), poll))
     }
 
     pub fn push_connection(&self, arrival: Arrival) {
@@ -88,10 +86,8 @@ impl Mailbox {
         }
         state.bytes += bytes.unwrap_or(0);
         state.mail.push(mail);
-        state.stamps.push(unzoned_store::trial::us());
         let asleep = std::mem::take(&mut state.asleep);
         drop(state);
-        self.arrival.notify_one();
         if asleep {
             self.waker.wake().expect("a waker outlives its users");
         }
@@ -105,17 +101,10 @@ impl Mailbox {
         state.asleep
     }
 
-    pub(super) fn wait(&self, timeout: std::time::Duration) -> bool {
-        let mut state = self.state.lock();
-        !timeout.is_zero()
-            && (!state.mail.is_empty() || !self.arrival.wait_for(&mut state, timeout).timed_out())
-    }
-
     /// Moves all mail into `batch`.
     pub(super) fn take(&self, batch: &mut Vec<Mail>) {
         let mut state = self.state.lock();
         batch.append(&mut state.mail);
-        state.stamps.drain(..).for_each(|at| unzoned_store::trial::since("gateway-mail", at));
         (state.bytes, state.asleep) = (0, false);
     }
 }

@@ -22,7 +22,6 @@ use super::{Arrival, Greeted};
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
 use crate::router::Router;
-use unzoned_store::trial;
 
 /// With fewer connections than this there is little to gather, so a round is not drawn out.
 const CROWD: usize = 32;
@@ -109,7 +108,6 @@ impl Shard {
         let mut tally = Tally::default();
         let mut post_at = clock::time();
         let mut wake_at = post_at;
-        let mut tasks = *self.gateway.latencies();
         loop {
             let idle =
                 !std::mem::take(&mut self.has_caught_up) && !self.has_input(clock::time()) && mailbox.doze();
@@ -145,23 +143,8 @@ impl Shard {
             }
             wake_at = [poll_at, self.rested_at()].into_iter().flatten().fold(post_at, Time::min);
             if self.connections.len() >= CROWD && !self.has_input(now.time) {
-                while trial::on(trial::EARLY_ANSWERS) && mailbox.wait(now.time + self.round - clock::time()) {
-                    let now = clock::now();
-                    trial::note("n-gateway-wake", 0);
-                    mailbox.take(&mut mail);
-                    mail.drain(..).for_each(|mail| self.handle_mail(now, mail));
-                    self.gateway.poll(now, &mut output);
-                    output.clients.iter().for_each(|(id, what)| self.queue(now, *id, what));
-                    output.clients.clear();
-                    self.flush(now);
-                    self.has_caught_up = true;
-                }
                 std::thread::sleep(now.time + self.round - clock::time());
             }
-            trial::note("n-gateway-wake", 0);
-            let new = self.gateway.latencies().since(&tasks);
-            tasks = *self.gateway.latencies();
-            (0..new.count()).for_each(|_| trial::note("task-at-gateway", new.sum_us / new.count()));
         }
     }
 

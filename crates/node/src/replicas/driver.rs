@@ -7,9 +7,8 @@ use std::time::Duration;
 use anyhow::ensure;
 use tracing::{error, info, warn};
 use unzoned_cell::disk::Damaged;
-use unzoned_cell::disk::{DiskReply, DiskRequest};
 use unzoned_cell::{CellId, Layout, Output, Replica, Role, Status, Time};
-use unzoned_store::{Disk, trial};
+use unzoned_store::Disk;
 
 use super::Shared;
 use super::congestion::Congestion;
@@ -79,7 +78,6 @@ impl Driver {
         replica.set_stopwatch(clock::time);
         let mut post_at = clock::time();
         let (mut wake_at, mut listens_from) = (post_at, post_at);
-        let (mut leads, mut held, mut commits) = (false, Vec::new(), *replica.commit_latencies());
         loop {
             let asleep_at = clock::time();
             self.inbox.wait(wake_at - asleep_at, listens_from - asleep_at);
@@ -89,10 +87,7 @@ impl Driver {
                 now = clock::now();
             }
 
-            let has_entries = self.inbox.note_waits(leads);
             let oldest = self.inbox.take(&mut batch).unwrap_or(now.time);
-            let began = trial::us();
-            let synced = batch.iter().any(|it| matches!(it, Input::Disk(DiskReply::Appended)));
             replica.set_congested(congestion.observe(now.time, now.time - oldest));
             for input in batch.drain(..) {
                 match input {
@@ -109,31 +104,8 @@ impl Driver {
                 }
             }
             let poll_at = replica.poll(now, &mut output);
-            let appends = output.disk.iter().any(|it| matches!(it, DiskRequest::Append(_)));
-            let replicates = output.packets.iter().any(|it| matches!(&it.body, unzoned_cell::packet::Body::Cell { message, .. } if message.is_replication()));
-            let polled = trial::us();
-            held.extend(has_entries.then_some(polled));
-            if appends {
-                held.drain(..).for_each(|at| trial::note("6-behind-own-write", polled - at));
-            }
-            if leads && replicates {
-                trial::since("1-leader-poll", began);
-            } else if has_entries {
-                trial::since("5-follower-poll", began);
-            } else if synced && !leads {
-                trial::since("8-ack-poll", began);
-            }
             output.disk.drain(..).for_each(|request| disk.submit(request));
-            if synced {
-                trial::UNSETTLED.fetch_sub(1, Relaxed);
-            }
             self.shared.router.send(&mut output.packets);
-            if leads && replicates {
-                trial::since("leader-send", polled);
-            }
-            let new = replica.commit_latencies().since(&commits);
-            commits = *replica.commit_latencies();
-            (0..new.count()).for_each(|_| trial::note("commit", new.sum_us / new.count()));
             output.findings.drain(..).for_each(|finding| questions.answer(finding));
             askers.answer(&mut output.replies);
 
@@ -155,8 +127,6 @@ impl Driver {
                     replica.set_stopping();
                 }
                 let status = replica.status();
-                leads = status.role == Role::Leader;
-                trial::LEADS[self.cell.0 as usize % 256].store(leads, Relaxed);
                 if status.role == Role::Dismissed {
                     return Ok(());
                 }

@@ -14,7 +14,6 @@ use unzoned_cell::{Layout, NodeId, Time};
 
 use crate::clock;
 use crate::queries::Asked;
-use unzoned_store::trial;
 
 /// A lane that holds this much drops messages. So one message always fits in an empty lane.
 const URGENT_BYTES: usize = 128 << 20;
@@ -48,7 +47,6 @@ struct Lanes {
     ordinary_bytes: usize,
     /// The replica is between two beats, and will look at the ordinary lane on the next.
     deaf: bool,
-    stamps: Vec<(u64, usize)>,
 }
 
 struct Queued {
@@ -103,12 +101,7 @@ impl Inbox {
 
     /// For inputs that nobody would send again. The replica itself bounds how many there can be.
     pub fn push_certain(&self, input: Input) {
-        let mut lanes = self.lanes.lock();
-        if matches!(input, Input::Disk(DiskReply::Appended)) {
-            lanes.stamps.push((trial::us(), 0));
-        }
-        lanes.urgent.push(input);
-        drop(lanes);
+        self.lanes.lock().urgent.push(input);
         self.arrival.notify_one();
     }
 
@@ -117,7 +110,6 @@ impl Inbox {
         if lanes.urgent_bytes >= URGENT_BYTES {
             return false;
         }
-        lanes.stamps.push((trial::us(), bytes.max(1)));
         lanes.urgent_bytes += bytes + OVERHEAD_BYTES;
         lanes.urgent.push(input);
         drop(lanes);
@@ -133,20 +125,6 @@ impl Inbox {
             let timeout = if lanes.deaf { timeout.min(deaf_for) } else { timeout };
             self.arrival.wait_for(&mut lanes, timeout);
         }
-    }
-
-    /// Whether entries have come.
-    pub fn note_waits(&self, leads: bool) -> bool {
-        let stamps = std::mem::take(&mut self.lanes.lock().stamps);
-        for &(at, bytes) in &stamps {
-            match (leads, bytes) {
-                (true, 1..) => trial::since("9-ack-to-leader", at),
-                (false, 0) => trial::since("8-synced-to-follower", at),
-                (false, 1..) => trial::since("4-entry-to-follower", at),
-                _ => {}
-            }
-        }
-        !leads && stamps.iter().any(|it| it.1 > 150)
     }
 
     /// Appends every urgent input, then some ordinary ones. Returns when the oldest of those was queued.

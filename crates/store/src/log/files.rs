@@ -142,11 +142,7 @@ impl Cursor {
     /// If the last write has made the file longer, makes it longer still. A small log is left as it is.
     fn write_ahead(&mut self) -> io::Result<()> {
         let LogFile { file, meter, sync_each_write, .. } = &*self.file;
-        if self.offset <= self.room.start
-            || self.offset < ZEROS.len() as u64
-            || *sync_each_write
-            || !crate::trial::on(crate::trial::ZEROS)
-        {
+        if self.offset <= self.room.start || self.offset < ZEROS.len() as u64 || *sync_each_write {
             return Ok(());
         }
         let zeros = &ZEROS[..ZEROS.len().min(self.room.end.saturating_sub(self.offset) as usize)];
