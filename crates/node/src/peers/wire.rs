@@ -126,3 +126,6 @@ impl State {
         Poll::Ready(Ok(()))
     }
 }
+
+#[cfg(test)]
+mod tests;
