@@ -14,7 +14,7 @@ use support::image::Image;
 use support::workload::Workload;
 use support::{Node, World, append, checkpoint, options};
 use tempfile::tempdir;
-use unzoned_cell::disk::DiskRequest;
+use unzoned_cell::disk::{Append, DiskRequest, Entry};
 use unzoned_store::Options;
 
 const JOURNAL: &str = "data/objects/0.jnl";
@@ -203,4 +203,40 @@ fn only_the_latest_damaged_copy_is_kept() {
     drop(Node::open(dir.path()));
     let kept = |name| Image::of(dir.path()).0.keys().any(|path| path == &Path::new("damaged").join(name));
     assert_eq!((kept("first"), kept("second")), (false, true));
+}
+
+/// About 40 KB that do not compress.
+fn bulky(index: u64) -> DiskRequest {
+    let mut data = vec![0; 40_000];
+    StdRng::seed_from_u64(index).fill(&mut data[..]);
+    let entries = vec![Entry { index, term: 1, data: data.into(), ..Entry::default() }];
+    DiskRequest::Append(Append { entries, ..Append::default() })
+}
+
+#[test]
+fn zeros_ahead_of_the_log_are_no_damage_and_hide_no_torn_write() {
+    let dir = tempdir().unwrap();
+    // Files of 600 KiB, so that the zeros of each would run past its end.
+    let options = Options { log_bytes: 32 * (600 << 10), ..options(dir.path()) };
+    let node = Node::with(options).unwrap();
+    let (replica, mut padded) = (node.replica(1).unwrap(), 0);
+    let last_index = |image: &Image| match outcome(image) {
+        Outcome::Opened(world) => world[&1].entries.last().unwrap().index,
+        _ => panic!("good data was set aside"),
+    };
+    for index in 1..=34 {
+        replica.ask(bulky(index)).unwrap();
+        // As a crash would leave it.
+        let mut image = Image::of(dir.path());
+        assert_eq!(last_index(&image), index);
+        let is_log = |path: &Path| path.extension().is_some_and(|ending| ending == "raftlog");
+        let (_, file) = image.0.iter_mut().rfind(|(path, _)| is_log(path)).unwrap();
+        if file.ends_with(&[0; 4096]) {
+            padded += 1;
+            let end = file.iter().rposition(|&byte| byte != 0).unwrap();
+            file[end - 20_000..][..512].fill(0);
+            assert_eq!(last_index(&image), index - 1);
+        }
+    }
+    assert!(padded >= 10, "only {padded} writes had zeros ahead of them");
 }
