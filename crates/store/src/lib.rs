@@ -30,6 +30,7 @@ mod log;
 mod objects;
 mod record;
 mod store;
+mod turns;
 mod workers;
 
 pub use disk::Disk;

@@ -18,6 +18,7 @@ use crate::alarm::Alarm;
 use crate::disk::Caller;
 use crate::engines::Engines;
 use crate::log::Change;
+use crate::turns::Turns;
 use crate::{Fault, Options};
 
 /// A reader with more loads waiting holds its answers back for this long, and wakes each cell once for all.
@@ -46,12 +47,17 @@ pub(crate) struct Queues {
     writes: Sender<(Caller, Write)>,
     garbage: Sender<Garbage>,
     chores: Chores,
+    pub(crate) turns: Arc<Turns>,
 }
 
 impl Queues {
     pub(crate) fn push(&self, caller: Caller, request: DiskRequest) {
         match request {
-            DiskRequest::Append(append) => send(&self.log, caller, Change::Append(append)),
+            DiskRequest::Append(append) => {
+                let cell = caller.cell();
+                send(&self.log, caller, Change::Append(append));
+                self.turns.take(cell);
+            }
             DiskRequest::Truncate { before } => send(&self.log, caller, Change::Truncate { before }),
             DiskRequest::Load { ticket, key } => send(&self.loads, caller, Read::Load { ticket, key }),
             DiskRequest::Scan { ticket, after, max_bytes } => {
@@ -107,11 +113,11 @@ pub(crate) fn start(
     let (writes, waiting_writes) = unbounded();
     let (chores, woken) = bounded(1);
     let (garbage, to_free) = unbounded();
-    let queues = Queues { log, loads, scans, writes, garbage, chores: Chores(chores) };
+    let queues = Queues { log, loads, scans, writes, garbage, chores: Chores(chores), turns: Arc::default() };
 
-    let after_log = queues.chores.clone();
+    let (after_log, turns) = (queues.chores.clone(), queues.turns.clone());
     let mut threads = vec![
-        worker.spawn("store-log", move |worker| worker.append(&changes, &after_log))?,
+        worker.spawn("store-log", move |worker| worker.append(&changes, &turns, &after_log))?,
         worker.spawn("store-tidy", move |worker| worker.tidy(&woken))?,
         worker.spawn("store-free", move |_| {
             to_free.into_iter().for_each(drop);
@@ -144,10 +150,16 @@ impl Worker {
     }
 
     /// Group commit: whatever arrived during the last sync shares the next write and the next sync.
-    fn append(&self, changes: &Receiver<(Caller, Change)>, chores: &Chores) -> Result<(), Fault> {
+    fn append(
+        &self,
+        changes: &Receiver<(Caller, Change)>,
+        turns: &Turns,
+        chores: &Chores,
+    ) -> Result<(), Fault> {
         let log = &self.engines.log;
-        let mut group = Vec::new();
+        let (mut group, mut turns_end) = (Vec::new(), Instant::now());
         for first in changes {
+            turns.wait(turns_end);
             let mut bytes = 0;
             for (caller, change) in iter::once(first).chain(changes.try_iter()) {
                 bytes += change.bytes();
@@ -156,12 +168,11 @@ impl Worker {
                     break;
                 }
             }
+            let began = Instant::now();
             self.alarm.guard(|| log.write(group.iter().map(|(caller, change)| (caller.cell(), change))))?;
-            for (caller, change) in group.drain(..) {
-                if let Change::Append(_) = change {
-                    self.reply(caller, DiskReply::Appended)?;
-                }
-            }
+            group.retain(|(_, change)| matches!(change, Change::Append(_)));
+            turns_end = turns.offer(group.iter().map(|(caller, _)| caller.cell()), began.elapsed());
+            group.drain(..).try_for_each(|(caller, _)| self.reply(caller, DiskReply::Appended))?;
             if log.wants_purge() {
                 chores.wake();
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use tracing::{error, info, warn};
-use unzoned_cell::disk::Damaged;
+use unzoned_cell::disk::{Damaged, DiskReply};
 use unzoned_cell::{CellId, Layout, Output, Replica, Role, Status, Time};
 use unzoned_store::Disk;
 
@@ -89,6 +89,7 @@ impl Driver {
 
             let oldest = self.inbox.take(&mut batch).unwrap_or(now.time);
             replica.set_congested(congestion.observe(now.time, now.time - oldest));
+            let has_turn = batch.iter().any(|input| matches!(input, Input::Disk(DiskReply::Appended)));
             for input in batch.drain(..) {
                 match input {
                     Input::Message(from, message) => replica.handle_message(now, from, message),
@@ -105,6 +106,9 @@ impl Driver {
             }
             let poll_at = replica.poll(now, &mut output);
             output.disk.drain(..).for_each(|request| disk.submit(request));
+            if has_turn {
+                disk.end_turn();
+            }
             self.shared.router.send(&mut output.packets);
             output.findings.drain(..).for_each(|finding| questions.answer(finding));
             askers.answer(&mut output.replies);
