@@ -102,3 +102,4 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [94](94-what-connections-can-hold.md) What connections can hold
 - [96](96-the-second-stall.md) The second stall
 - [100](100-seeing-the-path.md) A network's delay on one machine, and one command for many
+- [105](105-a-commit-near-its-floor.md) A commit near its floor
