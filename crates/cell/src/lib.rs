@@ -34,6 +34,7 @@ pub use roll::{Petition, Roll};
 pub use state::format::FORMAT;
 pub use state::slots::{Run, SlotMap};
 pub use state::{disk, flatten};
+pub use wire::path::Path;
 pub use wire::postmark::Postmark;
 pub use wire::routes::Routes;
 pub use wire::{feed, packet, query, request};

@@ -9,7 +9,7 @@ use unzoned_recording::Tape;
 use crate::cells::Cells;
 use crate::limiter::Limiter;
 use crate::pause::Pause;
-use crate::{Authenticator, Config, ConnectionId, Counters, Event, ToClient};
+use crate::{Authenticator, Config, ConnectionId, Counters, Event, Paths, ToClient};
 
 pub(crate) struct Context {
     pub config: Config,
@@ -21,6 +21,8 @@ pub(crate) struct Context {
     pub load: Load,
     pub counters: Counters,
     pub latencies: Latencies,
+    /// Since the driver last took them.
+    pub paths: Paths,
     pub clients: Vec<(ConnectionId, ToClient)>,
     /// While traffic is being recorded.
     pub tape: Option<Tape>,

@@ -78,6 +78,7 @@ impl Gateway {
             load: Load::default(),
             counters: Counters::default(),
             latencies: Latencies::default(),
+            paths: Default::default(),
             clients: Vec::new(),
             tape: None,
         };
@@ -321,6 +322,11 @@ impl Gateway {
     /// Of every task that has had a final answer, from its admission.
     pub fn latencies(&self) -> &Latencies {
         &self.context.latencies
+    }
+
+    /// Where the time went of the tasks that have committed since the last call.
+    pub fn take_paths(&mut self) -> crate::Paths {
+        std::mem::take(&mut self.context.paths)
     }
 
     pub fn status(&self) -> Status {

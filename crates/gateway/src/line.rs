@@ -9,6 +9,7 @@
 
 use std::collections::VecDeque;
 
+use unzoned_cell::Path;
 use unzoned_cell::planted::{self, Bug};
 use unzoned_cell::request::{Answer, Seq, Task};
 
@@ -32,18 +33,26 @@ pub(crate) struct Line {
     bytes: usize,
 }
 
-struct Entry {
-    task: Task,
-    born_us: u64,
+pub(crate) struct Entry {
+    pub task: Task,
+    pub born_us: u64,
+    launched_us: u64,
     /// How many times the client has sent it.
-    copies: u32,
+    pub copies: u32,
     /// Held until the tasks before it have been answered.
     fate: Option<Fate>,
 }
 
+impl Entry {
+    /// How long it waited here for earlier tasks.
+    pub fn held_us(&self) -> u64 {
+        self.launched_us.saturating_sub(self.born_us)
+    }
+}
+
 #[derive(Clone)]
 pub(crate) enum Fate {
-    Finished(Answer),
+    Finished(Answer, Path),
     Forgotten,
 }
 
@@ -115,15 +124,15 @@ impl Line {
         self.next = self.next.max(task.seq + 1);
         self.bytes += weight(&task);
         let at = self.waiting.partition_point(|entry| entry.task.seq < task.seq);
-        self.waiting.insert(at, Entry { task, born_us, copies: 1, fate: None });
+        self.waiting.insert(at, Entry { task, born_us, launched_us: 0, copies: 1, fate: None });
     }
 
     /// Makes the next request of the first waiting tasks. Returns when the first of them arrived.
-    pub fn launch(&mut self, config: &Config) -> u64 {
+    pub fn launch(&mut self, now_us: u64, config: &Config) -> u64 {
         let mut bytes = 0;
         while let Some(entry) = self.waiting.pop_front() {
             bytes += weight(&entry.task);
-            self.flying.push_back(entry);
+            self.flying.push_back(Entry { launched_us: now_us, ..entry });
             if self.flying.len() >= config.request_tasks || bytes >= config.request_bytes {
                 break;
             }
@@ -142,12 +151,12 @@ impl Line {
         entry.map(|entry| entry.fate = Some(fate)).is_some()
     }
 
-    /// The next answer that is due to the client, how many times, and when its task came.
-    pub fn pop_settled(&mut self) -> Option<(Seq, Fate, u32, u64)> {
-        let entry = self.flying.pop_front_if(|entry| entry.fate.is_some())?;
+    /// The next answer that is due to the client.
+    pub fn pop_settled(&mut self) -> Option<(Fate, Entry)> {
+        let mut entry = self.flying.pop_front_if(|entry| entry.fate.is_some())?;
         self.bytes -= weight(&entry.task);
         self.finished = self.finished.max(entry.task.seq);
-        Some((entry.task.seq, entry.fate?, entry.copies, entry.born_us))
+        Some((entry.fate.take()?, entry))
     }
 
     /// No copy of the request runs anything from `from` on. Takes back those tasks, and all that wait behind

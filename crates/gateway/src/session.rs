@@ -150,10 +150,14 @@ impl Session {
 
     /// Passes on the answers that no earlier task holds back.
     pub fn answer(&mut self, now: Now, id: ConnectionId, context: &mut Context) {
-        while let Some((seq, fate, copies, born_us)) = self.line.pop_settled() {
+        while let Some((fate, entry)) = self.line.pop_settled() {
+            let (seq, took_us) = (entry.task.seq, now.wall_us.saturating_sub(entry.born_us));
             let message = match fate {
-                Fate::Finished(Ok(reply)) => ServerMessage::Committed { seq, reply },
-                Fate::Finished(Err(why)) => {
+                Fate::Finished(Ok(reply), path) => {
+                    context.paths.record(&entry.task.name, took_us, entry.held_us(), &path);
+                    ServerMessage::Committed { seq, reply }
+                }
+                Fate::Finished(Err(why), _) => {
                     ServerMessage::Rejected { seq, code: why.code, message: why.message }
                 }
                 // The client has said, since it asked, that it has the answer.
@@ -164,9 +168,9 @@ impl Session {
                 }
             };
             context.counters.count(Event::TasksAnswered);
-            context.latencies.record(Duration::from_micros(now.wall_us.saturating_sub(born_us)));
+            context.latencies.record(Duration::from_micros(took_us));
             context.limiter.task_finished();
-            std::iter::repeat_n(message, copies as usize).for_each(|message| context.say(id, message));
+            std::iter::repeat_n(message, entry.copies as usize).for_each(|message| context.say(id, message));
         }
     }
 }

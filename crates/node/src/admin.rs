@@ -49,6 +49,9 @@ pub struct NodeStatus {
     pub wal_syncs: u64,
     #[serde(default)]
     pub conditions: Conditions,
+    /// Where the time went of the tasks that its gateways have answered.
+    #[serde(default)]
+    pub paths: unzoned_gateway::Paths,
     /// The delays that the node adds on purpose, in words.
     pub simulated: Option<String>,
     pub replicas: Vec<Status>,
@@ -157,6 +160,7 @@ impl Admin {
             wal_bytes: disk.wal_bytes,
             wal_syncs: disk.wal_syncs,
             conditions: Conditions::of(self),
+            paths: self.board.paths.lock().clone(),
             simulated: self.observer.config.simulated_delays(),
             names: replicas.iter().flat_map(|replica| &replica.voters).filter_map(named).collect(),
             replicas,

@@ -24,6 +24,7 @@ pub struct Board {
     pub gateways: Mutex<BTreeMap<u16, unzoned_gateway::Status>>,
     pub spool: Mutex<unzoned_recording::Spool>,
     pub task_latencies: Mutex<Latencies>,
+    pub paths: Mutex<unzoned_gateway::Paths>,
     pub commit_latencies: Mutex<Latencies>,
     pub round_trips: Mutex<Latencies>,
     /// What the replicas have noted since the history last took it.

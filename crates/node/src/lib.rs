@@ -50,3 +50,4 @@ pub use recording::Roster;
 pub use security::{AdminAccess, AdminClient, AdminError, Port, cluster_host};
 /// The allocator that a game's binary should install with `#[global_allocator]`.
 pub use tikv_jemallocator::Jemalloc as Allocator;
+pub use unzoned_gateway::{MeanPath, Paths};

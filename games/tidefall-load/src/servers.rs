@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use unzoned_node::{AdminClient, AdminError, Conditions};
+use unzoned_node::{AdminClient, AdminError, Conditions, Paths};
 
 use crate::play::Clock;
 use crate::traffic::SECOND_US;
@@ -29,6 +29,8 @@ pub struct NodeLoad {
     /// The object that was lent most often in one second, and how often.
     pub most_moved: Option<(String, u64)>,
     pub conditions: Conditions,
+    #[serde(default)]
+    pub paths: Paths,
     /// The delays that it added on purpose.
     pub simulated: Option<String>,
     pub restarts: u32,
@@ -45,6 +47,7 @@ struct Status {
     sessions: u64,
     counters: BTreeMap<String, u64>,
     conditions: Conditions,
+    paths: Paths,
     simulated: Option<String>,
     replicas: Vec<Replica>,
 }
@@ -107,6 +110,7 @@ impl NodeLoad {
         self.cpu_us += now.cpu_us - before.cpu_us;
         self.wal_bytes += now.wal_bytes - before.wal_bytes;
         self.conditions.add(&now.conditions.since(&before.conditions));
+        self.paths.add(&now.paths.since(&before.paths));
         for (name, count) in now.counters {
             let growth = count.saturating_sub(before.counters.get(&name).copied().unwrap_or(0));
             *self.counters.entry(name).or_default() += growth;

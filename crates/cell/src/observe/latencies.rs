@@ -23,8 +23,12 @@ impl Latencies {
 
     pub fn record(&mut self, took: Duration) {
         let us = took.as_micros() as u64;
-        self.counts[Latencies::BOUNDS_US.partition_point(|&bound| bound < us)] += 1;
+        self.counts[Latencies::bucket(us)] += 1;
         self.sum_us = self.sum_us.saturating_add(us);
+    }
+
+    pub fn bucket(us: u64) -> usize {
+        Latencies::BOUNDS_US.partition_point(|&bound| bound < us)
     }
 
     pub fn count(&self) -> u64 {

@@ -6,9 +6,9 @@ use unzoned_api::Key;
 use unzoned_api::host::Access;
 
 use super::errand::{Age, Errand, Needs};
-use crate::CellId;
 use crate::packet::LeaderNews;
 use crate::state::books::{Alarm, Letter, LetterNo, LoanId};
+use crate::{CellId, Path};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Mail {
@@ -145,6 +145,7 @@ pub(crate) struct Visit {
     pub travels: u8,
     /// That of its random numbers, once it has made an attempt.
     pub seed: Option<u64>,
+    pub path: Path,
     /// How many attempts it has made, for the diary.
     pub retries: u8,
     /// The heaviest object that drew the job, with the weight that the sender believes it has.

@@ -4,6 +4,7 @@ pub(crate) mod errand;
 pub mod feed;
 pub(crate) mod mail;
 pub mod packet;
+pub(crate) mod path;
 pub(crate) mod postmark;
 pub mod query;
 pub mod request;

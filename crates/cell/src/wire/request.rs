@@ -14,7 +14,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Rejection;
 
 use crate::feed::{Orders, Push, Update, Verdict};
-use crate::{CellId, GatewayId};
+use crate::{CellId, GatewayId, Path};
 
 /// The kind of a session's key. Players know a session by the key's name.
 pub const SESSION_KIND: &str = "$s";
@@ -91,6 +91,8 @@ pub struct Response {
     /// Where the session's next request should go.
     pub session_at: CellId,
     pub outcome: Outcome,
+    /// Empty, unless a task has just run.
+    pub path: Path,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,7 +147,13 @@ impl Request {
     }
 
     pub(crate) fn response(&self, session_at: CellId, outcome: Outcome) -> Response {
-        Response { connection: self.connection.number, ticket: self.ticket, session_at, outcome }
+        Response {
+            connection: self.connection.number,
+            ticket: self.ticket,
+            session_at,
+            outcome,
+            path: Path::default(),
+        }
     }
 
     /// The outcome that refuses all that is left of it.

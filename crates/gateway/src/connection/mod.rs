@@ -258,7 +258,7 @@ impl Connection {
             }
             // Tasks take the place of a keep-alive that is still in flight.
             Phase::Open(session) if session.line.can_launch() => {
-                self.flight = Some(Flight::new(now.time, session.line.launch(&context.config)));
+                self.flight = Some(Flight::new(now.time, session.line.launch(now.wall_us, &context.config)));
             }
             Phase::Open(session) if self.flight.is_none() && now.time >= session.keep_alive_at => {
                 context.counters.count(Event::KeepAlives);

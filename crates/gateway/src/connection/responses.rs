@@ -13,7 +13,7 @@ use crate::{Event, Pace, ToClient};
 
 impl Connection {
     pub fn handle_response(&mut self, now: Now, response: Response, context: &mut Context) {
-        let Response { ticket, session_at, outcome, .. } = response;
+        let Response { ticket, session_at, outcome, path, .. } = response;
         // Hints are taken only from the request in flight. An earlier one's may even be of another session.
         let asked = self.flight.as_ref().and_then(|flight| flight.copy(ticket));
         if let Some(copy) = asked {
@@ -63,7 +63,9 @@ impl Connection {
             Outcome::Busy { .. } if is_logging_out => {
                 return self.flight.iter_mut().for_each(|flight| flight.hurry(now.time + 2 * RETRY_AFTER));
             }
-            Outcome::Finished { seq, answer } => self.settled(now, seq, Fate::Finished(answer), context),
+            Outcome::Finished { seq, answer } => {
+                self.settled(now, seq, Fate::Finished(answer, path), context)
+            }
             Outcome::Forgotten { seq } => self.settled(now, seq, Fate::Forgotten, context),
             Outcome::Busy { seq } if asked.is_some() => self.refused(now.time, ticket, seq, context),
             Outcome::Busy { .. } | Outcome::Alive | Outcome::Verdict(_) | Outcome::Push(_) => {}

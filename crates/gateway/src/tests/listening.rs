@@ -137,7 +137,7 @@ impl Scene {
     }
 
     fn respond(&mut self, cell: CellId, connection: u64, ticket: u32, outcome: Outcome) {
-        let response = Response { connection, ticket, session_at: cell, outcome };
+        let response = Response { connection, ticket, session_at: cell, outcome, path: Default::default() };
         self.gateway.handle_responses(at_ms(self.now_ms), vec![response]);
     }
 }

@@ -59,7 +59,13 @@ fn run(scenario: Scenario) -> Figures {
             (request.connection.number, Outcome::Opened { session, epoch: 1, next: 1, heartbeat: None });
         gateway.handle_responses(
             at_ms(0),
-            vec![Response { connection, ticket: request.ticket, session_at, outcome }],
+            vec![Response {
+                connection,
+                ticket: request.ticket,
+                session_at,
+                outcome,
+                path: Default::default(),
+            }],
         );
     }
 
@@ -84,7 +90,10 @@ fn run(scenario: Scenario) -> Figures {
             queue.extend(tasks.iter().map(|task| {
                 let outcome = Outcome::Finished { seq: task.seq, answer: Ok(Bytes::new()) };
                 let (connection, ticket) = (request.connection.number, request.ticket);
-                (ms + scenario.delay_ms, Response { connection, ticket, session_at, outcome })
+                (
+                    ms + scenario.delay_ms,
+                    Response { connection, ticket, session_at, outcome, path: Default::default() },
+                )
             }));
         }
         let mut output = Output::default();

@@ -86,7 +86,13 @@ impl Scene {
                     _ => panic!("what is `{input}`?"),
                 };
                 let (connection, session_at) = (self.number, self.session_at);
-                let response = Response { connection, ticket: n(&ticket[1..]) as u32, session_at, outcome };
+                let response = Response {
+                    connection,
+                    ticket: n(&ticket[1..]) as u32,
+                    session_at,
+                    outcome,
+                    path: Default::default(),
+                };
                 self.gateway.handle_responses(now, vec![response]);
             }
             [] => {}

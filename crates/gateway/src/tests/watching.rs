@@ -50,7 +50,8 @@ impl Scene {
     }
 
     fn respond(&mut self, cell: u32, connection: u64, ticket: u32, outcome: Outcome) {
-        let response = Response { connection, ticket, session_at: CellId(cell), outcome };
+        let response =
+            Response { connection, ticket, session_at: CellId(cell), outcome, path: Default::default() };
         self.gateway.handle_responses(at_ms(self.now_ms), vec![response]);
     }
 

@@ -135,6 +135,7 @@ impl Shard {
                 self.to_read.append(&mut self.flooding);
                 tally.post(&self.router.board, self.gateway.counters().iter());
                 tally.post_latencies(&self.router.board.task_latencies, self.gateway.latencies());
+                self.router.board.paths.lock().add(&self.gateway.take_paths());
                 self.router.board.gateways.lock().insert(self.number, self.gateway.status());
                 // A gateway does not wait for a recording. Its tape keeps until the next time.
                 if let Some(mut spool) = self.router.board.spool.try_lock() {

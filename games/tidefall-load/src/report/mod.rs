@@ -1,5 +1,6 @@
 //! The result of a run: JSON for programs, and a summary for people.
 
+mod paths;
 mod reach;
 mod recovery;
 mod settling;
@@ -16,6 +17,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use sysinfo::{CpuRefreshKind, MemoryRefreshKind, RefreshKind, System};
 
+pub use paths::TimeSpent;
 pub use reach::Reach;
 pub use recovery::{Fault, Passage, Recovery, STEP_US};
 pub use surroundings::Surroundings;
@@ -130,6 +132,7 @@ pub struct Cost {
     pub waited_share: Option<f64>,
     pub most_moved_per_s: Option<u64>,
     pub most_moved_object: Option<String>,
+    pub time_spent: TimeSpent,
     #[serde(flatten)]
     pub surroundings: Surroundings,
 }
@@ -159,6 +162,7 @@ impl Cost {
             waited_share: Some((sum(|node| node.counter("tasks_waited")) / finished.max(1.0)).min(1.0)),
             most_moved_per_s: Some(most_moved.as_ref().map_or(0, |&(_, times)| times)),
             most_moved_object: most_moved.map(|(object, _)| object),
+            time_spent: TimeSpent::new(nodes),
             surroundings: Surroundings::new(nodes),
         }
     }

@@ -16,6 +16,7 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "\n{}\n", self.setup)?;
         self.table(f)?;
+        self.cost.time_spent.fmt(f)?;
         self.servers(f)?;
         let (timing, all) = (&self.timing, &self.timing.all);
         let per_s = |rate: f64| HumanCount(rate.round() as u64);

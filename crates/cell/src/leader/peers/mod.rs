@@ -142,7 +142,13 @@ impl Peers {
 
     /// Sends what was waiting for an entry that has committed.
     pub fn release(&mut self, now: Time, released: Released) {
-        let outputs = released.into_outputs();
+        let mut outputs = released.into_outputs();
+        outputs.responses.iter_mut().for_each(|(_, response)| response.path.end(now));
+        for (_, message) in &mut outputs.unnumbered {
+            if let Unnumbered::Visit(visit) = message {
+                visit.path.end(now);
+            }
+        }
         for (to, parcel) in outputs.parcels {
             let peer = self.unsettle(to);
             peer.sent = parcel.number;

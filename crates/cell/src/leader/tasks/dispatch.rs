@@ -20,6 +20,7 @@ use crate::request::{Request, Work};
 use crate::state::books::{Alarm, Tenure};
 use crate::wire::errand::{Age, Errand, Need};
 use crate::wire::mail::{Forward, Hint, Unnumbered, Visit};
+use crate::wire::path::Step;
 use crate::{CellId, Event};
 
 /// How many jobs are looked at before the replica attends to its other duties.
@@ -64,7 +65,8 @@ impl Dispatch<'_> {
     }
 
     pub fn handle_visit(&mut self, from: CellId, visit: Visit) {
-        let Visit { errand, born_us, needs, travels, seed, retries, drawn_by: (key, believed) } = visit;
+        let Visit { errand, born_us, needs, travels, seed, retries, mut path, drawn_by: (key, believed) } =
+            visit;
         let story = Story::of_visitor(retries, travels, &key);
         if let Some(location) =
             self.placement.locations.correction(self.cx.now.time, self.objects, &key, believed)
@@ -76,7 +78,8 @@ impl Dispatch<'_> {
         if !self.jobs.has_room(self.cx) {
             return self.refuse(&errand);
         }
-        let mut job = Box::new(Job { needs, ..self.job(errand, born_us) });
+        path.enter(self.cx.now.time, Step::Queued);
+        let mut job = Box::new(Job { needs, path, ..self.job(errand, born_us) });
         (job.turn.travels, job.turn.waited, job.turn.story, job.turn.luck.seed) =
             (travels, true, story, seed);
         self.jobs.visitors.push_back(job);
@@ -192,9 +195,10 @@ impl Dispatch<'_> {
         if self.objects.draft.books().slots() == 0 {
             return self.refuse(&job.errand);
         }
-        let Job { errand, age, turn, .. } = &mut *job;
+        let Job { errand, age, turn, path, .. } = &mut *job;
+        path.enter(self.cx.now.time, Step::Queued);
         let Dispatch { cx, objects, peers, placement, jobs: Scheduler { waiting, runner, .. }, .. } = self;
-        let serving = &mut Serving { cx, objects, peers, placement, waiting, runner, age: *age, turn };
+        let serving = &mut Serving { cx, objects, peers, placement, waiting, runner, age: *age, turn, path };
         let result = match errand {
             Errand::Request(request) => serving.serve(request),
             Errand::Alarm { alarm, set_by } => alarms::answer(serving, alarm, *set_by),
@@ -202,7 +206,10 @@ impl Dispatch<'_> {
         };
         if result.as_ref().is_err_and(Vec::is_empty) {
             // To the back of the queue, or one long request would keep all others waiting.
-            self.jobs.fresh.push_back(Box::new(Job::new(cx.now.time, job.errand, job.age)));
+            job.path.enter(cx.now.time, Step::Queued);
+            self.jobs
+                .fresh
+                .push_back(Box::new(Job { path: job.path, ..Job::new(cx.now.time, job.errand, job.age) }));
         } else if let Err(needs) = result {
             let was_reserving = job.turn.is_reserving();
             job.revise_needs(cx.now.time, needs);
@@ -245,6 +252,7 @@ impl Dispatch<'_> {
         }
         job.lives_here = job.errand.anchor().is_some_and(|anchor| self.objects.cached(anchor).is_some());
         job.turn.waited |= reckoning.needs_other_cells;
+        job.path.enter(now, if reckoning.needs_other_cells { Step::Waiting } else { Step::Queued });
         let is_hot = reckoning.better.as_ref().is_some_and(|&(.., weight)| weight >= HOT);
         let may_travel = job.turn.travels < if is_hot { MAX_TRAVELS_TO_HOT } else { MAX_TRAVELS }
             && matches!(job.turn.phase, Phase::Gathering { .. })

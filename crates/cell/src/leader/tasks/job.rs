@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use unzoned_api::Key;
 
-use crate::Time;
 use crate::observe::diary::Story;
 use crate::request::Seq;
 use crate::wire::errand::{Age, Errand, Need, Needs};
+use crate::wire::path::Step;
+use crate::{Path, Time};
 
 /// How long a job holds its pins for an object that does not come. It doubles each time that it runs out.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -29,6 +30,7 @@ pub(super) struct Job {
     /// Its session is this cell's, as last reckoned.
     pub lives_here: bool,
     pub turn: Turn,
+    pub path: Path,
 }
 
 /// The story of the job's present task. It starts afresh with each task of a request.
@@ -143,7 +145,10 @@ impl Turn {
 
 impl Job {
     pub fn new(now: Time, errand: Errand, age: Age) -> Job {
+        let mut path = Path::default();
+        path.enter(now, Step::Queued);
         Job {
+            path,
             errand,
             age,
             needs: Needs::new(),

@@ -64,7 +64,7 @@ impl Runner {
 
 /// Finishes the task, or says what it needs first.
 pub(super) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, Needs> {
-    let Serving { cx, objects, peers, placement, waiting, runner, age, turn } = serving;
+    let Serving { cx, objects, peers, placement, waiting, runner, age, turn, .. } = serving;
     let Assignment { name, args, caller, origin, anchor, .. } = task;
     let seed = *turn.luck.seed.get_or_insert_with(|| runner.rng.random());
     let call = Call { name, args, caller, origin, now_ms: turn.luck.now_ms.unwrap_or(task.now_ms), seed };

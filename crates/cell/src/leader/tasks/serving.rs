@@ -17,7 +17,7 @@ use crate::request::{Connection, Identity, Outcome, Request, Response, SESSION_K
 use crate::state::books::{Alarm, Tenure};
 use crate::state::session::{Presence, Session};
 use crate::wire::errand::{Age, Need, Needs};
-use crate::{CellId, Event};
+use crate::{CellId, Event, Path};
 
 /// After this many of one request's tasks, the others get a turn.
 const TASKS_AT_A_TIME: usize = 64;
@@ -32,6 +32,7 @@ pub(super) struct Serving<'a> {
     pub runner: &'a mut Runner,
     pub age: Age,
     pub turn: &'a mut Turn,
+    pub path: &'a mut Path,
 }
 
 impl Serving<'_> {
@@ -163,7 +164,9 @@ impl Serving<'_> {
             match self.run_task(&key, &session, task) {
                 Ok(Finished { answer, wrote }) => {
                     session.finish(answer.clone());
-                    let response = request.response(owner, Outcome::Finished { seq: task.seq, answer });
+                    let (outcome, path) =
+                        (Outcome::Finished { seq: task.seq, answer }, self.path.finish(self.cx.now.time));
+                    let response = Response { path, ..request.response(owner, outcome) };
                     let early = Released::forged(Bug::ReadWithoutConfirming, |early| {
                         early
                             .responses
@@ -237,8 +240,13 @@ impl Serving<'_> {
 
     /// Tells a connection something that it has not asked.
     pub fn notify(&mut self, connection: Connection, outcome: Outcome) {
-        let notice =
-            Response { connection: connection.number, ticket: 0, session_at: self.objects.here(), outcome };
+        let notice = Response {
+            connection: connection.number,
+            ticket: 0,
+            session_at: self.objects.here(),
+            outcome,
+            path: Path::default(),
+        };
         self.objects.draft.respond(connection.gateway, notice);
     }
 

@@ -36,8 +36,8 @@ pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, dra
         }
     }
     here.placement.send_away(belongings, to);
-    let Job { errand, age, needs, turn, .. } = job;
+    let Job { errand, age, needs, turn, path, .. } = job;
     let (travels, seed, retries) = (turn.travels + 1, turn.luck.seed, turn.story.retries);
-    let visit = Visit { errand, born_us: age.born_us, needs, travels, seed, retries, drawn_by };
+    let visit = Visit { errand, born_us: age.born_us, needs, travels, seed, retries, path, drawn_by };
     here.objects.draft.send(to, Unnumbered::Visit(Box::new(visit)));
 }

@@ -232,7 +232,13 @@ impl Publisher {
             let push =
                 Push { incarnation: feed.incarnation, number: feed.pushes, taken: feed.taken, updates };
             let outcome = Outcome::Push(Box::new(push));
-            let response = Response { connection: feed.name, ticket: 0, session_at: objects.here(), outcome };
+            let response = Response {
+                connection: feed.name,
+                ticket: 0,
+                session_at: objects.here(),
+                outcome,
+                path: Default::default(),
+            };
             match Released::forged(Bug::PushBeforeCommit, |early| {
                 early.responses.push((gateway, response.clone()))
             }) {
