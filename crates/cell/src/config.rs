@@ -30,6 +30,9 @@ pub struct Config {
     pub max_waiting: usize,
     /// At least this many tasks may gather objects from other cells at once, and more while they seldom conflict.
     pub gathering: usize,
+    /// A player's own objects up to this size move with the session. A larger one is borrowed until it has earned its
+    /// move, which logs the whole of it.
+    pub portable_bytes: usize,
     /// A task that gets no further in gathering its objects for this long is rejected as `unavailable`.
     pub task_deadline: Duration,
     /// A session that is not used for this long expires.
@@ -67,6 +70,7 @@ impl Default for Config {
             handover_keys: 2048,
             max_waiting: 4096,
             gathering: 64,
+            portable_bytes: 16 << 10,
             task_deadline: Duration::from_secs(5),
             session_ttl: Duration::from_secs(3600),
             alarms_in_memory: 16_384,

@@ -25,7 +25,9 @@ pub struct Config {
     /// A player's connection gets `busy` for new tasks beyond this. An operator's does not.
     /// Any connection's new watches are held to it too, on a count of their own.
     pub task_rate: Option<Rate>,
-    /// The most tasks in one request.
+    /// A task is sent on at once while its connection has fewer than this in flight. Otherwise it waits for their answers.
+    pub early_below: usize,
+    /// The most tasks of one connection that are in flight.
     pub request_tasks: usize,
     /// A request takes no more tasks once it has this many bytes.
     pub request_bytes: usize,
@@ -60,6 +62,7 @@ impl Default for Config {
             unreachable_after: Duration::from_millis(1500),
             keep_alive: Duration::from_secs(600),
             task_rate: None,
+            early_below: 8,
             request_tasks: 256,
             request_bytes: 256 << 10,
             connection_tasks: 1024,

@@ -1,5 +1,9 @@
-//! A connection's one request in flight: the copies of it that have been sent, and when to send another.
+//! A connection's work in flight: the requests that carry it, and when to send it again.
+//!
+//! A request has either all that is unanswered, or only new tasks, which it takes *early* to the cell. No task is
+//! answered with `busy` until no request can run it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -18,8 +22,8 @@ pub(crate) struct Flight {
     pub timeouts: u32,
     /// The next copy is due for a known reason, not for silence.
     pub is_hurried: bool,
-    /// False once it has been timed, or delayed by something other than load.
-    is_timed: bool,
+    /// `None` once it has been timed, or delayed by something other than load.
+    timed_from: Option<Time>,
     copies: SmallVec<[Sent; 1]>,
 }
 
@@ -29,7 +33,18 @@ pub(crate) struct Sent {
     pub cell: CellId,
     pub at: Time,
     ticket: u32,
+    /// The numbers of its tasks.
+    first: Seq,
+    end: Seq,
     refused_from: Option<Seq>,
+    pub is_early: bool,
+}
+
+impl Sent {
+    /// It runs no task from this one on.
+    fn runs_below(&self) -> Seq {
+        self.refused_from.map_or(self.end, |from| if from <= self.first { 0 } else { from })
+    }
 }
 
 impl Flight {
@@ -42,7 +57,7 @@ impl Flight {
             resend_at: now,
             timeouts: 0,
             is_hurried: true,
-            is_timed: true,
+            timed_from: Some(now),
             copies,
         }
     }
@@ -56,14 +71,42 @@ impl Flight {
         self.copies.iter().find(|copy| copy.ticket == ticket).copied()
     }
 
-    pub fn sent(&mut self, now: Time, ticket: u32, cell: CellId, resend_after: Duration) {
-        self.copies.push(Sent { cell, at: now, ticket, refused_from: None });
+    pub fn sent(&mut self, now: Time, ticket: u32, cell: CellId, tasks: Range<Seq>, resend_after: Duration) {
+        self.push(now, ticket, cell, tasks, false);
         self.resend_at = now + resend_after * (1 << self.timeouts.min(2));
         self.is_hurried = false;
     }
 
+    /// Only while all goes well.
+    pub fn may_send_early(&self) -> bool {
+        self.timeouts == 0 && !self.is_hurried
+    }
+
+    pub fn sent_early(&mut self, now: Time, ticket: u32, cell: CellId, tasks: Range<Seq>) {
+        self.push(now, ticket, cell, tasks, true);
+    }
+
+    fn push(
+        &mut self,
+        at: Time,
+        ticket: u32,
+        cell: CellId,
+        Range { start: first, end }: Range<Seq>,
+        is_early: bool,
+    ) {
+        self.copies.push(Sent { cell, at, ticket, first, end, refused_from: None, is_early });
+    }
+
+    /// All tasks before this one have been answered. If a request was sent early for it, that is the one to time.
+    pub fn go_on_from(&mut self, seq: Seq, born_us: u64) {
+        self.copies.retain(|copy| copy.end > seq);
+        if self.copies.first().is_some_and(|copy| copy.is_early && copy.first == seq) {
+            (self.born_us, self.timed_from) = (born_us, self.copies.first().map(|copy| copy.at));
+        }
+    }
+
     pub fn hurry(&mut self, at: Time) {
-        (self.resend_at, self.is_hurried, self.is_timed) = (at, true, false);
+        (self.resend_at, self.is_hurried, self.timed_from) = (at, true, None);
     }
 
     /// When to send again, now that these cells have new leaders. A copy that is too young to have travelled far
@@ -78,7 +121,7 @@ impl Flight {
 
     /// A task finished. For the first, returns how long it took.
     pub fn progressed(&mut self, now: Time, resend_after: Duration) -> Option<Duration> {
-        let latency = std::mem::take(&mut self.is_timed).then(|| now - self.progressed_at);
+        let latency = self.timed_from.take().map(|from| now - from);
         (self.progressed_at, self.timeouts) = (now, 0);
         if !self.is_hurried {
             self.resend_at = now + resend_after;
@@ -86,10 +129,12 @@ impl Flight {
         latency
     }
 
-    /// One copy runs nothing from `seq` on. Returns the task from which that is true of every copy.
-    pub fn refused(&mut self, ticket: u32, seq: Seq) -> Option<Seq> {
+    /// One request runs nothing from `seq` on. Returns the task from which that is true of them all, and whether
+    /// that is as much as this one has refused.
+    pub fn refused(&mut self, ticket: u32, seq: Seq) -> Option<(Seq, bool)> {
         let copy = self.copies.iter_mut().find(|copy| copy.ticket == ticket)?;
         copy.refused_from = copy.refused_from.max(Some(seq));
-        self.copies.iter().try_fold(0, |from, copy| Some(copy.refused_from?.max(from)))
+        let from = self.copies.iter().map(Sent::runs_below).max()?;
+        Some((from, self.copies.iter().all(|copy| copy.refused_from.is_some() || copy.end <= seq)))
     }
 }

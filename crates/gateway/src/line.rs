@@ -31,6 +31,8 @@ pub(crate) struct Line {
     flying: VecDeque<Entry>,
     waiting: VecDeque<Entry>,
     bytes: usize,
+    /// Tasks that were sent early have been refused, so no more go before those in flight are answered.
+    is_held: bool,
 }
 
 pub(crate) struct Entry {
@@ -70,7 +72,7 @@ pub(crate) enum Standing {
 impl Line {
     pub fn new(next: Seq) -> Line {
         let (flying, waiting) = Default::default();
-        Line { ack: 0, finished: next.saturating_sub(1), next, flying, waiting, bytes: 0 }
+        Line { ack: 0, finished: next.saturating_sub(1), next, flying, waiting, bytes: 0, is_held: false }
     }
 
     pub fn len(&self) -> usize {
@@ -87,6 +89,24 @@ impl Line {
 
     pub fn can_launch(&self) -> bool {
         self.flying.is_empty() && !self.waiting.is_empty()
+    }
+
+    /// Whether waiting tasks could follow those in flight, without waiting for their answers.
+    pub fn can_follow(&self, config: &Config) -> bool {
+        let ends = self.flying.back().zip(self.waiting.front());
+        ends.is_some_and(|(last, next)| last.task.seq < next.task.seq)
+            && !self.is_held
+            && self.flying.len() < config.early_below.min(config.request_tasks)
+            && self.flying_bytes() < config.request_bytes
+    }
+
+    fn flying_bytes(&self) -> usize {
+        self.flying.iter().map(|entry| weight(&entry.task)).sum()
+    }
+
+    /// The first task in flight.
+    pub fn oldest(&self) -> Option<&Entry> {
+        self.flying.front()
     }
 
     pub fn ack(&self) -> Seq {
@@ -127,9 +147,9 @@ impl Line {
         self.waiting.insert(at, Entry { task, born_us, launched_us: 0, copies: 1, fate: None });
     }
 
-    /// Makes the next request of the first waiting tasks. Returns when the first of them arrived.
-    pub fn launch(&mut self, now_us: u64, config: &Config) -> u64 {
-        let mut bytes = 0;
+    /// Makes the next request of the first waiting tasks. Returns the first of them, and when it arrived.
+    pub fn launch(&mut self, now_us: u64, config: &Config) -> (Seq, u64) {
+        let (before, mut bytes) = (self.flying.len(), self.flying_bytes());
         while let Some(entry) = self.waiting.pop_front() {
             bytes += weight(&entry.task);
             self.flying.push_back(Entry { launched_us: now_us, ..entry });
@@ -137,12 +157,14 @@ impl Line {
                 break;
             }
         }
-        self.flying.front().expect("something was waiting").born_us
+        self.is_held = false;
+        (self.flying[before].task.seq, self.flying[before].born_us)
     }
 
-    /// What a copy of the request must carry.
-    pub fn unanswered(&self) -> VecDeque<Task> {
-        self.flying.iter().filter(|entry| entry.fate.is_none()).map(|entry| entry.task.clone()).collect()
+    /// The tasks in flight that lack an answer, from this one on.
+    pub fn unanswered(&self, from: Seq) -> VecDeque<Task> {
+        let entries = self.flying.range(self.flying.partition_point(|entry| entry.task.seq < from)..);
+        entries.filter(|entry| entry.fate.is_none()).map(|entry| entry.task.clone()).collect()
     }
 
     /// False if this is no news.
@@ -160,12 +182,19 @@ impl Line {
     }
 
     /// No copy of the request runs anything from `from` on. Takes back those tasks, and all that wait behind
-    /// them, and returns the number of each once for every time that it was sent.
-    pub fn take_back(&mut self, from: Seq) -> Vec<Seq> {
+    /// them, and returns the number of each once for every time that it was sent. If they `were_early`, and
+    /// an earlier task is still in flight, they only go back to waiting for it.
+    pub fn take_back(&mut self, from: Seq, were_early: bool) -> Vec<Seq> {
         let may_run = |entry: &Entry| entry.task.seq < from || entry.fate.is_some();
         let kept = self.flying.iter().rposition(may_run).map_or(0, |last| last + 1);
         let Some(first) = self.flying.get(kept).map(|entry| entry.task.seq) else { return Vec::new() };
         let behind = self.waiting.partition_point(|entry| entry.task.seq < first);
+        if were_early && kept > 0 {
+            self.waiting.extend(self.flying.drain(kept..));
+            self.waiting.make_contiguous().sort_by_key(|entry| entry.task.seq);
+            self.is_held = true;
+            return Vec::new();
+        }
         let mut refused = Vec::new();
         for entry in self.flying.drain(kept..).chain(self.waiting.drain(behind..)) {
             self.bytes -= weight(&entry.task);

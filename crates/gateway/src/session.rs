@@ -136,7 +136,8 @@ impl Session {
         self.is_leaving && self.line.len() == 0
     }
 
-    pub fn work(&self) -> Work {
+    /// With the unanswered tasks from this one on.
+    pub fn work(&self, from: Seq) -> Work {
         if self.is_logging_out() {
             return Work::Logout { session: self.key.clone(), epoch: self.epoch };
         }
@@ -144,7 +145,7 @@ impl Session {
             session: self.key.clone(),
             epoch: self.epoch,
             ack: self.line.ack(),
-            tasks: self.line.unanswered(),
+            tasks: self.line.unanswered(from),
         }
     }
 

@@ -99,7 +99,7 @@ impl Leader {
             group_commit: GroupCommit::default(),
             objects: Objects::new(cx, draft, seed),
             peers: Peers::new(cx, here, seed),
-            placement: Placement::new(now),
+            placement: Placement::new(cx),
             broker: Broker::default(),
             upkeep: Upkeep::new(now),
             jobs,

@@ -29,6 +29,8 @@ pub enum Event {
     TasksTravelled,
     /// A request came to a cell that did not have its session, and was passed on.
     RequestsForwarded,
+    /// Times that a request had to wait in the cell for an earlier task of its session.
+    RequestsBehind,
     /// A leader answered a request with `busy`.
     RequestsRefused,
     /// A handler touched an object that was elsewhere or on disk, and had to run again.

@@ -1,8 +1,8 @@
 //! What gateways ask of cells, and what they hear back.
 //!
 //! Any request may be sent to any cell, any number of times. It may also be dropped without a word, so
-//! a gateway resends until it has its answer. A gateway keeps one request in flight for each connection:
-//! tasks that arrive meanwhile go together in the next one.
+//! a gateway resends until it has its answer. A task is sent on when it comes, even if its session's last has not
+//! been answered. It then waits in the cell, for a moment, until that one has run.
 
 use std::collections::VecDeque;
 use std::time::Duration;

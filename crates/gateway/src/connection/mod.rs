@@ -235,6 +235,7 @@ impl Connection {
     pub fn wake_at(&self, config: &Config) -> Time {
         match (&self.phase, &self.flight) {
             (Phase::Open(session), _) if session.line.can_launch() => Time(0),
+            (Phase::Open(session), Some(flight)) if sends_early(session, flight, config) => Time(0),
             (_, Some(flight)) => flight.resend_at.min(self.deadline(flight, config)),
             (Phase::Open(session), None) => session.keep_alive_at,
             (Phase::New { since }, None) => *since + config.login_timeout,
@@ -258,7 +259,13 @@ impl Connection {
             }
             // Tasks take the place of a keep-alive that is still in flight.
             Phase::Open(session) if session.line.can_launch() => {
-                self.flight = Some(Flight::new(now.time, session.line.launch(now.wall_us, &context.config)));
+                self.flight =
+                    Some(Flight::new(now.time, session.line.launch(now.wall_us, &context.config).1));
+            }
+            Phase::Open(session)
+                if self.flight.as_ref().is_some_and(|it| sends_early(session, it, &context.config)) =>
+            {
+                self.send_early(now, context);
             }
             Phase::Open(session) if self.flight.is_none() && now.time >= session.keep_alive_at => {
                 context.counters.count(Event::KeepAlives);
@@ -291,6 +298,19 @@ impl Connection {
         self.close(code::UNAVAILABLE, message, context);
     }
 
+    fn send_early(&mut self, now: Now, context: &mut Context) {
+        let (Phase::Open(session), Some(flight)) = (&mut self.phase, &mut self.flight) else { return };
+        let (first, born_us) = session.line.launch(now.wall_us, &context.config);
+        let (cell, work) = (context.cells.or_home(session.at, &session.key), session.work(first));
+        session.touch(now.time, &context.config);
+        self.last_ticket = self.last_ticket.wrapping_add(1);
+        flight.sent_early(now.time, self.last_ticket, cell, numbers(&work));
+        context.counters.count(Event::Requests);
+        // The cell takes requests of one age for copies of each other.
+        let born_us = born_us.max(flight.born_us + 1);
+        context.cells.send(cell, Request { connection: self.name, ticket: self.last_ticket, born_us, work });
+    }
+
     fn send(&mut self, now: Time, context: &mut Context) {
         let Some(flight) = &mut self.flight else { return };
         if let Some(last) = flight.last().filter(|_| !flight.is_hurried) {
@@ -321,7 +341,7 @@ impl Connection {
                     } else {
                         context.cells.or_home(session.at, &session.key)
                     },
-                    session.work(),
+                    session.work(0),
                 )
             }
             Phase::New { .. } | Phase::Opening { identity: None, .. } | Phase::Closed(_) => {
@@ -329,10 +349,19 @@ impl Connection {
             }
         };
         self.last_ticket = self.last_ticket.wrapping_add(1);
-        flight.sent(now, self.last_ticket, cell, context.resend_after());
+        flight.sent(now, self.last_ticket, cell, numbers(&work), context.resend_after());
         context.counters.count(Event::Requests);
         let request =
             Request { connection: self.name, ticket: self.last_ticket, born_us: flight.born_us, work };
         context.cells.send(cell, request);
     }
+}
+
+fn sends_early(session: &Session, flight: &Flight, config: &Config) -> bool {
+    session.line.can_follow(config) && flight.may_send_early()
+}
+
+fn numbers(work: &Work) -> std::ops::Range<request::Seq> {
+    let Work::Tasks { tasks, .. } = work else { return 0..0 };
+    tasks.front().zip(tasks.back()).map_or(0..0, |(first, last)| first.seq..last.seq + 1)
 }

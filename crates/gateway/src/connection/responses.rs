@@ -116,19 +116,21 @@ impl Connection {
                 context.limiter.sample(now.time, latency);
             }
             session.answer(now, self.id, context);
+            session.line.oldest().into_iter().for_each(|next| flight.go_on_from(next.task.seq, next.born_us));
         }
     }
 
     fn refused(&mut self, now: Time, ticket: u32, seq: Seq, context: &mut Context) {
         let Some(flight) = &mut self.flight else { return };
+        let was_early = flight.copy(ticket).is_some_and(|copy| copy.is_early);
         match (&mut self.phase, flight.refused(ticket, seq)) {
-            (Phase::Open(session), Some(from)) => {
-                for seq in session.line.take_back(from) {
+            (Phase::Open(session), Some((from, is_whole))) => {
+                // If another request may yet run some of these tasks, `busy` could be a lie. The resends carry on.
+                context.counters.add(Event::BusyWithheld, (!is_whole).into());
+                for seq in session.line.take_back(from, was_early) {
                     context.busy(self.id, seq, Event::BusyFromCell);
                 }
             }
-            // Another copy may yet run these tasks, so `busy` could be a lie. The resends carry on.
-            (Phase::Open(_), None) => context.counters.count(Event::BusyWithheld),
             _ => flight.hurry(now + 2 * RETRY_AFTER),
         }
     }

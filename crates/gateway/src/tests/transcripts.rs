@@ -134,11 +134,28 @@ impl Scene {
     }
 }
 
+/// No task is sent early, as when a connection has many in flight.
 #[track_caller]
 fn check(transcript: &str) {
+    check_with(1, transcript);
+}
+
+#[track_caller]
+fn check_early(transcript: &str) {
+    check_with(3, &format!("{OPEN}{transcript}"));
+}
+
+#[track_caller]
+fn check_with(early_below: usize, transcript: &str) {
     let keep_alive = Duration::from_secs(60);
-    let config =
-        Config { request_tasks: 4, connection_tasks: 6, min_in_flight: 2, keep_alive, ..Config::default() };
+    let config = Config {
+        request_tasks: 4,
+        connection_tasks: 6,
+        min_in_flight: 2,
+        keep_alive,
+        early_below,
+        ..Config::default()
+    };
     let mut scene = Scene { gateway: gateway(config), now_ms: 1000, number: 0, session_at: CellId(0) };
     scene.gateway.handle_connected(at_ms(1000), ID);
     for line in transcript.lines().filter(|line| !line.trim().is_empty()) {
@@ -167,6 +184,33 @@ macro_rules! transcripts {
 }
 
 transcripts! {
+    check_early a_task_is_sent_on_when_it_comes_until_too_many_are_in_flight "
+        task 1          => c0 #2 [1]
+        task 2          => c0 #3 [2]
+        task 3          => c0 #4 [3]
+        task 4          =>
+        #3 finished 2   =>
+        #2 finished 1   => committed 1, committed 2, c0 #5 [4]"
+
+    check_early an_early_task_that_is_refused_waits_its_turn_and_is_not_busy "
+        task 1          => c0 #2 [1]
+        task 2          => c0 #3 [2]
+        #3 busy 2       =>
+        task 3          =>
+        #2 finished 1   => committed 1, c0 #4 [2 3]"
+
+    check_early nothing_is_busy_while_an_early_request_may_still_run "
+        task 1          => c0 #2 [1]
+        task 2          => c0 #3 [2]
+        #2 busy 1       =>
+        #3 busy 2       => busy 1, busy 2"
+
+    check_early an_early_task_does_not_put_off_the_resend_which_carries_both "
+        task 1              => c0 #2 [1]
+        wait 200, task 2    => c0 #3 [2]
+        wait 50             => c0 #4 [1 2]
+        task 3              =>"
+
     check_open tasks_that_arrive_during_a_request_go_together_in_the_next_up_to_its_limit "
         task 1                => c0 #2 [1]
         task 2 3 4 5 6 7      => busy 7

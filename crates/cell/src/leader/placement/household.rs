@@ -25,8 +25,6 @@ const LEAD_TO_MOVE_AGAIN: u8 = 7;
 /// there anyway, and cost it less than they do as visitors.
 const DEVOTED: u8 = 16;
 const RECENTLY: Duration = Duration::from_secs(1);
-/// A larger object is borrowed until it has earned its move, which logs the whole of it.
-pub(super) const PORTABLE_BYTES: usize = 6 << 10;
 
 /// Counts a task's vote for the cell that has an object of this weight. Returns whether to move there.
 pub(super) fn vote(
@@ -53,9 +51,10 @@ pub(super) fn belongings<'a>(
     objects: &'a Objects,
     kinds: &'a [SmolStr],
     player: &'a str,
+    portable_bytes: usize,
 ) -> impl Iterator<Item = Key> {
     kinds.iter().map(|kind| Key::new(kind, player)).filter(move |key| {
-        let is_portable = objects.size(key).is_some_and(|bytes| (1..=PORTABLE_BYTES).contains(&bytes));
+        let is_portable = objects.size(key).is_some_and(|bytes| (1..=portable_bytes).contains(&bytes));
         is_portable && objects.can_lend(key) && objects.weight(now, key) < HEAVY
     })
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 use unzoned_api::Key;
 
 use super::SETTLING;
-use super::household::PORTABLE_BYTES;
 use crate::leader::objects::Usage;
 use crate::leader::objects::heat::{self, HEAVY, HOT};
 use crate::leader::peers::Peers;
@@ -60,6 +59,7 @@ pub(super) fn should_give(
     load: Loads,
     (key, to): (&Key, CellId),
     why: Lending,
+    portable_bytes: usize,
 ) -> bool {
     let bytes = objects.size(key).unwrap_or(0);
     let heat = objects.heat_mut(key).expect("only what is in memory is lent");
@@ -81,7 +81,7 @@ pub(super) fn should_give(
     }
     // A player with two sessions must not pull an object to and fro.
     let is_contested = heat.was_kept_within(now, SETTLING / 3) && heat.attended_at > heat.kept_at;
-    if follows && is_light && (1..=PORTABLE_BYTES).contains(&bytes) && !is_contested {
+    if follows && is_light && (1..=portable_bytes).contains(&bytes) && !is_contested {
         return true;
     }
     // A player's object stays with the session, unless it has grown into an attraction of its own.

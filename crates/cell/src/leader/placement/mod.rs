@@ -66,11 +66,16 @@ pub(crate) struct Placement {
     loans: FxHashMap<Key, u32>,
     most_lent: Option<(Key, u32)>,
     balanced_at: Time,
+    portable_bytes: usize,
 }
 
 impl Placement {
-    pub fn new(now: Time) -> Placement {
-        Placement { balanced_at: now, ..Placement::default() }
+    pub fn new(cx: &Context) -> Placement {
+        Placement {
+            balanced_at: cx.now.time,
+            portable_bytes: cx.config.portable_bytes,
+            ..Placement::default()
+        }
     }
 
     pub fn tasks_per_s(&self) -> f32 {
@@ -105,7 +110,7 @@ impl Placement {
 
     /// The player's objects that should go along with the session.
     pub fn belongings(&self, now: Time, objects: &Objects, player: &str) -> Vec<Key> {
-        household::belongings(now, objects, self.prefetch.own_kinds(), player).collect()
+        household::belongings(now, objects, self.prefetch.own_kinds(), player, self.portable_bytes).collect()
     }
 
     pub fn handle_refusal(&mut self) {
@@ -133,7 +138,7 @@ impl Placement {
         if !loan.0.is_internal() {
             *self.loans.entry(loan.0.clone()).or_default() += 1;
         }
-        migration::should_give(now, objects, self.loads(peers), loan, why)
+        migration::should_give(now, objects, self.loads(peers), loan, why, self.portable_bytes)
     }
 
     /// A task is leaving for a cell that has an object of this weight. Returns whether its session should stay there.

@@ -184,6 +184,18 @@ impl Dispatch<'_> {
     }
 
     fn review(&mut self, mut job: Box<Job>) {
+        if job.turn.phase == Phase::Behind {
+            // Its session has moved on, or has left with the earlier task and will be back.
+            let is_lent =
+                job.needs.iter().any(|need| matches!(self.objects.tenure(&need.key), Tenure::Lent { .. }));
+            if is_lent {
+                self.jobs.waiting.park(job);
+                return;
+            }
+            job.turn.phase = Phase::Gathering { since: self.cx.now.time };
+            job.needs.clear();
+            return self.start(job);
+        }
         if job.turn.phase == Phase::Stalled {
             job.needs.retain(|need| !self.has(need, job.age));
         }
@@ -204,7 +216,21 @@ impl Dispatch<'_> {
             Errand::Alarm { alarm, set_by } => alarms::answer(serving, alarm, *set_by),
             Errand::Begin => alarms::begin(serving),
         };
-        if result.as_ref().is_err_and(Vec::is_empty) {
+        let is_behind = job.turn.phase == Phase::Behind;
+        if let Some(anchor) = job.errand.anchor().filter(|_| !is_behind) {
+            self.jobs.waiting.wake_behind(cx.now.time, anchor);
+        }
+        if is_behind {
+            cx.counters.count(Event::RequestsBehind);
+            job.path.enter(cx.now.time, Step::Behind);
+            if let Some(errand) = self.merge(job.errand) {
+                self.jobs.waiting.park(Box::new(Job {
+                    errand,
+                    needs: result.err().unwrap_or_default(),
+                    ..*job
+                }));
+            }
+        } else if result.as_ref().is_err_and(Vec::is_empty) {
             // To the back of the queue, or one long request would keep all others waiting.
             job.path.enter(cx.now.time, Step::Queued);
             self.jobs
@@ -284,11 +310,16 @@ impl Dispatch<'_> {
         let is_late = |job: &Job| {
             now - job.turn.since >= deadline * if job.turn.phase == Phase::Expired { 2 } else { 1 }
         };
-        let overdue =
-            self.jobs.waiting.iter().filter(|(_, job)| job.turn.is_out_of_patience(now) || is_late(job));
+        let overdue = self.jobs.waiting.iter().filter(|(_, job)| {
+            job.turn.is_out_of_patience(now) || job.turn.is_left_behind(now) || is_late(job)
+        });
         for id in overdue.map(|(id, _)| id).collect::<Vec<_>>() {
             let mut job = self.unpark(id);
-            if !is_late(&job) && self.jobs.waiting.stalled() < STALLED_SHARE * self.cx.config.max_waiting {
+            if job.turn.phase == Phase::Behind {
+                self.refuse(&job.errand);
+            } else if !is_late(&job)
+                && self.jobs.waiting.stalled() < STALLED_SHARE * self.cx.config.max_waiting
+            {
                 self.cx.counters.count(Event::TasksStalled);
                 job.turn.stall();
                 job.needs.retain(|need| need.sure);

@@ -12,6 +12,8 @@ use crate::{Path, Time};
 
 /// How long a job holds its pins for an object that does not come. It doubles each time that it runs out.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// How long a job waits for an earlier task of its session. That one may have been lost, and the gateway will send both again.
+const PATIENCE_BEHIND: Duration = Duration::from_millis(100);
 /// A job reserves what it has read once its needs have changed under it this often.
 const CHANGES_BEFORE_RESERVING: u8 = 2;
 /// A task is given up after this many attempts in a row that got no further than the best before them.
@@ -70,6 +72,8 @@ pub(super) struct Luck {
 pub(super) enum Phase {
     /// It pins what it has, until its patience runs out.
     Gathering { since: Time },
+    /// An earlier task of its session has yet to run. It needs only the session, and is woken when that is written.
+    Behind,
     /// It has let go of everything, and waits only for what did not come.
     Stalled,
     /// Its deadline has passed. It needs only its session, to be rejected in.
@@ -122,6 +126,10 @@ impl Turn {
         matches!(self.phase, Phase::Gathering { since } if now - since >= PATIENCE * (1 << self.stalls.min(8)))
     }
 
+    pub fn is_left_behind(&self, now: Time) -> bool {
+        self.phase == Phase::Behind && now - self.since >= PATIENCE_BEHIND
+    }
+
     /// A copy cannot be pinned. A job that keeps losing them might never have all at once, so it borrows instead.
     pub fn shuns_copies(&self) -> bool {
         self.copies_lost >= COPIES_LOST_BEFORE_BORROWING
@@ -169,7 +177,7 @@ impl Job {
         let touched = needs.iter().filter(|need| need.sure).count();
         let goes_on = match self.turn.phase {
             Phase::Gathering { .. } => touched > self.turn.furthest,
-            Phase::Stalled => true,
+            Phase::Behind | Phase::Stalled => true,
             Phase::Expired => false,
         };
         if goes_on {

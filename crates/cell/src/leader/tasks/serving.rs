@@ -149,6 +149,10 @@ impl Serving<'_> {
         }
         while let Some(task) = tasks.front() {
             if let Some(outcome) = session.outcome_without_running(task.seq) {
+                if task.seq > session.next && self.turn.phase != Phase::Expired {
+                    (self.turn.phase, blocked) = (Phase::Behind, Some(vec![Need::sure(&key, Access::Write)]));
+                    break;
+                }
                 let is_busy = matches!(outcome, Outcome::Busy { .. });
                 self.cx.counters.count(if is_busy { Event::RequestsRefused } else { Event::AnswersRepeated });
                 self.respond(request, owner, outcome);

@@ -167,6 +167,15 @@ impl Waiting {
         }
     }
 
+    /// Wakes the jobs that wait for an earlier task of this session.
+    pub(super) fn wake_behind(&mut self, now: Time, session: &Key) {
+        for pin in self.pins.get(session).into_iter().flat_map(|pins| &pins.queue) {
+            if self.jobs[&pin.job].job.turn.phase == Phase::Behind {
+                wake(&mut self.jobs, &mut self.woken, now, pin.job);
+            }
+        }
+    }
+
     /// The next job to look at, and when it was woken.
     pub(super) fn poll_woken(&mut self) -> Option<(Time, JobId)> {
         loop {
