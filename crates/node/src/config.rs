@@ -80,7 +80,7 @@ pub struct NodeConfig {
     /// Accept `dev:` and `dev-operator:` tokens, with which anybody can log in as anybody. Implies all --insecure-ports
     #[arg(long, env = "UNZONED_INSECURE")]
     pub insecure: bool,
-    /// This node's share of the world: how many cells it leads. With 0 it is a spare [default: one for every 3 cores, up to 8]
+    /// This node's share of the world: how many cells it leads. With 0 it is a spare [default: one for every 8 cores, up to 8]
     #[arg(long, env = "UNZONED_CELLS_PER_NODE", value_name = "N")]
     pub cells_per_node: Option<u16>,
     /// The memory for this node's caches and logs [default: half of the machine's, shared by its nodes]
@@ -219,12 +219,6 @@ pub struct NodeConfig {
     /// A task that cannot gather its objects for this long is rejected [default: 5000]
     #[arg(long, env = "UNZONED_TASK_DEADLINE_MS", value_name = "MS", help_heading = TUNING)]
     pub task_deadline_ms: Option<u64>,
-    #[arg(long, hide = true)]
-    pub gathering: Option<usize>,
-    #[arg(long, hide = true)]
-    pub trial_portable: Option<usize>,
-    #[arg(long, hide = true)]
-    pub trial_requests: Option<usize>,
     /// A session that is unused for this long expires [default: 3600000]
     #[arg(long, env = "UNZONED_SESSION_TTL_MS", value_name = "MS", help_heading = TUNING)]
     pub session_ttl_ms: Option<u64>,
@@ -389,9 +383,9 @@ impl NodeConfig {
         std::thread::available_parallelism().map_or(1, usize::from).div_ceil(self.nodes_per_machine)
     }
 
-    /// A busy leader takes a core, and keeps about two more busy with its followers, gateways and disks.
+    /// The fewer the cells, the fewer tasks need two of them, and the more share each entry and each packet.
     pub(crate) fn share(&self) -> u16 {
-        self.cells_per_node.unwrap_or(self.cores().div_ceil(3).min(8) as u16)
+        self.cells_per_node.unwrap_or(self.cores().div_ceil(8).min(8) as u16)
     }
 
     /// A node that holds few replicas so far leaves room for the usual number.
@@ -433,8 +427,6 @@ impl NodeConfig {
             task_deadline: time(self.task_deadline_ms, default.task_deadline),
             session_ttl: time(self.session_ttl_ms, default.session_ttl),
             drift_after: time(self.drift_after_ms, default.drift_after),
-            gathering: self.gathering.unwrap_or(default.gathering),
-            portable_bytes: self.trial_portable.unwrap_or(default.portable_bytes),
             max_waiting: self.max_waiting.unwrap_or(default.max_waiting),
             account_timers: self.account_timers.unwrap_or(default.account_timers),
             account_ids_per_day: self.account_ids_per_day.unwrap_or(default.account_ids_per_day),

@@ -231,7 +231,6 @@ fn gateway(config: &NodeConfig, control: &Control, tokens: Checker, shard: u16, 
         max_connections: config.max_connections.div_ceil(shards),
         task_rate: config.task_rate(),
         keep_alive: default.keep_alive.min(cell.session_ttl / 4),
-        early_below: config.trial_requests.unwrap_or(default.early_below),
         answer_deadline: default.answer_deadline.max(cell.task_deadline + Duration::from_secs(3)),
         ..default
     };

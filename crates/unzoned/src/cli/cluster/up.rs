@@ -115,9 +115,8 @@ impl Up {
     fn shape(&self) -> Shape {
         let usual = Policy::default();
         let nodes = self.nodes.unwrap_or(usual.nodes as u16);
-        // A busy leader takes a core, and keeps about two more busy with its followers, gateways and disks.
         let cores = std::thread::available_parallelism().map_or(1, usize::from) / usize::from(nodes);
-        let cells_per_node = cores.div_ceil(3).clamp(1, 4) as u16;
+        let cells_per_node = cores.div_ceil(8).clamp(1, 4) as u16;
         Shape {
             nodes,
             replicas: self.replicas.unwrap_or(usual.replicas as u16),
