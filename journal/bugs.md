@@ -69,7 +69,7 @@ None lost data or gave a wrong answer. 21 seeds failed.
 | what happened | cause | cure |
 |---|---|---|
 | Timers ran minutes late after an outage (6 seeds) | An alarm was put off for as long as it was late, and those that were refused together came back together | The pause goes by the tries, which are logged, and has jitter |
-| An alarm never reached an idle cell that had a dead replica (3 seeds of the next sweep) | A late errand was sent to the replica after the known leader. Before there were probes, the next try went one further. Now a probe had set the route back each time | It goes the known way, and only the probes try others |
+| An alarm never reached an idle cell that had a dead replica (3 seeds of the next sweep) | A late errand was sent to the replica after the known leader. Before there were probes, the next try went one further. Now a probe had set the route back each time | It goes the known way, and only the probes try others. A letter could be stuck in the same way, which we saw only later |
 | A task was `unavailable` just after the faults had ended (9 seeds) | A silence ended only at the next probe. In some seeds the task was sent in the very microsecond of the healing | News of a leader ends it. The audit now allows 600 ms for the rest: see the table above |
 | No rebuild with exactly half of the nodes dead (2) | The planner took that for a fault in its own view | Only if more than half are |
 | A cell waited for an operator after one node's death (1) | That node, on an old disk and cut off from etcd, had called a muster on an old roll, and a sound replica gave up its vote for it | A replica ignores a muster on a roll that it knows to be old |

@@ -200,21 +200,12 @@ impl Peers {
         self.heard(cell).is_some_and(|(at, load)| now - at < QUIET_AFTER && !load.stuck)
     }
 
-    /// Something sent to the cell has gone unanswered. Unless it has written since, try another replica.
+    /// Something sent to the cell has gone unanswered. Unless it has written since, probe it. Only the probes try other
+    /// replicas: if each resend did, and each probe's answer set the route back, all resends could go to one that is dead.
     pub fn doubt(&mut self, now: Time, cell: CellId) {
-        if self.probe(now, cell) {
-            self.routes.doubt(now, cell);
-        }
-    }
-
-    /// Unless the cell has written just now, finds out whether it is there. Mail goes the known way meanwhile.
-    pub fn probe(&mut self, now: Time, cell: CellId) -> bool {
-        let is_due =
-            !self.is_awake(now, cell) && cell != self.here.cell && !self.routes.layout().is_gone(cell);
-        if is_due {
+        if !self.is_awake(now, cell) && cell != self.here.cell && !self.routes.layout().is_gone(cell) {
             self.doubted.entry(cell).or_insert((0, now));
         }
-        is_due
     }
 
     /// Whether the cell has answered nothing for longer than a failover takes.
@@ -262,8 +253,15 @@ impl Peers {
         let now = cx.now.time;
         for (&cell, (probes, at)) in &mut self.doubted {
             if now - *at >= cx.config.election_timeout / 3 {
+                if self
+                    .peers
+                    .get(&cell)
+                    .and_then(|peer| peer.heard)
+                    .is_none_or(|(heard_at, _)| heard_at < *at)
+                {
+                    self.routes.doubt(now, cell);
+                }
                 (*probes, *at) = (probes.saturating_add(1), now);
-                self.routes.doubt(now, cell);
                 self.bags.entry(cell).or_default().unnumbered.push(Unnumbered::Hint(Hint::HowBusy));
             }
         }

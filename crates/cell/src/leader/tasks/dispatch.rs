@@ -174,7 +174,7 @@ impl Dispatch<'_> {
         }
         self.cx.counters.count(Event::RequestsForwarded);
         if self.cx.now.wall_us.saturating_sub(job.age.born_us) > RESENT_AFTER_US {
-            self.peers.probe(now, to);
+            self.peers.doubt(now, to);
         }
         // An alarm may have been set a moment ago, and must not be answered before it has committed.
         let is_ours = matches!(job.errand, Errand::Alarm { .. }) && job.forwards == 0;
