@@ -25,6 +25,7 @@ def line(report):
         "IN TICK" if report["within_tick"] else "late",
         f"{figure(report['server_cpu_us_per_task'])}us {figure(report['log_bytes_per_task'])}B",
         f"waited {figure(report['waited_share'], 2)} moved {report['most_moved_per_s']}",
+        f"beside {figure(report.get('beside_share'), 2)} after {report.get('player_moves')} moves",
         f"busiest {figure(max(tasks) * len(tasks) / sum(tasks), 2) if sum(tasks) else '-'}",
         f"busy {report['refused']}",
         f"lag {figure(report['generator_lateness']['p99_ms'], 1)}",

@@ -40,6 +40,8 @@ pub enum Event {
     Busy { seq: Seq },
     /// The session has been resumed on a new connection, to this one of [`Options::urls`].
     Resumed { node: usize },
+    /// The session has followed a hint to this one of [`Options::moves_to`], and lost no connection.
+    Moved { node: usize },
 }
 
 impl Client {
@@ -115,7 +117,7 @@ impl Client {
     /// cannot be resumed.
     pub fn set_token(&self, token: impl Into<String>) -> Result<(), Error> {
         let token = token.into();
-        let open = ClientMessage::Open { token: token.clone() };
+        let open = ClientMessage::Open { token: token.clone(), moves: false };
         self.shared.options.encoding.encode_client(&open).map_err(|error| Error::BadCall(error.message))?;
         self.wishes.send(Wish::UseToken(token)).map_err(|_| self.shared.ending())
     }

@@ -9,16 +9,15 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
 use smol_str::SmolStr;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, Sleep, sleep};
 use unzoned_protocol::{ClientMessage, ServerMessage};
 
-use crate::link::{self, Failure, Link};
-use crate::lookout::Visit;
+use crate::link;
 use crate::session::{Action, Session};
 use crate::watch::{Interest, Watchers};
+use crate::wire::{Input, Wire};
 use crate::{Answer, Call, Error, Event, Options};
 
 /// How often a session with nothing to do looks whether anybody still wants it.
@@ -56,21 +55,17 @@ pub(crate) enum Wish {
     Watch(SmolStr, Interest),
 }
 
-enum Wire {
-    Down,
-    Connecting { link: BoxFuture<'static, Result<Link, Failure>>, since: Duration },
-    Up(Box<Link>),
-}
-
 pub(crate) struct Driver {
     shared: Arc<Shared>,
     session: Session,
     started: Instant,
-    wire: Wire,
-    /// For as long as the wire is not down.
-    visit: Option<Visit>,
-    /// The index of the URL in use.
+    wire: Option<Wire>,
+    /// The connection that it is moving to, and that node's index among the destinations.
+    spare: Option<(Wire, usize)>,
+    /// The index of the URL in use, or of the last one before a move.
     node: usize,
+    /// The destination that the present connection goes to, if it was made by a move.
+    moved_to: Option<usize>,
     last_failure: String,
     calls: mpsc::UnboundedReceiver<(Call, Waiter)>,
     wishes: mpsc::UnboundedReceiver<Wish>,
@@ -94,9 +89,12 @@ impl Driver {
         for url in &options.urls {
             link::request(url, options.encoding).map_err(Error::CannotOpen)?;
         }
-        let open = ClientMessage::Open { token: options.token.clone() };
+        let open = ClientMessage::Open { token: options.token.clone(), moves: false };
         options.encoding.encode_client(&open).map_err(|error| Error::CannotOpen(error.message))?;
         let mut session = Session::new(options.token.clone(), options.timeouts, rand::random());
+        if options.may_move() {
+            session.follow_hints();
+        }
         if let Some(since) = &options.listen {
             options
                 .encoding
@@ -108,8 +106,9 @@ impl Driver {
             session,
             shared: Arc::new(Shared { options, unanswered: AtomicUsize::new(0), ending: OnceLock::new() }),
             started: Instant::now(),
-            wire: Wire::Down,
-            visit: None,
+            wire: None,
+            spare: None,
+            moved_to: None,
             node,
             last_failure: "no node has answered".into(),
             calls,
@@ -160,7 +159,10 @@ impl Driver {
             if had_input || has_acted {
                 continue;
             }
-            if let Some(visit) = &mut self.visit {
+            if let Some((spare, _)) = &mut self.spare {
+                spare.visit.set_waiting(self.session.is_resuming_on_spare());
+            }
+            if let Some(Wire { visit, .. }) = &mut self.wire {
                 // Who waits for pushes cannot tell a quiet world from a node that has stopped.
                 let awaits_push = !self.watchers.is_empty() || self.session.listened().is_some();
                 visit.set_waiting(self.session.is_waiting() || awaits_push);
@@ -186,26 +188,30 @@ impl Driver {
 
     /// True if there is now a ping to write.
     fn heed_lookout(&mut self, now: Duration) -> bool {
-        let Some(visit) = &self.visit else { return false };
-        if visit.is_lost() && self.shared.options.urls.len() > 1 {
-            self.lose_wire(&"it has stopped answering");
-            return false;
+        if self.spare.take_if(|(spare, _)| spare.visit.is_lost()).is_some() {
+            self.session.handle_spare_lost(now);
         }
-        if visit.is_alive() {
+        let pings_spare = self.spare.as_mut().is_some_and(|(spare, _)| spare.ping_if_asked());
+        let Some(wire) = &mut self.wire else { return pings_spare };
+        if wire.visit.is_lost() && (self.shared.options.urls.len() > 1 || self.moved_to.is_some()) {
+            self.lose_wire(&"it has stopped answering");
+            return pings_spare;
+        }
+        if wire.visit.is_alive() {
             self.session.handle_sign_of_life(now);
         }
-        let Wire::Up(link) = &mut self.wire else { return false };
-        visit.takes_ping().then(|| link.ping()).is_some()
+        wire.ping_if_asked() || pings_spare
     }
 
     fn lose_wire(&mut self, failure: &dyn Display) {
-        let url = &self.shared.options.urls[self.node];
+        let options = &self.shared.options;
+        let url = self.moved_to.map_or(&options.urls[self.node], |node| &options.destinations()[node]);
         tracing::debug!(url, %failure, "lost a connection");
         // A node that gave its reason before it closed has made the session leave already.
         if self.session.is_connected() {
             self.last_failure = format!("{url}: {failure}");
         }
-        (self.wire, self.visit) = (Wire::Down, None);
+        self.wire = None;
         self.session.handle_disconnected(self.started.elapsed());
     }
 
@@ -240,56 +246,77 @@ impl Driver {
         false
     }
 
-    /// Takes all that the wire has, so that what is sent in return goes out in one write.
+    /// Takes all that the wires have, so that what is sent in return goes out in one write.
     fn take_input(&mut self, cx: &mut Context<'_>) -> bool {
-        let mut had_input = false;
-        loop {
-            let Some(visit) = &mut self.visit else { return had_input };
-            let input = match &mut self.wire {
-                Wire::Down => Poll::Pending,
-                Wire::Connecting { link, since } => link.as_mut().poll(cx).map_ok(|link| {
-                    let now = self.started.elapsed();
-                    visit.connected(now - *since);
-                    self.session.handle_connected(now);
-                    Some(link)
-                }),
-                Wire::Up(link) => link.poll(cx).map_ok(|message| {
-                    if let Some(ServerMessage::Error { message, .. }) = &message {
+        let mut had_input = self.take_spare_input(cx);
+        while let Some(Poll::Ready(input)) = self.wire.as_mut().map(|wire| wire.poll(cx)) {
+            match input {
+                Ok(Input::Connected) => self.session.handle_connected(self.started.elapsed()),
+                Ok(Input::Message(message)) => {
+                    if let ServerMessage::Error { message, .. } = &message {
                         self.last_failure.clone_from(message);
                     }
-                    self.session.handle_message(self.started.elapsed(), message?);
-                    None
-                }),
-            };
-            match input {
-                Poll::Pending => return had_input,
-                Poll::Ready(Ok(link)) => {
-                    visit.heard();
-                    if let Some(link) = link {
-                        self.wire = Wire::Up(Box::new(link));
-                    }
+                    self.session.handle_message(self.started.elapsed(), message);
                 }
-                Poll::Ready(Err(failure)) => self.lose_wire(&failure),
+                Ok(Input::SignOfLife) => {}
+                Err(failure) => self.lose_wire(&failure),
             }
             had_input = true;
         }
+        had_input
+    }
+
+    fn take_spare_input(&mut self, cx: &mut Context<'_>) -> bool {
+        let mut had_input = false;
+        while let Some(Poll::Ready(input)) = self.spare.as_mut().map(|(spare, _)| spare.poll(cx)) {
+            let now = self.started.elapsed();
+            match input {
+                Ok(Input::Connected) => self.session.handle_spare_connected(now),
+                Ok(Input::Message(message)) => {
+                    if self.session.handle_spare_message(now, message) {
+                        (self.wire, self.moved_to) = self.spare.take().unzip();
+                    }
+                }
+                Ok(Input::SignOfLife) => {}
+                Err(failure) => {
+                    tracing::debug!(%failure, "could not move");
+                    self.spare = None;
+                    self.session.handle_spare_lost(now);
+                }
+            }
+            had_input = true;
+        }
+        had_input
+    }
+
+    fn connect(&mut self, cx: &Context<'_>) {
+        let options @ Options { urls, lookout, .. } = &self.shared.options;
+        let left = self.moved_to.take().map_or(&urls[self.node], |node| &options.destinations()[node]);
+        // From where it was before any move, so that the players of a lost node scatter as their lists say.
+        let others = (1..=urls.len()).map(|step| (self.node + step) % urls.len());
+        self.node =
+            others.min_by_key(|&node| (urls[node] == *left, lookout.avoids(&urls[node]))).unwrap_or(0);
+        self.wire = Some(Wire::connect(cx, &urls[self.node], options));
     }
 
     fn act(&mut self, cx: &Context<'_>, now: Duration, action: Action) -> Result<(), Error> {
         match action {
-            Action::Connect => {
-                let Options { urls, encoding, bind, lookout, trust, .. } = &self.shared.options;
-                let others = (1..urls.len()).map(|step| (self.node + step) % urls.len());
-                self.node = others.min_by_key(|&node| lookout.avoids(&urls[node])).unwrap_or(self.node);
-                let link = Box::pin(Link::connect(urls[self.node].clone(), *encoding, *bind, trust.clone()));
-                self.visit = Some(lookout.visit(&urls[self.node], cx.waker()));
-                self.wire = Wire::Connecting { link, since: now };
-            }
-            Action::Disconnect => (self.wire, self.visit) = (Wire::Down, None),
-            Action::Send(message) => {
-                if let Wire::Up(link) = &mut self.wire {
-                    link.send(&message);
+            Action::Connect => self.connect(cx),
+            Action::Disconnect => self.wire = None,
+            Action::Send(message) => self.wire.iter_mut().for_each(|wire| wire.send(&message)),
+            Action::ConnectSpare { address } => {
+                let options = &self.shared.options;
+                match options.destination(&address).map(|node| (&options.destinations()[node], node)) {
+                    Some((url, node)) if !options.lookout.avoids(url) => {
+                        self.spare = Some((Wire::connect(cx, url, options), node))
+                    }
+                    _ => self.session.handle_spare_lost(now),
                 }
+            }
+            Action::SendSpare(message) => self.spare.iter_mut().for_each(|(spare, _)| spare.send(&message)),
+            Action::DisconnectSpare => self.spare = None,
+            Action::Moved => {
+                self.moved_to.into_iter().for_each(|node| (self.listener)(Event::Moved { node }))
             }
             Action::Opened => match self.opened.take() {
                 Some(opened) => _ = opened.send((self.session.name().unwrap_or_default().into(), self.node)),

@@ -26,6 +26,7 @@ mod sending;
 pub mod session;
 mod trust;
 mod watch;
+mod wire;
 
 pub use call::{Answer, Call, Rejection, Reply};
 pub use client::{Client, Event};

@@ -1,6 +1,7 @@
 //! Where a client connects, and how patient it is.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use unzoned_protocol::Encoding;
@@ -13,6 +14,10 @@ pub struct Options {
     /// Nodes, as `ws://host:port/play` or `wss://`. They are tried in turn from the first, so rotate or
     /// shuffle the list to spread many clients.
     pub urls: Vec<String>,
+    /// The nodes that the session moves to when the cluster says that it would be served sooner there. A hint that
+    /// names another address is ignored, so the token goes nowhere else. `None` stands for `urls`, and with an
+    /// empty list it stays where it is.
+    pub moves_to: Option<Arc<[String]>>,
     /// What logs the player in: a signed token, or `dev:17` at an insecure node.
     pub token: String,
     /// Whose certificates to believe, for `wss://`.
@@ -38,6 +43,7 @@ impl Options {
     pub fn new(urls: impl IntoIterator<Item = impl Into<String>>, token: impl Into<String>) -> Options {
         Options {
             urls: urls.into_iter().map(Into::into).collect(),
+            moves_to: None,
             token: token.into(),
             trust: Trust::default(),
             encoding: Encoding::default(),
@@ -48,6 +54,28 @@ impl Options {
             timeouts: Timeouts::default(),
             lookout: Lookout::default(),
         }
+    }
+
+    pub(crate) fn destinations(&self) -> &[String] {
+        self.moves_to.as_deref().unwrap_or(&self.urls)
+    }
+
+    /// With one address, which may be a load balancer's, there is nowhere to go.
+    pub(crate) fn may_move(&self) -> bool {
+        self.destinations().iter().any(|url| self.urls.len() > 1 || *url != self.urls[0])
+    }
+
+    /// Which of the destinations is the node at this `host:port`.
+    pub(crate) fn destination(&self, address: &str) -> Option<usize> {
+        self.destinations().iter().position(|url| {
+            let (scheme, rest) = url.split_once("://").unwrap_or_default();
+            let authority = rest.split(['/', '?']).next().unwrap_or_default();
+            let without_usual_port = address.strip_suffix(if scheme == "wss" { ":443" } else { ":80" });
+            [Some(address), without_usual_port]
+                .into_iter()
+                .flatten()
+                .any(|it| it.eq_ignore_ascii_case(authority))
+        })
     }
 }
 
@@ -74,5 +102,27 @@ impl Default for Timeouts {
             min_backoff: Duration::from_millis(20),
             max_backoff: Duration::from_secs(1),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hint_is_followed_only_to_a_listed_host_and_port() {
+        let options = Options::new(["wss://A.example/play", "ws://b:7001/play", "ws://[::1]:7/play"], "t");
+        let hints = ["a.example:443", "b:7001", "[::1]:7", "a.example:80", "b:700", "evil:7001", ""];
+        assert_eq!(
+            hints.map(|it| options.destination(it)),
+            [Some(0), Some(1), Some(2), None, None, None, None]
+        );
+    }
+
+    #[test]
+    fn a_client_with_one_address_asks_for_no_hints_unless_it_is_given_more() {
+        let balanced = Options::new(["wss://all.example/play"], "t");
+        assert!(!balanced.may_move());
+        assert!(Options { moves_to: Some(["wss://a.example/play".into()].into()), ..balanced }.may_move());
     }
 }

@@ -71,7 +71,10 @@ async fn a_client_carries_on_at_another_node_and_says_when_its_session_is_lost()
         peer.hear().await;
         drop(peer);
         let (mut peer, login) = Peer::log_in(&second, encoding, 2).await;
-        assert_eq!(login, ClientMessage::Resume { token: "dev:1".into(), session: "s".into() });
+        assert_eq!(
+            login,
+            ClientMessage::Resume { token: "dev:1".into(), session: "s".into(), moves: true, cell: None }
+        );
         peer.echo().await;
         assert!(reply.await.unwrap() == args);
         assert!(matches!(heard.recv().await, Some(Event::Resumed { node: 1 })));

@@ -129,6 +129,11 @@ impl ClusterMap {
         Layout { nodes, cells, founders, births, homes, moves, opened, restored }
     }
 
+    /// The nodes that players may be sent to.
+    pub fn staying(&self) -> impl Iterator<Item = &Member> {
+        self.nodes.iter().filter(|member| !member.draining && !member.lost)
+    }
+
     /// How many cells the world should have. A node that is only away keeps its share.
     pub fn wanted_cells(&self) -> usize {
         self.nodes.iter().map(Member::share).sum::<usize>().clamp(1, MAX_CELLS)

@@ -76,6 +76,15 @@ impl Cells {
         if self.routes.leader(cell).is_some() { cell } else { self.layout().home(key) }
     }
 
+    /// A player who moves says where the session is, which spares the resume the way round by its home.
+    pub fn for_resume(&self, expected_at: Option<CellId>, session: &Key) -> CellId {
+        expected_at.map_or_else(|| self.layout().home(session), |cell| self.or_home(cell, session))
+    }
+
+    pub fn leader(&self, cell: CellId) -> Option<NodeId> {
+        self.routes.leader(cell)
+    }
+
     /// True if the news is of a new term.
     pub fn learn(&mut self, now: Time, news: LeaderNews) -> bool {
         let is_new = self.routes.learn(news);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::Rate;
+use crate::{MovePolicy, Rate};
 
 /// The defaults suit a data centre. Tests shrink them to reach rare paths sooner.
 #[derive(Clone, Debug)]
@@ -49,6 +49,8 @@ pub struct Config {
     pub max_in_flight: usize,
     /// The limit shrinks while most answers take longer than this.
     pub target_latency: Duration,
+    /// When a player is told to move to the node that leads its session's cell. `None` is never.
+    pub moves: Option<MovePolicy>,
 }
 
 impl Default for Config {
@@ -74,6 +76,7 @@ impl Default for Config {
             min_in_flight: 256,
             max_in_flight: 32_768,
             target_latency: Duration::from_millis(100),
+            moves: Some(MovePolicy::default()),
         }
     }
 }

@@ -22,6 +22,7 @@ use crate::feeds::Feeds;
 use crate::leaving::{self, Leaving};
 use crate::limiter::Limiter;
 use crate::listeners::Listeners;
+use crate::moves::{self, Addresses, Moves};
 use crate::pause::Pause;
 use crate::watches::Watches;
 use crate::{Authenticator, Config, ConnectionId, Counters, Event, Output, Proof, Status};
@@ -46,6 +47,7 @@ pub struct Gateway {
     is_cut_off: bool,
     leaving: Option<Leaving>,
     farewells: Farewells,
+    moves: Moves,
     feeds: Feeds,
     watches: Watches,
     listeners: Listeners,
@@ -95,6 +97,7 @@ impl Gateway {
             is_cut_off,
             leaving: None,
             farewells: Farewells::default(),
+            moves: Moves::new(id.node),
             feeds: Feeds::new(id, rng.random()),
             watches: Watches::default(),
             listeners: Listeners::default(),
@@ -104,6 +107,11 @@ impl Gateway {
 
     pub fn set_layout(&mut self, layout: Arc<Layout>) {
         self.context.cells.set_layout(layout);
+    }
+
+    /// Players are told to move only to these nodes.
+    pub fn set_addresses(&mut self, addresses: Addresses) {
+        self.moves.set_addresses(addresses, &self.context);
     }
 
     /// While its node hears no other, a gateway sends every player away, to try a node that does.
@@ -152,6 +160,16 @@ impl Gateway {
     }
 
     pub fn handle_message(&mut self, now: Now, id: ConnectionId, message: ClientMessage) {
+        if let ClientMessage::Open { moves: true, .. } | ClientMessage::Resume { moves: true, .. } = message
+            && self.connections.get(&id).is_some_and(|it| !it.connection.has_logged_in())
+        {
+            let is_arriving = matches!(message, ClientMessage::Resume { cell: Some(_), .. });
+            if !self.moves.admit(id, is_arriving, &mut self.context) {
+                return self.with(now, id, |connection, context| {
+                    connection.close(code::UNAVAILABLE, moves::NO_ROOM, context)
+                });
+            }
+        }
         let has_logged_in = || self.connections.get(&id).is_some_and(|it| it.connection.has_logged_in());
         match message {
             ClientMessage::Watch { key } if has_logged_in() => {
@@ -228,12 +246,20 @@ impl Gateway {
                 _ => {
                     self.farewells.handle_outcome(id, &response.outcome);
                     let opens = matches!(response.outcome, Outcome::Opened { .. });
+                    let answered_at =
+                        matches!(response.outcome, Outcome::Finished { .. }).then_some(response.session_at);
+                    if let Outcome::Opened { heartbeat, .. } = response.outcome {
+                        self.moves.handle_opened(now.time, id, heartbeat.is_some(), context);
+                    }
                     self.with(now, id, |connection, context| {
                         connection.handle_response(now, response, context)
                     });
                     if opens {
                         self.watches.wake(now.time, id);
                         self.start_listener(id);
+                    }
+                    if let Some(cell) = answered_at {
+                        self.moves.handle_answer(now.time, id, cell, &mut self.context);
                     }
                 }
             }
@@ -243,6 +269,7 @@ impl Gateway {
     pub fn handle_news(&mut self, now: Now, news: LeaderNews) {
         if self.context.cells.learn(now.time, news) {
             self.new_terms.push(news.cell);
+            self.moves.handle_new_term(now.time, news.cell);
         }
     }
 
@@ -364,6 +391,7 @@ impl Gateway {
                 self.farewells.begin(now, id, farewell, &mut self.context.cells);
             }
             self.connections.remove(&id);
+            self.moves.handle_closed(id);
             self.watches.handle_closed(id, &mut self.feeds);
             self.listeners.handle_closed(id, &mut self.feeds);
         } else if wake_at <= now.time {

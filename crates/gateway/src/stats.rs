@@ -23,6 +23,16 @@ pub enum Event {
     TasksAdmitted,
     /// A final answer went to a client.
     TasksAnswered,
+    /// A cell answered a task whose session is in a cell that this node leads.
+    AnswersBeside,
+    /// A cell answered a task whose session is in a cell that another node leads.
+    AnswersFromAfar,
+    /// A player was told to move to the node that leads its session's cell.
+    MovesAdvised,
+    /// A player followed such advice to this node.
+    MovesMade,
+    /// A player who followed such advice was sent back, because this gateway was overloaded or nearly full.
+    MovesRefused,
     /// A task came again while its first copy was still here.
     TasksRepeated,
     /// `busy`, because the gateway was at its limit.

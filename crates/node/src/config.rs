@@ -198,6 +198,9 @@ pub struct NodeConfig {
     /// How long a busy gateway gathers messages into one batch. Longer saves processor time
     #[arg(long, env = "UNZONED_GATHER_US", default_value_t = 1000, value_name = "US", help_heading = TUNING)]
     pub gather_us: u64,
+    /// Never tell a player to move to the node that leads its session's cell
+    #[arg(long, env = "UNZONED_NO_PLAYER_MOVES", help_heading = TUNING)]
+    pub no_player_moves: bool,
     /// The most players' connections that this node holds
     #[arg(long, env = "UNZONED_MAX_CONNECTIONS", default_value_t = 200_000, value_name = "N", help_heading = TUNING)]
     pub max_connections: usize,

@@ -90,6 +90,9 @@ impl Encoding {
             ServerMessage::Busy { seq, retry_after_ms } => {
                 frame.kind("busy").field("seq", seq).field("retry_after_ms", retry_after_ms)
             }
+            ServerMessage::Move { address, cell } => {
+                frame.kind("move").field("address", address).field("cell", cell)
+            }
             ServerMessage::LoggedOut => frame.kind("logged_out"),
             ServerMessage::Pong => frame.kind("pong"),
             ServerMessage::Changed { key, value } => frame
@@ -112,11 +115,14 @@ impl Encoding {
         let mut bytes = Vec::with_capacity(128);
         let frame = Frame::new(self, &mut bytes);
         match message {
-            ClientMessage::Open { token } => frame.kind("open").field("token", token),
+            ClientMessage::Open { token, moves } => {
+                frame.kind("open").field("token", token).optional("moves", moves.then_some(true))
+            }
             ClientMessage::Logout => frame.kind("logout"),
             ClientMessage::Ping => frame.kind("ping"),
-            ClientMessage::Resume { token, session } => {
-                frame.kind("resume").field("token", token).field("session", session)
+            ClientMessage::Resume { token, session, moves, cell } => {
+                let frame = frame.kind("resume").field("token", token).field("session", session);
+                frame.optional("moves", moves.then_some(true)).optional("cell", *cell)
             }
             ClientMessage::Listen { cursors: None } => frame.kind("listen"),
             ClientMessage::Listen { cursors: Some(cursors) } => {
@@ -127,11 +133,7 @@ impl Encoding {
             ClientMessage::Task(task) => {
                 payload::check(&task.args, MAX_DEPTH)?;
                 let frame = frame.kind("task").field("seq", &task.seq).field("name", &task.name);
-                let frame = frame.payload("args", &task.args).field("ack", &task.ack);
-                match &task.id {
-                    Some(id) => frame.field("id", id),
-                    None => frame,
-                }
+                frame.payload("args", &task.args).field("ack", &task.ack).optional("id", task.id.as_ref())
             }
         }
         .finish();

@@ -34,6 +34,9 @@ pub(crate) struct Fields {
     body: Option<Payload>,
     missed: Option<u64>,
     after: Option<u64>,
+    moves: Option<bool>,
+    address: Option<SmolStr>,
+    cell: Option<u32>,
 }
 
 impl Fields {
@@ -96,12 +99,16 @@ impl Fields {
             "body" => self.body = copy(payload::skip(reader)?),
             "missed" => self.missed = Deserialize::deserialize(reader)?,
             "after" => self.after = Deserialize::deserialize(reader)?,
+            "moves" => self.moves = Deserialize::deserialize(reader)?,
+            "address" => self.address = Deserialize::deserialize(reader)?,
+            "cell" => self.cell = Deserialize::deserialize(reader)?,
             _ => _ = payload::skip(reader)?,
         }
         Ok(())
     }
 
     pub fn into_client(self) -> Result<ClientMessage, Malformed> {
+        let moves = self.moves.unwrap_or(false);
         let message = match need(self.r#type, "type")?.as_str() {
             "task" => ClientMessage::Task(Task {
                 seq: need(self.seq, "seq")?,
@@ -111,12 +118,14 @@ impl Fields {
                 id: self.id.map(|id| id.0),
             }),
             "listen" => ClientMessage::Listen { cursors: self.cursors },
-            "open" => ClientMessage::Open { token: need(self.token, "token")? },
+            "open" => ClientMessage::Open { token: need(self.token, "token")?, moves },
             "logout" => ClientMessage::Logout,
             "ping" => ClientMessage::Ping,
             "resume" => ClientMessage::Resume {
                 token: need(self.token, "token")?,
                 session: need(self.session, "session")?.0,
+                moves,
+                cell: self.cell,
             },
             "watch" => ClientMessage::Watch { key: need(self.key, "key")? },
             "unwatch" => ClientMessage::Unwatch { key: need(self.key, "key")? },
@@ -167,6 +176,10 @@ impl Fields {
             "listening" => {
                 ServerMessage::Delivery(Delivery::Listening { cursors: need(self.cursors, "cursors")? })
             }
+            "move" => ServerMessage::Move {
+                address: need(self.address, "address")?,
+                cell: need(self.cell, "cell")?,
+            },
             "logged_out" => ServerMessage::LoggedOut,
             "pong" => ServerMessage::Pong,
             "opened" => ServerMessage::Opened {

@@ -38,6 +38,15 @@ impl<'a> Frame<'a> {
         self
     }
 
+    /// A field that is left out if it has no value.
+    #[inline]
+    pub fn optional(self, name: &str, value: Option<impl Serialize>) -> Self {
+        match value {
+            Some(value) => self.field(name, &value),
+            None => self,
+        }
+    }
+
     /// A field whose value is given as MessagePack.
     pub fn payload(mut self, name: &str, value: &[u8]) -> Self {
         self.key(name);

@@ -33,3 +33,5 @@ pub const MAX_TOKEN_BYTES: usize = 8 << 10;
 pub const MAX_UNACKNOWLEDGED: u64 = 1024;
 /// An empty MessagePack map: the arguments of a task that has none.
 pub const NO_ARGS: bytes::Bytes = bytes::Bytes::from_static(&[0x80]);
+/// A task with larger arguments gets `busy` if it is sent before `opened` has come.
+pub const MAX_EARLY_TASK_BYTES: usize = 1024;

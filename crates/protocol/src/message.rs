@@ -13,11 +13,16 @@ pub enum ClientMessage {
     /// Starts a session.
     Open {
         token: String,
+        /// The client would like to be sent [`ServerMessage::Move`].
+        moves: bool,
     },
     /// Takes a session over from its earlier connections.
     Resume {
         token: String,
         session: SmolStr,
+        moves: bool,
+        /// From the [`ServerMessage::Move`] that this follows.
+        cell: Option<u32>,
     },
     Task(Task),
     /// Asks for the account's messages, from these cursors or from now.
@@ -61,6 +66,8 @@ pub enum ServerMessage {
     Busy { seq: Seq, retry_after_ms: u64 },
     /// Only for a connection that listens.
     Delivery(Delivery),
+    /// A hint: tasks would be answered sooner at the node with this `host:port`. Only for a client that `moves`.
+    Move { address: SmolStr, cell: u32 },
     /// The session has ended, as the client asked.
     LoggedOut,
     /// The answer to `Ping`.
@@ -83,8 +90,8 @@ impl ClientMessage {
             _ => Ok(()),
         };
         match self {
-            ClientMessage::Open { token } => at_most("token", token, MAX_TOKEN_BYTES),
-            ClientMessage::Resume { token, session } => {
+            ClientMessage::Open { token, .. } => at_most("token", token, MAX_TOKEN_BYTES),
+            ClientMessage::Resume { token, session, .. } => {
                 at_most("token", token, MAX_TOKEN_BYTES).and(at_most("session", session, MAX_NAME_BYTES))
             }
             ClientMessage::Listen { cursors } => cursors.as_ref().map_or(Ok(()), Cursors::check),

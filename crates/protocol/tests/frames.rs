@@ -41,10 +41,13 @@ fn nested(depth: usize) -> Value {
 fn both_encodings_read_the_same_messages() {
     let args = json!({"gold": u64::MAX, "list": [-1, 0.1, null, true, "é\n"], "to": {}});
     let cases = [
-        (json!({"type": "open", "token": "t", "later": [1]}), ClientMessage::Open { token: "t".into() }),
+        (
+            json!({"type": "open", "token": "t", "later": [1]}),
+            ClientMessage::Open { token: "t".into(), moves: false },
+        ),
         (
             json!({"type": "resume", "token": "t", "session": "s"}),
-            ClientMessage::Resume { token: "t".into(), session: "s".into() },
+            ClientMessage::Resume { token: "t".into(), session: "s".into(), moves: false, cell: None },
         ),
         (json!({"type": "watch", "key": "ship/7"}), ClientMessage::Watch { key: "ship/7".into() }),
         (json!({"type": "task", "seq": 3, "name": "pay"}), task(json!({}), 0, None)),

@@ -92,6 +92,7 @@ impl Record {
     /// Fails on a message that the protocol does not allow here.
     pub fn heard(&mut self, line: Line, message: &ServerMessage) -> Result<()> {
         let (seq, answer) = match message {
+            ServerMessage::Move { .. } => bail!("a client that did not ask was told to move"),
             ServerMessage::Pong => bail!("a pong came with no ping"),
             ServerMessage::LoggedOut => bail!("a session was logged out unasked"),
             ServerMessage::Changed { key, value } => return self.saw(line, list_of(key), value.as_deref()),

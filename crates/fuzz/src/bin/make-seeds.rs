@@ -124,13 +124,13 @@ fn players() {
     let tasks = [&game::playing()[..], &game::seeding()[..2], &operating].concat();
     tasks.iter().for_each(|(name, args)| save("arguments", &[name.as_bytes(), &game::pack(args)]));
 
-    let open = || ClientMessage::Open { token: "dev:0".into() };
+    let open = || ClientMessage::Open { token: "dev:0".into(), moves: false };
     let mut rig = Rig::new(1, Config::default(), unzoned_fuzz::targets::players::WORLD.clone());
     let ServerMessage::Opened { session, .. } = rig.play(ConnectionId(0), "dev:0", &tasks[..1]).remove(0)
     else {
         panic!("the session was not opened");
     };
-    let resume = ClientMessage::Resume { token: "dev:0".into(), session };
+    let resume = ClientMessage::Resume { token: "dev:0".into(), session, moves: false, cell: None };
     for encoding in Encoding::ALL {
         let frame = |message: &ClientMessage| encoding.encode_client(message).unwrap();
         let watch = ClientMessage::Watch { key: "ship/1".into() };

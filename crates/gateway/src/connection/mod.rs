@@ -11,7 +11,7 @@ use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_cell::request::{self, Identity, Request, SESSION_KIND, Work};
 use unzoned_cell::{CellId, Now, Time};
-use unzoned_protocol::{ClientMessage, Malformed, Numbers, ServerMessage, Task, code};
+use unzoned_protocol::{ClientMessage, MAX_EARLY_TASK_BYTES, Malformed, Numbers, ServerMessage, Task, code};
 
 use crate::context::{Context, Load};
 use crate::farewells::Farewell;
@@ -22,7 +22,6 @@ use crate::{Config, ConnectionId, Event, Proof, Refusal, ToClient, Verdict};
 
 /// How many small tasks are held for a client that sends them without waiting for `opened`.
 const EARLY_TASKS: usize = 64;
-const EARLY_TASK_BYTES: usize = 1024;
 
 pub(crate) struct Connection {
     id: ConnectionId,
@@ -33,6 +32,8 @@ pub(crate) struct Connection {
     pub account: SmolStr,
     flight: Option<Flight>,
     last_ticket: u32,
+    /// Where the client says that its session is. Only the first copy of its resume goes there.
+    expected_at: Option<CellId>,
 }
 
 enum Phase {
@@ -61,6 +62,7 @@ impl Connection {
             phase: Phase::New { since: now },
             flight: None,
             last_ticket: 0,
+            expected_at: None,
         }
     }
 
@@ -143,8 +145,9 @@ impl Connection {
                 _ => context.error(self.id, code::NOT_OPEN, "wait for `opened` before sending `logout`"),
             },
             ClientMessage::Ping => context.say(self.id, ServerMessage::Pong),
-            ClientMessage::Open { token } => self.log_in(now, &token, None, context),
-            ClientMessage::Resume { token, session } => {
+            ClientMessage::Open { token, .. } => self.log_in(now, &token, None, context),
+            ClientMessage::Resume { token, session, cell, .. } => {
+                self.expected_at = cell.map(CellId);
                 self.log_in(now, &token, Some(Key::new(SESSION_KIND, &session)), context);
             }
             // After a login, the gateway takes these itself.
@@ -203,7 +206,7 @@ impl Connection {
                 session.handle_task(now, (self.id, &self.account), task, is_stalled, context)
             }
             Phase::Opening { early, .. } => {
-                if early.len() < EARLY_TASKS && task.args.len() <= EARLY_TASK_BYTES {
+                if early.len() < EARLY_TASKS && task.args.len() <= MAX_EARLY_TASK_BYTES {
                     early.push(task);
                 } else if early.iter().all(|held| held.seq != task.seq) {
                     context.busy(self.id, task.seq, Event::BusyConnectionFull);
@@ -328,7 +331,7 @@ impl Connection {
                 (context.cells.for_new_session(now, failed), Work::Open { identity: identity.clone() })
             }
             Phase::Opening { identity: Some(identity), resumes: Some(key), .. } => (
-                context.cells.layout().home(key),
+                context.cells.for_resume(self.expected_at.take(), key),
                 Work::Resume { identity: identity.clone(), session: key.clone() },
             ),
             Phase::Open(session) => {

@@ -48,7 +48,7 @@ fn run(scenario: Scenario) -> Figures {
         gateway.handle_message(
             at_ms(0),
             ConnectionId(client),
-            ClientMessage::Open { token: format!("dev:{client}") },
+            ClientMessage::Open { token: format!("dev:{client}"), moves: false },
         );
     }
     for (_, request) in gateway.take_requests(at_ms(0)) {

@@ -32,10 +32,15 @@ impl Scene {
         let n = |word: &str| word.parse::<u64>().unwrap();
         let mut say = |message| self.gateway.handle_message(now, ID, message);
         match input.split_whitespace().collect::<Vec<_>>()[..] {
-            ["open", token] => say(ClientMessage::Open { token: token.into() }),
+            ["open", token] => say(ClientMessage::Open { token: token.into(), moves: false }),
             ["logout"] => say(ClientMessage::Logout),
             ["ping"] => say(ClientMessage::Ping),
-            ["resume"] => say(ClientMessage::Resume { token: "dev:1".into(), session: SESSION.into() }),
+            ["resume"] => say(ClientMessage::Resume {
+                token: "dev:1".into(),
+                session: SESSION.into(),
+                moves: false,
+                cell: None,
+            }),
             ["watch"] => say(ClientMessage::Watch { key: "ship/7".into() }),
             ["task", seq, "ack", ack] => say(task(n(seq), n(ack))),
             ["task", ref seqs @ ..] => seqs.iter().for_each(|seq| say(task(n(seq), 0))),

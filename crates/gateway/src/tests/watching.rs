@@ -41,7 +41,7 @@ impl Scene {
 
     fn join(&mut self, id: u64) {
         self.gateway.handle_connected(at_ms(self.now_ms), ConnectionId(id));
-        self.say(id, ClientMessage::Open { token: format!("dev:{id}") });
+        self.say(id, ClientMessage::Open { token: format!("dev:{id}"), moves: false });
         self.say(id, ClientMessage::Watch { key: BOSS.into() });
     }
 

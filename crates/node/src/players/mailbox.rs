@@ -8,7 +8,7 @@ use smol_str::SmolStr;
 use unzoned_cell::Layout;
 use unzoned_cell::packet::LeaderNews;
 use unzoned_cell::request::Response;
-use unzoned_gateway::{ConnectionId, Verdict};
+use unzoned_gateway::{Addresses, ConnectionId, Verdict};
 
 use super::Arrival;
 use crate::login::Seat;
@@ -24,6 +24,7 @@ pub enum Mail {
     Responses(Vec<Response>),
     News(LeaderNews),
     Layout(Arc<Layout>),
+    Addresses(Addresses),
     CutOff(bool),
     Leaving(bool),
 }
@@ -68,6 +69,10 @@ impl Mailbox {
 
     pub fn push_layout(&self, layout: Arc<Layout>) {
         self.push(Mail::Layout(layout), None);
+    }
+
+    pub fn push_addresses(&self, addresses: Addresses) {
+        self.push(Mail::Addresses(addresses), None);
     }
 
     pub fn push_cut_off(&self, is_cut_off: bool) {

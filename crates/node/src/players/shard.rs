@@ -175,6 +175,7 @@ impl Shard {
             Mail::Responses(responses) => self.gateway.handle_responses(now, responses),
             Mail::News(news) => self.gateway.handle_news(now, news),
             Mail::Layout(layout) => self.gateway.set_layout(layout),
+            Mail::Addresses(addresses) => self.gateway.set_addresses(addresses),
             Mail::Leaving(is_leaving) => self.gateway.set_leaving(now, is_leaving),
             Mail::CutOff(is_cut_off) => self.gateway.set_cut_off(now, is_cut_off),
         }

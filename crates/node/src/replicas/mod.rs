@@ -16,7 +16,8 @@ use anyhow::Context;
 use tracing::info_span;
 use unzoned_api::host::Logic;
 use unzoned_cell::{CellId, Layout, Time};
-use unzoned_control::{Control, Report};
+use unzoned_control::{ClusterMap, Control, Report};
+use unzoned_gateway::Addresses;
 use unzoned_store::Store;
 
 use self::driver::Driver;
@@ -70,6 +71,7 @@ pub fn supervise(shared: Shared, control: &Control) -> anyhow::Result<()> {
         not_before: BTreeMap::new(),
     };
     supervisor.set_layout(supervisor.layout.clone());
+    supervisor.share_addresses(&map);
     // Whatever the layout says, a cell may need this data until it dismisses the replica.
     for cell in supervisor.shared.store.cells() {
         supervisor.start(cell)?;
@@ -81,6 +83,7 @@ pub fn supervise(shared: Shared, control: &Control) -> anyhow::Result<()> {
         if control.map().version != map.version {
             map = control.map();
             supervisor.set_layout(Arc::new(map.layout()));
+            supervisor.share_addresses(&map);
         }
         let Router { id, board, gateways, .. } = &*supervisor.shared.router;
         let is_leaving =
@@ -103,6 +106,12 @@ impl Supervisor {
         *self.shared.router.board.layout.lock() = Some(layout.clone());
         self.wished = layout.cells_that_need(self.shared.router.id).collect();
         self.layout = layout;
+    }
+
+    fn share_addresses(&self, map: &ClusterMap) {
+        let addresses = map.staying().map(|member| (member.id, member.profile.play.as_str().into()));
+        let addresses = Addresses::new(addresses.collect());
+        self.shared.router.gateways.iter().for_each(|mailbox| mailbox.push_addresses(addresses.clone()));
     }
 
     fn replace_runaways(&mut self) -> anyhow::Result<()> {

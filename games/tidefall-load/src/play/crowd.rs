@@ -26,7 +26,8 @@ const BURST: usize = 64;
 /// waits include that, but a wake-up for each answer would cost more than the answer does.
 const ROUND: Duration = Duration::from_millis(1);
 const LOGINS_AT_ONCE: usize = 256;
-/// A player knows its own node and this many others. Each keeps a copy of the addresses, and there may be 1,000.
+/// A player knows its own node and this many others, to resume at. Each keeps a copy of those addresses, and there
+/// may be 1,000. The list of those that it may be told to move to is shared.
 const OTHER_NODES: usize = 15;
 /// How long the watches may take to show their first values.
 const WATCHES_WITHIN: Duration = Duration::from_secs(60);
@@ -156,7 +157,7 @@ fn deal(traffic: Traffic, share: Share, hands: &[mpsc::Sender<Vec<Arrival>>]) ->
 
 /// With `raiders`, all players watch and listen.
 async fn log_in(job: &Job, raiders: Option<&[u32]>, ledger: &SharedLedger) -> Result<Vec<Client>> {
-    let lookout = Lookout::default();
+    let (lookout, everywhere) = (Lookout::default(), Arc::<[String]>::from(&job.urls[..]));
     let logins = job.share.players(job.script.size()).enumerate().map(|(place, player)| {
         let mut nodes: Vec<_> = (0..job.urls.len()).collect();
         nodes.rotate_left(player as usize % job.urls.len());
@@ -168,6 +169,7 @@ async fn log_in(job: &Job, raiders: Option<&[u32]>, ledger: &SharedLedger) -> Re
         let urls = nodes.iter().map(|&node| &job.urls[node]);
         let options = Options {
             lookout: lookout.clone(),
+            moves_to: Some(everywhere.clone()),
             bind: source(job, player),
             listen: raiders.map(|_| Since::Now),
             ..crate::credentials::options(urls, &player.to_string(), false)

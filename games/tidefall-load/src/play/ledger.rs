@@ -113,6 +113,10 @@ impl Ledger {
                 self.sessions[place].itinerary.nodes.push((now_us, nodes[node]));
                 self.played.resumes += 1;
             }
+            Event::Moved { node } => {
+                let now_us = self.clock.map_or(0, |clock| clock.now_us());
+                self.sessions[place].itinerary.moves.push((now_us, node));
+            }
         }
     }
 

@@ -181,7 +181,7 @@ impl Add for Pulse {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Played {
     pub history: History,
-    /// How often a session moved to a new connection.
+    /// How often a session lost its connection, and made another.
     pub resumes: u64,
     pub sessions: Vec<Itinerary>,
     /// How many processes kept the time.
@@ -204,21 +204,29 @@ impl Played {
 pub struct Itinerary {
     pub player: u32,
     pub name: String,
-    /// When it came to each.
+    /// When it came to each, at its login or after losing a connection.
     pub nodes: Vec<(u64, usize)>,
+    /// When it came to each by following a hint.
+    pub moves: Vec<(u64, usize)>,
 }
 
 impl Itinerary {
     pub fn node_at(&self, at_us: u64) -> Option<usize> {
-        self.nodes.iter().rfind(|&&(since_us, _)| since_us <= at_us).map(|&(_, node)| node)
+        let before = self.nodes.iter().chain(&self.moves).filter(|&&(since_us, _)| since_us <= at_us);
+        before.max_by_key(|&&(since_us, _)| since_us).map(|&(_, node)| node)
     }
 
-    /// When it next resumed at another node than this one.
+    /// When it next came to another node than this one, for whatever reason.
     pub fn left_after(&self, at_us: u64, node: usize) -> Option<u64> {
-        self.nodes
-            .iter()
-            .find(|&&(since_us, to)| since_us > at_us && to != node)
-            .map(|&(since_us, _)| since_us)
+        let stays = self.nodes.iter().chain(&self.moves);
+        stays.filter(|&&(since_us, to)| since_us > at_us && to != node).map(|&(since_us, _)| since_us).min()
+    }
+
+    /// When it next lost its node, and resumed at another.
+    pub fn fled_after(&self, at_us: u64) -> Option<u64> {
+        let has_fled =
+            |&&(since_us, to): &&(u64, usize)| since_us > at_us && self.node_at(since_us - 1) != Some(to);
+        self.nodes.iter().find(has_fled).map(|&(since_us, _)| since_us)
     }
 }
 

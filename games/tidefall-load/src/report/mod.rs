@@ -40,7 +40,7 @@ pub struct Report {
     pub cost: Cost,
     #[serde(flatten)]
     pub timing: Timing,
-    /// How often a session moved to a new connection.
+    /// How often a session lost its connection, and made another.
     pub resumes: u64,
     pub recovery: Option<Recovery>,
     /// Only if players watched.
@@ -130,6 +130,10 @@ pub struct Cost {
     pub peer_writes_per_task: Option<f64>,
     pub peer_bytes_per_task: Option<f64>,
     pub waited_share: Option<f64>,
+    /// Of tasks whose gateway was on the node that led their session's cell.
+    pub beside_share: Option<f64>,
+    /// How often a player followed a hint to that node.
+    pub player_moves: Option<u64>,
     pub most_moved_per_s: Option<u64>,
     pub most_moved_object: Option<String>,
     pub time_spent: TimeSpent,
@@ -150,6 +154,8 @@ impl Cost {
             per_task(total? as f64)
         };
         let finished = sum(|node| node.counter("tasks_committed") + node.counter("tasks_rejected"));
+        let beside = sum(|node| node.counter("gateway_answers_beside"));
+        let answers = beside + sum(|node| node.counter("gateway_answers_from_afar"));
         let most_moved =
             nodes.iter().filter_map(|node| node.most_moved.clone()).max_by_key(|&(_, times)| times);
         Cost {
@@ -160,6 +166,8 @@ impl Cost {
             peer_writes_per_task: counted_per_task("peer_writes"),
             peer_bytes_per_task: counted_per_task("peer_bytes_sent"),
             waited_share: Some((sum(|node| node.counter("tasks_waited")) / finished.max(1.0)).min(1.0)),
+            beside_share: (answers > 0.0).then(|| beside / answers),
+            player_moves: Some(nodes.iter().map(|node| node.counter("gateway_moves_made")).sum()),
             most_moved_per_s: Some(most_moved.as_ref().map_or(0, |&(_, times)| times)),
             most_moved_object: most_moved.map(|(object, _)| object),
             time_spent: TimeSpent::new(nodes),

@@ -101,6 +101,13 @@ impl Report {
             let text = format!("{packets:.2} packets in {writes:.2} writes, {bytes:.0} bytes, for each task");
             line(f, "between nodes", text)?;
         }
+        if let (Some(share), Some(moves)) = (cost.beside_share, cost.player_moves) {
+            let text = format!(
+                "{:.0}% of tasks came in at their cell's node; players moved {moves} times",
+                share * 100.0
+            );
+            line(f, "beside", text)?;
+        }
         if let (Some(object), Some(times)) = (&cost.most_moved_object, cost.most_moved_per_s) {
             line(f, "most moved", format_args!("{object}, {times} times in a second"))?;
         }

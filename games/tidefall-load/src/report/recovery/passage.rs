@@ -57,13 +57,13 @@ impl Passage {
         Passage { outage_us, sessions_affected, moved_us, before, affected, others, after_return, timeline }
     }
 
-    /// For when nobody knows where the objects were. A session is affected if it changed nodes, or if a task of its
+    /// For when nobody knows where the objects were. A session is affected if it lost its node, or if a task of its
     /// that was in flight at the fault or due in the second after was held up. That is fewer sessions than could
     /// have needed the node, and only the unlucky ones, so their slowest 1% is the harder test.
     pub fn by_waits(played: &Played, outage_us: Range<u64>, timed_us: Range<u64>) -> Passage {
         let at_us = outage_us.start;
         let moved = |session: &Itinerary| {
-            let left_us = session.left_after(at_us, session.node_at(at_us)?)?;
+            let left_us = session.fled_after(at_us)?;
             (left_us < outage_us.end.min(at_us + WINDOW_US)).then_some((session.player, Some(left_us)))
         };
         let (mut victims, moved_us): (FxHashSet<_>, _) = played.sessions.iter().filter_map(moved).unzip();

@@ -4,6 +4,10 @@
 //!   Down ── Connect ──> Connecting ── open, resume ──> LoggingIn ── opened ──> Open
 //!    ^──────────────────────┴──── a close, `unavailable` or silence ──┴─────────┘
 //! ```
+//!
+//! While it is open, it may be [moving] to another node, on a spare connection.
+
+mod moving;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,6 +17,7 @@ use rand::{Rng, SeedableRng};
 use smol_str::SmolStr;
 use unzoned_protocol::{ClientMessage, Delivery, Seq, ServerMessage, Task, code};
 
+use self::moving::Move;
 use crate::sending::Sending;
 use crate::{Answer, Call, Error, Rejection, Reply, Sight, Since, Timeouts};
 
@@ -28,6 +33,15 @@ pub enum Action {
     Disconnect,
     /// Send this on the present connection.
     Send(ClientMessage),
+    /// Make a spare connection to the node at this `host:port`, and report with `handle_spare_connected`. If that
+    /// fails, or the address is not one to trust with the token, report with `handle_spare_lost`.
+    ConnectSpare { address: SmolStr },
+    /// Send this on the spare connection.
+    SendSpare(ClientMessage),
+    /// Drop the spare connection, or the attempt at one, if there is one.
+    DisconnectSpare,
+    /// The session has been resumed on what was the spare connection.
+    Moved,
     /// The session has been opened or resumed.
     Opened,
     /// Each task is answered once, in order.
@@ -66,6 +80,9 @@ pub struct Session {
     /// Where the next connection is to listen from, if the session listens.
     listens: Option<Since>,
     logout: Logout,
+    /// Whether it asks nodes where it would be better off.
+    moves: bool,
+    moving: Option<Move>,
     watches: BTreeSet<SmolStr>,
     actions: VecDeque<Action>,
 }
@@ -107,6 +124,8 @@ impl Session {
             stray_resumes: 0,
             listens: None,
             logout: Logout::Unwanted,
+            moves: false,
+            moving: None,
             watches: BTreeSet::new(),
             actions: VecDeque::new(),
         }
@@ -114,7 +133,7 @@ impl Session {
 
     /// Asks for the account's messages, on this connection and all later ones. A second call does nothing.
     pub fn listen(&mut self, since: Since) {
-        if self.listens.is_none() && matches!(self.state, State::Open { .. }) {
+        if self.listens.is_none() && self.can_send() {
             self.actions.push_back(Action::Send(since.request()));
         }
         self.listens.get_or_insert(since);
@@ -156,14 +175,14 @@ impl Session {
     /// Watches an object, on this connection and all later ones. If it is watched already, its value comes again.
     pub fn watch(&mut self, key: &str) {
         self.watches.insert(key.into());
-        if let State::Open { .. } = self.state {
+        if self.can_send() {
             self.actions.push_back(Action::Send(ClientMessage::Watch { key: key.into() }));
         }
     }
 
     /// Stops watching the object.
     pub fn unwatch(&mut self, key: &str) {
-        if self.watches.remove(key) && matches!(self.state, State::Open { .. }) {
+        if self.watches.remove(key) && self.can_send() {
             self.actions.push_back(Action::Send(ClientMessage::Unwatch { key: key.into() }));
         }
     }
@@ -191,17 +210,20 @@ impl Session {
     /// The connection that it asked for has been made.
     pub fn handle_connected(&mut self, now: Duration) {
         if let State::Connecting { .. } = self.state {
-            let token = self.token.clone();
+            let (token, moves) = (self.token.clone(), self.moves);
             self.state = State::LoggingIn { since: now, resumes: self.name.is_some() };
             self.actions.push_back(Action::Send(match self.name.clone() {
-                Some(session) => ClientMessage::Resume { token, session },
-                None => ClientMessage::Open { token },
+                Some(session) => ClientMessage::Resume { token, session, moves, cell: None },
+                None => ClientMessage::Open { token, moves },
             }));
         }
     }
 
     /// The connection has failed, or could not be made.
     pub fn handle_disconnected(&mut self, now: Duration) {
+        if self.is_resuming_on_spare() {
+            return self.lose_old_connection();
+        }
         match self.state {
             State::Down { .. } | State::Ended => return,
             // Where a game has login hooks, the node finishes an `open` with a resume.
@@ -215,10 +237,17 @@ impl Session {
 
     /// The node has said something.
     pub fn handle_message(&mut self, now: Duration, message: ServerMessage) {
-        if !matches!(self.state, State::LoggingIn { .. } | State::Open { .. }) {
+        if !matches!(self.state, State::LoggingIn { .. }) && !self.can_send() {
             return;
         }
         match message {
+            // Its tasks have gone to the spare connection, so this one has no say in when they are sent.
+            ServerMessage::Busy { .. } if self.is_resuming_on_spare() => {}
+            // Most likely `superseded`, by that very resume.
+            ServerMessage::Error { code, .. } if code != code::FORGOTTEN && self.is_resuming_on_spare() => {
+                self.handle_disconnected(now)
+            }
+            ServerMessage::Move { address, cell } => self.begin_move(now, address, cell),
             ServerMessage::Opened { session, next } => self.opened(session, next),
             ServerMessage::Committed { seq, reply } => self.answered(now, seq, Ok(Reply(reply))),
             ServerMessage::Rejected { seq, code, message } => {
@@ -264,12 +293,18 @@ impl Session {
 
     /// Call this until it returns `None`, after any input and at [`Session::wake_at`].
     pub fn poll(&mut self, now: Duration) -> Option<Action> {
+        if self.actions.is_empty() {
+            self.advance_move(now);
+        }
         if self.actions.is_empty() && self.gives_up_at().is_some_and(|at| now >= at) {
             self.silences = self.silences.saturating_add(1);
             self.leave(now);
         }
         if let Some(action) = self.actions.pop_front() {
             return Some(action);
+        }
+        if self.is_resuming_on_spare() {
+            return self.next_early_task(now);
         }
         match self.state {
             State::Down { until } if now >= until => {
@@ -293,7 +328,7 @@ impl Session {
             State::Open { sending } => sending.paused_until,
             _ => None,
         };
-        own.into_iter().chain(self.gives_up_at()).min()
+        own.into_iter().chain(self.gives_up_at()).chain(self.move_wakes_at()).min()
     }
 
     fn gives_up_at(&self) -> Option<Duration> {
@@ -303,6 +338,7 @@ impl Session {
             // A node that is up accepts a connection at once, however slow its cells are.
             State::Connecting { since } => (*since, silence),
             State::LoggingIn { since, .. } => (*since, doubled),
+            State::Open { .. } if self.is_resuming_on_spare() => return None,
             State::Open { sending } => (sending.owed_since?, doubled),
             State::Down { .. } | State::Ended => return None,
         };
@@ -319,13 +355,8 @@ impl Session {
 
     fn opened(&mut self, name: SmolStr, next: Seq) {
         let State::LoggingIn { resumes: resumed, .. } = self.state else { return };
-        if next > self.last_sent + 1 {
-            return self.end(code::SUPERSEDED.into(), "somebody else has sent tasks in this session".into());
-        }
-        if next <= self.ack {
-            let message =
-                format!("task {} was answered, but the cluster says that task {next} is next", self.ack);
-            return self.end("rolled_back".into(), message);
+        if !self.agrees_with(next) {
+            return;
         }
         if self.tasks.is_empty() {
             (self.failures, self.silences) = (0, 0);
@@ -333,6 +364,22 @@ impl Session {
         let sending = Sending::new(self.ack, resumed);
         (self.name, self.state) = (Some(name), State::Open { sending });
         self.actions.push_back(Action::Opened);
+        self.ask_for_pushes();
+    }
+
+    /// Ends the session unless the cluster's next task is one that it could be.
+    fn agrees_with(&mut self, next: Seq) -> bool {
+        if next > self.last_sent + 1 {
+            self.end(code::SUPERSEDED.into(), "somebody else has sent tasks in this session".into());
+        } else if next <= self.ack {
+            let message =
+                format!("task {} was answered, but the cluster says that task {next} is next", self.ack);
+            self.end("rolled_back".into(), message);
+        }
+        !matches!(self.state, State::Ended)
+    }
+
+    fn ask_for_pushes(&mut self) {
         self.actions.extend(
             self.watches.iter().map(|key| Action::Send(ClientMessage::Watch { key: key.to_string() })),
         );
@@ -369,6 +416,7 @@ impl Session {
     fn go_down(&mut self, now: Duration) {
         // What was meant for the old connection must not reach the next.
         self.actions.retain(|action| !matches!(action, Action::Send(_)));
+        self.drop_spare();
         let backoff = self.timeouts.max_backoff.min(self.timeouts.min_backoff * (1 << self.failures.min(16)));
         self.failures = self.failures.saturating_add(1);
         self.state = State::Down { until: now + backoff.mul_f64(self.rng.random_range(0.5..1.0)) };
@@ -382,6 +430,7 @@ impl Session {
     }
 
     fn end_with(&mut self, error: Error) {
+        self.drop_spare();
         self.state = State::Ended;
         self.actions.push_back(Action::End(error));
     }

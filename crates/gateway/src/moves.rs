@@ -1,0 +1,136 @@
+//! Tells players to move to the node that leads their session's cell, which saves each task two hops.
+//!
+//! It is only advice, and it is given only with an answer, so an idle player is never moved. A response names
+//! the cell that owns the session, wherever the task ran, so a mere visit to another cell does not show here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smol_str::SmolStr;
+use unzoned_cell::{CellId, NodeId, Time};
+use unzoned_protocol::ServerMessage;
+
+use crate::context::Context;
+use crate::{ConnectionId, Event, Pace, Rate};
+
+pub(crate) const NO_ROOM: &str = "this node is too busy to take more players; stay where you are";
+/// A small crowd need not be spread out.
+const MIN_HINTS_PER_S: u32 = 20;
+/// A client that has not followed is told again after [`MovePolicy::rest`], doubled up to this often.
+const MAX_DOUBLINGS: u32 = 8;
+
+/// Where players reach the nodes that they may be sent to, as `host:port`.
+pub type Addresses = Arc<BTreeMap<NodeId, SmolStr>>;
+
+/// When a move is worth its handshake.
+#[derive(Clone, Copy, Debug)]
+pub struct MovePolicy {
+    /// The session's answers have named the same other node for this long.
+    pub after: Duration,
+    /// The connection is this old, which bounds how often one player moves.
+    pub rest: Duration,
+    /// The cell has had its leader for this long, so that a failover is over.
+    pub calm: Duration,
+    /// It takes at least this long to send all of a gateway's players away.
+    pub spread: Duration,
+}
+
+impl Default for MovePolicy {
+    fn default() -> MovePolicy {
+        MovePolicy {
+            after: Duration::from_millis(100),
+            rest: Duration::from_secs(1),
+            calm: Duration::from_secs(3),
+            spread: Duration::from_secs(4),
+        }
+    }
+}
+
+pub(crate) struct Moves {
+    node: NodeId,
+    addresses: Addresses,
+    /// The connections whose clients have asked for hints.
+    movers: FxHashMap<ConnectionId, Mover>,
+    elected_at: FxHashMap<CellId, Time>,
+    pace: Pace,
+}
+
+#[derive(Default)]
+struct Mover {
+    /// It has come because of a hint.
+    is_arriving: bool,
+    /// The other node that has led the session's cell at every answer since this time.
+    away: Option<(NodeId, Time)>,
+    not_before: Time,
+    hints: u32,
+}
+
+impl Moves {
+    pub fn new(node: NodeId) -> Moves {
+        let (addresses, movers, elected_at, pace) = Default::default();
+        Moves { node, addresses, movers, elected_at, pace }
+    }
+
+    pub fn set_addresses(&mut self, addresses: Addresses, context: &Context) {
+        self.addresses = addresses;
+        self.elected_at.retain(|&cell, _| !context.cells.layout().is_gone(cell));
+    }
+
+    pub fn handle_new_term(&mut self, now: Time, cell: CellId) {
+        self.elected_at.insert(cell, now);
+    }
+
+    /// A client that asks for hints is logging in. False if it is to stay at the node that it has, which it can
+    /// afford better than a player who has none.
+    pub fn admit(&mut self, id: ConnectionId, is_arriving: bool, context: &mut Context) -> bool {
+        let is_nearly_full = context.load.sessions >= context.config.max_connections / 4 * 3;
+        if is_arriving && (is_nearly_full || context.limiter.is_overloaded()) {
+            context.counters.count(Event::MovesRefused);
+            return false;
+        }
+        self.movers.insert(id, Mover { is_arriving, ..Mover::default() });
+        true
+    }
+
+    /// A game with hooks would take a move for a drop and a resume, so its players stay where they are.
+    pub fn handle_opened(&mut self, now: Time, id: ConnectionId, has_hooks: bool, context: &mut Context) {
+        let Some(mover) = self.movers.get_mut(&id) else { return };
+        context.counters.add(Event::MovesMade, std::mem::take(&mut mover.is_arriving).into());
+        match context.config.moves {
+            Some(policy) if !has_hooks => mover.not_before = mover.not_before.max(now + policy.rest),
+            _ => self.handle_closed(id),
+        }
+    }
+
+    /// A task has been answered, and its session is in `cell`.
+    pub fn handle_answer(&mut self, now: Time, id: ConnectionId, cell: CellId, context: &mut Context) {
+        let other = context.cells.leader(cell).filter(|&leader| leader != self.node);
+        context.counters.count(if other.is_some() { Event::AnswersFromAfar } else { Event::AnswersBeside });
+        let (Some(policy), Some(mover)) = (context.config.moves, self.movers.get_mut(&id)) else { return };
+        mover.away = other.map(|other| mover.away.filter(|&(node, _)| node == other).unwrap_or((other, now)));
+        let Some((node, since)) = mover.away else { return };
+        let is_due = now - since >= policy.after && now >= mover.not_before;
+        if !is_due
+            || context.limiter.is_overloaded()
+            || self.elected_at.get(&cell).is_some_and(|&at| now - at < policy.calm)
+        {
+            return;
+        }
+        // Behind a load balancer, all nodes may give its address as theirs.
+        let address = self.addresses.get(&node).filter(|&it| Some(it) != self.addresses.get(&self.node));
+        let Some(address) = address else { return };
+        let per_s = MIN_HINTS_PER_S.max((context.load.sessions as f32 / policy.spread.as_secs_f32()) as u32);
+        if self.pace.admit(now, Rate { per_s, burst: per_s / 10 }) {
+            mover.hints = MAX_DOUBLINGS.min(mover.hints + 1);
+            mover.not_before = now + policy.rest * (1 << mover.hints);
+            context.counters.count(Event::MovesAdvised);
+            context.say(id, ServerMessage::Move { address: address.clone(), cell: cell.0 });
+        }
+    }
+
+    pub fn handle_closed(&mut self, id: ConnectionId) {
+        self.movers.remove(&id);
+    }
+}
