@@ -86,7 +86,9 @@ impl Moves {
     /// afford better than a player who has none.
     pub fn admit(&mut self, id: ConnectionId, is_arriving: bool, context: &mut Context) -> bool {
         let is_nearly_full = context.load.sessions >= context.config.max_connections / 4 * 3;
-        if is_arriving && (is_nearly_full || context.limiter.is_overloaded()) {
+        // The limiter learns only from answers, so one that has no tasks may be out of date.
+        let is_overloaded = context.limiter.is_overloaded() && context.load.tasks > 0;
+        if is_arriving && (is_nearly_full || is_overloaded) {
             context.counters.count(Event::MovesRefused);
             return false;
         }

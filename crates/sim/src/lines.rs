@@ -85,6 +85,11 @@ impl Lines {
         env.at(line.down_clear, Happening::ToPlayer(id, signal));
     }
 
+    /// A spare connection may wait before it resumes, and what its resume must know of is counted from then.
+    pub fn begin_now(&mut self, env: &Env, id: LineId) {
+        self.0[id].dialled_at = env.now;
+    }
+
     /// Holds up what is sent from now on, in one direction.
     pub fn stall(&mut self, id: LineId, upwards: bool, until: Micros) {
         let line = &mut self.0[id];

@@ -16,7 +16,7 @@ use crate::env::{Env, Happening, MS, Micros, SECOND};
 use crate::lines::{Down, LineId, Lines, Up};
 use crate::record::Record;
 use crate::workload::{Order, account_of};
-use crate::{Setup, game};
+use crate::{Setup, game, moving};
 
 /// How a player behaves when it plays by itself.
 #[derive(Clone, Debug)]
@@ -71,6 +71,8 @@ pub struct Player {
     client: Session,
     session: usize,
     pub line: Option<LineId>,
+    /// To the node that it is moving to.
+    spare: Option<LineId>,
     /// The lists that it watches, each with its flag if it has one.
     pub watched: BTreeSet<Key>,
     unanswered: VecDeque<Order>,
@@ -89,7 +91,10 @@ pub struct Player {
 impl Player {
     pub fn new(reach: &mut Reach<'_>, number: usize, node: Option<NodeId>) -> Player {
         let account = if reach.setup.society.is_some() { number } else { account_of(number) };
-        let client = Session::new(format!("dev:{account}"), reach.setup.client, reach.env.dice.seed());
+        let mut client = Session::new(format!("dev:{account}"), reach.setup.client, reach.env.dice.seed());
+        if reach.setup.players_move && node.is_none() {
+            client.follow_hints();
+        }
         let (session, unanswered) = (reach.record.next_session(), VecDeque::new());
         Player {
             number,
@@ -99,6 +104,7 @@ impl Player {
             client,
             session,
             line: None,
+            spare: None,
             watched: BTreeSet::new(),
             unanswered,
             last_sent: None,
@@ -184,7 +190,9 @@ impl Player {
             reach.record.heard(reach.env, (id, line), message);
             reach.record.watches.heard(reach.env, (id, line), message);
         }
-        if self.line != Some(id) {
+        if self.spare == Some(id) {
+            return self.receive_on_spare(reach, signal);
+        } else if self.line != Some(id) {
             return;
         }
         match signal {
@@ -201,6 +209,35 @@ impl Player {
             }
         }
         self.poll(reach);
+    }
+
+    fn receive_on_spare(&mut self, reach: &mut Reach<'_>, signal: Down) {
+        let now = Duration::from_micros(reach.env.now);
+        match signal {
+            Down::Connected => self.client.handle_spare_connected(now),
+            Down::Message(message) => {
+                if self.client.handle_spare_message(now, message) {
+                    self.hang_up(reach);
+                    (self.line, self.last_sent) = (self.spare.take(), None);
+                }
+            }
+            Down::Close => {
+                self.spare = None;
+                self.client.handle_spare_lost(now);
+            }
+        }
+        self.poll(reach);
+        // A move is over so soon that other mischief would seldom meet it.
+        if let Some(spare) = self.spare.filter(|_| self.habits.is_some() && reach.env.dice.chance(0.1)) {
+            reach.env.coverage.count("sim_moves_troubled");
+            let until = reach.env.now + reach.env.dice.scale(MS..=3 * SECOND);
+            reach.lines.stall(spare, reach.env.dice.chance(0.5), until);
+            match reach.env.dice.below(3) {
+                0 => self.lose_connection(reach),
+                1 => self.receive_on_spare(reach, Down::Close),
+                _ => {}
+            }
+        }
     }
 
     /// Drops the connection without a word, as a phone does in a tunnel. What is on its way still arrives.
@@ -222,19 +259,25 @@ impl Player {
                     self.line = Some(reach.lines.dial(reach.env, self.number, self.session, node));
                 }
                 Action::Disconnect => self.hang_up(reach),
-                Action::Send(message) => {
-                    reach.record.visits.sent(reach.env.now, self.account, self.session, &message);
-                    if let ClientMessage::Task(task) = &message {
-                        reach.record.sent(reach.env, self.session, task.seq);
-                        self.last_sent = Some(task.clone());
-                    }
-                    let line = self.line.expect("the client sends only while it is connected");
-                    reach.record.farewells.sent(line, &message);
-                    if let ClientMessage::Watch { key } = &message {
-                        reach.record.watches.sent(reach.env.now, line, key);
-                    }
-                    reach.lines.send_up(reach.env, line, Up::Message(message));
+                Action::Send(message) => self.send(reach, self.line, message),
+                Action::ConnectSpare { address } => {
+                    let node = moving::node_at(&address);
+                    self.spare = Some(reach.lines.dial(reach.env, self.number, self.session, node));
                 }
+                Action::SendSpare(message) => {
+                    if let (ClientMessage::Resume { .. }, Some(spare)) = (&message, self.spare) {
+                        reach.lines.begin_now(reach.env, spare);
+                    }
+                    self.send(reach, self.spare, message);
+                }
+                Action::DisconnectSpare => {
+                    reach.env.coverage.count("sim_moves_given_up");
+                    self.spare
+                        .take()
+                        .into_iter()
+                        .for_each(|line| reach.lines.send_up(reach.env, line, Up::Close));
+                }
+                Action::Moved => reach.env.coverage.count("sim_moves"),
                 Action::Answer { .. } => drop(self.unanswered.pop_front().expect("one answer for each task")),
                 Action::Deliver(delivery) => {
                     reach.record.transcripts.heard(reach.env.now, self.number, delivery)
@@ -272,6 +315,20 @@ impl Player {
             self.wake_at = Some(at);
             reach.env.at(at, Happening::Wake(self.number));
         }
+    }
+
+    fn send(&mut self, reach: &mut Reach<'_>, line: Option<LineId>, message: ClientMessage) {
+        reach.record.visits.sent(reach.env.now, self.account, self.session, &message);
+        if let ClientMessage::Task(task) = &message {
+            reach.record.sent(reach.env, self.session, task.seq);
+            self.last_sent = Some(task.clone());
+        }
+        let line = line.expect("the client sends only while it is connected");
+        reach.record.farewells.sent(line, &message);
+        if let ClientMessage::Watch { key } = &message {
+            reach.record.watches.sent(reach.env.now, line, key);
+        }
+        reach.lines.send_up(reach.env, line, Up::Message(message));
     }
 
     fn choose(&mut self, reach: &mut Reach<'_>) -> Order {
@@ -369,7 +426,7 @@ impl Player {
     fn start_over(&mut self, reach: &mut Reach<'_>) {
         let mut fresh = Player::new(reach, self.number, self.node);
         self.client.listened().into_iter().for_each(|since| fresh.client.listen(since.clone()));
-        (self.client, self.session, self.line) = (fresh.client, fresh.session, None);
+        (self.client, self.session, self.line, self.spare) = (fresh.client, fresh.session, None, None);
         self.watched.clone().into_iter().for_each(|list| self.set_watched(list, true));
         for id in std::mem::take(&mut self.unanswered).into_iter().filter_map(|order| order.call.id) {
             let mut order = self.choose(reach);

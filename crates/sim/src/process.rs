@@ -316,6 +316,7 @@ impl Process {
         self.map_version = map.version;
         self.wished = layout.cells_that_need(around.machine.id).collect();
         let is_draining = map.member(around.machine.id).is_none_or(|member| member.draining);
+        let addresses = crate::moving::addresses(&map);
         around.machine.disk.map = Some(map);
         for (&cell, hosted) in &mut self.replicas {
             hosted.replica.handle_layout(layout.clone());
@@ -327,6 +328,7 @@ impl Process {
             Gateway::new(id, config, layout.clone(), Box::new(DevTokens), around.env.dice.seed())
         });
         gateway.set_layout(layout);
+        gateway.set_addresses(addresses);
         gateway.set_leaving(around.now(), self.stopping || is_draining);
         self.gateway_due.soon(around, Input::PollGateway);
         self.start_replicas(around);

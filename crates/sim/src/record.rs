@@ -38,6 +38,7 @@ pub struct Record {
     last_mark: Mark,
     /// Whether anything in this run could make a session expire.
     expiry_is_possible: bool,
+    moves_are_allowed: bool,
 }
 
 impl Record {
@@ -58,6 +59,7 @@ impl Record {
             farewells: Farewells::new(setup),
             last_mark: 0,
             expiry_is_possible: setup.sessions_may_expire(),
+            moves_are_allowed: setup.players_move && setup.hooks.is_none(),
         }
     }
 
@@ -118,6 +120,12 @@ impl Record {
                 return self.check_next(line, *next);
             }
             ServerMessage::Delivery(_) => return,
+            ServerMessage::Move { .. } => {
+                return assert!(
+                    self.moves_are_allowed,
+                    "session {session} was told to move, in a game with hooks or unasked"
+                );
+            }
             ServerMessage::LoggedOut | ServerMessage::Pong => return,
             ServerMessage::Busy { seq, .. } => (seq, Answer::Busy),
             ServerMessage::Committed { seq, reply } => {

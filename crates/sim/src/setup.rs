@@ -14,6 +14,7 @@ use crate::dice::Dice;
 use crate::disk::Latency;
 use crate::env::{MS, Micros, SECOND};
 use crate::hooks::{self, FIRST_SEED_WITH_HOOKS};
+use crate::moving::{self, FIRST_SEED_WITH_MOVES};
 use crate::nemesis::{Menace, Temper};
 use crate::network::Weather;
 use crate::player::Habits;
@@ -63,6 +64,8 @@ pub struct Setup {
     pub departure: Departure,
     /// Whether the players play on after the faults, until the planner has finished.
     pub reshapes_under_load: bool,
+    /// Whether players ask for hints to move, and follow them.
+    pub players_move: bool,
 }
 
 impl Setup {
@@ -92,6 +95,7 @@ impl Setup {
             society: None,
             departure: Departure::Spare,
             reshapes_under_load: false,
+            players_move: false,
         }
     }
 
@@ -161,6 +165,9 @@ impl Setup {
         }
         if Dice::new(seed.rotate_left(60)).chance(0.25) {
             setup.players.iter_mut().for_each(|habits| habits.trusts_resume = 0.5);
+        }
+        if seed / FIRST_SEED_WITH_MOVES % 2 == 1 {
+            moving::add_to(&mut setup, &mut Dice::new(seed.rotate_left(4)));
         }
         setup
     }
@@ -237,6 +244,7 @@ impl Setup {
             society: None,
             departure: Departure::Spare,
             reshapes_under_load: false,
+            players_move: false,
         }
     }
 
