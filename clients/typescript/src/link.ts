@@ -35,7 +35,7 @@ export class Link {
     url: string,
     Socket: NonNullable<Options["WebSocket"]>,
     private readonly silenceMs: number,
-    private readonly owner: LinkOwner,
+    public owner: LinkOwner,
   ) {
     try {
       this.#socket = new Socket(url, SUBPROTOCOL) as WebSocket;
@@ -45,7 +45,7 @@ export class Link {
     }
     this.#socket.onopen = () => {
       this.#heard();
-      owner.connected();
+      this.owner.connected();
     };
     this.#socket.onmessage = ({ data }) => this.#receive(data);
     this.#socket.onclose = () => this.#lose("the connection was closed", false);

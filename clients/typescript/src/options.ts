@@ -5,7 +5,12 @@ import type { SessionError } from "./errors.js";
 export interface Options {
   /** Nodes, as `wss://host/play`. They are tried in turn from the first, so shuffle them to spread players. */
   urls: readonly string[];
-  /** A function is asked before every connection, so that the session can outlive one token. */
+  /**
+   * The nodes that the session moves to when the cluster says that it would be served sooner there: `urls`. A
+   * hint that names another address is ignored. With an empty list it stays where it is.
+   */
+  movesTo?: readonly string[];
+  /** A function is asked again after a lost connection or a refusal, so the session can outlive one token. */
   token: string | (() => string | Promise<string>);
   /** For showing the player what is going on. The client needs no help to recover. */
   onStatus?: (status: Status) => void;

@@ -2,7 +2,14 @@
 
 import { Rejection } from "./errors.js";
 import { stringify } from "./json.js";
-import { MAX_DEPTH, MAX_FRAME_BYTES, MAX_NAME_BYTES, MAX_UNACKNOWLEDGED, byteLength } from "./protocol.js";
+import {
+  MAX_DEPTH,
+  MAX_EARLY_TASK_BYTES,
+  MAX_FRAME_BYTES,
+  MAX_NAME_BYTES,
+  MAX_UNACKNOWLEDGED,
+  byteLength,
+} from "./protocol.js";
 
 /** How many tasks are sent at first after `busy`, and after a resume. Each answer allows one more. */
 const WINDOW_AFTER_BUSY = 1;
@@ -32,6 +39,8 @@ export class Outbox {
   #pause: ReturnType<typeof setTimeout> | undefined;
   /** Pauses since the last answer. */
   #pauses = 0;
+  /** Tasks are being sent behind a resume that has not been answered. */
+  #isEarly = false;
 
   constructor(
     private readonly send: (frame: string) => void,
@@ -53,9 +62,22 @@ export class Outbox {
   }
 
   /** Tasks that have finished are sent again like the others, since that fetches their answers. */
-  opened(isResume: boolean): void {
+  opened(isResume: boolean, isEarly = false): void {
+    this.#isEarly = isEarly;
     this.#next = this.ack + 1;
     this.#window = isResume ? WINDOW_AFTER_RESUME : MAX_UNACKNOWLEDGED;
+    this.#flush();
+  }
+
+  /** Starts again on a connection whose resume has only just been sent. */
+  resuming(): void {
+    this.disconnected();
+    this.opened(true, true);
+  }
+
+  /** That resume has been answered. */
+  resumed(): void {
+    this.#isEarly = false;
     this.#flush();
   }
 
@@ -108,6 +130,8 @@ export class Outbox {
     const last = this.ack + Math.min(this.#window, this.#tasks.length);
     for (this.#next = Math.max(this.#next, this.ack + 1); this.#next <= last; this.#next += 1) {
       const { fields } = this.#tasks[this.#next - this.ack - 1]!;
+      // It would get `busy`, which costs more than waiting.
+      if (this.#isEarly && byteLength(fields) > MAX_EARLY_TASK_BYTES) return;
       this.lastSent = Math.max(this.lastSent, this.#next);
       this.send(`{"type":"task","seq":${this.#next},"ack":${this.ack},${fields}`);
     }

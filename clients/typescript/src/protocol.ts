@@ -5,6 +5,8 @@ import type { Cursors, Delivery } from "./listener.js";
 export const SUBPROTOCOL = "unzoned.json";
 export const MAX_UNACKNOWLEDGED = 1024;
 export const MAX_FRAME_BYTES = 256 * 1024;
+/** Of the arguments of a task that is sent before `opened` has come. */
+export const MAX_EARLY_TASK_BYTES = 1024;
 export const MAX_NAME_BYTES = 128;
 export const MAX_KEY_BYTES = 512;
 export const MAX_DEPTH = 32;
@@ -17,6 +19,7 @@ export type ServerMessage =
   | { type: "changed"; key: string; value: unknown }
   | { type: "listening"; cursors: Cursors }
   | Delivery<unknown>
+  | { type: "move"; address: string; cell: number }
   | { type: "pong" }
   | { type: "logged_out" }
   | { type: "error"; code: string; message: string; key?: string };

@@ -2,9 +2,12 @@
 //
 //   down ──> connecting ── open, resume ──> logging in ── opened ──> open
 //    ^───────────┴──── a close, `unavailable` or silence ──┴──────────┘
+//
+// While it is open, it may be moving to another node: see move.ts.
 
 import { Rejection, SessionError } from "./errors.js";
-import { Link } from "./link.js";
+import { Link, type LinkOwner } from "./link.js";
+import { Move, destination } from "./move.js";
 import { type Options, type Status, tell } from "./options.js";
 import { Outbox } from "./outbox.js";
 import type { ServerMessage } from "./protocol.js";
@@ -31,6 +34,10 @@ export class Session {
   #state: "down" | "connecting" | "logging in" | "open" | "ended" = "down";
   #link: Link | undefined;
   #node = -1;
+  #url = "";
+  /** The last that was sent, unless it has been refused since. */
+  #token: string | undefined;
+  #move: Move | undefined;
   #hasResumed = false;
   #isLoggingOut = false;
   /** Connections lost, and nodes left for their silence, since the last answer. */
@@ -47,7 +54,10 @@ export class Session {
     private readonly options: Options,
     private readonly owner: SessionOwner,
   ) {
-    this.outbox = new Outbox((frame) => this.send(frame), options.maxBacklog ?? 65_536);
+    this.outbox = new Outbox(
+      (frame) => (this.#move?.isResuming ? this.#move.link.send(frame) : this.send(frame)),
+      options.maxBacklog ?? 65_536,
+    );
     this.status = { state: "reconnecting", url: options.urls[0]!, reason: "no node has answered" };
     this.#backoff = setTimeout(() => this.#connect(), 0);
   }
@@ -61,6 +71,7 @@ export class Session {
   logOut(): void {
     if (this.#isLoggingOut) return;
     this.#isLoggingOut = true;
+    if (!this.#move?.isResuming) this.#cancelMove();
     this.#logOutIfDone();
   }
 
@@ -69,43 +80,116 @@ export class Session {
     const error = new SessionError(code, message);
     this.#state = "ended";
     clearTimeout(this.#backoff);
+    this.#cancelMove();
     this.#link?.close();
     this.outbox.end(error);
     this.owner.ended(error);
     this.#report({ state: "ended", error });
   }
 
-  get #url(): string {
-    return this.options.urls[this.#node]!;
+  get #silenceMs(): number {
+    return (this.options.silenceMs ?? 2_000) * 2 ** Math.min(this.#silences, 2);
+  }
+
+  get #destinations(): readonly string[] {
+    return this.options.movesTo ?? this.options.urls;
   }
 
   async #connect(): Promise<void> {
-    const { urls, token: source, silenceMs = 2_000, WebSocket = globalThis.WebSocket } = this.options;
+    const { urls, token: source } = this.options;
     this.#node = (this.#node + 1) % urls.length;
+    // After a move, the next in turn may be the very node that has been lost.
+    if (urls[this.#node] === this.#url) this.#node = (this.#node + 1) % urls.length;
+    this.#url = urls[this.#node]!;
     try {
       const token = typeof source === "string" ? source : await source();
       if (this.#state !== "down") return;
       this.#state = "connecting";
-      this.#link = new Link(this.#url, WebSocket, silenceMs * 2 ** Math.min(this.#silences, 2), {
-        isWaiting: () => this.#state !== "open" || this.outbox.unanswered > 0 || this.#isLoggingOut,
-        connected: () => this.#logIn(token),
-        received: (message) => this.#receive(message),
-        lost: (reason, wasSilent) => {
-          this.#silences += Number(wasSilent);
-          this.#leave(reason);
-        },
-      });
+      this.#token = token;
+      this.#link = this.#dial(this.#url, this.#linkOwner);
     } catch (error) {
       if (this.#state !== "ended") this.#goDown(String(error));
     }
   }
 
-  #logIn(token: string): void {
-    this.#state = "logging in";
-    this.#hasResumed = this.name !== undefined;
-    this.#link?.send(
-      JSON.stringify({ type: this.#hasResumed ? "resume" : "open", token, session: this.name }),
-    );
+  #dial(url: string, owner: LinkOwner): Link {
+    return new Link(url, this.options.WebSocket ?? globalThis.WebSocket, this.#silenceMs, owner);
+  }
+
+  readonly #linkOwner: LinkOwner = {
+    isWaiting: () => this.#state !== "open" || this.outbox.unanswered > 0 || this.#isLoggingOut,
+    connected: () => {
+      this.#state = "logging in";
+      this.#hasResumed = this.name !== undefined;
+      this.#link?.send(this.#login());
+    },
+    received: (message) => this.#receive(message),
+    lost: (reason, wasSilent) => {
+      this.#silences += Number(wasSilent);
+      if (this.#move?.isResuming) this.#hangUp();
+      else this.#leave(reason);
+    },
+  };
+
+  #login(cell?: number): string {
+    const { urls } = this.options;
+    // With one address, which may be a load balancer's, there is nowhere to go.
+    const moves = this.#destinations.some((url) => urls.length > 1 || url !== urls[0]) || undefined;
+    const type = this.name === undefined ? "open" : "resume";
+    return JSON.stringify({ type, token: this.#token, session: this.name, moves, cell });
+  }
+
+  async #follow(address: string, cell: number): Promise<void> {
+    const [url, from, source] = [destination(this.#destinations, address), this.#link, this.options.token];
+    if (url === undefined) return;
+    try {
+      this.#token ??= typeof source === "string" ? source : await source();
+      if (this.#state !== "open" || this.#link !== from || this.#move || this.#isLoggingOut) return;
+      const connect = (owner: LinkOwner) => this.#dial(url, owner);
+      this.#move = new Move(connect, this.#login(cell), this.#silenceMs, this.outbox, {
+        arrived: (next) => this.#moved(url, next),
+        failed: (code) => this.#stay(code),
+      });
+    } catch {
+      // It was only a hint.
+    }
+  }
+
+  #moved(url: string, next: number): void {
+    if (!this.#agreesWith(next)) return;
+    this.#hangUp();
+    [this.#link, this.#url, this.#move] = [this.#move!.link, url, undefined];
+    this.#link.owner = this.#linkOwner;
+    // Not a sum, or a session that moves often would never believe that it has been superseded.
+    this.#strayResumes = Math.max(this.#strayResumes, 2 * COPIES_OF_A_RESUME);
+    this.owner.opened();
+    this.outbox.resumed();
+    this.#logOutIfDone();
+    this.#report({ state: "connected", url });
+  }
+
+  /** Even `bad_token` ends only the move: an expired token is no reason to leave a connection that it opened. */
+  #stay(code: string | undefined): void {
+    if (code === "bad_token") this.#token = undefined;
+    const wasResuming = this.#move?.isResuming;
+    this.#cancelMove();
+    if (!wasResuming) return;
+    // The resume may run yet, and then the old connection is superseded.
+    this.#strayResumes += COPIES_OF_A_RESUME;
+    if (!this.#link) return this.#leave("the connection was lost during a move");
+    this.outbox.disconnected();
+    this.outbox.opened(true);
+    this.#logOutIfDone();
+  }
+
+  #cancelMove(): void {
+    this.#move?.cancel();
+    this.#move = undefined;
+  }
+
+  #hangUp(): void {
+    this.#link?.close();
+    this.#link = undefined;
   }
 
   #receive(message: ServerMessage): void {
@@ -116,7 +200,11 @@ export class Session {
         return this.#answered(message.seq, { reply: message.reply });
       case "rejected":
         return this.#answered(message.seq, new Rejection(message.code, message.message));
+      case "move":
+        return void this.#follow(message.address, message.cell);
       case "busy":
+        // Its tasks have gone to the spare connection, so this one has no say in when they are sent.
+        if (this.#move?.isResuming) return;
         return this.outbox.busy(message.seq, message.retry_after_ms);
       case "logged_out":
         return this.end("logged_out", "the session was logged out");
@@ -131,15 +219,21 @@ export class Session {
     }
   }
 
+  /** Ends the session unless the cluster's next task is one that it could be. */
+  #agreesWith(next: number): boolean {
+    const { ack, lastSent } = this.outbox;
+    if (next > lastSent + 1) this.end("superseded", "somebody else has sent tasks in this session");
+    else if (next <= ack)
+      this.end("rolled_back", `task ${ack} was answered, but the cluster expects ${next}`);
+    return this.#state !== "ended";
+  }
+
   #opened(name: string, next: number): void {
-    const { ack, lastSent, unanswered } = this.outbox;
-    if (next > lastSent + 1) return this.end("superseded", "somebody else has sent tasks in this session");
-    if (next <= ack)
-      return this.end("rolled_back", `task ${ack} was answered, but the cluster expects ${next}`);
+    if (!this.#agreesWith(next)) return;
     this.name = name;
     this.#state = "open";
     this.#link?.progressed();
-    if (unanswered === 0) this.#failures = this.#silences = 0;
+    if (this.outbox.unanswered === 0) this.#failures = this.#silences = 0;
     this.owner.opened();
     this.outbox.opened(this.#hasResumed);
     this.#logOutIfDone();
@@ -150,12 +244,15 @@ export class Session {
     if (!this.outbox.answered(seq, answer)) return;
     this.#failures = this.#silences = 0;
     this.#link?.progressed();
+    this.#move?.resumeIfIdle();
     this.#logOutIfDone();
   }
 
   #failed(code: string, message: string): void {
     // Only of a task that was sent twice, and whose answer has come.
     if (code === "forgotten") return;
+    // Most likely `superseded`, by that very resume.
+    if (this.#move?.isResuming) return this.#hangUp();
     if (["unavailable", "login_timeout", "too_many_connections"].includes(code)) return this.#leave(message);
     if (code === "superseded" && this.#strayResumes > 0) {
       this.#strayResumes -= 1;
@@ -169,7 +266,7 @@ export class Session {
   }
 
   #logOutIfDone(): void {
-    if (this.#isLoggingOut && this.outbox.unanswered === 0) this.send('{"type":"logout"}');
+    if (this.#isLoggingOut && this.outbox.unanswered === 0 && !this.#move) this.send('{"type":"logout"}');
   }
 
   #leave(reason: string): void {
@@ -180,8 +277,8 @@ export class Session {
 
   #goDown(reason: string): void {
     this.#state = "down";
-    this.#link?.close();
-    this.#link = undefined;
+    this.#hangUp();
+    this.#cancelMove();
     this.outbox.disconnected();
     const backoffMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** this.#failures++);
     this.#backoff = setTimeout(() => this.#connect(), (backoffMs * (1 + Math.random())) / 2);

@@ -71,7 +71,13 @@ async function scene(t: TestContext, options: Partial<Options> = {}) {
         (error) => fates.push(error.code),
       );
   };
-  return { client, first, call, fates, wait, accept, open };
+  /** The first node names another. Returns the connection that the client then makes, if it makes one. */
+  const hint = (address: string) => {
+    const before = sockets.length;
+    first.say("move", { address, cell: 7 });
+    return sockets[before];
+  };
+  return { client, first, call, fates, wait, accept, open, hint };
 }
 
 test("after a lost connection it resumes at the next node, and sends again all that is unanswered", async (t) => {
@@ -80,7 +86,7 @@ test("after a lost connection it resumes at the next node, and sends again all t
   first.say("committed", { seq: 1 });
   first.onclose!();
   const second = await open(3);
-  assert.deepEqual([second.url, second.login], ["ws://b", { type: "resume", token: "t", session: "s" }]);
+  assert.deepEqual([second.url, second.login], ["ws://b", { type: "resume", token: "t", session: "s", moves: true }]);
   assert.deepEqual(second.sent[0], { type: "task", seq: 2, ack: 1, name: "go", args: {} });
   assert.deepEqual(second.take(), [2, 3]);
 });
@@ -204,4 +210,61 @@ test("logout waits for answers, and survives the loss of its own", async (t) => 
   first.onclose!();
   await accept("error", { code: "unknown_session" });
   await loggedOut;
+});
+
+test("it moves in a lull, with new tasks right behind the resume, and pushes from the old node until then", async (t) => {
+  const { client, first, call, hint } = await scene(t);
+  const values: unknown[] = [];
+  client.watch("ship", 1, (value) => values.push(value));
+  const spare = hint("b:80")!;
+  call(1);
+  spare.onopen!();
+  assert.deepEqual([first.take(), spare.take()], [["watch", 1], []]);
+  first.say("committed", { seq: 1 });
+  assert.deepEqual(spare.sent.splice(0), [
+    { type: "resume", token: "t", session: "s", moves: true, cell: 7 },
+  ]);
+  call(1);
+  client.call("go", { text: "x".repeat(2000) }).catch(() => {});
+  first.say("changed", { key: "ship/1", value: 1 });
+  first.say("error", { code: "superseded" });
+  assert.deepEqual([first.take(), spare.take()], [[], [2]]);
+  spare.say("opened", { session: "s", next: 2 });
+  spare.say("changed", { key: "ship/1", value: 2 });
+  assert.deepEqual([spare.take(), values, first.isClosed], [["watch", 3], [1, 2], true]);
+  assert.deepEqual(client.status, { state: "connected", url: "ws://b" });
+});
+
+test("a move that is refused leaves the session where it was, and the next has a fresh token", async (t) => {
+  let tokens = 0;
+  const { client, first, call, hint, wait, accept } = await scene(t, { token: () => `t${++tokens}` });
+  const spare = hint("b:80")!;
+  spare.onopen!();
+  call(1);
+  spare.say("error", { code: "bad_token" });
+  assert.deepEqual([first.take(), spare.isClosed, tokens], [[1], true, 1]);
+  assert.deepEqual(client.status, { state: "connected", url: "ws://a" });
+  first.say("committed", { seq: 1 });
+  hint("b:80");
+  assert.equal((await accept("opened", { session: "s", next: 2 })).login.token, "t2");
+  await wait(10);
+  assert.deepEqual(client.status, { state: "connected", url: "ws://b" });
+});
+
+test("a session that is never idle moves all the same, and a silent node does not keep it", async (t) => {
+  const { first, call, hint, wait } = await scene(t);
+  call(2);
+  first.take();
+  const spare = hint("b:80")!;
+  spare.onopen!();
+  await wait(500);
+  assert.deepEqual(spare.take(), ["resume", 1, 2]);
+  first.say("committed", { seq: 1 });
+  await wait(2_000);
+  assert.deepEqual([first.take().filter((it) => it !== "ping"), spare.isClosed], [[2], true]);
+});
+
+test("a hint to an address that is not listed is ignored, and with one address none is asked for", async (t) => {
+  const { first, hint } = await scene(t, { urls: ["ws://a"] });
+  assert.deepEqual([first.login.moves, hint("b:80"), hint("a:81")], [undefined, undefined, undefined]);
 });

@@ -11,8 +11,19 @@ const OPEN: &str = "=> connect \n connected => open \n opened 1 => opened \n";
 
 fn input(session: &mut Session, now: &mut Duration, input: &str) {
     let n = |word: &str| word.parse::<u64>().unwrap();
+    let (is_spare, input) = input.trim().strip_prefix("spare").map_or((false, input), |rest| (true, rest));
     let message = match input.split_whitespace().collect::<Vec<_>>()[..] {
         [] => return,
+        ["connected"] if is_spare => return session.handle_spare_connected(*now),
+        ["disconnected"] if is_spare => return session.handle_spare_lost(*now),
+        ["follow"] => return session.follow_hints(),
+        ["move"] => ServerMessage::Move { address: "b:1".into(), cell: 7 },
+        ["watch"] => return session.watch("ship/1"),
+        ["changed"] => ServerMessage::Changed { key: "ship/1".into(), value: None },
+        ["large"] => {
+            session.submit(Call::new("pay", &vec![0u8; 2000]).unwrap());
+            return;
+        }
         ["submit", count] => {
             return (0..n(count)).for_each(|_| _ = session.submit(Call::new("pay", &()).unwrap()));
         }
@@ -28,7 +39,11 @@ fn input(session: &mut Session, now: &mut Duration, input: &str) {
         ["error", code] => ServerMessage::error(code, ""),
         _ => panic!("what is `{input}`?"),
     };
-    session.handle_message(*now, message);
+    if is_spare {
+        _ = session.handle_spare_message(*now, message);
+    } else {
+        session.handle_message(*now, message);
+    }
 }
 
 fn describe(action: Action) -> String {
@@ -40,6 +55,12 @@ fn describe(action: Action) -> String {
         Action::Send(ClientMessage::Task(task)) => format!("task {} ack {}", task.seq, task.ack),
         Action::Send(ClientMessage::Logout) => "logout".into(),
         Action::End(Error::LoggedOut) => "logged out".into(),
+        Action::Send(ClientMessage::Watch { .. }) => "watch".into(),
+        Action::Changed { .. } => "changed".into(),
+        Action::ConnectSpare { .. } => "spare connect".into(),
+        Action::SendSpare(message) => format!("spare {}", describe(Action::Send(message))),
+        Action::DisconnectSpare => "spare disconnect".into(),
+        Action::Moved => "moved".into(),
         Action::Opened => "opened".into(),
         Action::Answer { seq, .. } => format!("answer {seq}"),
         Action::Busy { seq } => format!("busy {seq}"),
@@ -168,4 +189,70 @@ fn it_never_runs_further_ahead_of_its_ack_than_a_node_allows() {
     let (mut session, mut now) = (check_open(""), Duration::ZERO);
     input(&mut session, &mut now, "submit 2000");
     assert_eq!(std::iter::from_fn(|| session.poll(now)).count(), 1024);
+}
+
+#[test]
+fn it_moves_in_a_lull_with_new_tasks_right_behind_the_resume_and_pushes_from_the_old_node_until_then() {
+    check(&format!(
+        "{OPEN}
+        follow, watch, move => watch, spare connect
+        submit 1 => task 1 ack 0
+        spare connected, move =>
+        committed 1 => answer 1, spare resume
+        submit 1, large, changed => changed, spare task 2 ack 1
+        error superseded, disconnected, watch =>
+        spare opened 2 => moved, watch, task 3 ack 1
+        committed 2 => answer 2"
+    ));
+}
+
+#[test]
+fn a_move_that_fails_leaves_the_session_where_it_was() {
+    for failure in ["spare error bad_token", "spare error unavailable", "spare disconnected", "wait 2000"] {
+        check(&format!(
+            "{OPEN}
+            follow, move => spare connect
+            spare connected => spare resume
+            submit 1 => spare task 1 ack 0
+            {failure} => spare disconnect, task 1 ack 0
+            error superseded => disconnect
+            wait 20 => connect"
+        ));
+    }
+}
+
+#[test]
+fn a_session_that_loses_both_connections_resumes_as_usual() {
+    check(&format!(
+        "{OPEN}
+        follow, move => spare connect
+        spare connected => spare resume
+        disconnected, submit 1 => spare task 1 ack 0
+        spare disconnected => spare disconnect, disconnect
+        wait 20 => connect
+        connected => resume
+        opened 2 => opened, task 1 ack 0"
+    ));
+}
+
+#[test]
+fn a_session_that_is_never_idle_moves_all_the_same_and_sends_its_tasks_again() {
+    check(&format!(
+        "{OPEN}
+        follow, submit 2, move => spare connect, task 1 ack 0, task 2 ack 0
+        spare connected, wait 499 =>
+        wait 1 => spare resume, spare task 1 ack 0, spare task 2 ack 0
+        committed 1, busy 2 => answer 1
+        spare opened 2 => moved
+        committed 1, committed 2 => answer 2"
+    ));
+}
+
+#[test]
+fn a_logout_waits_for_a_resume_that_has_been_sent_and_cancels_one_that_has_not() {
+    let moving = format!("{OPEN} follow, move => spare connect");
+    check(&format!("{moving} \n logout, spare connected => spare disconnect, logout"));
+    check(&format!(
+        "{moving} \n spare connected => spare resume \n logout => \n spare opened 1 => moved, logout"
+    ));
 }

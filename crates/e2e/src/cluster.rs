@@ -157,7 +157,8 @@ impl Cluster {
                 options.token = signer.sign(account, kind != "dev", 10 * PATIENCE).unwrap();
             }
         }
-        Options { open_timeout: PATIENCE, ..options }
+        // A test that puts a player at a node means it to stay there.
+        Options { open_timeout: PATIENCE, moves_to: Some([].into()), ..options }
     }
 
     pub async fn client(&self, node: usize, account: impl std::fmt::Display) -> Client {

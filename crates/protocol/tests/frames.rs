@@ -49,6 +49,10 @@ fn both_encodings_read_the_same_messages() {
             json!({"type": "resume", "token": "t", "session": "s"}),
             ClientMessage::Resume { token: "t".into(), session: "s".into(), moves: false, cell: None },
         ),
+        (
+            json!({"type": "resume", "token": "t", "session": "s", "moves": true, "cell": 0}),
+            ClientMessage::Resume { token: "t".into(), session: "s".into(), moves: true, cell: Some(0) },
+        ),
         (json!({"type": "watch", "key": "ship/7"}), ClientMessage::Watch { key: "ship/7".into() }),
         (json!({"type": "task", "seq": 3, "name": "pay"}), task(json!({}), 0, None)),
         (

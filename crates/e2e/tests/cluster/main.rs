@@ -11,6 +11,7 @@ mod damage;
 mod delays;
 mod faults;
 mod load;
+mod moving;
 mod names;
 mod observing;
 mod overload;

@@ -1,6 +1,7 @@
 //! The gateway alone, with the tests in the place of its clients and cells.
 
 mod listening;
+mod moves;
 mod overload;
 mod transcripts;
 mod watching;

@@ -1,0 +1,138 @@
+//! Who is told to move, where and when. The gateway is on node 0, and each node leads the cell with its number.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use unzoned_api::Key;
+use unzoned_cell::packet::LeaderNews;
+use unzoned_cell::request::{Outcome, Response, SESSION_KIND};
+use unzoned_cell::{CellId, NodeId};
+use unzoned_protocol::{ClientMessage, ServerMessage};
+
+use super::{at_ms, gateway, task};
+use crate::{Addresses, Config, ConnectionId, Event, Gateway, Output, ToClient};
+
+struct Scene {
+    gateway: Gateway,
+    players: u64,
+    now_ms: u64,
+    seq: u64,
+}
+
+fn addresses(hosts: &[(u16, &str)]) -> Addresses {
+    Addresses::new(hosts.iter().map(|&(node, host)| (NodeId(node), host.into())).collect())
+}
+
+impl Scene {
+    fn new(config: Config, players: u64, moves: bool, heartbeat: Option<Duration>) -> Scene {
+        let mut scene = Scene { gateway: gateway(config), players, now_ms: 0, seq: 0 };
+        scene.gateway.set_addresses(addresses(&[(0, "a"), (1, "b"), (2, "c")]));
+        for id in (0..players).map(ConnectionId) {
+            scene.gateway.handle_connected(at_ms(0), id);
+            scene.gateway.handle_message(at_ms(0), id, ClientMessage::Open { token: "dev:1".into(), moves });
+        }
+        scene.respond(
+            0,
+            Outcome::Opened { session: Key::new(SESSION_KIND, "~0.1"), epoch: 1, next: 1, heartbeat },
+        );
+        scene
+    }
+
+    fn one_player() -> Scene {
+        Scene::new(Config::default(), 1, true, None)
+    }
+
+    fn respond(&mut self, cell: u32, outcome: Outcome) {
+        let now = at_ms(self.now_ms);
+        let responses = self.gateway.take_requests(now).into_iter().map(|(_, request)| Response {
+            connection: request.connection.number,
+            ticket: request.ticket,
+            session_at: CellId(cell),
+            outcome: outcome.clone(),
+        });
+        self.gateway.handle_responses(now, responses.collect());
+    }
+
+    /// Every 100 ms each player has a task answered, with its session in the next of `cells`. Returns the hints.
+    fn play(&mut self, cells: &[u32], until_ms: u64) -> Vec<(u64, String)> {
+        let mut hints = Vec::new();
+        for &cell in cells.iter().cycle().take((until_ms - self.now_ms) as usize / 100) {
+            (self.now_ms, self.seq) = (self.now_ms + 100, self.seq + 1);
+            for id in (0..self.players).map(ConnectionId) {
+                self.gateway.handle_message(at_ms(self.now_ms), id, task(self.seq, self.seq - 1));
+            }
+            self.respond(cell, Outcome::Finished { seq: self.seq, answer: Ok(Bytes::new()) });
+            let mut output = Output::default();
+            self.gateway.poll(at_ms(self.now_ms), &mut output);
+            hints.extend(output.clients.into_iter().filter_map(|(_, said)| match said {
+                ToClient::Message(ServerMessage::Move { address, cell }) => {
+                    Some((self.now_ms, format!("{address} {cell}")))
+                }
+                _ => None,
+            }));
+        }
+        hints
+    }
+}
+
+#[test]
+fn a_player_whose_session_has_settled_elsewhere_is_told_and_then_less_and_less_often() {
+    let mut scene = Scene::one_player();
+    assert_eq!(scene.play(&[0], 2000), []);
+    assert_eq!(scene.play(&[1], 20_000), [2200, 4200, 8200, 16_200].map(|at| (at, "b 1".into())));
+    let count = |event| scene.gateway.counters().get(event);
+    assert_eq!([Event::AnswersBeside, Event::AnswersFromAfar].map(count), [20, 180]);
+}
+
+#[test]
+fn a_new_connection_is_left_in_peace_and_so_is_a_session_that_does_not_settle() {
+    assert_eq!(Scene::one_player().play(&[1], 1000), [(1000, "b 1".into())]);
+    assert_eq!(Scene::one_player().play(&[1, 2, 0, 2], 10_000), []);
+}
+
+#[test]
+fn nobody_is_told_who_has_not_asked_or_whose_game_has_hooks_or_whose_node_has_moves_off() {
+    let (usual, off) = (Config::default, Config { moves: None, ..Config::default() });
+    let hooks = Some(Duration::from_secs(4));
+    for mut scene in [
+        Scene::new(usual(), 1, false, None),
+        Scene::new(usual(), 1, true, hooks),
+        Scene::new(off, 1, true, None),
+    ] {
+        assert_eq!(scene.play(&[1], 5000), []);
+    }
+}
+
+#[test]
+fn nobody_is_sent_to_a_node_that_is_leaving_or_has_this_ones_address() {
+    let mut scene = Scene::one_player();
+    scene.gateway.set_addresses(addresses(&[(0, "balancer"), (2, "balancer")]));
+    assert_eq!([scene.play(&[1], 5000), scene.play(&[2], 10_000)], [[], []]);
+}
+
+#[test]
+fn after_an_election_a_crowd_waits_and_then_goes_a_few_at_a_time() {
+    let mut scene = Scene::new(Config::default(), 400, true, None);
+    scene.play(&[0], 1000);
+    scene.gateway.handle_news(at_ms(1000), LeaderNews { cell: CellId(0), leader: NodeId(2), term: 2 });
+    assert_eq!(scene.play(&[0], 3900), []);
+    assert_eq!(scene.play(&[0], 4900).len(), 100);
+}
+
+#[test]
+fn a_move_asks_the_cell_that_it_names_and_a_nearly_full_gateway_sends_it_back() {
+    let config = Config { max_connections: 4, ..Config::default() };
+    for (players, asked) in [(2, vec![CellId(2)]), (3, vec![])] {
+        let (mut gateway, id) = (Scene::new(config.clone(), players, true, None).gateway, ConnectionId(9));
+        let resume = ClientMessage::Resume {
+            token: "dev:1".into(),
+            session: "~0.1".into(),
+            moves: true,
+            cell: Some(2),
+        };
+        gateway.handle_connected(at_ms(0), id);
+        gateway.handle_message(at_ms(0), id, resume);
+        assert_eq!(Vec::from_iter(gateway.take_requests(at_ms(0)).into_iter().map(|(cell, _)| cell)), asked);
+        assert_eq!(gateway.counters().get(Event::MovesRefused), 1 - asked.len() as u64);
+    }
+}
