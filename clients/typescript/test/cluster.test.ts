@@ -101,37 +101,43 @@ test("a bad token, an unreachable cluster and a forbidden watch each say so", li
   assert.equal(await new Promise((seen) => client.watch("ship", 9_999, seen)), null);
 });
 
-test("players follow their sessions to the boss, and tasks, watches and messages carry on", limit, async (t) => {
-  const urls = (await nodes()).map((node) => node.url);
-  const speaker = await player(t, 11);
-  await speaker.call("sail", { sector: 0, x: 0, y: 0 });
-  let [said, hasMoved] = [0, false];
-  const raiders = await Promise.all(
-    urls.map(async (url, nth) => {
-      const client = await connect<Game>({ urls: [url], movesTo: urls, token: `dev:${12 + nth}` });
-      t.after(() => client.close());
-      const [heard, revs]: [number[], number[]] = [[], []];
-      await client.listen((it) => it.type === "message" && heard.push(Number(it.body.text)));
-      await client.call("sail", { sector: 0, x: 0, y: 0, chat: true });
-      client.watch("boss", 0, (boss) => revs.push(Number(boss?.rev)));
-      return { client, url, heard, revs };
-    }),
-  );
-  const round = async () => {
-    const hits = raiders.map(({ client }) => client.call("hit_boss", { boss: 0 }));
-    await Promise.all([...hits, speaker.call("say", { text: `${++said}` })]);
-  };
-  while (!hasMoved) {
+test(
+  "players follow their sessions to the boss, and tasks, watches and messages carry on",
+  limit,
+  async (t) => {
+    const urls = (await nodes()).map((node) => node.url);
+    const speaker = await player(t, 11);
+    await speaker.call("sail", { sector: 0, x: 0, y: 0 });
+    let [said, hasMoved] = [0, false];
+    const raiders = await Promise.all(
+      urls.map(async (url, nth) => {
+        const client = await connect<Game>({ urls: [url], movesTo: urls, token: `dev:${12 + nth}` });
+        t.after(() => client.close());
+        const [heard, revs]: [number[], number[]] = [[], []];
+        await client.listen((it) => it.type === "message" && heard.push(Number(it.body.text)));
+        await client.call("sail", { sector: 0, x: 0, y: 0, chat: true });
+        client.watch("boss", 0, (boss) => revs.push(Number(boss?.rev)));
+        return { client, url, heard, revs };
+      }),
+    );
+    const round = async () => {
+      const hits = raiders.map(({ client }) => client.call("hit_boss", { boss: 0 }));
+      await Promise.all([...hits, speaker.call("say", { text: `${++said}` })]);
+    };
+    while (!hasMoved) {
+      await round();
+      hasMoved = raiders.some(
+        ({ client: { status }, url }) => status.state === "connected" && status.url !== url,
+      );
+    }
     await round();
-    hasMoved = raiders.some(({ client: { status }, url }) => status.state === "connected" && status.url !== url);
-  }
-  await round();
-  const [last, boss] = [said, await new Promise<any>((seen) => speaker.watch("boss", 0, seen))];
-  for (const { client, heard, revs } of raiders) {
-    while (heard.length < last || revs.at(-1) !== Number(boss.rev)) await client.call("gather");
-    assert.deepEqual([heard, revs], [upTo(last), [...revs].sort((a, b) => a - b)]);
-  }
-});
+    const [last, boss] = [said, await new Promise<any>((seen) => speaker.watch("boss", 0, seen))];
+    for (const { client, heard, revs } of raiders) {
+      while (heard.length < last || revs.at(-1) !== Number(boss.rev)) await client.call("gather");
+      assert.deepEqual([heard, revs], [upTo(last), [...revs].sort((a, b) => a - b)]);
+    }
+  },
+);
 
 for (const [fault, signal, speaker] of [
   ["killed", "SIGKILL", 6],

@@ -86,7 +86,10 @@ test("after a lost connection it resumes at the next node, and sends again all t
   first.say("committed", { seq: 1 });
   first.onclose!();
   const second = await open(3);
-  assert.deepEqual([second.url, second.login], ["ws://b", { type: "resume", token: "t", session: "s", moves: true }]);
+  assert.deepEqual(
+    [second.url, second.login],
+    ["ws://b", { type: "resume", token: "t", session: "s", moves: true }],
+  );
   assert.deepEqual(second.sent[0], { type: "task", seq: 2, ack: 1, name: "go", args: {} });
   assert.deepEqual(second.take(), [2, 3]);
 });
