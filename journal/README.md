@@ -103,3 +103,4 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [96](96-the-second-stall.md) The second stall
 - [100](100-seeing-the-path.md) A network's delay on one machine, and one command for many
 - [105](105-a-commit-near-its-floor.md) A commit near its floor
+- [102](102-players-beside-their-cell.md) Players sit beside their cell

@@ -120,6 +120,12 @@ impl Wire {
                 Action::Answer { .. } => drop(self.unanswered.pop_front()),
                 Action::Changed { .. } | Action::Deliver(_) => {}
                 Action::Opened | Action::Busy { .. } => {}
+                Action::ConnectSpare { .. }
+                | Action::SendSpare(_)
+                | Action::DisconnectSpare
+                | Action::Moved => {
+                    unreachable!("this session follows no hints")
+                }
                 Action::End(error) => bail!("session {} was lost: {error}", self.number),
             }
         }
