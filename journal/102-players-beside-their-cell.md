@@ -42,7 +42,19 @@ Packets and writes are between nodes, and like the CPU they are for each task. T
 
 So the median gains the round trip and no more, the packets halve, and the CPU falls by about 8% though it now includes a thousand handshakes a second. The slowest 1% hardly gains here.
 
-@@MORE@@
+With 5,000 players, 6 s timed after 6, three runs each, all on a quiet host. That is short, and the world had not settled.
+
+| | moves | beside | packets | CPU, µs | p50 | p99 | p99 to a ship's watcher | to the boss's | players' own lag, p99 |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `crowd` | off | 16 to 17% | 2.32 to 2.39 | 304 to 327 | 15.0 to 15.8 | 56 to 60 | 81 to 85 | 84 to 93 | 2 |
+| `crowd` | on | 83 to 88% | 1.59 to 1.63 | 290 to 317 | 13.0 to 14.4 | 52 to 61 | 82 to 92 | 93 to 102 | 2 |
+| `peak`, TLS | off | 16 to 17% | 2.16 to 2.21 | 303 to 309 | 15.2 to 15.7 | 47 to 50 | | | 2 |
+| `peak`, TLS | on | 89 to 91% | 1.01 to 1.12 | 239 to 282 | 33 to 2,136 | 1,469 to 3,463 | | | 1,398 to 3,392 |
+
+In `crowd` the boss's watchers lose about 5 to 10 ms at the 99th percentile, and one node had up to 1,629 sessions, against a mean of 833.
+
+**With TLS the load generator fell seconds behind, so those waits and that CPU say nothing about the servers.** The likely cause, not yet profiled, is that its threads now make
+about 700 handshakes a second between their tasks, and their number does not allow for that. The price of TLS has still to be measured, with more `--threads`.
 
 ## What is left
 
