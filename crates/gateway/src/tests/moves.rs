@@ -49,6 +49,7 @@ impl Scene {
             ticket: request.ticket,
             session_at: CellId(cell),
             outcome: outcome.clone(),
+            path: Default::default(),
         });
         self.gateway.handle_responses(now, responses.collect());
     }
