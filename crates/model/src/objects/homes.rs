@@ -5,10 +5,10 @@
 
 use std::fmt;
 
-use super::books::{FIRST_HOME, Grant, Home, Letter, Stamp, Title};
+use super::books::{Books, FIRST_HOME, Grant, Home, Letter, Stamp, Title};
 use super::{Objects, expect};
 use crate::cells::{CellId, Turn, View};
-use crate::rules::Rule;
+use crate::rules::{Rule, Rules};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Step {
@@ -24,8 +24,11 @@ pub enum Step {
 
 /// The cells that this one may grant something.
 pub fn addressees<'a>(view: &'a View<'_, Objects>) -> impl Iterator<Item = CellId> + 'a {
-    let is_final = view.leader.logged.books.said_farewell && view.rules.has(Rule::FarewellIsFinal);
-    view.others().filter(move |&cell| cell != FIRST_HOME || !is_final)
+    view.others().filter(|&cell| may_address(&view.leader.logged.books, view.rules, cell))
+}
+
+pub fn may_address(books: &Books, rules: Rules, cell: CellId) -> bool {
+    cell != FIRST_HOME || !books.said_farewell || !rules.has(Rule::FarewellIsFinal)
 }
 
 pub fn steps(size: &Objects, view: &View<'_, Objects>) -> Vec<Step> {
@@ -54,6 +57,7 @@ pub fn steps(size: &Objects, view: &View<'_, Objects>) -> Vec<Step> {
         steps.extend((is_empty && (has_all || !rules.has(Rule::AwaitFarewells))).then_some(Step::Go));
     } else if size.closes
         && !books.said_farewell
+        && !(books.lines[FIRST_HOME.index()] && rules.has(Rule::CloseBeforeFarewell))
         && !books.copies[FIRST_HOME.index()].is_some_and(Grant::stands)
         && (books.home.cell != FIRST_HOME || !rules.has(Rule::LearnBeforeFarewell))
     {

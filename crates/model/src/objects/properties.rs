@@ -2,9 +2,9 @@
 
 use stateright::Property;
 
-use super::Objects;
-use super::books::{Books, FIRST_HOME, Letter, Loan, Version};
-use crate::cells::{self, CellId, Cells, Deposed, Envelope};
+use super::books::{Books, FIRST_HOME, Letter, Loan, Term, Version};
+use super::{Objects, advances, backups};
+use crate::cells::{self, CellId, Cells, Deposed, Envelope, Leader};
 
 type World = cells::World<Objects>;
 
@@ -17,6 +17,9 @@ pub const NO_CONTRADICTION: &str =
 pub const POINTER: &str = "once all is quiet there is one owner, and the home knows it";
 pub const VALUE_STANDS: &str = "the value behind a letter does not change until the letter is taken";
 pub const NOTHING_OWED: &str = "a cell that is gone has taken every letter that is ever sent to it";
+pub const LOAN_ARRIVES: &str = "once all is quiet, the cell that x is lent to has it";
+pub const CAN_THAW: &str = "no line is open to a cell that is gone";
+pub const WHOLE_BACKUP: &str = "a backup has one value of x, with exactly the writes before its cuts";
 pub const DOOMED_CONTRADICTION: &str = "a doomed leader takes a letter that contradicts its books";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -25,6 +28,7 @@ pub enum Fact {
     /// With the value that the task read first.
     Wrote(Version),
     Contradiction,
+    TermBegun(Term),
 }
 
 /// Replays the tasks one at a time, in the order of their commits. A task commits between its request
@@ -35,6 +39,8 @@ pub struct Witness {
     stale: bool,
     dirty: bool,
     contradiction: bool,
+    /// Of any cell. It keeps terms apart, and the model finite.
+    pub(super) last_term: Term,
 }
 
 impl Witness {
@@ -49,6 +55,7 @@ impl Witness {
                 self.latest = self.latest.max(seen + 1);
             }
             Fact::Contradiction => self.contradiction = true,
+            Fact::TermBegun(term) => self.last_term = term,
         }
     }
 }
@@ -66,6 +73,14 @@ pub(super) fn of(model: &Cells<Objects>) -> Vec<Property<Cells<Objects>>> {
         Property::always(POINTER, |_, world: &World| !world.is_quiet() || home_knows_the_owner(world)),
         Property::always(VALUE_STANDS, |_, world| values_stand(world)),
         Property::always(NOTHING_OWED, |_, world| owes_nothing_to_the_gone(world)),
+        Property::always(LOAN_ARRIVES, |_, world: &World| !world.is_quiet() || loans_have_arrived(world)),
+        Property::always(WHOLE_BACKUP, |model: &Cells<Objects>, world| {
+            backups::cuts(world).is_none_or(|cuts| backups::is_whole(&cuts, model.rules))
+        }),
+        Property::always(CAN_THAW, |_, world: &World| {
+            !world.committed(FIRST_HOME).is_gone
+                || world.cell_ids().all(|id| !world.committed(id).lines[FIRST_HOME.index()])
+        }),
     ];
     let Objects { loans, copies, moves, closes, .. } = model.protocol;
     let mut reachable = |when: bool, name, condition: fn(&Cells<Objects>, &World) -> bool| {
@@ -76,7 +91,8 @@ pub(super) fn of(model: &Cells<Objects>) -> Vec<Property<Cells<Objects>>> {
         let (loans, copies) = (total(|books| books.loans_made), total(|books| books.copies_made));
         let moves = world.cell_ids().map(|id| world.committed(id).home.version).max().unwrap_or(0);
         let (writes, closes) = (world.witness.latest, world.committed(FIRST_HOME).is_gone);
-        world.is_quiet() && Objects { loans, copies, writes, moves, closes } == model.protocol
+        world.is_quiet()
+            && Objects { loans, copies, writes, moves, closes, ..model.protocol } == model.protocol
     });
     reachable(
         loans > 0 && model.protocol.writes > 0,
@@ -118,11 +134,62 @@ pub(super) fn of(model: &Cells<Objects>) -> Vec<Property<Cells<Objects>>> {
         DOOMED_CONTRADICTION,
         |_, world| world.leaders().any(|(_, leader)| leader.doomed && leader.memory.contradicted),
     );
+    let elections =
+        model.protocol.advances.filter(|_| loans > 0 && model.protocol.writes > 0).map(|it| it.elections);
+    reachable(elections.is_some(), "an advance goes back before its letter has come", |_, world| {
+        world
+            .cell_ids()
+            .map(|id| world.committed(id))
+            .any(|it| it.borrowed.is_none() && it.unconfirmed != [0; _])
+    });
+    reachable(
+        elections.is_some() && model.protocol.writes > 1,
+        "a write has committed on an advance whose entry was lost",
+        |_, world| {
+            world.leaders().any(|(id, leader)| {
+                is_frozen(id, leader) && !leader.doomed && leader.logged.books.stored < world.witness.latest
+            })
+        },
+    );
+    reachable(elections.is_some(), "x may be used while a line is unanswered", |_, world| {
+        world.leaders().any(|(_, leader)| leader.memory.has_arrived)
+    });
+    reachable(
+        elections.is_some_and(|it| it > 0),
+        "the last leader that may fence has all of its answers",
+        |model, world| {
+            world.leaders().any(|(_, Leader { logged, memory, .. })| {
+                memory.term == model.protocol.advances.map(|it| it.elections)
+                    && !advances::awaits_answers(&logged.books, memory)
+            })
+        },
+    );
+    reachable(
+        model.protocol.advances.is_some_and(|it| it.backup),
+        "a backup has every write",
+        |model, world| {
+            backups::cuts(world).is_some_and(|cuts| {
+                cuts.iter().map(|it| it.books.writes_made).sum::<u8>() == model.protocol.writes
+            })
+        },
+    );
     properties
 }
 
+fn is_frozen(id: CellId, leader: &Leader<Objects>) -> bool {
+    advances::is_frozen(id, &leader.logged.books, &leader.memory)
+}
+
+fn loans_have_arrived(world: &World) -> bool {
+    world.cell_ids().all(|id| {
+        world.committed(id).lent.is_none_or(|(Loan { peer, seq }, _)| {
+            world.committed(peer).borrowed.is_some_and(|it| it.loan == Loan { peer: id, seq })
+        })
+    })
+}
+
 fn has_one_user(world: &World) -> bool {
-    let leaders = || world.leaders().filter(|(_, leader)| !leader.doomed);
+    let leaders = || world.leaders().filter(|&(id, leader)| !leader.doomed && !is_frozen(id, leader));
     leaders().filter(|(id, leader)| leader.logged.books.writable(*id, &leader.memory)).all(|(writer, _)| {
         leaders()
             .all(|(id, leader)| id == writer || leader.logged.books.readable(id, &leader.memory).is_none())
@@ -132,8 +199,7 @@ fn has_one_user(world: &World) -> bool {
 fn is_not_lost(world: &World) -> bool {
     let is_rebuilt = |id| {
         let books = world.committed(id);
-        let changes = books.lent.map_or(0, |(loan, _)| changes_on_loan(world, id, loan));
-        books.owns(id) && !books.is_gone && books.stored + changes == world.witness.latest
+        books.owns(id) && !books.is_gone && books.stored + changes_on_loan(world, id) == world.witness.latest
     };
     // An object that does not exist may travel with its slot.
     let is_under_way = under_way(world).any(|it| matches!(it.letter, Letter::Slot { title: None, .. }));
@@ -146,19 +212,23 @@ fn under_way(world: &World) -> impl Iterator<Item = &Envelope<Letter>> {
     letters.filter(|envelope| !world.cell(envelope.to).committed.mail.has_taken(envelope))
 }
 
+/// The answer to a Fence carries no right, and a cell that has nothing need not wait for it.
 fn owes_nothing_to_the_gone(world: &World) -> bool {
-    under_way(world).all(|envelope| !world.committed(envelope.to).is_gone)
+    under_way(world).all(|it| !world.committed(it.to).is_gone || matches!(it.letter, Letter::Fenced(_)))
 }
 
-/// They are in the borrower's books, or in its Return.
-fn changes_on_loan(world: &World, owner: CellId, Loan { peer, seq }: Loan) -> u8 {
-    let borrower = &world.cell(peer).committed;
-    let borrowed = borrower.books.borrowed.filter(|borrowed| borrowed.loan == Loan { peer: owner, seq });
-    let returned = borrower.mail.outbox.iter().find_map(|envelope| match envelope.letter {
-        Letter::Return { loan, changes } if envelope.to == owner && loan == seq => Some(changes),
+/// They are in the borrower's books, or in its Return. If the owner has no loan on record, they are an advance's.
+fn changes_on_loan(world: &World, owner: CellId) -> u8 {
+    let lent = world.committed(owner).lent;
+    let counts = |peer, seq| lent.is_none_or(|(loan, _)| loan == Loan { peer, seq });
+    let borrowed = world.cell_ids().filter_map(|id| {
+        world.committed(id).borrowed.filter(|it| it.loan.peer == owner && counts(id, it.loan.seq))
+    });
+    let returned = under_way(world).filter_map(|it| match it.letter {
+        Letter::Return { loan, changes } if it.to == owner && counts(it.from, loan) => Some(changes),
         _ => None,
     });
-    borrowed.map(|borrowed| borrowed.changes).or(returned).unwrap_or(0)
+    borrowed.map(|it| it.changes).chain(returned).sum()
 }
 
 fn home_knows_the_owner(world: &World) -> bool {
@@ -175,7 +245,10 @@ fn values_stand(world: &World) -> bool {
         cell.committed.mail.outbox.iter().all(|envelope| {
             let (Letter::Loan { value, .. } | Letter::Copy { value }) = envelope.letter else { return true };
             let mut senders = cell.leaders().filter(|leader| !leader.doomed);
-            world.cell(envelope.to).committed.mail.has_taken(envelope)
+            let receiver = &world.cell(envelope.to).committed;
+            receiver.mail.has_taken(envelope)
+                || matches!(envelope.letter, Letter::Loan { .. })
+                    && receiver.books.is_unconfirmed(Loan { peer: envelope.from, seq: envelope.seq })
                 || senders.all(|leader| value == Some(leader.logged.books.stored))
         })
     })
