@@ -55,9 +55,7 @@ pub enum Rule {
     AdvanceWhatExists,
     /// An object is advanced only once its last write, return or keep has committed.
     ObjectSettled,
-    /// And the entry that took its slot, though that may not name it.
-    SlotSettled,
-    /// And the receipt for its last Revoke, which does not name it either.
+    /// And the receipt for its last Revoke, which does not name it.
     RevokeSettled,
     /// And the Return of a lost advance, even if it changed nothing.
     OrphanSettled,

@@ -165,7 +165,7 @@ fn term_of(advance: &Envelope<Letter>) -> Term {
 }
 
 pub(super) fn take(turn: &mut Turn<'_, Objects>, loan: Loan, value: Version) {
-    expect(turn, turn.memory.copy.is_none() && !turn.books.is_gone);
+    expect(turn, !turn.books.owns(turn.me) && turn.memory.copy.is_none() && !turn.books.is_gone);
     let keepable = !turn.rules.has(Rule::KeepOnceConfirmed);
     turn.books.unconfirmed[loan.peer.index()] |= 1 << loan.seq;
     turn.books.borrowed = Some(Borrowed { loan, keepable, stamp: 0, changes: 0 });

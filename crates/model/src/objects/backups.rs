@@ -35,9 +35,14 @@ pub(super) fn cuts(world: &World<Objects>) -> Option<Vec<&Logged<Objects>>> {
 
 pub(super) fn is_whole(cuts: &[&Logged<Objects>], rules: Rules) -> bool {
     let values = Vec::from_iter((0..cuts.len() as u8).filter_map(|id| flatten(cuts, CellId(id), rules)));
-    let writes: Version = cuts.iter().map(|cut| cut.books.writes_made).sum();
     // An object that does not exist may be under way with its slot.
-    values == [writes] || values.is_empty() && writes == 0
+    writes(cuts).is_some_and(|writes| values == [writes] || values.is_empty() && writes == 0)
+}
+
+/// How many writes come before the cuts, unless one of them builds on a write that does not.
+pub(super) fn writes(cuts: &[&Logged<Objects>]) -> Option<Version> {
+    let written = cuts.iter().fold(0, |all, cut| all | cut.books.written);
+    (written.trailing_ones() == written.count_ones()).then_some(written.count_ones() as Version)
 }
 
 /// The cell's value of x, if it owns x once every loan has been returned, and every Return and Kept taken.

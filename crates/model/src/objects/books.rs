@@ -98,8 +98,8 @@ pub struct Books {
     pub unconfirmed: [u16; MAX_CELLS],
     /// The log up to its cut.
     pub cut: Option<Arc<Logged<Objects>>>,
-    /// By tasks in this cell. They are counted only for a backup.
-    pub writes_made: u8,
+    /// A bit for each value that a task in this cell has replaced. It is kept only for a backup.
+    pub written: u8,
     /// These three only keep the model finite.
     pub line_changes: u8,
     pub loans_made: u8,

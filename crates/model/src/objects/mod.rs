@@ -110,10 +110,7 @@ impl Protocol for Objects {
     }
 
     fn take(&self, turn: &mut Turn<'_, Self>, envelope: Envelope<Letter>) {
-        let is_slot = matches!(envelope.letter, Letter::Slot { .. });
-        advances::watch(turn, if is_slot { Rule::SlotSettled } else { Rule::ObjectSettled }, |turn| {
-            take_letter(turn, envelope)
-        });
+        advances::watch(turn, Rule::ObjectSettled, |turn| take_letter(turn, envelope));
     }
 
     fn acknowledged(&self, turn: &mut Turn<'_, Self>, envelope: Envelope<Letter>) {
@@ -161,7 +158,7 @@ impl Objects {
             Step::Read(value) if turn.rules.has(Rule::ReadsAfterCommit) => turn.on_commit(Fact::Read(value)),
             Step::Read(value) => turn.at_once(Fact::Read(value)),
             Step::Write(value) => {
-                turn.books.writes_made += u8::from(self.advances.is_some_and(|it| it.backup));
+                turn.books.written |= u8::from(self.advances.is_some_and(|it| it.backup)) << value;
                 write(turn, value);
             }
             Step::Lend(to) => lend(turn, to),

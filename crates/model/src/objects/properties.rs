@@ -168,9 +168,7 @@ pub(super) fn of(model: &Cells<Objects>) -> Vec<Property<Cells<Objects>>> {
         model.protocol.advances.is_some_and(|it| it.backup),
         "a backup has every write",
         |model, world| {
-            backups::cuts(world).is_some_and(|cuts| {
-                cuts.iter().map(|it| it.books.writes_made).sum::<u8>() == model.protocol.writes
-            })
+            backups::cuts(world).is_some_and(|cuts| backups::writes(&cuts) == Some(model.protocol.writes))
         },
     );
     properties
