@@ -117,6 +117,11 @@ impl<P: Protocol> Turn<'_, P> {
         (0..self.cells).map(CellId).filter(move |&cell| cell != me)
     }
 
+    /// It is for judging, and never for deciding what the cell does.
+    pub fn witness(&self) -> &P::Witness {
+        self.witness
+    }
+
     /// The outside world learns this if the entry commits, and when it does.
     pub fn on_commit(&mut self, fact: P::Fact) {
         self.fact = Some(fact);

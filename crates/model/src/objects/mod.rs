@@ -155,8 +155,13 @@ impl Protocol for Objects {
 impl Objects {
     fn run_step(&self, turn: &mut Turn<'_, Self>, step: Step) {
         match step {
-            Step::Read(value) if turn.rules.has(Rule::ReadsAfterCommit) => turn.on_commit(Fact::Read(value)),
-            Step::Read(value) => turn.at_once(Fact::Read(value)),
+            Step::Read(value) if !turn.rules.has(Rule::ReadsAfterCommit) => turn.at_once(Fact::Read(value)),
+            Step::Read(value)
+                if self.advances.is_some() && turn.books.holds(turn.me) && !turn.witness().is_old(value) =>
+            {
+                turn.on_commit(Fact::ReadInTime(value))
+            }
+            Step::Read(value) => turn.on_commit(Fact::Read(value)),
             Step::Write(value) => {
                 turn.books.written |= u8::from(self.advances.is_some_and(|it| it.backup)) << value;
                 write(turn, value);

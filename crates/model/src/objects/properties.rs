@@ -25,6 +25,9 @@ pub const DOOMED_CONTRADICTION: &str = "a doomed leader takes a letter that cont
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Fact {
     Read(Version),
+    /// An owner's read, of a value that was not old when the task ran. x may be advanced next, and the borrower's
+    /// write commit first. The read still comes before that write, at the instant at which it ran.
+    ReadInTime(Version),
     /// With the value that the task read first.
     Wrote(Version),
     Contradiction,
@@ -44,12 +47,17 @@ pub struct Witness {
 }
 
 impl Witness {
+    pub(super) fn is_old(&self, value: Version) -> bool {
+        value < self.latest
+    }
+
     pub(super) fn learn(&mut self, fact: Fact) {
         match fact {
             Fact::Read(seen) => {
                 self.stale |= seen < self.latest;
                 self.dirty |= seen > self.latest;
             }
+            Fact::ReadInTime(seen) => self.dirty |= seen > self.latest,
             Fact::Wrote(seen) => {
                 self.learn(Fact::Read(seen));
                 self.latest = self.latest.max(seen + 1);

@@ -33,7 +33,7 @@ fn an_advance_from_before_the_fence_is_taken_after_the_answer() {
 }
 
 #[test]
-fn an_advance_that_overtakes_its_own_fence_is_taken_for_lost_and_lent_again() {
+fn an_advance_that_overtakes_its_own_fence_is_returned_and_then_taken_again() {
     let model = without(Rule::RefuseNewTerms, HURRIED, ONE_LOAN, ONE_ELECTION);
     finds(
         model,

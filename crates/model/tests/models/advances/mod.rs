@@ -40,6 +40,15 @@ fn advances_are_safe_under_leaders_that_run_ahead_and_are_deposed() {
     );
 }
 
+/// With three entries uncommitted, a read and an advance wait at the lender while the borrower commits a write.
+#[test]
+fn a_borrower_may_commit_before_the_task_that_last_read_the_object() {
+    holds(
+        model(Size { ahead: 3, ..HURRIED }, ONE_LOAN, Advances { elections: 0, ..ONE_ELECTION }),
+        expect!["5620 states"],
+    );
+}
+
 #[test]
 fn advances_both_ways_are_safe_among_keeps_and_copies() {
     let advances = Advances { lenders: 2, ..ONE_ELECTION };

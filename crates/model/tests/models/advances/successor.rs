@@ -32,18 +32,18 @@ fn a_frozen_object_that_is_lent_is_in_two_cells_at_once() {
     finds(
         model,
         NOT_STALE,
-        &["A fences, in term 1"],
+        &["B writes x = 2", "C reads x = 1"],
         expect![[r#"
-        A writes x = 1
-        A advances x to B, and its leader crashes before that commits
-        A fences, in term 1
-        A advances x to B, and its leader crashes before that commits
-        B takes A's advance of x = 1
-        B writes x = 2
-        B takes A's Fence of term 1
-        B takes A's advance of x = 1
-        B reads x = 1
-    "#]],
+            A writes x = 1
+            A advances x to B, and its leader crashes before that commits
+            A fences, in term 1
+            A advances x to C, and its leader crashes before that commits
+            B takes A's advance of x = 1
+            B writes x = 2
+            C takes A's Fence of term 1
+            C takes A's advance of x = 1
+            C reads x = 1
+        "#]],
     );
 }
 
@@ -58,15 +58,16 @@ fn a_frozen_object_that_is_copied_is_read_after_the_borrower_has_written_it() {
     finds(
         model,
         NOT_STALE,
-        &[],
+        &["C reads x = 1"],
         expect![[r#"
-        A writes x = 1
-        A advances x to B, and its leader crashes before that commits
-        A copies x to B
-        B takes A's advance of x = 1
-        B writes x = 2
-        A reads x = 1
-    "#]],
+            A writes x = 1
+            A advances x to B, and its leader crashes before that commits
+            A copies x to C
+            B takes A's advance of x = 1
+            B writes x = 2
+            C takes A's Copy of x = 1
+            C reads x = 1
+        "#]],
     );
 }
 
