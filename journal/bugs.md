@@ -76,6 +76,8 @@ None lost data or gave a wrong answer. 21 seeds failed.
 | A salvage never ended (1) | The only survivor had lost its seat, and was not asked | Tools ask all on the roll |
 | A shrinking took over 100 s (1) | Three sweeps for each batch of two keys | Two |
 | With one node dead and a disk hung on another, the sound cells committed about one task a second, in two of eight runs of a fault test | The two cells that could not commit kept their leaders, which answered probes, so they never counted as silent | Mail says whether its sender has committed nothing for 0.9 s, and such mail is no sign of life |
+| A cell of five refused to go on after two disks were lost (1 seed) | A newcomer that a muster had given a vote, and no data yet, counted as a third empty disk | It does not count, once a leader has followed that muster |
+| A salvage named no doubt, though `recover` had found the world torn | It compared only the counts of letters | It names what `recover` would |
 | A player at the quota of timers could dodge `on_drop` and `on_leave` | A hook that set a timer was rejected, and counted as run | Hooks are charged, and never refused |
 | A cell stopped if a newcomer died just as it got its vote | It was promoted before the dead voter was removed: four voters, two of them dead | A voter that is off the roll goes first |
 | 20,000 timers that needed a lost cell made another account's timer 16 s late | Each held its place among the ringing alarms for 100 ms | They make way at once |

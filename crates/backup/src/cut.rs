@@ -24,6 +24,7 @@ use unzoned_cell::{CellId, Layout};
 use crate::copy::{Copier, Progress};
 use crate::flatten::flatten;
 use crate::reach::Cluster;
+use crate::tears::tears;
 use crate::{Folder, Manifest, Origin, Reach};
 
 #[derive(Clone, Debug)]
@@ -74,6 +75,8 @@ pub(crate) struct Cut {
     pub number: u64,
     pub layout: Layout,
     pub cells: Vec<CellId>,
+    /// What cells that have gone on from survivors are known to lack.
+    pub tears: Vec<String>,
 }
 
 type Copies = BTreeMap<CellId, Rc<Cell<Progress>>>;
@@ -153,7 +156,8 @@ async fn try_cut<R: Reach>(
         }
     }
     let is_unbroken = before.iter().all(|(cell, before)| copies[cell].get().restarts == before.restarts);
-    Ok(is_unbroken.then(|| Cut { number, layout, cells: cells.to_vec() }))
+    let tears = tears(&layout, &cut);
+    Ok(is_unbroken.then(|| Cut { number, layout, cells: cells.to_vec(), tears }))
 }
 
 fn check_fit(plan: &Plan, summaries: &BTreeMap<CellId, Summary>) -> Result<()> {

@@ -51,6 +51,11 @@ pub(crate) fn flatten(folder: &dyn Folder, plan: &Plan, cut: &Cut) -> Result<Man
     }
     let dealings: Vec<Dealings> = cut.cells.iter().map(|&cell| work.dealings(cell)).collect::<Result<_>>()?;
     let forgetful = work.compare(&dealings)?;
+    for tear in &cut.tears {
+        if !work.doubts.contains(tear) {
+            work.doubt(tear.clone())?;
+        }
+    }
     dealings.iter().try_for_each(|one| work.check_peers(one))?;
     // Of two cells that own one object, the one that has forgotten nothing has the later value.
     let mut cells = cut.cells.clone();

@@ -83,7 +83,14 @@ pub(super) fn check_all_heard(roll: &Roll, reports: &Reports) -> Result<(), Stri
 /// More has been lost than the promises allow. This much can be seen, so the cell stops instead of forgetting.
 fn check_not_emptied(heard: &Reports) -> Result<(), String> {
     let newest = heard.values().map(|report| &report.membership).max_by_key(|membership| membership.version);
-    let is_blank = |id: &&ReplicaId| heard.get(&id.node()).is_some_and(Report::is_blank);
+    // A muster may have given a vote to a newcomer, which has had no time to get any data, and so has lost none.
+    // A log of a later term shows that a leader has taken over all that the muster found.
+    let last_term = heard.values().map(|report| report.last.term).max().unwrap_or(0);
+    let is_newcomer = |it: &Report| {
+        it.membership.version.index == 0 && (1..last_term).contains(&it.membership.version.term)
+    };
+    let is_blank =
+        |id: &&ReplicaId| heard.get(&id.node()).is_some_and(|it| it.is_blank() && !is_newcomer(it));
     let could_commit = newest.is_some_and(|it| it.voters.iter().filter(is_blank).count() >= it.quorum());
     let blank = heard.values().filter(|report| report.is_blank()).count();
     if could_commit || blank == heard.len() {
@@ -93,4 +100,32 @@ fn check_not_emptied(heard: &Reports) -> Result<(), String> {
         ));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_newcomer_that_a_muster_gave_a_vote_has_not_lost_a_disk() {
+        let voters = Vec::from_iter((1..=3).map(|node| ReplicaId::absent(NodeId(node))));
+        let mustered = Membership {
+            version: Position { term: 5, index: 0 },
+            voters: voters.clone(),
+            ..Default::default()
+        };
+        let is_refused = |newcomers: &Membership, last_term| {
+            let disks = [(Membership::default(), 0), (newcomers.clone(), 0), (mustered.clone(), last_term)];
+            let reports = voters.iter().zip(disks).map(|(&id, (membership, term))| {
+                let (last, floor, counted) =
+                    (Position { term, index: term }, Position::default(), Default::default());
+                (id.node(), Report { id, term, last, floor, membership, counted })
+            });
+            check_not_emptied(&reports.collect()).is_err()
+        };
+        assert_eq!(
+            [is_refused(&mustered, 6), is_refused(&mustered, 4), is_refused(&Membership::default(), 6)],
+            [false, true, true]
+        );
+    }
 }

@@ -262,6 +262,12 @@ impl Peers {
                     self.routes.doubt(now, cell);
                 }
                 (*probes, *at) = (probes.saturating_add(1), now);
+                // A letter goes along, so that whichever replica answers has had it.
+                let unanswered = self.peers.get_mut(&cell).and_then(|peer| peer.unanswered.as_mut());
+                unanswered
+                    .filter(|_| *probes <= PROBES_TO_SILENCE)
+                    .into_iter()
+                    .for_each(|it| it.resend_at = now);
                 self.bags.entry(cell).or_default().unnumbered.push(Unnumbered::Hint(Hint::HowBusy));
             }
         }

@@ -57,13 +57,21 @@ impl Stage {
         stream
     }
 
-    /// A call that `node` has put through, and that the receiver has answered.
+    /// A call that `node` has put through, and that the receiver has answered. On a slow machine the sender may
+    /// have given an earlier one up.
     async fn relayed_by(&self, node: usize) -> TcpStream {
-        let mut stream = self.accept(node).await;
-        hello::hear(&mut stream, &self.card, self.nodes[node].0).await.unwrap();
-        hello::welcome(&mut stream, &self.card).await.unwrap();
-        self.greet(&mut stream).await;
-        stream
+        loop {
+            let (mut stream, to) = (self.accept(node).await, self.nodes[0].0);
+            let call = async {
+                hello::hear(&mut stream, &self.card, self.nodes[node].0).await?;
+                hello::welcome(&mut stream, &self.card).await?;
+                anyhow::Ok(hello::hear(&mut stream, &self.card, to).await?.0)
+            };
+            if let Ok(call) = call.await {
+                assert_eq!(call, Call { from: SENDER, to });
+                return stream;
+            }
+        }
     }
 }
 
