@@ -182,14 +182,14 @@ impl Line {
     }
 
     /// No copy of the request runs anything from `from` on. Takes back those tasks, and all that wait behind
-    /// them, and returns the number of each once for every time that it was sent. If they `were_early`, and
-    /// an earlier task is still in flight, they only go back to waiting for it.
+    /// them, and returns the number of each once for every time that it was sent. If they `were_early`,
+    /// the cell may only have tired of waiting for an earlier task, so they go back to waiting here.
     pub fn take_back(&mut self, from: Seq, were_early: bool) -> Vec<Seq> {
         let may_run = |entry: &Entry| entry.task.seq < from || entry.fate.is_some();
         let kept = self.flying.iter().rposition(may_run).map_or(0, |last| last + 1);
         let Some(first) = self.flying.get(kept).map(|entry| entry.task.seq) else { return Vec::new() };
         let behind = self.waiting.partition_point(|entry| entry.task.seq < first);
-        if were_early && kept > 0 {
+        if were_early {
             self.waiting.extend(self.flying.drain(kept..));
             self.waiting.make_contiguous().sort_by_key(|entry| entry.task.seq);
             self.is_held = true;

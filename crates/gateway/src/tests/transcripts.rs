@@ -208,7 +208,8 @@ transcripts! {
         task 1          => c0 #2 [1]
         task 2          => c0 #3 [2]
         #2 busy 1       =>
-        #3 busy 2       => busy 1, busy 2"
+        #3 busy 2       => c0 #4 [1 2]
+        #4 busy 1       => busy 1, busy 2"
 
     check_early an_early_task_does_not_put_off_the_resend_which_carries_both "
         task 1              => c0 #2 [1]
