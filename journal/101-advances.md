@@ -48,8 +48,21 @@ Invariant 3 becomes: nothing *uncommitted* leaves early. An advance carries only
 
 ## What the model found
 
-Each of the 25 switches has a test with a shortest execution that goes wrong without it. [docs/models.md](../docs/models.md#advances) lists them, and the sizes that were searched with all of them in:
-@@SUMMARY@@
+Each of the 25 switches has a test with a shortest execution that goes wrong without it. [docs/models.md](../docs/models.md#advances) lists them, and the sizes that were searched with all of them in.
+Nothing broke at 27 sizes. Five larger ones did not finish. Among the 27:
+
+| what | states |
+|---|--:|
+| Two borrowers, one loan, three elections, and any entry may be lost | 287,827,464 |
+| Two borrowers, two loans, one election, with deposed leaders | 61,105,782 |
+| Two borrowers, two loans, four elections* | 4,630,703 |
+| Three cells, two of which advance, three loans with keeps, two elections* | 18,658,289 |
+| Three cells, two loans, a copy, a slot that moves, a cell that closes, one election* | 42,248,212 |
+| Two cells with all of that, three loans, lines both ways, two elections* | 23,205,689 |
+| Two cells, two elections, and a leader that never learns that it was deposed | 37,723,712 |
+| Two cells that advance to each other, two elections, and a backup* | 36,539,767 |
+
+\* Every entry commits at once, but for an advance's, which may be lost.
 
 Two findings were not in the sketch.
 
