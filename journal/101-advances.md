@@ -134,18 +134,18 @@ An advance saves one commit of the lender's. The nearer a commit comes to its fl
 | `Books::expects`, `Books::take` | A `Loan` may find the object borrowed, or anywhere at all, if it only confirms. A `Return` may find it owned. Followers and backups do not know who has answered, so their test is "a line to that cell covers it" |
 | `Books::keep`, `post`, `Op::Farewell` | An unconfirmed loan is not keepable, and its stamp comes with the letter. `Fenced` may be posted after a farewell. A farewell asserts that the line is closed |
 | **Lending.** `Draft::record_and`, `Draft::grant` | The draft must know the keys that uncommitted entries touch, with those of `Effect::Revoked` and unchanged returns. The cache's index will not do. The advance is the one output that skips `Draft::release`, and should be a type that only this check can make |
-| `Leader::new`, `Holdings::new` | Fences go first. Unconfirmed loans without a value are returned like the rest, and stay on record |
-| `Holdings::get`, `can_lend`, `Broker::serve` | Each takes "owned" for "usable". Frozen should be a `Tenure` of its own, so that no match can forget it. A thaw must wake waiting jobs, wants and subjects |
-| `Holdings::take`, `Mailroom::take` | A letter that confirms must not replace the value, nor be returned for lacking one. A gift is kept only then, so `Broker::end_loan` must hold it until then |
-| `Mailroom::expects` | `ends_unsent_loan` takes a quick `Return` for a successor's mail, and `Draft::release` would panic |
-| `Broker::recall`, `recall_if_late` | They wait for `has_sent`. That is safe, but gives back the commit that was saved |
-| `reach::is_lost` | An object that is frozen by a silent cell is lost. Otherwise tasks wait five seconds again |
+| `Leader::new`, `Objects::new` | Fences go first. Unconfirmed loans without a value are returned like the rest, and stay on record |
+| `Objects::get`, `can_lend`, `Tending::serve` | Each takes "owned" for "usable". Frozen should be a `Tenure` of its own, so that no match can forget it. A thaw must wake waiting jobs, wants and subjects |
+| `Objects::take`, `Inbox::take` | A letter that confirms must not replace the value, nor be returned for lacking one. A gift is kept only then, so `Tending::end_loan` must hold it until then |
+| `Inbox::expects` | `ends_unsent_loan` takes a quick `Return` for a successor's mail, and `Draft::release` would panic |
+| `Tending::recall`, `recall_if_late` | They wait for `has_sent`. That is safe, but gives back the commit that was saved |
+| `Reach::is_lost` | An object that is frozen by a silent cell is lost. Otherwise tasks wait five seconds again |
 | **Sessions.** `travel` | The visit waits for the commit. It may go early only if all that it takes along was advanced. A session whose last task has not committed is unsettled, so tasks that follow closely gain nothing |
 | `busy`, and promise 5 | `busy` stays true: it speaks only of one copy, and a frozen session cannot be written, so nothing can be rejected in it. But a leader that has lost its majority can now advance a session, and its task commits elsewhere. That is safe, but the promise's words must allow it. The `minority` check is not affected |
-| **Alarms.** `Scheduler::start`, `alarms::answer` | An alarm must not be answered before it has committed, so its visit never goes early. One for a frozen object is put off like any other |
+| **Alarms.** `Dispatch::start`, `alarms::answer` | An alarm must not be answered before it has committed, so its visit never goes early. One for a frozen object is put off like any other |
 | **Watchers.** `Publisher::attend` | It confirms whatever is owned, and would show a frozen object's old value to a player who has seen the new. Frozen must count as lent. `Subjects::note_return` is right as it is |
 | **Inspector.** `look` | The same. It needs a `Standing` for frozen, with the cells that it waits for, and `status` should name them |
-| **Backups.** `dateline::heed` | An advance must come in mail, so that the cut and the era are heeded first |
+| **Backups.** `heed`, in the inbox | An advance must come in mail, so that the cut and the era are heeded first |
 | `Rerun::receive` | It reports an orphan as lost changes. It must apply it. A salvage then no longer notices a `Return` whose `Lend` went with the end of a log, unless it compares `heard` as `tears` does |
 | **`recover`.** `tears`, `Tally` | They count letters, and an advance is none. Survivors could lack a committed write that a borrower has built on. Taking an advance must log `Note::Heard` with the sender's committed index, as `AlarmDone` does |
 | **Farewells.** `parting::attend` | It must close the line first, and so wait for the answer. A cell may go with a `Fenced` still on its way to it, which is harmless |

@@ -57,7 +57,7 @@ pub fn steps(size: &Objects, view: &View<'_, Objects>) -> Vec<Step> {
         steps.extend((is_empty && (has_all || !rules.has(Rule::AwaitFarewells))).then_some(Step::Go));
     } else if size.closes
         && !books.said_farewell
-        && !(books.lines[FIRST_HOME.index()] && rules.has(Rule::CloseBeforeFarewell))
+        && (!books.lines[FIRST_HOME.index()] || !rules.has(Rule::CloseBeforeFarewell))
         && !books.copies[FIRST_HOME.index()].is_some_and(Grant::stands)
         && (books.home.cell != FIRST_HOME || !rules.has(Rule::LearnBeforeFarewell))
     {

@@ -36,6 +36,7 @@ pub enum Fact {
 
 /// Replays the tasks one at a time, in the order of their commits. A task commits between its request
 /// and its answer, so if each sees the same value in the replay, they are strictly serializable.
+/// [`Fact::ReadInTime`] is the one exception to that order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Witness {
     latest: Version,
