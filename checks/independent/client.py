@@ -201,8 +201,8 @@ class Session:
         while not self.inbox.empty():
             self.take(*self.inbox.get_nowait())
 
-    async def call(self, name, args):
-        seq = self.submit({"name": name, "args": args})
+    async def call(self, name, args, **more):
+        seq = self.submit({"name": name, "args": args, **more})
         while seq not in self.answers:
             await self.turn()
         return self.answers[seq]

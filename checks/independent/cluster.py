@@ -2,8 +2,10 @@
 
 import asyncio
 import os
+import shutil
 import signal
 import subprocess
+import tempfile
 import time
 
 # A range that is reserved for examples. It exists only inside the namespaces of the check.
@@ -50,7 +52,7 @@ class Node(Process):
     def __init__(self, index, options, data):
         name, self.ip = f"n{index}", f"192.0.2.{index}"
         self.disk, self.small = f"{data}/{name}", "full_disk" in (options.faults or [])
-        self.full = False
+        self.full, self.memory = False, tempfile.mkdtemp(dir="/dev/shm")
         os.mkdir(self.disk)
         if self.small:
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400M", "none", self.disk], check=True)
@@ -63,12 +65,18 @@ class Node(Process):
             f"--listen {self.ip}:7001 --admin-listen {self.ip}:7002 --peer-listen {self.ip}:7003 "
             f"--initial-nodes {options.nodes} --replicas {options.replicas} --cells-per-node 2 --memory 256MiB "
             "--checkpoint-after 256KiB --retained-log 512KiB --drift-after-ms 4000 "
-            f"--replace-after-ms {4000 if options.lose_node else 60000}"
+            f"--proof-dir {self.memory} "
+            f"--replace-after-ms {4000 if options.lose_node or options.rebuild else 60000}"
         )
         flags += f" --snapshot-rate {options.snapshot_rate}" if options.snapshot_rate else ""
         flags += f" --token-secret-file {data}/secret" if options.features else ""
         limit = ["prlimit", f"--nofile={options.open_files}"] if "throng" in (options.faults or []) else []
         super().__init__(name, [*self.enter.split(), *limit, options.binary, *flags.split()], options.out)
+
+    def reboot(self):
+        """Its machine forgets the note with which it would prove that its disk is current."""
+        shutil.rmtree(self.memory)
+        os.mkdir(self.memory, 0o700)
 
     async def page(self, path):
         """The status and body of an admin page, or status 0."""
@@ -96,17 +104,20 @@ class Cluster:
             with open(f"{data}/secret", "w") as file:
                 file.write(SECRET + "\n")
         self.nodes = [Node(i + 1, options, data) for i in range(options.nodes)]
+        # A place for a second process of some node.
+        self.spare = Node(100, options, data) if "deaf_twin" in (options.faults or []) else None
         urls = f"--listen-client-urls http://{HUB}:2379 --advertise-client-urls http://{HUB}:2379"
         self.etcd = Process("etcd", f"etcd --data-dir {data}/etcd {urls}".split(), options.out)
 
     async def start(self):
         await shell(f"ip link set lo up && ip link add hub up type bridge && ip addr add {HUB}/24 dev hub")
         self.etcd.start()
-        for node in self.nodes:
+        for node in filter(None, [*self.nodes, self.spare]):
             await shell(
                 f"ip link add {node.name} up master hub type veth peer name wire netns {node.holder.pid} && "
                 f"{node.enter} sh -c 'ip link set lo up; ip link set wire up; ip addr add {node.ip}/24 dev wire'"
             )
+        for node in self.nodes:
             node.start()
 
     async def ready(self, seconds):
@@ -122,7 +133,7 @@ class Cluster:
 
     async def stop(self):
         await asyncio.gather(*(process.stop() for process in [self.etcd, *self.nodes]))
-        for node in self.nodes:
+        for node in filter(None, [*self.nodes, self.spare]):
             node.holder.kill()
             if node.small:
                 await shell(f"umount {node.disk}")

@@ -6,6 +6,7 @@ import pathlib
 import random
 import shutil
 import signal
+import time
 
 from cluster import HUB, Process, shell
 
@@ -25,6 +26,7 @@ class Faults:
         self.cluster, self.nodes, self.workload, self.record = cluster, cluster.nodes, workload, record
         self.rng, self.options = random.Random(f"faults {options.seed}"), options
         self.minority = (options.replicas - 1) // 2
+        self.power, self.no_reboots_until = random.Random(f"power {options.seed}"), 0
 
     async def run(self, over):
         """Deals the faults from a shuffled deck until `over()`."""
@@ -53,9 +55,18 @@ class Faults:
             self.record.add("stall", "not ready 40 s after the last fault", late)
         return not late
 
+    def rebooting(self, nodes):
+        """Of the nodes that are stopped together, none, some or all lose their machine's memory too."""
+        chance = self.power.choice([0, 0.5, 1, 1]) * (time.monotonic() > self.no_reboots_until)
+        chosen = [node for node in nodes if self.power.random() < chance]
+        self.record.add("reboots", None, [node.name for node in chosen])
+        return chosen
+
     async def restart(self, nodes, most=3):
         number = self.rng.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM])
         await asyncio.gather(*(node.stop(number) for node in nodes))
+        for node in self.rebooting(nodes):
+            node.reboot()
         for node in nodes:
             await self.wait(0, most / len(nodes))
             node.start()
@@ -109,6 +120,8 @@ class Faults:
             await self.wait(1, 2)
         await asyncio.gather(*(node.stop() for node in nodes))
         for node in nodes:
+            if self.power.random() < 0.25:
+                node.reboot()
             harm(node)
             node.start()
         await self.cut([])
@@ -235,6 +248,9 @@ class Faults:
 
     async def runaway(self):
         await self.settle()
+        await self.run_away()
+
+    async def run_away(self):
         how = self.rng.choice(["loop", "block", "overflow", "abort", "exit"])
         try:
             answer = await asyncio.wait_for(self.workload.run_away(how), 40)
@@ -321,6 +337,7 @@ class Faults:
         [lost] = self.pick(1)
         self.record.add("fault", "lose_node", None)
         await lost.stop()
+        self.no_reboots_until = time.monotonic() + 20  # While it is on a roll, a reboot may need it back.
         self.nodes = [node for node in self.nodes if node is not lost]
         await self.wait(4, 12)
         while not over():

@@ -4,8 +4,11 @@
 import bisect
 import collections
 import math
+import pathlib
+import re
 import sys
 
+import judge_chores
 import judge_features
 from history import History, load, mix
 
@@ -47,7 +50,7 @@ def atomic(h):
         elif tag % 2 == 0 and set(names) != {name for name in task.writes if name in h.lists}:
             yield f"{task} wrote {task.writes} and is in {names}"
     for task in h.tasks.values():
-        if task.answer.get("code") not in (None, "refused", "unavailable", "runaway"):
+        if task.answer.get("code") not in (None, "refused", "unavailable", "runaway", *judge_chores.may_get(task)):
             yield f"{task} got {task.answer}"
 
 
@@ -244,7 +247,7 @@ def understood(h):
 
 CHECKS = [durable, one_past, atomic, serializable, no_trace, once, one_answer, ids, timers]
 CHECKS += [resumes, in_order, shut_out, one_side, innocent, understood]
-CHECKS += judge_features.CHECKS
+CHECKS += judge_features.CHECKS + judge_chores.CHECKS
 
 
 def worst_rates(h):
@@ -270,13 +273,30 @@ def describe(h):
     if peaks := sorted((name, n) for *_, counters in h.events["counters"] for name, n in counters.items()):
         print("the highest that a node counted:", dict(peaks))
     judge_features.describe(h)
+    judge_chores.describe(h)
     for kind in ("note", "exit", "stall"):
         for time, subject, detail in h.events[kind][:4]:
             print(f"{kind} (of {len(h.events[kind])}) at {time:.1f} s: {subject}: {str(detail)[:600]}")
 
 
+def excuse_rot(h, folder):
+    """Damage to stored objects is found late, and stops the node once. Its next start must name the file that we damaged."""
+    rot = [(time, node, file) for time, node, (_, file, _) in h.events["damage"] if file.startswith("store/data/objects/")]
+    logs = {node: (folder / f"{node}.log").read_text() for _, node, _ in h.events["exit"]}
+    for time, node, (status, words) in list(h.events["exit"]):
+        logs[node] = logs[node].partition(f"\n{words}\n")[2]
+        after = logs[node].partition("is ready")[0]
+        named = [r for r in rot if r[0] < time and r[1] == node and re.search(rf"IS DAMAGED: \S*{r[2]}\b", after)]
+        if status == 1 and named:
+            rot = [r for r in rot if r[0] > time or r[1] != node]
+            h.events["exit"].remove((time, node, [status, words]))
+            h.events["note"].append((time, node, f"it stopped on the damage to {named[0][2]}, and started empty"))
+
+
 def report(path):
     h, wrong = History(load(path)), False
+    excuse_rot(h, pathlib.Path(path).parent)
+    h.events["stall"] += [(0, "too slow", what) for what in judge_chores.slowness(h)]
     describe(h)
     for check in CHECKS:
         if found := list(check(h)):

@@ -42,7 +42,7 @@ def parse():
     parser.add_argument("--grace", type=int, default=3600, help="seconds; up to 60, the audit waits for expiry")
     parser.add_argument("--binary", default=str(ROOT / "target/release/independent"))
     parser.add_argument("--out", help="a new folder for the records and the nodes' logs")
-    parser.set_defaults(features=True, faults=None, lose_node=False)
+    parser.set_defaults(features=True, faults=None, lose_node=False, rebuild=False)
     options = parser.parse_args()
     options.out = options.out or str(ROOT / f"target/independent/{options.seed}-{int(time.time())}")
     return options

@@ -58,9 +58,12 @@ class Operations(Faults):
 
     async def restart(self, nodes, most=3):
         number = self.rng.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGINT])
+        rebooted = self.rebooting(nodes)
 
         async def bounce(node):
             async with node.down(number):
+                if node in rebooted:
+                    node.reboot()
                 await self.wait(0, most)
 
         await asyncio.gather(*map(bounce, nodes))

@@ -296,7 +296,7 @@ PLANTS = {
 
 if __name__ == "__main__":
     missed = 0
-    for check in judge.CHECKS:
+    for check in PLANTS:
         for plant in PLANTS[check]:
             history = History(load(sys.argv[1]))
             clean = not any(check(history))

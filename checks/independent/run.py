@@ -10,16 +10,19 @@ import logging
 import os
 import pathlib
 import signal
+import subprocess
 import sys
 import tempfile
 import time
 
 import judge
+from chores import CHORES, QUOTAS, Chores
 from client import Record
 from cluster import Cluster
 from faults import EXTRAS, NAMES
 from features import Features
-from strains import STRAINS, Strains
+from losses import LOSSES, Losses
+from strains import STRAINS
 from workload import ACCOUNTS, Workload
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
@@ -31,8 +34,10 @@ def parse():
     parser.add_argument("--seconds", type=float, default=120)
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--replicas", type=int, default=3)
-    parser.add_argument("--faults", nargs="+", choices=sorted(set(NAMES + EXTRAS + STRAINS)), help="only these")
+    parser.add_argument("--faults", nargs="+", choices=sorted(set(NAMES + EXTRAS + STRAINS + LOSSES)), help="only these")
     parser.add_argument("--lose-node", action="store_true", help="half way, a node goes and others crash")
+    parser.add_argument("--rebuild", action="store_true", help="replicas move as soon as a node is away")
+    parser.add_argument("--chores", nargs="+", choices=CHORES, default=[], help="add these players; not timers with quotas")
     parser.add_argument("--snapshot-rate", help="for the nodes, such as 512KiB, to make catching up take long")
     parser.add_argument("--open-files", type=int, default=512, help="each node's limit, in a run with `throng`")
     parser.add_argument("--features", action="store_true", help="add watches, messages, hooks, collections, tokens")
@@ -60,6 +65,13 @@ async def supervise(cluster, record):
                 record.add("gauge", node.name, {"MiB": pages // 256, "load": int(os.getloadavg()[0])})
 
 
+async def keep_count(faults):
+    """A node's counters die with its process, so they are read often."""
+    while True:
+        await faults.count()
+        await asyncio.sleep(2)
+
+
 async def finishes(job, seconds):
     try:
         await asyncio.wait_for(job, seconds)
@@ -69,23 +81,27 @@ async def finishes(job, seconds):
 
 
 async def exercise(cluster, record, options):
+    for node in cluster.nodes:
+        node.command += QUOTAS * ("quotas" in options.chores)
     await cluster.start()
     if late := await cluster.ready(60):
         sys.exit(f"the cluster did not start: {late}")
     workload = Workload(record, cluster.nodes, options.seed)
-    faults = Strains(cluster, workload, record, options)
-    supervisor = asyncio.create_task(supervise(cluster, record))
+    faults = Losses(cluster, workload, record, options)
+    supervisor = asyncio.gather(supervise(cluster, record), keep_count(faults))
     players = asyncio.gather(*(workload.player(f"p{i % ACCOUNTS}") for i in range(2 * ACCOUNTS)))
     features = Features(workload, options)
     if options.features:
         players = asyncio.gather(players, await features.start())
+    chores = Chores(workload, options)
+    players = asyncio.gather(players, chores.start())
     await asyncio.sleep(3)
     end = time.monotonic() + options.seconds
     await faults.run(lambda: time.monotonic() > end - options.lose_node * options.seconds / 2)
     if options.lose_node:
         lost = await faults.lose_node(lambda: time.monotonic() > end)
-        if await cluster.ready(20):
-            record.add("note", "the lost node had to come back for the audit", lost.name)
+        if late := await cluster.ready(40):
+            record.add("stall", f"the lost node {lost.name} had to come back for the audit", late)
             lost.start()
     await faults.settle()
     for node in cluster.nodes:
@@ -94,6 +110,8 @@ async def exercise(cluster, record, options):
     workload.playing = False
     if not await finishes(players, 40):
         record.add("stall", "tasks had no answer 40 s after the last fault", None)
+    if options.chores and not (await finishes(chores.finish(), 400) and await finishes(chores.audit(), 60)):
+        record.add("stall", "the audit of the chores did not finish", None)
     if await finishes(workload.audit(), 60):
         record.add("audited", None, None)
     else:
@@ -101,6 +119,7 @@ async def exercise(cluster, record, options):
     if options.features and not await finishes(features.audit(), 60 + options.grace * (options.grace <= 60)):
         record.add("stall", "the audit of the features did not finish", None)
     supervisor.cancel()
+    await asyncio.gather(supervisor, return_exceptions=True)
 
 
 async def main(options):
@@ -124,6 +143,7 @@ def isolate():
         os.environ["INDEPENDENT_ISOLATED"] = "1"
         unshare = ["unshare", "-nm"] if os.geteuid() == 0 else ["unshare", "-rnm"]
         os.execvp("unshare", [*unshare, sys.executable, *sys.argv])
+    subprocess.run("mount -t tmpfs none /dev/shm".split(), check=True)
 
 
 if __name__ == "__main__":

@@ -16,7 +16,7 @@ BALLAST = 8000
 # These show whether a strain reached what it aims at.
 COUNTERS = (
     "objects_followed snapshots_started snapshots_installed gateway_busy_late gateway_busy_out_of_turn "
-    "leaderships_handed_over log_bytes"
+    "leaderships_handed_over log_bytes alarm_sheets_filled musters_founded packets_off_the_roll"
 ).split()
 # Each hides a task in frames that must not be taken for one.
 BAD_FRAMES = [
@@ -38,8 +38,9 @@ class Strains(Faults):
     laden = False
 
     async def statuses(self):
-        pages = await asyncio.gather(*(node.page("/status") for node in self.nodes))
-        return {node: json.loads(body) for node, (code, body) in zip(self.nodes, pages) if code == 200}
+        nodes = self.nodes
+        pages = await asyncio.gather(*(node.page("/status") for node in nodes))
+        return {node: json.loads(body) for node, (code, body) in zip(nodes, pages) if code == 200 and body.endswith("}")}
 
     async def count(self):
         for node, status in (await self.statuses()).items():

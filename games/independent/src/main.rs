@@ -1,6 +1,7 @@
 //! The game that `checks/independent` plays. Its world is append-only lists of tags, and each task says
 //! how long the lists that it used were, so that the order of all tasks can be worked out from outside.
 
+mod chores;
 mod features;
 
 use std::hint::black_box;
@@ -62,6 +63,7 @@ struct Plan {
     cancel: bool,
     sleep_ms: u64,
     deed: Option<features::Deed>,
+    chores: Vec<chores::Chore>,
 }
 
 /// A list's name, length and hash, before the task changed it.
@@ -172,7 +174,10 @@ fn step(tx: &mut Tx, tag: u64, plan: Plan, hints: Vec<Ref<List>>) -> Result<(u64
         }
         tx.create(&armed, Armed { tag: tag + 1, handle })?;
     }
-    let found = plan.deed.map_or(Ok(Vec::new()), |deed| features::carry_out(tx, &deed, tag))?;
+    let mut found = plan.deed.map_or(Ok(Vec::new()), |deed| features::carry_out(tx, &deed, tag))?;
+    for chore in &plan.chores {
+        found.push(chores::carry_out(tx, chore, tag)?);
+    }
     // An overload that costs the machine nothing.
     std::thread::sleep(Duration::from_millis(plan.sleep_ms));
     if plan.refuse {
@@ -255,5 +260,5 @@ fn begin(tx: &mut Tx) -> Result<()> {
 
 fn main() -> std::process::ExitCode {
     let game = Game::new().task(step).task(audit).task(pulse).task(run_away);
-    features::add_to(game).scheduled(fire).scheduled(beat).on_new_world(begin).main()
+    chores::add_to(features::add_to(game)).scheduled(fire).scheduled(beat).on_new_world(begin).main()
 }

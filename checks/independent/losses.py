@@ -1,0 +1,424 @@
+"""Faults around a node that is dead for good, around what a restart can prove, and around lost cells and links."""
+
+import asyncio
+import itertools
+import json
+import os
+import pathlib
+import shutil
+import signal
+import time
+
+from client import within
+from cluster import HUB, Process, shell
+from fleet import amended
+from operations import roll_back
+from strains import Strains
+
+LOSSES = "bereaved blackout window stale_roll relay churn fork rot deaf_twin lost_cells two_from_two resumed_machine".split()
+# Twice the time in which docs/guarantees.md says that a dead node leaves the roll.
+OFF_THE_ROLL = 12
+
+
+class Losses(Strains):
+    def __init__(self, cluster, *more):
+        super().__init__(cluster, *more)
+        self.fresh, self.decks, self.spare = itertools.count(), {}, cluster.spare
+
+    def cast(self):
+        """The nodes that will die, the one that is struck next, and the rest."""
+        nodes = self.pick(len(self.nodes))
+        return nodes[: self.minority], nodes[self.minority], nodes[self.minority + 1 :]
+
+    def choose(self, what, choices):
+        """Deals each choice once before any comes again."""
+        deck = self.decks[what] = self.decks.get(what) or self.rng.sample(choices, len(choices))
+        self.record.add("choice", what, deck[-1])
+        return deck.pop()
+
+    async def kill_these(self, nodes, number=signal.SIGKILL):
+        await self.count()
+        await asyncio.gather(*(node.stop(number) for node in nodes))
+
+    async def isolate(self, nodes, from_etcd=False):
+        await asyncio.gather(*(node.drop(["ip saddr 192.0.2.0/25"] + [f"ip saddr {HUB} tcp sport 2379"] * from_etcd) for node in nodes))
+
+    async def goes_on(self, what):
+        """Within 30 s, a new player must commit a task that needs so many new names that it needs every cell."""
+
+        async def probe():
+            with self.workload.session("prober") as session:
+                names = [f"fresh{next(self.fresh)}" for _ in range(80)]
+                while (await session.call(**self.workload.step({"writes": names})))["type"] != "committed":
+                    await asyncio.sleep(0.1)
+
+        start = time.monotonic()
+        try:
+            await within(probe(), 30)
+            self.record.add("went_on", what, time.monotonic() - start)
+        except asyncio.TimeoutError:
+            pages = {node.name: await node.page("/status") for node in self.nodes if node.process}
+            self.record.add("stall", f"the world did not go on: {what}", [await self.cluster.ready(0), pages])
+
+    async def start_proving(self, node, wanted):
+        """Starts a node, and notes whether it takes its disk for current."""
+        node.start()
+        for _ in range(100):
+            await asyncio.sleep(0.05)
+            log = pathlib.Path(node.log).read_bytes()[node.born_at :]
+            if b"proved to be current" in log:
+                return self.record.add("proof", node.name, [wanted, b"the disk is proved to be current" in log])
+
+    def spoil(self, node, how):
+        if "reboot" in how:
+            node.reboot()
+        if "old" in how:
+            roll_back(node)
+        if "empty" in how:
+            shutil.rmtree(node.data)
+
+    async def wipe_etcd(self):
+        await self.cluster.etcd.stop()
+        shutil.rmtree(self.cluster.etcd.command[2])
+        self.cluster.etcd.start()
+
+    async def bring_back(self, dead, any_disk=True):
+        any_disk = any_disk and await self.settle()
+        self.cluster.etcd.start()
+        for node in dead:
+            self.spoil(node, self.rng.choice(["", "reboot"] + ["old", "empty"] * any_disk))
+            node.start()
+        await self.settle()
+
+    async def bereaved(self):
+        """With a node dead, other processes end. The world goes on when they are back, even without etcd."""
+        await self.settle()
+        dead, second, rest = self.cast()
+        if without_etcd := self.choose("without etcd", [True, False]):
+            await self.cluster.etcd.stop()
+        await self.kill_these(dead)
+        await asyncio.sleep(self.rng.choice([0, 0, 1, 6]))
+        for _ in range(3):
+            how = self.choose("bereaved", ["SIGKILL", "SIGTERM", "SIGINT", "all", "runaway"])
+            if how == "runaway":
+                await self.run_away()
+            else:
+                nodes = [second, *rest] if how == "all" else [self.rng.choice([second, *rest])]
+                await self.kill_these(nodes, getattr(signal, how, signal.SIGKILL))
+                await asyncio.gather(*(self.start_proving(node, True) for node in nodes))
+            await self.goes_on(f"a death, then {how}" + ", without etcd" * without_etcd)
+        await self.bring_back(dead)
+
+    async def blackout(self):
+        """A node has been dead for some seconds. Then machines reboot, or one loses its disk, and etcd may fail too."""
+        await self.settle()
+        dead, second, rest = self.cast()
+        await self.back_up([second])
+        await self.kill_these(dead)
+        await asyncio.sleep(OFF_THE_ROLL)
+        for _ in range(2):
+            how = self.choose("blackout", ["reboot", "all reboot", "old", "empty", "old, all reboot"])
+            etcd = self.choose("etcd", ["up", "up", "late", "wiped"])
+            if etcd != "up":
+                await self.cluster.etcd.stop()
+            others = rest if "all" in how else []
+            await self.kill_these([second, *others])
+            self.spoil(second, how)
+            for node in others:
+                node.reboot()
+            await asyncio.gather(*(self.start_proving(node, False) for node in [second, *others]))
+            if etcd != "up":
+                await self.wait(1, 4)
+                await self.wipe_etcd() if etcd == "wiped" else self.cluster.etcd.start()
+            await self.goes_on(f"a death, later {how}, etcd {etcd}")
+            if not await self.settle():
+                break
+        await self.bring_back(dead)
+
+    async def window(self):
+        """Only two have the last commits. One dies, and the other forgets them. Nothing may be lost."""
+        await self.settle()
+        dead, second, rest = self.cast()
+        await self.back_up([second])
+        await self.isolate(rest, from_etcd=(seconds := self.choose("behind for", [1, 3, 6, 7, 10])) > 3)
+        await self.wait(seconds, seconds + 1)
+        await self.kill_these([*dead, second])
+        self.spoil(second, self.choose("window", ["old", "old, reboot", "empty"]))
+        if self.choose("window's etcd", ["up", "up", "wiped"]) == "wiped" and seconds <= 3:
+            await self.wipe_etcd()  # No roll has changed yet, so no map is old.
+        second.start()
+        await self.cut([])
+        if self.rng.random() < 0.5:
+            await self.restart(rest, 1)
+        await self.wait(8, OFF_THE_ROLL)
+        await self.bring_back(dead, any_disk=False)
+
+    async def stale_roll(self):
+        """As `window`, but the old disk, and perhaps etcd, are from a time when the node that dies was off the roll."""
+        await self.settle()
+        dead, second, rest = self.cast()
+        etcd, folder = self.cluster.etcd, self.cluster.etcd.command[2]
+
+        async def rewind():
+            await etcd.stop()
+            swap(folder, folder + ".old")
+            etcd.start()
+
+        await self.kill_these(dead)
+        await asyncio.sleep(OFF_THE_ROLL)
+        await self.back_up([second])
+        etcd.send(signal.SIGSTOP)
+        await shell(f"rm -rf {folder}.old; cp -a {folder} {folder}.old")
+        etcd.send(signal.SIGCONT)
+        await self.bring_back(dead, any_disk=False)
+        await asyncio.sleep(2)
+        if (how := self.choose("stale_roll", ["rewound before", "rewound", "wiped", "up"])) == "rewound before":
+            await rewind()
+            await self.wait(0, 4)
+        await self.isolate(rest)
+        await self.wait(1.5, 2)
+        if how in ("rewound", "wiped"):
+            await etcd.stop()
+        await self.kill_these([*dead, second])
+        self.spoil(second, "old")
+        second.start()
+        await self.cut([])
+        await self.restart(rest * self.rng.randrange(2), 1)
+        await self.wait(1, 2)
+        if how in ("rewound", "wiped"):
+            await (rewind() if how == "rewound" else self.wipe_etcd())
+        await self.wait(10, 10)
+        await self.bring_back(dead, any_disk=False)
+
+    async def rot(self):
+        """Stored objects are damaged behind a good note, always on one node, as nobody can tell when it is whole again."""
+        await self.settle()
+        node, rng = self.nodes[0], self.power
+        await node.stop()
+        for path in sorted(pathlib.Path(node.data).glob("store/data/objects/**/tables/*"))[-1:]:
+            at = rng.randrange(1 + path.stat().st_size // 2)
+            self.record.add("damage", node.name, ["flip", str(path.relative_to(node.data)), at])
+            with open(path, "r+b") as file:
+                file.seek(at)
+                file.write(rng.randbytes(8))
+        node.start()
+        await self.wait(1, 2)
+        await self.restart([self.rng.choice(self.nodes[1:])], 4)
+        await self.wait(6, 8)
+
+    async def relay(self):
+        """A node that has left the roll returns just as another dies. Later the third forgets, and they swap again."""
+        await self.settle()
+        dead, second, rest = self.cast()
+        away, how = dead[0], self.choose("relay", ["killed", "paused", "cut off"])
+        await self.back_up(rest)
+        if how == "killed":
+            await self.kill_these(dead)
+        elif how == "paused":
+            away.send(signal.SIGSTOP)
+        else:
+            await self.isolate([away], from_etcd=True)
+        await self.wait(6, OFF_THE_ROLL)
+        if etcd_late := self.choose("relay's etcd is late", [False, False, True]):
+            await self.cluster.etcd.stop()
+
+        async def returns():
+            await self.wait(0, 0.6)
+            away.start()
+            away.send(signal.SIGCONT)
+            await self.cut([])
+
+        async def dies():
+            await self.wait(0, 0.6)
+            await second.stop()
+
+        await asyncio.gather(returns(), dies())
+        await asyncio.sleep(2 * etcd_late)
+        self.cluster.etcd.start()
+        await self.goes_on(f"a node that was {how} returns as another dies")
+        if await self.settle():
+            await self.kill_these([away, rest[0]])
+            self.spoil(rest[0], "old")
+            rest[0].start()
+            second.start()
+            await self.wait(3, 8)
+        await self.bring_back([node for node in self.nodes if not node.process], any_disk=False)
+
+    async def churn(self):
+        """Deaths, returns, reboots, cuts and etcd's failures in any order. Only a minority of disks is ever harmed."""
+        await self.settle()
+        harmed, wiped, etcd = set(), False, self.cluster.etcd
+        for _ in range(14):
+            harmed = {node for node in harmed if not node.process or (await node.page("/readyz"))[0] != 200}
+            node, how = self.rng.choice(self.nodes), self.rng.choice("die die return return return return reboot old old empty cut join etcd wipe copy".split())
+            down = [node for node in self.nodes if not node.process]
+            self.record.add("choice", "churn", [how, node.name])
+            if how == "return" or len(down) > self.minority and self.rng.random() < 0.7:
+                etcd.start()
+                for node in self.rng.sample(down, min(1, len(down))):
+                    node.start()
+            elif how == "die":
+                await node.stop()
+            elif how == "reboot" or how in ("old", "empty") and not wiped and len(harmed | {node}) <= self.minority:
+                await node.stop()
+                os.makedirs(node.data, exist_ok=True)
+                self.spoil(node, how)
+                harmed |= {node} if how != "reboot" else set()
+                node.start()
+            elif how == "cut":
+                await self.cut([])
+                await self.isolate([node], self.rng.random() < 0.5)
+            elif how == "join":
+                await self.cut([])
+            elif how == "etcd":
+                await etcd.stop()
+            elif how == "wipe" and not harmed:
+                wiped = True
+                await self.wipe_etcd()
+            elif how == "copy":
+                await self.back_up([node])
+            await asyncio.sleep(self.rng.choice([0, 0.1, 0.5, 1, 2, 4, 7]))
+        await self.cut([])
+        await self.bring_back([node for node in self.nodes if not node.process], any_disk=False)
+        await self.goes_on("churn")
+
+    async def fork(self):
+        """A node stops cleanly or not, lives another life, and returns to the folder that it left. That one is old now."""
+        await self.settle()
+        dead, second, rest = self.cast()
+        how = self.choose("fork", ["copy", "other path", "empty", "no proof", "other machine", "rebooted", "to and fro"])
+        usual, aside = second.command, second.data + ".aside"
+        await self.kill_these([second], self.rng.choice([signal.SIGKILL, signal.SIGTERM]))
+        shutil.copytree(second.data, aside)
+        os.makedirs(second.memory + "/other", exist_ok=True)
+        second.command = {
+            "other path": amended(usual, data=aside),
+            "no proof": [*usual, "--no-proof"],
+            "other machine": amended(usual, proof_dir=second.memory + "/other"),
+        }.get(how, usual)
+        self.spoil(second, how)
+        second.start()
+        await self.settle()
+        await self.isolate(rest)
+        await self.wait(1.5, 2.5)
+        await self.kill_these([second, *dead])
+        if how != "other path":
+            swap(second.data, aside)
+        second.command = [*usual, "--no-proof"] if how == "other machine" else usual
+        await self.cut([])
+        await self.start_proving(second, False)
+        second.command = usual
+        await self.wait(2, 3)
+        if how in ("to and fro", "other machine"):
+            await second.stop()
+            if how == "to and fro":
+                swap(second.data, aside)
+            second.start()
+            await self.wait(2, 3)
+        shutil.rmtree(aside)
+        await self.bring_back(dead, any_disk=False)
+
+    async def deaf_twin(self):
+        """Like `twin`, but the first process cannot hear from etcd that its name is taken, and each is heard by one side."""
+        await self.settle()
+        dead, second, rest = self.cast()
+        no_etcd = f"ip daddr {second.ip} tcp sport 2379"
+        await second.drop([no_etcd, *(f"ip saddr {node.ip} ip daddr {second.ip}" for node in rest)])
+        second.send(signal.SIGSTOP)
+        await asyncio.sleep(0.2)
+        shutil.rmtree(second.data + ".twin", ignore_errors=True)
+        shutil.copytree(second.data, second.data + ".twin")
+        command = [word.replace(second.data, second.data + ".twin").replace(second.ip + ":", self.spare.ip + ":") for word in second.command]
+        command[: len(second.enter.split())] = self.spare.enter.split()
+        await self.spare.drop([f"ip saddr {node.ip}" for node in [second, *dead]])
+        for node in dead:
+            await node.drop([f"ip saddr {other.ip}" for other in [self.spare, *rest]] + ["tcp sport 2379"])
+        twin = Process(second.name + "-twin", command, self.options.out)
+        twin.start()
+        try:
+            await self.wait(1, 2)
+            second.send(signal.SIGCONT)
+            await self.wait(6, 8)
+        finally:
+            await twin.stop()
+        await second.stop()
+        await self.cut([])
+        second.start()
+        await self.settle()
+
+    async def resumed_machine(self):
+        """The note goes back together with the disk, while another node is behind and the third is slow."""
+        await self.settle()
+        dead, second, rest = self.cast()
+        await self.kill_these([second])
+        await self.back_up([second])
+        notes = {path: path.read_bytes() for path in pathlib.Path(second.memory).rglob("*") if path.is_file()}
+        second.start()
+        await self.settle()
+        await self.isolate(rest)
+        await self.wait(2, 2)
+        await self.kill_these([second])
+        roll_back(second)
+        for path, note in notes.items():
+            path.write_bytes(note)
+        await self.cut(self.across(dead))
+        await self.start_proving(second, None)
+        await self.wait(4, 4)
+        await self.cut([])
+        await self.settle()
+
+    async def timed(self, kind, me, plan):
+        """One task at a time, so that each one's wait is its own."""
+        with self.workload.session(me) as session:
+            while True:
+                start = time.monotonic()
+                answer = await session.call(**self.workload.step(plan()))
+                self.record.add("timed", kind, [time.monotonic() - start, answer.get("code"), me])
+                await asyncio.sleep(0.05)
+
+    async def lost_cells(self):
+        """A majority of some cells dies. Hermits use one list each, and explorers ask for names whose home may be lost."""
+        await self.settle()
+        plan, tour = json.loads((await self.nodes[0].page("/map"))[1]), next(self.fresh)
+        seats = self.rng.choice(sorted(cell["seats"] for cell in plan["cells"].values()))
+        names = [node["profile"]["name"] for node in plan["nodes"] if node["id"] in seats[: self.minority + 1]]
+        nodes = [node for node in self.nodes if node.name in names]
+        hermits = [self.timed("hermit", me, lambda me=me: {"writes": [me]}) for me in (f"hermit{tour}-{i}" for i in range(16))]
+        explorers = [self.timed("explorer", f"explorer{i}", lambda: {"reads": [f"far{next(self.fresh)}"]}) for i in range(16)]
+
+        async def outage():
+            pause = self.choose("lost cells are paused", [False, True])
+            for node in nodes:
+                node.send(signal.SIGSTOP) if pause else await node.stop()
+            await asyncio.sleep(6)
+            self.record.add("measuring", "lost_cells", None)
+            await asyncio.sleep(10)
+            self.record.add("measured", "lost_cells", None)
+            for node in nodes:
+                node.start()
+                node.send(signal.SIGCONT)
+            await self.goes_on("lost cells are back")
+
+        await self.during(hermits + explorers, outage)
+
+    async def two_from_two(self):
+        """Of five nodes, two are cut from two others, both ways or one, and only the fifth joins them."""
+        await self.settle()
+        a, b, c, d = self.pick(4)
+        pairs = list(itertools.product([a, b], [c, d]))
+        pairs += [(to, source) for source, to in pairs] * self.choose("both ways", [True, True, False])
+        plans = [lambda: {"writes": ["boss"], "reads": [f"far{next(self.fresh)}"]}] * 12
+
+        async def outage():
+            self.record.add("measuring", "two_from_two", None)
+            await self.cut_for(pairs, 10, 10)
+            await self.wait(3, 3)
+            self.record.add("measured", "two_from_two", None)
+
+        await self.during([self.timed("crosser", f"crosser{i}", plan) for i, plan in enumerate(plans)], outage)
+
+
+def swap(a, b):
+    os.rename(a, a + ".swap")
+    os.rename(b, a)
+    os.rename(a + ".swap", b)

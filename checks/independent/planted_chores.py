@@ -1,0 +1,108 @@
+#!/usr/bin/env python3
+"""Shows that the checks of judge_chores.py can fail: `planted_chores.py RECORD...` plants what each passing record allows."""
+
+import sys
+
+import judge_chores as j
+from history import History, load
+
+
+def tally(h, wanted):
+    return next(tally for *_, tally in h.events["tally"] if tally and wanted(tally))
+
+
+def timer_lost(h):
+    rung = tally(h, lambda t: any(t["rung"]))["rung"]
+    rung[rung.index(1)] = 0
+
+
+def timer_twice(h):
+    rung = tally(h, lambda t: any(t["rung"]))["rung"]
+    rung[rung.index(1)] = 2
+
+
+def timer_early(h):
+    tally(h, bool)["early"] = 1
+
+
+def cancelled_but_rung(h):
+    found = tally(h, lambda t: any(t["cancelled"]))
+    found["rung"][found["cancelled"].index(1)] = 1
+
+
+def struck_but_rung(h):
+    _, tag, names = next(iter(h.events["snags"]))
+    h.events["struck"].append((0, None, names))
+
+
+def purses(h):
+    return (found for *_, page in h.events["purses"] for found in page.values() if found)
+
+
+def coin_overwritten(h):
+    next(purses(h))[1][0] = "another"
+
+
+def name_made_twice(h):
+    found = purses(h)
+    next(found)[0]["coins"][0] = next(found)[0]["coins"][0]
+
+
+def hoard(h, wanted):
+    return next(task for task in h.by_tag.values() if task.account == "hoarder" and wanted(task))
+
+
+def quota_overrun(h):
+    h.lists["hoarder"].append(hoard(h, lambda task: task.answer.get("code") == "over_quota").tag)
+
+
+def refused_too_soon(h):
+    hoard(h, lambda task: task.answer.get("code") == "refused" and j.growth(task) <= 0).answer["code"] = "over_quota"
+
+
+def quota_leaks(h):
+    h.lists["spender"].pop()
+
+
+def not_listed(h):
+    next(iter(h.events["listed"]))[2].pop()
+
+
+def old_disk_believed(h):
+    next(proof for *_, proof in h.events["proof"] if proof[0] is False)[1] = True
+
+
+def waited_for_the_deadline(h):
+    for *_, timed in h.events["timed"]:
+        timed[0] += 5
+
+
+PLANTS = {
+    j.tallies: [timer_lost, timer_twice, timer_early, cancelled_but_rung, struck_but_rung],
+    j.purses: [coin_overwritten, name_made_twice],
+    j.quotas: [quota_overrun, refused_too_soon, quota_leaks],
+    j.stuck: [not_listed],
+    j.proofs: [old_disk_believed],
+    j.slowness: [waited_for_the_deadline],
+}
+
+
+def caught(check, plant, path):
+    """False too if the record has nothing to plant it in."""
+    h = History(load(path))
+    clean = not any(check(h))
+    try:
+        plant(h)
+    except (StopIteration, KeyError):
+        return False
+    return clean and any(check(h))
+
+
+if __name__ == "__main__":
+    missed = 0
+    for check, plants in PLANTS.items():
+        for plant in plants:
+            found = any(caught(check, plant, path) for path in sys.argv[1:])
+            missed += not found
+            print(f"{check.__name__}: {plant.__name__}: {'caught' if found else 'MISSED'}", flush=True)
+    sys.exit(missed > 0)
