@@ -30,6 +30,10 @@ class Chores:
         self.rng = random.Random(f"chores {options.seed}")
         self.batches, self.due, self.coined, self.snags = [], [], [], {"flounder": set(), "doomed": set()}
 
+    def inherit(self, other):
+        """A world that follows another is audited for what was done in that one."""
+        self.batches, self.due, self.coined = other.batches, other.due, other.coined
+
     async def start(self):
         players = {
             "timers": lambda: [self.wind_up()],
@@ -170,11 +174,11 @@ class Chores:
                 await self.do(session, "mend")
                 await asyncio.sleep(35)  # The longest pause between two tries.
                 await self.listed_are([])
-            deadline = time.monotonic() + 90
-            while self.due and time.monotonic() < deadline:
+            deadline, due = time.monotonic() + 90, self.due
+            while due and time.monotonic() < deadline:
                 await asyncio.sleep(1)
-                tallies = await self.read_tallies(session, self.due)
-                self.due = [tag for tag, t in tallies.items() if t and not all(map(max, t["rung"], t["cancelled"]))]
+                tallies = await self.read_tallies(session, due)
+                due = [tag for tag, t in tallies.items() if t and not all(map(max, t["rung"], t["cancelled"]))]
             if "quotas" in self.options.chores:
                 await self.fill_quotas()
 

@@ -5,7 +5,6 @@ import bisect
 import collections
 import math
 import pathlib
-import re
 import sys
 
 import judge_chores
@@ -280,17 +279,18 @@ def describe(h):
 
 
 def excuse_rot(h, folder):
-    """Damage to stored objects is found late, and stops the node once. Its next start must name the file that we damaged."""
+    """Damage to stored objects is found late, and stops the node once. It must say so, and set them aside at its next start."""
     rot = [(time, node, file) for time, node, (_, file, _) in h.events["damage"] if file.startswith("store/data/objects/")]
     logs = {node: (folder / f"{node}.log").read_text() for _, node, _ in h.events["exit"]}
     for time, node, (status, words) in list(h.events["exit"]):
         logs[node] = logs[node].partition(f"\n{words}\n")[2]
         after = logs[node].partition("is ready")[0]
-        named = [r for r in rot if r[0] < time and r[1] == node and re.search(rf"IS DAMAGED: \S*{r[2]}\b", after)]
-        if status == 1 and named:
+        ours = [file for when, name, file in rot if when < time and name == node]
+        named = [file for file in ours if f"{file} fails" in after or "is damaged: the objects" in words]
+        if status == 1 and named and "DATA IS DAMAGED" in after:
             rot = [r for r in rot if r[0] > time or r[1] != node]
             h.events["exit"].remove((time, node, [status, words]))
-            h.events["note"].append((time, node, f"it stopped on the damage to {named[0][2]}, and started empty"))
+            h.events["note"].append((time, node, f"it stopped on the damage to {named[-1]}, and started empty"))
 
 
 def report(path):

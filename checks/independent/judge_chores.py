@@ -32,8 +32,8 @@ def tallies(h):
         if task.ran and (undone := chore(task, "unwind")):
             told[undone["batch"]] += task.answer["reply"][2][task.plan["chores"].index({"unwind": undone})]
     for _, tag, tally in h.events["tally"]:
-        task = h.by_tag[tag]
-        if bool(tally) != h.took_effect(task):
+        task = h.by_tag.get(tag)
+        if bool(tally) != bool(task and h.took_effect(task)):
             yield f"{task} has a tally only if it had no effect"
         elif tally:
             if tally["early"] or sum(tally["cancelled"]) != told[tag]:
@@ -50,8 +50,8 @@ def purses(h):
         return
     names = {}
     for owner, found in (pair for *_, page in h.events["purses"] for pair in page.items()):
-        task = h.by_tag[int(owner.partition(".")[0])]
-        if bool(found) != h.took_effect(task):
+        task = h.by_tag.get(int(owner.partition(".")[0]))
+        if bool(found) != bool(task and h.took_effect(task)):
             yield f"the purse {owner} of {task} is {found}"
         elif found:
             purse, owners = found
@@ -110,11 +110,11 @@ def proofs(h):
 
 
 def waits(h):
-    """For each measured fault, and each kind of player and outcome: the waits of the tasks that were sent in it, sorted."""
+    """For each measured fault, and each kind of player and outcome: the waits of its tasks, sorted."""
     for (start, name, _), (end, _, _) in zip(h.events["measuring"], h.events["measured"]):
         found = collections.defaultdict(list)
         for time, kind, (wait, code, _) in h.events["timed"]:
-            if start < time - wait < end and (time < end or name == "two_from_two"):
+            if start < time and time - wait < end if name == "two_from_two" else start < time - wait and time < end:
                 found[kind, code].append(round(wait, 3))
         yield name, start, {key: sorted(found[key]) for key in sorted(found, key=str)}
 
@@ -128,6 +128,13 @@ def slowness(h):
                 yield f"in {name} at {start:.1f} s, {key} waited {times and (times[len(times) // 2], times[-1])}"
         if name == "two_from_two" and set(found) - set(wanted):
             yield f"in {name} at {start:.1f} s, tasks were rejected"
+    for (start, name, _), (end, _, _) in zip(h.events["measuring"], h.events["measured"]):
+        for tasks in h.session_tasks.values() if name == "lost_cells" else []:
+            for last, task in zip(tasks, tasks[1:]):
+                # A hermit that has just written its list needs nothing else, unless that has filled a page.
+                alone = task.account.startswith("hermit") and last.ran and last.seen[0][1] % 32 != 30
+                if alone and start < last.sent and task.sent < end - 3 and not (task.ran and task.answered < end):
+                    yield f"the bystander {task} got {task.answer}"
 
 
 CHECKS = [tallies, purses, quotas, stuck, proofs]

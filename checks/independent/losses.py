@@ -15,7 +15,7 @@ from fleet import amended
 from operations import roll_back
 from strains import Strains
 
-LOSSES = "bereaved blackout window stale_roll relay churn fork rot deaf_twin lost_cells two_from_two resumed_machine".split()
+LOSSES = "bereaved blackout window stale_roll relay churn fork rot mongrel deaf_twin lost_cells two_from_two resumed_machine".split()
 # Twice the time in which docs/guarantees.md says that a dead node leaves the roll.
 OFF_THE_ROLL = 12
 
@@ -205,6 +205,22 @@ class Losses(Strains):
         await self.wait(1, 2)
         await self.restart([self.rng.choice(self.nodes[1:])], 4)
         await self.wait(6, 8)
+
+    async def mongrel(self):
+        """As `window`, but the note and most of the folder are current, and only one part is old or damaged."""
+        await self.settle()
+        node, dead, rest = self.nodes[0], self.nodes[1 : 1 + self.minority], self.nodes[1 + self.minority :]
+        how = self.choose("mongrel", list(MONGRELS))
+        await self.back_up([node])
+        await self.wait(0, 2)
+        await self.isolate(rest)
+        await self.wait(1, 2)
+        await self.kill_these([node, *dead])
+        MONGRELS[how](pathlib.Path(node.data, "store/data"), pathlib.Path(node.data + ".old", "store/data"), self.power)
+        await self.cut([])
+        await self.start_proving(node, None)
+        await self.wait(4, 4)
+        await self.bring_back(dead, any_disk=False)
 
     async def relay(self):
         """A node that has left the roll returns just as another dies. Later the third forgets, and they swap again."""
@@ -422,3 +438,32 @@ def swap(a, b):
     os.rename(a, a + ".swap")
     os.rename(b, a)
     os.rename(a + ".swap", b)
+
+
+def replace(new, old):
+    shutil.rmtree(new)
+    shutil.copytree(old, new)
+
+
+def logs(data):
+    return sorted(data.glob("log/*.raftlog"))
+
+
+def blot(path, back, length):
+    """Writes zeroes, beginning so far back from the last byte that is not zero."""
+    end = len(path.read_bytes().rstrip(b"\0"))
+    with open(path, "r+b") as file:
+        file.seek(max(0, end - back))
+        file.write(bytes(min(length, end)))
+
+
+MONGRELS = {
+    "old objects": lambda data, old, rng: replace(data / "objects", old / "objects"),
+    "old log": lambda data, old, rng: replace(data / "log", old / "log"),
+    "no last log": lambda data, old, rng: logs(data)[-1].unlink(),
+    "no first log": lambda data, old, rng: logs(data)[0].unlink(),
+    "log's end lost": lambda data, old, rng: blot(logs(data)[-1], *[rng.choice([300, 20_000])] * 2),
+    "hole in the log": lambda data, old, rng: blot(logs(data)[-1], rng.randrange(1000, 50_000), 64),
+    "journal's end lost": lambda data, old, rng: blot(max(data.glob("objects/*.jnl")), *[rng.choice([300, 300_000])] * 2),
+    "hole in the journal": lambda data, old, rng: blot(max(data.glob("objects/*.jnl")), rng.randrange(1000, 500_000), 64),
+}

@@ -17,6 +17,7 @@ import tempfile
 import time
 
 import judge_operations
+from chores import Chores
 from client import Record
 from features import Features
 from fleet import Fleet, amended, run
@@ -36,6 +37,7 @@ def parse():
     parser.add_argument("--blows", nargs="+", choices=sorted(set(BLOWS)), help="only these faults, where any is allowed")
     parser.add_argument("--restores", type=int, default=1, help="how many of the backups are restored")
     parser.add_argument("--recover", choices=["in_turn", "at_once", "behind"], help="at the end, a majority is lost")
+    parser.add_argument("--chores", nargs="+", choices=["timers", "names"], default=[], help="in the first world")
     parser.add_argument("--secure", action="store_true", help="TLS between nodes, and tokens for the admin port")
     parser.add_argument("--snapshot-rate", default="2MiB")
     parser.add_argument("--move-rate", default="512KiB")
@@ -60,6 +62,9 @@ class World:
             self.workload.lists.update(before.workload.lists)
         self.record.add("options", None, vars(options))
         self.features = Features(self.workload, options)
+        self.chores = Chores(self.workload, options)
+        if before:
+            self.chores.inherit(before.chores)
         self.operations = Operations(fleet, self.workload, self.record, options)
 
     def spawn(self, job):
@@ -96,6 +101,8 @@ class World:
         if not await finishes(self.players, 40):
             self.record.add("stall", "tasks had no answer 40 s after the last fault", None)
         await asyncio.sleep(timers)
+        if self.options.chores and not (await finishes(self.chores.finish(), 400) and await finishes(self.chores.audit(), 60)):
+            self.record.add("stall", "the audit of the chores did not finish", None)
         if await finishes(self.workload.audit(), 60):
             self.record.add("audited", None, None)
         else:
@@ -114,7 +121,7 @@ async def operate(world, observers):
     """Returns the nodes that were lost for good, and since when tasks may be lost with them."""
     options, operations = world.options, world.operations
     await observers.load_ballast()
-    world.play(observers.set_timers(), observers.inspect())
+    world.play(observers.set_timers(), observers.inspect(), world.chores.start())
     watchers = [world.spawn(job) for job in (observers.record_traffic(), observers.back_up(0), observers.back_up(1))]
     await asyncio.sleep(6)
     end = time.monotonic() + options.seconds
