@@ -162,9 +162,11 @@ fn handles(tx: &mut Tx, batch: Ref<Handles>) -> Result<Handles> {
     Ok(Handles::clone(&*tx.read(batch)?))
 }
 
-/// Each purse, and whom its coins say that they belong to.
+/// A purse, and whom its coins say that they belong to.
+type Counted = (Purse, Vec<String>);
+
 #[task]
-fn purses(tx: &mut Tx, owners: Vec<Ref<Purse>>) -> Result<Vec<Option<(Purse, Vec<String>)>>> {
+fn purses(tx: &mut Tx, owners: Vec<Ref<Purse>>) -> Result<Vec<Option<Counted>>> {
     let mut found = Vec::new();
     for owner in &owners {
         found.push(tx.try_read(owner)?.map(|purse| (Purse::clone(&purse), Vec::new())));
