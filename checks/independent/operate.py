@@ -205,6 +205,9 @@ async def restore(first, past, backup, other, number):
                 record.add("command", "restore", [status, said[-400:]])
                 if status == 0 or "holds a world already" in said:
                     break
+                if "no node answers" in said:
+                    await crash  # Or all tries are used up while every node is down.
+                    await asyncio.sleep(1)
             await crash
             await operations.settle()
             await asyncio.sleep(3)
