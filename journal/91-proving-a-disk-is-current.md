@@ -43,3 +43,11 @@ tell. The disk does have all that was answered under that lineage. And a machine
 300 kills with SIGKILL, half of them during the opening and half under three writers, lost no proof. In 5,000 starts after old copies and parts of copies
 were put back at random, no lineage was kept without all that had been answered, and none came back. We took five rules out in turn: the run, the write's number, the objects'
 half of the note, the lock, and the removal by `--no-proof`. Each time `store/tests/lineage.rs` failed.
+
+## Later: a note that was put back
+
+The independent check copied a stopped node's note together with its folder, and later put both back. The node took up its vote, and with a second node behind and the third cut off, 20,603 acknowledged
+appends were lost. We had written that such a node counts as one faulty replica, which a cell survives. That was wrong: a voter that forgets is worse than one that dies.
+
+The note now says when it was written. Nobody can set the time at which the kernel last changed a file, so a copy shows. What remains is a whole machine that goes back, memory and all. That also defeats
+a running process, under any design without an outside witness, and the README says so. A count of starts in etcd would catch it for a stopped one, but then no node could keep its vote while etcd is down.

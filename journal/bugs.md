@@ -64,7 +64,7 @@ write the change checks it. These verdicts come from reading the changes to test
 
 ## Found by 100,800 seeds and by review, after the roll
 
-None lost data or gave a wrong answer. 21 seeds failed.
+One lost data. Of the first 100,800 seeds 21 failed, and of the next 100,800 eight, all for want of progress.
 
 | what happened | cause | cure |
 |---|---|---|
@@ -78,6 +78,7 @@ None lost data or gave a wrong answer. 21 seeds failed.
 | With one node dead and a disk hung on another, the sound cells committed about one task a second, in two of eight runs of a fault test | The two cells that could not commit kept their leaders, which answered probes, so they never counted as silent | Mail says whether its sender has committed nothing for 0.9 s, and such mail is no sign of life |
 | A cell of five refused to go on after two disks were lost (1 seed) | A newcomer that a muster had given a vote, and no data yet, counted as a third empty disk | It does not count, once a leader has followed that muster |
 | A salvage named no doubt, though `recover` had found the world torn | It compared only the counts of letters | It names what `recover` would |
+| **Lost commits,** found by the independent check and never released: a node whose folder and note were both put back from copies took up its vote | The note was believed wherever it came from | [It says when it was written](91-proving-a-disk-is-current.md#later-a-note-that-was-put-back) |
 | A player at the quota of timers could dodge `on_drop` and `on_leave` | A hook that set a timer was rejected, and counted as run | Hooks are charged, and never refused |
 | A cell stopped if a newcomer died just as it got its vote | It was promoted before the dead voter was removed: four voters, two of them dead | A voter that is off the roll goes first |
 | 20,000 timers that needed a lost cell made another account's timer 16 s late | Each held its place among the ringing alarms for 100 ms | They make way at once |

@@ -250,6 +250,19 @@ fn a_run_without_the_proof_leaves_no_note_to_vouch_for_an_older_copy() {
 }
 
 #[test]
+fn a_note_that_is_put_back_with_its_folder_proves_nothing() {
+    let machine = Machine::new();
+    let (first, copy, note) = (machine.run(), machine.copy(), fs::read(machine.note()).unwrap());
+    let copied_at = std::time::Instant::now();
+    while copied_at.elapsed().as_millis() < 500 {
+        machine.run();
+    }
+    machine.put_back(&copy);
+    fs::write(machine.note(), note).unwrap();
+    assert_eq!(machine.doubt(first), Doubt::CopiedNote);
+}
+
+#[test]
 fn a_failed_sync_ends_the_lineage() {
     let machine = Machine::new();
     let node = Node::with(Options { log_bytes: 64 << 10, ..machine.options() }).unwrap();

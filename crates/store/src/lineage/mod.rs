@@ -11,7 +11,7 @@ mod folder;
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 
 use parking_lot::Mutex;
 use postcard::fixint;
@@ -25,6 +25,8 @@ use crate::{Options, record};
 const NOTE: &[u8] = b"note";
 /// More than any note has.
 const MAX_NOTE_BYTES: u64 = 256;
+/// A write of the note that takes longer than this costs the proof, if it is the last.
+const WRITE_MS: i64 = 250;
 
 /// Names one write of one engine, and with it all that came before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +49,9 @@ pub(crate) struct Note {
     run: u64,
     log: Position,
     objects: Position,
+    /// A file that the kernel says was changed later than this has been put back from a copy.
+    #[serde(with = "fixint::le")]
+    written_ms: i64,
 }
 
 /// Why a disk is not proved.
@@ -62,6 +67,8 @@ pub enum Doubt {
     DamagedNote,
     #[error("its note is from before the machine's last reboot")]
     OtherBoot,
+    #[error("its note has been put back from a copy")]
+    CopiedNote,
     #[error("another process is running as this node, with another data folder")]
     Twin,
     #[error("it lacks writes to the {0} that this node had synced: it is an old copy, or has been damaged")]
@@ -71,6 +78,13 @@ pub enum Doubt {
 }
 
 impl Note {
+    fn write_to(mut self, file: &File) -> io::Result<()> {
+        // Straight from the kernel, whose clock stamps the file, whatever a library makes of the time.
+        let now = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
+        self.written_ms = now.tv_sec * 1000 + now.tv_nsec / 1_000_000;
+        file.write_all_at(&record::encode(NOTE, &self), 0)
+    }
+
     fn vouch(&self, boot: u64, log: Position, objects: Position) -> Result<u64, Doubt> {
         if self.boot != boot {
             return Err(Doubt::OtherBoot);
@@ -144,9 +158,14 @@ impl Witness {
         let (file, was_in_use) = folder::claim(&options.proof_dir, &options.identity)?;
         let mut bytes = Vec::new();
         (&file).take(MAX_NOTE_BYTES).read_to_end(&mut bytes)?;
+        let changed_ms = file.metadata().map(|it| it.ctime() * 1000 + it.ctime_nsec() / 1_000_000)?;
         let proved = match record::decode::<Note>(NOTE, &bytes) {
             _ if was_in_use => Err(Doubt::Twin),
-            Ok(note) => note.vouch(boot, log, objects),
+            Ok(note) => note.vouch(boot, log, objects).and_then(|lineage| {
+                (changed_ms <= note.written_ms.saturating_add(WRITE_MS))
+                    .then_some(lineage)
+                    .ok_or(Doubt::CopiedNote)
+            }),
             Err(_) if bytes.is_empty() => Err(Doubt::NoNote),
             Err(_) => Err(Doubt::DamagedNote),
         };
@@ -154,8 +173,8 @@ impl Witness {
             file.set_len(0)?;
         }
         let lineage = proved.clone().unwrap_or_else(|_| rand::random());
-        let note = Note { boot, lineage, run: self.run, log, objects };
-        file.write_all_at(&record::encode(NOTE, &note), 0)?;
+        let note = Note { boot, lineage, run: self.run, log, objects, written_ms: 0 };
+        note.write_to(&file)?;
         *self.kept.lock() = Some((file, note));
         Ok(Verdict { lineage, doubt: proved.err() })
     }
@@ -172,7 +191,7 @@ impl Witness {
         let mut kept = self.kept.lock();
         let Some((file, note)) = &mut *kept else { return Ok(()) };
         change(note);
-        let Err(error) = file.write_all_at(&record::encode(NOTE, note), 0) else { return Ok(()) };
+        let Err(error) = note.write_to(file) else { return Ok(()) };
         drop(kept);
         warn!(%error, "cannot update the note in memory, so the next start will not prove the disk");
         self.retract()
