@@ -62,6 +62,7 @@ pub use network::{Cut, ETCD, Weather};
 pub use player::Habits;
 pub use reseating::FIRST_SEED_WITH_PLOTS;
 pub use reshaping::{Departure, FIRST_SEED_WITH_RESHAPING};
+pub use setup::FIRST_SEED_WITH_ADVANCES;
 pub use setup::Setup;
 pub use society::Society;
 pub use sweep::sweep;

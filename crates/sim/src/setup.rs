@@ -25,6 +25,9 @@ use crate::talk::{Chatter, FIRST_SEED_WITH_TALK};
 use crate::watching::FIRST_SEED_WITH_WATCHERS;
 use crate::workload::{Kind, Workload};
 
+/// From here the first hundred thousand million seeds repeat, with advances.
+pub const FIRST_SEED_WITH_ADVANCES: u64 = 100_000_000_000;
+
 /// How far apart wall clocks start.
 pub const SKEW: Micros = 20 * MS;
 
@@ -100,6 +103,11 @@ impl Setup {
     }
 
     pub fn draw(seed: u64) -> Setup {
+        if (FIRST_SEED_WITH_ADVANCES..2 * FIRST_SEED_WITH_ADVANCES).contains(&seed) {
+            let mut setup = Setup::draw(seed - FIRST_SEED_WITH_ADVANCES);
+            setup.cell.advances = true;
+            return setup;
+        }
         // Draw anything new last, so that the seeds that once failed keep their cluster and their faults.
         let (mut setup, dice) = (Setup::draw_plain(seed), &mut Dice::new(seed.rotate_left(32) ^ 1));
         if dice.chance(0.5) {

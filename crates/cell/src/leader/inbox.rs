@@ -15,7 +15,7 @@ use super::tasks::Dispatch;
 use crate::packet::LeaderNews;
 use crate::planted::{self, Bug};
 use crate::state::books::{Letter, LetterNo, Note, Op, Tenure};
-use crate::wire::mail::{Hint, Location, Mail, Parcel, Unnumbered};
+use crate::wire::mail::{Advance, Hint, Location, Mail, Parcel, Unnumbered};
 use crate::{CellId, Era, Event, Position};
 
 /// Mail concerns every room that the scheduler works with.
@@ -60,6 +60,7 @@ impl Inbox<'_> {
             match message {
                 Unnumbered::Hint(hint) => self.handle_hint(from, hint),
                 Unnumbered::Visit(visit) => self.0.handle_visit(from, *visit),
+                Unnumbered::Advance(advance) => self.take_advance(mail.from, advance),
                 Unnumbered::AlarmDone(alarm) => self.0.objects.draft.clear_alarm(alarm),
             }
         }
@@ -100,22 +101,45 @@ impl Inbox<'_> {
             draft.record(Op::Note(Note::Cut(mail.dateline.cut)));
         }
         // Should that cell ever go on from survivors, counting letters shows whether they lack something that we
-        // have acted on. It does not if they missed a whole term, or the end of a timer whose alarm we clear.
+        // have acted on. It does not if they missed a whole term, or the end of a timer whose alarm we clear, or a value that was advanced.
         let at = Position { term, index: mail.dateline.committed };
-        let clears_alarm = || mail.unnumbered.iter().any(|it| matches!(it, Unnumbered::AlarmDone(_)));
-        if term > known.heard.term || at > known.heard && clears_alarm() {
+        let is_acted_on = || {
+            mail.unnumbered.iter().any(|it| matches!(it, Unnumbered::AlarmDone(_) | Unnumbered::Advance(_)))
+        };
+        if term > known.heard.term || at > known.heard && is_acted_on() {
             draft.record(Op::Note(Note::Heard { from: cell, at }));
         }
         true
     }
 
     fn expects(&self, from: CellId, letter: &Letter) -> bool {
-        // A successor may have given the same number to another loan than the one that we ran ahead with.
-        let ends_unsent_loan = match *letter {
-            Letter::Return { loan, .. } | Letter::Kept { loan, .. } => !self.0.peers.has_sent(from, loan),
+        let (draft, term) = (&self.0.objects.draft, self.0.peers.term());
+        let is_successors = match letter {
+            Letter::Return { key, .. } if draft.books().is_orphan(from, key) => !draft.awaits_orphans(from),
+            // If the cell answers to us, the loan may have been an advance. A successor's would follow its hail.
+            Letter::Return { .. } if draft.is_answered_by(from) => false,
+            // A successor may have given the same number to another loan than the one that we ran ahead with.
+            Letter::Return { loan, .. } | Letter::Kept { loan, .. } => !self.0.peers.has_sent(from, *loan),
+            Letter::Hailed { term: theirs } => *theirs > term,
             _ => false,
         };
-        self.0.objects.draft.books().expects(from, letter) && !ends_unsent_loan
+        draft.books().expects(from, letter) && !is_successors
+    }
+
+    fn take_advance(&mut self, LeaderNews { cell: from, term, .. }: LeaderNews, advance: Advance) {
+        let Dispatch { cx, objects, placement, broker, jobs, .. } = &mut self.0;
+        let key = advance.key.clone();
+        if objects.draft.is_frozen() || !objects.draft.books().accepts_advance(from, term, advance.loan, &key)
+        {
+            return cx.counters.count(Event::AdvancesRefused);
+        }
+        if !key.is_internal() && jobs.waiting.is_pinned(&key) {
+            let weight = heat::weight(advance.cargo.uses_per_s);
+            placement.locations.note(key.clone(), Location { owner: from, weight, read_mostly: false });
+        }
+        objects.take_advance(from, advance);
+        jobs.waiting.wake_all(cx.now.time, &key);
+        broker.handle_letter(key);
     }
 
     fn puzzle(&mut self, what: String) {
@@ -130,11 +154,22 @@ impl Inbox<'_> {
         let Dispatch { cx, objects, peers, placement, broker, jobs } = &mut self.0;
         let (keep, uses_per_s) =
             parcel.cargo.as_ref().map_or((false, 0.0), |cargo| (cargo.keep, cargo.uses_per_s));
+        let confirms = objects.draft.books().confirms_next(from).is_some();
+        let is_unconfirmed = matches!(objects.tenure(&key), Tenure::Borrowed { from: lender, loan, .. } if (lender, loan) == (from, parcel.number));
+        let promise = objects
+            .loan(&key)
+            .filter(|_| confirms && is_unconfirmed)
+            .map(|it| std::mem::take(&mut it.is_promised));
+        let keep = if confirms { promise == Some(true) } else { keep } && !objects.draft.is_frozen();
+        let is_return = matches!(parcel.letter, Letter::Return { .. });
+        cx.counters
+            .add(Event::OrphansTaken, (is_return && objects.draft.books().is_orphan(from, &key)).into());
         let keep =
             keep && matches!(parcel.letter, Letter::Loan { keepable: true, .. }) && objects.draft.may_keep();
         let location = |weight, read_mostly| Location { owner: from, weight, read_mostly };
         match parcel.letter {
             Letter::Loan { .. } if keep => placement.locations.forget(&key),
+            Letter::Loan { .. } if confirms => {}
             // What comes unasked belongs to a visitor, and is not worth remembering.
             Letter::Loan { .. } | Letter::Copy { .. }
                 if !key.is_internal() && jobs.waiting.is_pinned(&key) =>
@@ -154,6 +189,8 @@ impl Inbox<'_> {
         }
         if keep {
             objects.keep(cx, &key);
+        } else if objects.draft.is_frozen() && objects.loan(&key).is_some() {
+            objects.give_back(&key);
         }
         jobs.waiting.wake_all(cx.now.time, &key);
         broker.handle_letter(key);
@@ -161,7 +198,17 @@ impl Inbox<'_> {
 
     /// Takes a letter that is about no one object.
     fn inherit(&mut self, from: CellId, letter: Letter) {
-        let Dispatch { cx, objects, jobs, .. } = &mut self.0;
+        let Dispatch { cx, objects, peers, broker, jobs, .. } = &mut self.0;
+        match letter {
+            Letter::Hail { .. } if !planted::is(Bug::HoldUnconfirmed) => {
+                for key in Vec::from_iter(objects.draft.books().unconfirmed(from).cloned()) {
+                    objects.give_back(&key);
+                    broker.handle_letter(key);
+                }
+            }
+            Letter::Hailed { term } if term == peers.term() => objects.draft.handle_hailed(cx.now.time, from),
+            _ => {}
+        }
         // Keys that nobody has are ours now.
         if let Letter::Slots(handover) = &letter {
             let has_come = |key: &&Key| handover.run.slots.contains(&key.slot().0);

@@ -78,6 +78,7 @@ pub(crate) struct Leader {
     inspector: Inspector,
     /// The layout has not been looked through for cells that are closing or gone.
     partings_due: bool,
+    started: Time,
     next_sweep: Time,
     next_begin: Time,
 }
@@ -95,6 +96,8 @@ impl Leader {
         let mut draft = Draft::new(cx.layout.clone(), cx.committed_books.clone(), last_index);
         let jobs = Scheduler::new(cx, &draft, logic.clone(), seed);
         orders::note_birth(cx, &mut draft);
+        draft.take_over_lines(here.term, cx.config.advances);
+        cx.counters.add(Event::LeadersFrozen, draft.is_frozen().into());
         Leader {
             group_commit: GroupCommit::default(),
             objects: Objects::new(cx, draft, seed),
@@ -107,6 +110,7 @@ impl Leader {
             mover: Mover::new(now, seed),
             inspector: Inspector::default(),
             partings_due: true,
+            started: now,
             next_sweep: now,
             next_begin: now,
         }
@@ -212,6 +216,22 @@ impl Leader {
         let sweeps = cx.now.time >= self.next_sweep;
         if sweeps {
             self.next_sweep = cx.now.time + SWEEP_INTERVAL;
+            self.placement.sweep(cx.now.time);
+            self.group_commit.sweep(self.placement.tasks_per_s(), cx.config.busy_tasks_per_s);
+            self.peers.sweep(cx, &self.objects);
+        }
+        if !self.objects.draft.is_frozen() {
+            self.run(cx, sweeps);
+        }
+        let has_work = self.jobs.has_work(&self.objects.draft) && !self.objects.draft.is_frozen();
+        if self.group_commit.seal_if_due(cx.now, &mut self.objects.draft, has_work) {
+            cx.counters.count(Event::Beats);
+        }
+    }
+
+    /// All that uses the cell's objects.
+    fn run(&mut self, cx: &mut Context, sweeps: bool) {
+        if sweeps {
             self.sweep(cx);
         }
         if !orders::awaits_restore(cx, &self.objects.draft) {
@@ -220,17 +240,16 @@ impl Leader {
         self.dispatch(cx).work();
         self.publisher.work(cx, &mut self.objects, &mut self.peers, &self.placement);
         self.inspector.work(cx, &mut self.objects, &self.jobs.waiting);
-        let has_work = self.jobs.has_work(&self.objects.draft);
-        if self.group_commit.seal_if_due(cx.now, &mut self.objects.draft, has_work) {
-            cx.counters.count(Event::Beats);
-        }
+    }
+
+    /// So that the next leader need wait for nobody.
+    pub fn close_lines(&mut self, now: Time) {
+        self.objects.draft.sweep_lines(now, |_| true);
     }
 
     fn sweep(&mut self, cx: &mut Context) {
         let now = cx.now.time;
-        self.placement.sweep(now);
-        self.group_commit.sweep(self.placement.tasks_per_s(), cx.config.busy_tasks_per_s);
-        self.peers.sweep(cx, &self.objects);
+        self.objects.draft.sweep_lines(now, |to| self.peers.is_quiet(now, to));
         self.publisher.sweep(cx, self.objects.subjects_mut());
         self.dispatch(cx).sweep();
         self.upkeep.sweep(cx, &mut self.objects, &self.peers, &mut self.placement);
@@ -263,7 +282,10 @@ impl Leader {
     }
 
     pub fn send(&mut self, cx: &mut Context, committed: u64) {
-        let stuck = self.objects.draft.stuck_for(cx.now.time) > STUCK_AFTER * cx.config.election_timeout;
+        self.peers.send_early(cx.now.time, self.objects.draft.take_early());
+        let patience = STUCK_AFTER * cx.config.election_timeout;
+        let is_long_frozen = self.objects.draft.is_frozen() && cx.now.time - self.started > patience;
+        let stuck = self.objects.draft.stuck_for(cx.now.time) > patience || is_long_frozen;
         let draft = &self.objects.draft;
         let dateline = Dateline { cut: draft.books().notes().cut, committed };
         let congested = self.jobs.is_congested(cx, draft) || self.jobs.has_crowd();
@@ -276,6 +298,9 @@ impl Leader {
 
     pub fn wake_at(&self, cx: &Context) -> Time {
         let draft = &self.objects.draft;
+        if draft.is_frozen() {
+            return self.group_commit.wake_at(draft).map_or(self.next_sweep, |at| at.min(self.next_sweep));
+        }
         let alarm = self.jobs.next_alarm(cx, draft).filter(|_| !orders::awaits_restore(cx, draft));
         let jobs = self.jobs.has_work(draft).then_some(cx.now.time);
         let loans = self.broker.wake_at().map(|at| at.max(self.listens_from(cx.now)));

@@ -29,6 +29,14 @@ pub enum Event {
     TasksTravelled,
     /// A request came to a cell that did not have its session, and was passed on.
     RequestsForwarded,
+    /// Loans that left before their entry had committed.
+    LoansAdvanced,
+    /// Advances that came too late, twice or too soon.
+    AdvancesRefused,
+    /// Returns of loans that an earlier leader advanced, and never committed.
+    OrphansTaken,
+    /// New leaders that had to wait for their borrowers.
+    LeadersFrozen,
     /// Times that a request had to wait in the cell for an earlier task of its session.
     RequestsBehind,
     /// A leader answered a request with `busy`.

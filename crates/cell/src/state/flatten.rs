@@ -79,9 +79,15 @@ impl Rerun {
         let taken = self.books.taken_from(from);
         let letters = dealings.letters.get(&self.books.here()).into_iter().flatten();
         self.index += 1;
+        // Loans are left out below, so the letters that follow are not in their places.
+        self.books.forget_advances(from);
         for (_, letter) in letters.filter(|(number, _)| number.is_none_or(|number| number > taken)) {
             // The other letters change neither a value nor its owner.
             let matters = matches!(letter, Letter::Return { .. } | Letter::Kept { .. } | Letter::Slots(_));
+            let is_orphan = letter.key().is_some_and(|key| self.books.is_orphan(from, key));
+            if is_orphan && planted::is(Bug::ForgetOrphans) {
+                continue;
+            }
             if matters && self.books.expects(from, letter) {
                 self.apply(Op::Take { from, letter: letter.clone() }, |_, _| {});
             } else if let Letter::Return { key, changes, .. } = letter {

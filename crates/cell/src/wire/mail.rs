@@ -67,6 +67,15 @@ pub(crate) enum Unnumbered {
     Visit(Box<Visit>),
     /// What the alarm was for has been done, so the cell that set it can clear it.
     AlarmDone(Alarm),
+    Advance(Advance),
+}
+
+/// A loan, ahead of its letter. Its term is that of the mail.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Advance {
+    pub key: Key,
+    pub loan: LoanId,
+    pub cargo: Cargo,
 }
 
 /// A message that tells nothing of what its sender has run ahead, and so need not wait for a commit.
@@ -170,6 +179,7 @@ impl Unnumbered {
         match self {
             Unnumbered::Visit(visit) => visit.errand.size() + 64 * visit.needs.len(),
             Unnumbered::Hint(Hint::Forward(forward)) => forward.errand.size(),
+            Unnumbered::Advance(advance) => 64 + advance.cargo.value.as_ref().map_or(0, Bytes::len),
             _ => 64,
         }
     }

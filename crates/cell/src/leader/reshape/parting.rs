@@ -45,6 +45,7 @@ pub(crate) fn attend(cx: &mut Context, objects: &mut Objects, placement: &mut Pl
         for key in Vec::from_iter(objects.draft.books().copied_to(cell).cloned()) {
             objects.revoke(cx, &key, |holder| holder == cell);
         }
+        objects.draft.close_line(cell);
         cx.counters.count(Event::Farewells);
         objects.draft.record(Op::Farewell(cell));
     }

@@ -8,7 +8,7 @@ use crate::leader::lending::{Demands, Tending};
 use crate::leader::objects::heat::HEAVY;
 use crate::leader::placement::Lending;
 use crate::wire::errand::Need;
-use crate::wire::mail::{Unnumbered, Visit};
+use crate::wire::mail::Visit;
 use crate::{CellId, Event};
 
 /// Sends a job to another cell, with those of its objects that are light and free.
@@ -22,6 +22,7 @@ pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, dra
     here.cx.counters.add(Event::HouseholdsMoved, moves.into());
     let player = job.needs.iter().find(|need| need.own && moves).map(|need| need.key.name());
     let mut belongings = player.map_or(Vec::new(), |it| here.placement.belongings(now, here.objects, it));
+    let mut all_advanced = true;
     for Need { key, access, .. } in &job.needs {
         let is_free = here.objects.can_lend(key)
             && !here.broker.is_wanted(key)
@@ -32,12 +33,12 @@ pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, dra
         if is_light && (*access == Access::Write || !heat.is_read_mostly()) {
             heat.note_uses(now, *access, 1);
             let stays = belongings.extract_if(.., |own| own == key).count() > 0 || moves && key == anchor;
-            here.lend(key, to, if stays { Lending::Gift } else { Lending::Carried });
+            all_advanced &= here.lend(key, to, if stays { Lending::Gift } else { Lending::Carried });
         }
     }
     here.placement.send_away(belongings, to);
     let Job { errand, age, needs, turn, path, .. } = job;
     let (travels, seed, retries) = (turn.travels + 1, turn.luck.seed, turn.story.retries);
     let visit = Visit { errand, born_us: age.born_us, needs, travels, seed, retries, path, drawn_by };
-    here.objects.draft.send(to, Unnumbered::Visit(Box::new(visit)));
+    here.objects.draft.send_visit(to, visit, all_advanced);
 }

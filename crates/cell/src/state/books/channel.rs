@@ -1,10 +1,12 @@
 //! The replicated half of the ordered channel between this cell and one other.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Letter, LetterNo};
+use unzoned_api::Key;
+
+use super::{Letter, LetterNo, LoanId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Channel {
@@ -18,6 +20,12 @@ pub(crate) struct Channel {
     pub closed: bool,
     /// They have.
     pub closed_by_peer: bool,
+    /// We may advance to them.
+    pub has_line: bool,
+    /// The term whose advances we take.
+    pub hailed_in: u64,
+    /// The advances that we have taken, and whose letters have not come.
+    pub ahead: BTreeMap<LoanId, Key>,
 }
 
 impl Channel {

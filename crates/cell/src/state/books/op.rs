@@ -94,6 +94,22 @@ pub(crate) enum Op {
     /// Promises a cell that is closing that it will be lent, copied, handed and told nothing more.
     Farewell(CellId),
     Note(Note),
+    /// Takes a loan ahead of the letter that will have this number.
+    TakeAdvance {
+        from: CellId,
+        loan: LoanId,
+        key: Key,
+    },
+    /// Asks a cell to take advances from this term only, and to return those of earlier terms.
+    Hail {
+        to: CellId,
+        term: u64,
+    },
+    /// While a line is open, the cell may have been advanced what this log does not show.
+    SetLine {
+        to: CellId,
+        open: bool,
+    },
 }
 
 /// A message that grants, ends or gives back a right. Letters are taken exactly once, in order.
@@ -131,6 +147,13 @@ pub(crate) enum Letter {
     Slots(Box<Handover>),
     Alarms(Vec<Alarm>),
     Farewell,
+    Hail {
+        term: u64,
+    },
+    /// Comes after the return of every advance of the terms before that one.
+    Hailed {
+        term: u64,
+    },
 }
 
 impl Letter {
@@ -143,7 +166,11 @@ impl Letter {
             | Letter::Return { key, .. }
             | Letter::Kept { key, .. }
             | Letter::Moved { key, .. } => Some(key),
-            Letter::Slots(_) | Letter::Alarms(_) | Letter::Farewell => None,
+            Letter::Slots(_)
+            | Letter::Alarms(_)
+            | Letter::Farewell
+            | Letter::Hail { .. }
+            | Letter::Hailed { .. } => None,
         }
     }
 }
@@ -170,6 +197,16 @@ impl Alarm {
 }
 
 impl Op {
+    /// The one object whose value or standing it may change for its owner.
+    pub fn key(&self) -> Option<&Key> {
+        match self {
+            Op::Write { key, .. } | Op::Keep { key, .. } => Some(key),
+            Op::Lend { key, .. } | Op::Copy { key, .. } | Op::Revoke { key, .. } => Some(key),
+            Op::Take { letter: Letter::Return { key, .. }, .. } => Some(key),
+            _ => None,
+        }
+    }
+
     pub fn encode(&self, entry: &mut Vec<u8>) {
         postcard::to_io(self, entry).expect("an op is plain data");
     }
