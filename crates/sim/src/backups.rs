@@ -100,6 +100,18 @@ impl World {
         self.outcome_of("backup", run).map(drop)
     }
 
+    /// Takes a backup with the usual settings, and checks that it is a moment of the history.
+    pub fn check_backup(&mut self) {
+        let (plan, began) = (Plan::new(Origin::default()), self.now());
+        let run = self.start_tool(async move |terminal| {
+            let folder = InMemory::default();
+            back_up(&terminal, &folder, &plan).await.map(|_| folder)
+        });
+        let (folder, history) = (self.await_tool("backup", run), self.history());
+        let cut = Cut { began, ..lists_in(&folder, &history) };
+        unzoned_check::cut::check(&history, &cut).unwrap_or_else(|anomaly| panic!("{anomaly}"));
+    }
+
     pub(crate) fn count_backups_in_storm(&mut self) {
         let done = self.backups.iter().filter(|(run, _)| run.is_over()).count() as u64;
         self.cluster.env.coverage.add([("sim_backups_cut_in_storm", done)]);

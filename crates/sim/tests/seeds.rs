@@ -2,7 +2,9 @@
 
 use std::ops::ControlFlow;
 
-use unzoned_sim::{FIRST_SEED_WITH_TALK, FIRST_SEED_WITH_WATCHERS, Setup, run, sweep};
+use unzoned_sim::{
+    FIRST_SEED_WITH_ADVANCES, FIRST_SEED_WITH_TALK, FIRST_SEED_WITH_WATCHERS, Setup, run, sweep,
+};
 
 /// Leaves room for the other tests.
 fn threads() -> usize {
@@ -66,6 +68,18 @@ fn the_first_seeds_with_plots_against_the_muster_pass() {
 }
 
 #[test]
+fn the_first_seeds_with_advances_pass() {
+    // Alone, with watchers, talk and hooks, while the world grows and shrinks, and with backups.
+    let stretches = [
+        0,
+        7 * FIRST_SEED_WITH_TALK,
+        unzoned_sim::FIRST_SEED_WITH_RESHAPING,
+        unzoned_sim::FIRST_SEED_WITH_BACKUPS,
+    ];
+    all_pass(stretches.into_iter().flat_map(|first| (FIRST_SEED_WITH_ADVANCES + first..).take(30)));
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number"));
@@ -90,7 +104,7 @@ fn every_planted_bug_is_caught() {
     use unzoned_cell::planted::Bug;
     use unzoned_sim::Menace;
 
-    // At most one seed in 180 catches these, and none the first two. Each has a scenario in `restarts.rs` instead.
+    // At most one seed in 180 catches these, and none some of them. Each has a scenario instead.
     let staged = [
         Bug::CountOffRoll,
         Bug::ForgetVote,
@@ -98,6 +112,9 @@ fn every_planted_bug_is_caught() {
         Bug::GrantOldPetition,
         Bug::HeedOldWish,
         Bug::StrikeOnOldReport,
+        Bug::AdvanceUnsettled,
+        Bug::AdvanceOnNewLine,
+        Bug::ForgetOrphans,
     ];
     for bug in Bug::iter().filter(|bug| !staged.contains(bug)) {
         // Few seeds catch this one, so time is not spent on those that hardly could.
@@ -112,6 +129,9 @@ fn every_planted_bug_is_caught() {
             }
             Bug::KeepCutToItself | Bug::ForgetLoans | Bug::TrustSurvivors | Bug::WelcomeTheLost => {
                 unzoned_sim::FIRST_SEED_WITH_BACKUPS
+            }
+            Bug::TakeOldAdvance | Bug::TakeAdvanceTwice | Bug::SkipFreeze | Bug::HoldUnconfirmed => {
+                FIRST_SEED_WITH_ADVANCES
             }
             _ => 0,
         };
