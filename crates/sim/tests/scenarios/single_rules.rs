@@ -69,6 +69,8 @@ fn a_deposed_leader_cannot_give_the_receipt_for_a_copy_that_its_successor_holds(
         // Both leaders are sent the copy, but only the old one is told that it is revoked.
         stage.apply(Fault::Pause(old));
         stage.cut(Cut::between(&[old], &followers));
+        // Or the successor might be sent a second copy, which the old leader would lack.
+        stage.cut(Cut { only: Some("Want".into()), ..Cut::one_way(&followers, &[owner]) });
         stage.until("a successor", |world| world.cluster.leader(B).is_some_and(|(node, _)| node != old));
         stage.apply(Fault::Heal(copy));
         (0..3).for_each(|_| stage.commit(reader, &[x], &[]));
