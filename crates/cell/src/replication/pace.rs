@@ -6,15 +6,14 @@
 
 use std::cell::Cell;
 
-/// While a laggard takes all that it is allowed, the least allowance grows by its own size in this many ticks...
+/// While a laggard is being served, its allowance grows by its first size in this many ticks. So the time for a
+/// catch-up, for which the cell is short of a copy, goes only with the root of its size.
 const TICKS_TO_GROW: usize = 16;
-/// ...up to this multiple. A cell is short of a copy until the laggard is done.
-const MOST_GROWTH: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Pace {
-    /// In how many ticks in a row the allowance has been used up.
-    full_ticks: usize,
+    /// For about how many ticks that has been going on.
+    ticks: usize,
     /// In this tick.
     committed_bytes: usize,
     allowed_bytes: usize,
@@ -36,16 +35,14 @@ impl Pace {
     }
 
     pub fn tick(&mut self, least_bytes: usize, members: usize) {
+        let ticks = if self.sent_bytes.get() > 0 { self.ticks + 1 } else { self.ticks / 2 };
         let allowed_bytes = match self.committed_bytes {
             // Either the cell is idle, and nobody is disturbed, or it needs the laggard for its majority.
-            0 => self.allowed_bytes.saturating_mul(2),
+            0 => self.allowed_bytes.saturating_mul(2).max(least_bytes),
             // One share more than there are followers, so they gain on the log even if all of them are behind.
-            bytes => bytes * members,
+            bytes => least_bytes.max(bytes * members).saturating_mul(1 + ticks / TICKS_TO_GROW),
         };
-        let full_ticks =
-            if self.sent_bytes.get() > 0 && self.left_bytes() == 0 { self.full_ticks + 1 } else { 0 };
-        let least_bytes = least_bytes * MOST_GROWTH.min(1 + full_ticks / TICKS_TO_GROW);
-        *self = Pace { full_ticks, allowed_bytes: allowed_bytes.max(least_bytes), ..Pace::default() };
+        *self = Pace { ticks, allowed_bytes, ..Pace::default() };
     }
 }
 
@@ -73,9 +70,9 @@ mod tests {
     }
 
     #[test]
-    fn a_long_catch_up_gathers_speed_up_to_a_limit() {
+    fn a_long_catch_up_gathers_speed() {
         let allowed = allowances(&[1; 200]);
-        assert_eq!([allowed[15], allowed[16], allowed[199]], [100, 200, 800]);
+        assert_eq!([allowed[15], allowed[16], allowed[199]], [100, 200, 1300]);
     }
 
     #[test]
