@@ -18,6 +18,9 @@ use crate::Config;
 /// How many copies of one task get an answer each. Further ones share those answers.
 const MAX_COPIES: u32 = 64;
 
+/// No task follows one that has been in flight for longer. The cell is behind, and does better with fewer, larger requests.
+const EARLY_WITHIN_US: u64 = 50_000;
+
 /// Roughly the memory that a task takes here.
 pub(crate) fn weight(task: &Task) -> usize {
     size_of::<Entry>() + task.name.len() + task.args.len() + task.id.as_ref().map_or(0, |id| id.len())
@@ -94,7 +97,8 @@ impl Line {
     /// Whether waiting tasks could follow those in flight, without waiting for their answers.
     pub fn can_follow(&self, config: &Config) -> bool {
         let ends = self.flying.back().zip(self.waiting.front());
-        ends.is_some_and(|(last, next)| last.task.seq < next.task.seq)
+        let is_prompt = |next: &Entry| next.born_us.saturating_sub(self.flying[0].born_us) < EARLY_WITHIN_US;
+        ends.is_some_and(|(last, next)| last.task.seq < next.task.seq && is_prompt(next))
             && !self.is_held
             && self.flying.len() < config.early_below.min(config.request_tasks)
             && self.flying_bytes() < config.request_bytes

@@ -105,6 +105,7 @@ fn check_not_emptied(heard: &Reports) -> Result<(), String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::NodeId;
 
     #[test]
     fn a_newcomer_that_a_muster_gave_a_vote_has_not_lost_a_disk() {

@@ -213,9 +213,12 @@ transcripts! {
 
     check_early an_early_task_does_not_put_off_the_resend_which_carries_both "
         task 1              => c0 #2 [1]
-        wait 200, task 2    => c0 #3 [2]
-        wait 50             => c0 #4 [1 2]
-        task 3              =>"
+        wait 40, task 2     => c0 #3 [2]
+        wait 210            => c0 #4 [1 2]"
+
+    check_early no_task_follows_one_that_is_slow "
+        task 1              => c0 #2 [1]
+        wait 50, task 2     =>"
 
     check_open tasks_that_arrive_during_a_request_go_together_in_the_next_up_to_its_limit "
         task 1                => c0 #2 [1]
