@@ -56,4 +56,4 @@ One paced run still had a stall. It was the noisiest, and out of the tick before
 ## Later: the pace was too slow for a rebuild
 
 Seed 2750018171 rebuilt seven busy cells one after the other, at up to 20 s each, and ran out of time. The pace had been meant for a replica that was away for a second.
-We let the allowance grow to eightfold, and two seeds of the next sweep ran out of time all the same. Now it grows for as long as the catch-up lasts. The figures above are from before that change.
+We let the allowance grow to eightfold, and two seeds of the next sweep ran out of time all the same. Growing without end by a fixed step failed one more. Now it doubles every half second, for as long as the catch-up lasts. The figures above are from before that change.

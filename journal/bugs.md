@@ -76,7 +76,9 @@ One lost data. Of the first 100,800 seeds 21 failed, and of the next 100,800 eig
 | A salvage never ended (1) | The only survivor had lost its seat, and was not asked | Tools ask all on the roll |
 | A shrinking took over 100 s (1) | Three sweeps for each batch of two keys | Two |
 | With one node dead and a disk hung on another, the sound cells committed about one task a second, in two of eight runs of a fault test | The two cells that could not commit kept their leaders, which answered probes, so they never counted as silent | Mail says whether its sender has committed nothing for 0.9 s, and such mail is no sign of life |
-| A cell of five refused to go on after two disks were lost (1 seed) | A newcomer that a muster had given a vote, and no data yet, counted as a third empty disk | It does not count, once a leader has followed that muster |
+| A cell of five refused to go on after two disks were lost (1 seed) | A newcomer that a muster had given a vote, and no data yet, counted as a third empty disk | It does not count, once a leader has followed that muster, or if no disk has been emptied since |
+| A session was `busy` for as long as a dead node held up a shrinking (1 seed) | It was in a retiring cell that had no slots left, and its home was retiring too | Then it goes to any open cell |
+| A rebuild began two minutes after the death, and not one (1 seed) | The planner changed, and counted afresh | Each map says how long a node has been away |
 | A salvage named no doubt, though `recover` had found the world torn | It compared only the counts of letters | It names what `recover` would |
 | **Lost commits,** found by the independent check and never released: a node whose folder and note were both put back from copies took up its vote | The note was believed wherever it came from | [It says when it was written](91-proving-a-disk-is-current.md#later-a-note-that-was-put-back) |
 | A player at the quota of timers could dodge `on_drop` and `on_leave` | A hook that set a timer was rejected, and counted as run | Hooks are charged, and never refused |

@@ -57,6 +57,9 @@ pub struct Member {
     /// It has stayed away for too long. A new planner goes on replacing it, without waiting all over again.
     #[serde(default)]
     pub lost: bool,
+    /// How long it had been away when the map was last written, which a new planner counts too.
+    #[serde(default)]
+    pub away_ms: u64,
 }
 
 impl Member {
@@ -161,7 +164,7 @@ impl ClusterMap {
         self.departed.retain(|name| *name != profile.name);
         self.nodes.insert(
             self.nodes.partition_point(|member| member.id < id),
-            Member { id, profile, standing, draining: false, lost: false },
+            Member { id, profile, standing, draining: false, lost: false, away_ms: 0 },
         );
         self.version += 1;
         id

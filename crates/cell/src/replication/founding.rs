@@ -83,12 +83,13 @@ pub(super) fn check_all_heard(roll: &Roll, reports: &Reports) -> Result<(), Stri
 /// More has been lost than the promises allow. This much can be seen, so the cell stops instead of forgetting.
 fn check_not_emptied(heard: &Reports) -> Result<(), String> {
     let newest = heard.values().map(|report| &report.membership).max_by_key(|membership| membership.version);
-    // A muster may have given a vote to a newcomer, which has had no time to get any data, and so has lost none.
-    // A log of a later term shows that a leader has taken over all that the muster found.
+    // A muster may have given a vote to a replica that has had no time to get any data, and so has lost none since.
+    // All that the muster found is safe if a leader has taken over, or if no other disk has been emptied.
     let last_term = heard.values().map(|report| report.last.term).max().unwrap_or(0);
-    let is_newcomer = |it: &Report| {
-        it.membership.version.index == 0 && (1..last_term).contains(&it.membership.version.term)
-    };
+    let was_mustered = |it: &Report| it.membership.version.index == 0 && it.membership.version.term > 0;
+    let is_unchanged = heard.values().filter(|it| it.is_blank()).all(was_mustered);
+    let is_newcomer =
+        |it: &Report| was_mustered(it) && (it.membership.version.term < last_term || is_unchanged);
     let is_blank =
         |id: &&ReplicaId| heard.get(&id.node()).is_some_and(|it| it.is_blank() && !is_newcomer(it));
     let could_commit = newest.is_some_and(|it| it.voters.iter().filter(is_blank).count() >= it.quorum());

@@ -6,9 +6,8 @@
 
 use std::cell::Cell;
 
-/// While a laggard is being served, its allowance grows by its first size in this many ticks. So the time for a
-/// catch-up, for which the cell is short of a copy, goes only with the root of its size.
-const TICKS_TO_GROW: usize = 16;
+/// While a laggard is being served, its allowance doubles in this many ticks. The cell is short of a copy until it is done.
+const TICKS_TO_DOUBLE: usize = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct Pace {
@@ -40,7 +39,7 @@ impl Pace {
             // Either the cell is idle, and nobody is disturbed, or it needs the laggard for its majority.
             0 => self.allowed_bytes.saturating_mul(2).max(least_bytes),
             // One share more than there are followers, so they gain on the log even if all of them are behind.
-            bytes => least_bytes.max(bytes * members).saturating_mul(1 + ticks / TICKS_TO_GROW),
+            bytes => least_bytes.max(bytes * members).saturating_mul(1 << (ticks / TICKS_TO_DOUBLE).min(20)),
         };
         *self = Pace { ticks, allowed_bytes, ..Pace::default() };
     }
@@ -72,7 +71,7 @@ mod tests {
     #[test]
     fn a_long_catch_up_gathers_speed() {
         let allowed = allowances(&[1; 200]);
-        assert_eq!([allowed[15], allowed[16], allowed[199]], [100, 200, 1300]);
+        assert_eq!([allowed[15], allowed[16], allowed[199]], [100, 200, 409_600]);
     }
 
     #[test]

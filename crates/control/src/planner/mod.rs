@@ -66,7 +66,8 @@ impl Default for Policy {
 #[derive(Debug)]
 pub struct Planner {
     policy: Policy,
-    away_since: BTreeMap<NodeId, Time>,
+    /// With the time that an earlier planner had counted.
+    away_since: BTreeMap<NodeId, (Time, Duration)>,
     last_called: Time,
     /// The live nodes' shares, and since when they have been these.
     shares: (Vec<(NodeId, usize)>, Time),
@@ -99,7 +100,17 @@ impl Planner {
             self.tend(now, &survey, &mut next);
         }
         rolls::keep(&survey, |node| map.opened && self.away_since.contains_key(&node), &mut next);
-        (next != *map).then(|| ClusterMap { version: map.version.saturating_add(1), ..next })
+        if next == *map {
+            return None;
+        }
+        for member in &mut next.nodes {
+            member.away_ms = self.away_for(now, member.id).map_or(0, |time| time.as_millis() as u64);
+        }
+        Some(ClusterMap { version: map.version.saturating_add(1), ..next })
+    }
+
+    fn away_for(&self, now: Time, id: NodeId) -> Option<Duration> {
+        self.away_since.get(&id).map(|&(since, before)| now - since + before)
     }
 
     /// Takes the first kind of step that is due, so that each kind sees the map as it is.
@@ -142,7 +153,8 @@ impl Planner {
         self.away_since.retain(|id, _| away.contains(id));
         if away.len() <= health.len() {
             for id in away {
-                self.away_since.entry(id).or_insert(now);
+                let before = Duration::from_millis(map.member(id).map_or(0, |member| member.away_ms));
+                self.away_since.entry(id).or_insert((now, before));
             }
         }
     }
@@ -164,7 +176,7 @@ impl Planner {
     fn replace(&self, now: Time, survey: &Survey, next: &mut ClusterMap) {
         for member in &mut next.nodes {
             let is_overdue =
-                self.away_since.get(&member.id).is_some_and(|&it| now - it >= self.policy.replace_after);
+                self.away_for(now, member.id).is_some_and(|time| time >= self.policy.replace_after);
             member.lost = is_overdue || member.lost && !survey.health.contains_key(&member.id);
         }
         // While most nodes seem gone, none is in `away_since`.

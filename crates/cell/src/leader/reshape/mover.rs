@@ -178,7 +178,7 @@ impl Mover {
         for _ in 0..books.keys_on_record() {
             self.position = (self.position + 1) % books.keys_on_record();
             let key = books.key_on_record(self.position).expect("the position is in range");
-            self.leaving.extend(home_for(cx.now.time, objects, peers, key).map(|_| key.clone()));
+            self.leaving.extend(home_for(cx.now.time, objects, peers, key, true).map(|_| key.clone()));
             if self.leaving.len() >= self.batch_keys(cx) {
                 return;
             }
@@ -199,7 +199,8 @@ impl Mover {
         while let Some(key) = self.leaving.get(position).filter(|_| position < READ_AHEAD) {
             let last_used = objects.cached(key).and_then(|entry| entry.heat.last_used);
             let stays = !self.is_clearing_out && last_used.is_some_and(|at| now - at < IN_USE_FOR);
-            let Some(home) = home_for(now, objects, peers, key).filter(|_| !stays) else {
+            let Some(home) = home_for(now, objects, peers, key, self.is_clearing_out).filter(|_| !stays)
+            else {
                 self.leaving.remove(position);
                 continue;
             };
@@ -216,12 +217,15 @@ impl Mover {
     }
 }
 
-/// The home of one of our guests, if it may go there now.
-fn home_for(now: Time, objects: &Objects, peers: &Peers, key: &Key) -> Option<CellId> {
+/// The home of one of our guests, if it may go there now. If that is retiring too, another cell will do for one
+/// that `must_go`, since it cannot be used in a cell that has no slots.
+fn home_for(now: Time, objects: &Objects, peers: &Peers, key: &Key, must_go: bool) -> Option<CellId> {
     let (draft, home) = (&objects.draft, objects.draft.home(key));
-    let is_ours = matches!(objects.tenure(key), Tenure::Owned);
-    (is_ours && home != objects.here() && draft.may_settle(home) && !peers.is_quiet(now, home))
-        .then_some(home)
+    if objects.tenure(key) != Tenure::Owned || home == objects.here() {
+        return None;
+    }
+    let others = draft.layout().open_cells().filter(|_| must_go && !draft.may_settle(home));
+    [home].into_iter().chain(others).find(|&cell| draft.may_settle(cell) && !peers.is_quiet(now, cell))
 }
 
 /// The first slots that the cell should hand over, and still has.
