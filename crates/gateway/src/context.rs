@@ -19,6 +19,8 @@ pub(crate) struct Context {
     pub pause: Pause,
     /// Of all connections together.
     pub load: Load,
+    /// No task is sent early before this. Behind one that is refused, it would only wait in vain and take up room.
+    pub calm_from: unzoned_cell::Time,
     pub counters: Counters,
     pub latencies: Latencies,
     /// Since the driver last took them.

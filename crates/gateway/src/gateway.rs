@@ -81,6 +81,7 @@ impl Gateway {
             counters: Counters::default(),
             latencies: Latencies::default(),
             paths: Default::default(),
+            calm_from: Time(0),
             clients: Vec::new(),
             tape: None,
         };

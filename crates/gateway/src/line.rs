@@ -42,6 +42,7 @@ pub(crate) struct Entry {
     pub task: Task,
     pub born_us: u64,
     launched_us: u64,
+    may_go_early: bool,
     /// How many times the client has sent it.
     pub copies: u32,
     /// Held until the tasks before it have been answered.
@@ -97,8 +98,7 @@ impl Line {
     /// Whether waiting tasks could follow those in flight, without waiting for their answers.
     pub fn can_follow(&self, config: &Config) -> bool {
         let ends = self.flying.back().zip(self.waiting.front());
-        let is_prompt = |next: &Entry| next.born_us.saturating_sub(self.flying[0].born_us) < EARLY_WITHIN_US;
-        ends.is_some_and(|(last, next)| last.task.seq < next.task.seq && is_prompt(next))
+        ends.is_some_and(|(last, next)| last.task.seq < next.task.seq && next.may_go_early)
             && !self.is_held
             && self.flying.len() < config.early_below.min(config.request_tasks)
             && self.flying_bytes() < config.request_bytes
@@ -144,11 +144,13 @@ impl Line {
     }
 
     /// For a task that stands as `Next` or `Finished`.
-    pub fn admit(&mut self, task: Task, born_us: u64) {
+    pub fn admit(&mut self, task: Task, born_us: u64, is_calm: bool) {
+        let is_prompt = |oldest: &Entry| born_us.saturating_sub(oldest.born_us) < EARLY_WITHIN_US;
+        let may_go_early = is_calm && self.flying.front().is_none_or(is_prompt);
         self.next = self.next.max(task.seq + 1);
         self.bytes += weight(&task);
         let at = self.waiting.partition_point(|entry| entry.task.seq < task.seq);
-        self.waiting.insert(at, Entry { task, born_us, launched_us: 0, copies: 1, fate: None });
+        self.waiting.insert(at, Entry { task, born_us, launched_us: 0, may_go_early, copies: 1, fate: None });
     }
 
     /// Makes the next request of the first waiting tasks. Returns the first of them, and when it arrived.

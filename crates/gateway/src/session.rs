@@ -60,7 +60,7 @@ impl Session {
                 if let Some(tape) = &mut context.tape {
                     self.record(now.time, account, &task, tape);
                 }
-                self.line.admit(task, now.wall_us);
+                self.line.admit(task, now.wall_us, now.time >= context.calm_from);
             }
         }
     }

@@ -11,6 +11,9 @@ use crate::pause::RETRY_AFTER;
 use crate::session::Session;
 use crate::{Event, Pace, ToClient};
 
+/// How long after a cell's refusal the gateway sends nothing early.
+const UNSETTLED_FOR: std::time::Duration = std::time::Duration::from_secs(1);
+
 impl Connection {
     pub fn handle_response(&mut self, now: Now, response: Response, context: &mut Context) {
         let Response { ticket, session_at, outcome, path, .. } = response;
@@ -122,6 +125,7 @@ impl Connection {
 
     fn refused(&mut self, now: Time, ticket: u32, seq: Seq, context: &mut Context) {
         let Some(flight) = &mut self.flight else { return };
+        context.calm_from = now + UNSETTLED_FOR;
         let was_early = flight.copy(ticket).is_some_and(|copy| copy.is_early);
         match (&mut self.phase, flight.refused(ticket, seq)) {
             (Phase::Open(session), Some((from, is_whole))) => {

@@ -216,6 +216,16 @@ transcripts! {
         wait 40, task 2     => c0 #3 [2]
         wait 210            => c0 #4 [1 2]"
 
+    check_early nothing_goes_early_for_a_second_after_a_refusal "
+        task 1                  => c0 #2 [1]
+        #2 busy 1               => busy 1
+        task 1                  => c0 #3 [1]
+        task 2                  =>
+        #3 finished 1           => committed 1, c0 #4 [2]
+        #4 finished 2           => committed 2
+        wait 1000, task 3       => c0 #5 [3]
+        task 4                  => c0 #6 [4]"
+
     check_early no_task_follows_one_that_is_slow "
         task 1              => c0 #2 [1]
         wait 50, task 2     =>"

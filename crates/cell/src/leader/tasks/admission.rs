@@ -99,7 +99,7 @@ impl Admission {
     }
 
     fn gathering(&self, waiting: &Waiting) -> usize {
-        waiting.len().saturating_sub(waiting.stalled() + waiting.woken() + self.overdue)
+        waiting.len().saturating_sub(waiting.stalled() + waiting.behind() + waiting.woken() + self.overdue)
     }
 
     pub fn push(&mut self, job: Box<Job>) {

@@ -29,6 +29,7 @@ pub(crate) struct Waiting {
     woken: VecDeque<(Time, JobId)>,
     next_id: u64,
     stalled: usize,
+    behind: usize,
     reserving: usize,
 }
 
@@ -83,6 +84,11 @@ impl Waiting {
         self.stalled
     }
 
+    /// How many wait only for an earlier task of their session.
+    pub fn behind(&self) -> usize {
+        self.behind
+    }
+
     pub(super) fn park(&mut self, job: Box<Job>) -> JobId {
         self.next_id += 1;
         let (id, reserving) = (JobId(self.next_id), job.turn.is_reserving());
@@ -92,6 +98,7 @@ impl Waiting {
             self.pins.entry(need.key.clone()).or_default().insert(pin);
         }
         self.stalled += usize::from(job.turn.phase == Phase::Stalled);
+        self.behind += usize::from(job.turn.phase == Phase::Behind);
         self.reserving += usize::from(reserving);
         self.by_errand.insert(job.errand.id(), id);
         self.jobs.insert(id, Parked { job, woken: false });
@@ -115,6 +122,7 @@ impl Waiting {
             }
         }
         self.stalled -= usize::from(job.turn.phase == Phase::Stalled);
+        self.behind -= usize::from(job.turn.phase == Phase::Behind);
         self.reserving -= usize::from(reserving);
         self.by_errand.remove(&job.errand.id());
         job

@@ -115,8 +115,9 @@ impl Up {
     fn shape(&self) -> Shape {
         let usual = Policy::default();
         let nodes = self.nodes.unwrap_or(usual.nodes as u16);
+        // With no network between the nodes, more cells cost little, and share the work among more threads.
         let cores = std::thread::available_parallelism().map_or(1, usize::from) / usize::from(nodes);
-        let cells_per_node = cores.div_ceil(8).clamp(1, 4) as u16;
+        let cells_per_node = cores.div_ceil(3).clamp(1, 4) as u16;
         Shape {
             nodes,
             replicas: self.replicas.unwrap_or(usual.replicas as u16),
