@@ -213,7 +213,7 @@ mod tests {
     use super::*;
 
     const FIRST: Position = Position { run: 1, write: 1 };
-    const A_NOTE: Note = Note { boot: 7, lineage: 9, run: 2, log: FIRST, objects: FIRST };
+    const A_NOTE: Note = Note { written_ms: 0, boot: 7, lineage: 9, run: 2, log: FIRST, objects: FIRST };
 
     #[test]
     fn a_note_from_another_boot_proves_nothing() {
