@@ -66,3 +66,8 @@ The four runs took three and a half minutes, and all passed their check and audi
 
 The counting costs nothing that shows. The same load on one machine, with 4 and 2 simulated, had a p99 of 71 and a `craft` of 20.5, so the simulation is a fair stand-in for the waits. It is less so for the
 packets, of which it had 1.2. It had one cell on each node, where these had two.
+
+## Where a task's time goes
+
+Each job carries a few durations, and its answer brings them to the gateway, which sums them by the task's name and by how long it took. Timestamps would have needed clocks that agree to a millisecond. Sampled traces would have missed
+the slowest 1% of the rare kinds, which are the ones that miss the tick. It is always on, and costs each answer about ten bytes. A wait for another cell counts as one commit, so "commits in a row" is a lower bound.

@@ -1,6 +1,6 @@
 # Advances: lending without waiting for the commit
 
-**The runtime does not use advances yet.** This entry is a design, and what the `objects` [model](../docs/models.md#advances) made of it. No gain or price here has been measured.
+**Advances are built, and off by default:** `--advances true`. Most of this entry is the design, and what the `objects` [model](../docs/models.md#advances) made of it. [The end](#as-built) says how the runtime differs, and what it gains.
 
 ## The problem
 
@@ -124,29 +124,28 @@ None of these was modelled, except the first, which is a choice of what lines co
 
 An advance saves one commit of the lender's. The nearer a commit comes to its floor, the less that is worth, so measure it after that work.
 
-## What must change in the runtime
+## As built
 
-`Note::Fence` and `Order::Fence` exist already, for eras. One of the two meanings needs another word.
+The lender's side is `leader/commit/lines.rs`, and the borrower's `state/books/advances.rs`. The two letters are called `Hail` and `Hailed`, since `Fence` was taken. It is simpler than the rules above, and dearer in a failure:
 
-| where | what it assumes, and what it needs |
-|---|---|
-| **Books.** `Op`, `Letter`, `Channel`, `Loan::In` | Ops to take an advance and to change a line, and the two letters. The line, the last fence and the unconfirmed loans are in the books, so they are in checkpoints and snapshots. That is a new `FORMAT`, and no line may open until the world has moved to it |
-| `Books::expects`, `Books::take` | A `Loan` may find the object borrowed, or anywhere at all, if it only confirms. A `Return` may find it owned. Followers and backups do not know who has answered, so their test is "a line to that cell covers it" |
-| `Books::keep`, `post`, `Op::Farewell` | An unconfirmed loan is not keepable, and its stamp comes with the letter. `Fenced` may be posted after a farewell. A farewell asserts that the line is closed |
-| **Lending.** `Draft::record_and`, `Draft::grant` | The draft must know the keys that uncommitted entries touch, with those of `Effect::Revoked` and unchanged returns. The cache's index will not do. The advance is the one output that skips `Draft::release`, and should be a type that only this check can make |
-| `Leader::new`, `Objects::new` | Fences go first. Unconfirmed loans without a value are returned like the rest, and stay on record |
-| `Objects::get`, `can_lend`, `Tending::serve` | Each takes "owned" for "usable". Frozen should be a `Tenure` of its own, so that no match can forget it. A thaw must wake waiting jobs, wants and subjects |
-| `Objects::take`, `Inbox::take` | A letter that confirms must not replace the value, nor be returned for lacking one. A gift is kept only then, so `Tending::end_loan` must hold it until then |
-| `Inbox::expects` | `ends_unsent_loan` takes a quick `Return` for a successor's mail, and `Draft::release` would panic |
-| `Tending::recall`, `recall_if_late` | They wait for `has_sent`. That is safe, but gives back the commit that was saved |
-| `Reach::is_lost` | An object that is frozen by a silent cell is lost. Otherwise tasks wait five seconds again |
-| **Sessions.** `travel` | The visit waits for the commit. It may go early only if all that it takes along was advanced. A session whose last task has not committed is unsettled, so tasks that follow closely gain nothing |
-| `busy`, and promise 5 | `busy` stays true: it speaks only of one copy, and a frozen session cannot be written, so nothing can be rejected in it. But a leader that has lost its majority can now advance a session, and its task commits elsewhere. That is safe, but the promise's words must allow it. The `minority` check is not affected |
-| **Alarms.** `Dispatch::start`, `alarms::answer` | An alarm must not be answered before it has committed, so its visit never goes early. One for a frozen object is put off like any other |
-| **Watchers.** `Publisher::attend` | It confirms whatever is owned, and would show a frozen object's old value to a player who has seen the new. Frozen must count as lent. `Subjects::note_return` is right as it is |
-| **Inspector.** `look` | The same. It needs a `Standing` for frozen, with the cells that it waits for, and `status` should name them |
-| **Backups.** `heed`, in the inbox | An advance must come in mail, so that the cut and the era are heeded first |
-| `Rerun::receive` | It reports an orphan as lost changes. It must apply it. A salvage then no longer notices a `Return` whose `Lend` went with the end of a log, unless it compares `heard` as `tears` does |
-| **`recover`.** `tears`, `Tally` | They count letters, and an advance is none. Survivors could lack a committed write that a borrower has built on. Taking an advance must log `Note::Heard` with the sender's committed index, as `AlarmDone` does |
-| **Farewells.** `parting::attend` | It must close the line first, and so wait for the answer. A cell may go with a `Fenced` still on its way to it, which is harmless |
-| **Handovers.** `Replica::lead` | It closes the lines before it hands over. `Mover` and `Mint` need nothing |
+- A line covers every object, and **a new leader is frozen whole** until each line has answered. It takes mail, returns what it is lent, and logs cuts. That is one `if` in `Leader::work`, where freezing single objects would have
+  touched every reader of a tenure. The model has checked the finer rule, and only a smaller, earlier model this one.
+- After 0.9 s it tells other cells that it is stuck, so tasks that need it are rejected.
+- Lines close when they are idle for 5 s, when their cell is quiet, and before a handover. The rule about which cells may have a line at all is not built.
+- An advance carries the value, and the letter that confirms it does not.
+- Taking one logs how far its sender had committed, so that `recover` sees what survivors lack.
+
+Seven planted bugs take out one rule each. Random seeds catch four of them, in 2 to 11 of 300, and [staged scenarios](../crates/sim/tests/scenarios/advances.rs) the others. The first thousand seeds found no wrong answer, and one cell that stayed frozen. That was
+a fault in resending letters, which had nothing to do with advances.
+
+**The gain.** Six machines, `peak`, 12,000 players, 20 s timed, in turn. About nine loans in ten were advanced.
+
+| | round trip, ms | p99 | `bid` p50 | `bid` p99 | packets a task |
+|---|--:|--:|--:|--:|--:|
+| without | 2.7, 3.5, 2.5 | 36, 45, 35 | 26 in the first | 75, 82, 65 | 0.69, 0.66, 0.70 |
+| with | 3.1, 3.3, 3.6 | 35, 37, 39 | 20 in the first | 58, 60, 63 | 0.79, 0.77, 0.77 |
+
+The median `bid` waited 8.3 ms for the lot and 8.3 for the last bidder. With advances it waits 3.0 and 2.6. But its slowest 1% waited 24 and 38, and still waits 23 and 28. We had expected the tail to
+shrink with the median. Those bids are probably behind other loans of the same objects, and a *return* still waits for its commit: we have not confirmed that.
+
+**Why it is off.** It does not bring `bid` within the tick, and its price in a failover has not been measured. With it, a power cut after which one machine stays dead can freeze cells that have lost nothing.

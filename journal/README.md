@@ -15,7 +15,8 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [04](04-restarts-are-new-members.md) A restarted replica is a new member
 - [90](90-the-roll.md) etcd says whom a muster must hear
 - [05](05-letters-and-hints.md) Between cells, only what changes a right is logged
-- [101](101-advances.md) Advances: lending without waiting for the commit. A design, not yet built
+- [101](101-advances.md) Advances: lending without waiting for the commit
+- [103](103-rooms.md) Rooms for the leader
 - [44](44-catching-up.md) A snapshot is worth nothing without the log behind it
 
 ## Handlers
@@ -89,6 +90,8 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [41](41-the-world-was-clumping.md) The world was clumping, and the turnstile was too narrow
 - [42](42-trails.md) A hot object's next task needs what the last one brought
 - [43](43-memory-is-the-cost.md) What a task costs is mostly memory
+- [104](104-sessions-that-do-not-wait.md) A session does not stop and wait
+- [106](106-fewer-cells-and-wider-admission.md) Fewer cells, wider admission, and what moves with a player
 
 ## Measuring
 
