@@ -5,7 +5,7 @@
 //!    ^──────────────────────┴──── a close, `unavailable` or silence ──┴─────────┘
 //! ```
 //!
-//! While it is open, it may be [moving] to another node, on a spare connection.
+//! While it is open, it may be `moving` to another node, on a spare connection.
 
 mod moving;
 
