@@ -219,11 +219,14 @@ pub fn bid(tx: &mut Tx, mark: Mark, bidders: u64) -> Result<Reply> {
     Ok(witness.notes)
 }
 
-/// Reads the whole of a list and its children. Refuses while its timer is pending.
+/// The most marks of one list that an audit's reply has room for.
+const AUDITED: usize = 40_000;
+
+/// Reads a list, as far back as a reply has room for, and the whole of its children. Refuses while its timer is pending.
 #[task]
 pub fn audit(tx: &mut Tx, mark: Mark, list: Ref<List>) -> Result<Reply> {
     let mut witness = Witness::new(tx, mark);
-    let list = witness.read(&list, usize::MAX)?;
+    let list = witness.read(&list, AUDITED)?;
     list.children.iter().try_for_each(|child| witness.read(child, usize::MAX).map(drop))?;
     if list.timer.is_some() { Err(witness.refusal()) } else { Ok(witness.notes) }
 }

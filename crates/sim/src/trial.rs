@@ -189,7 +189,13 @@ impl World {
             self.commit_all(&auditors, &alarms, read);
             self.run_for(1100 * MS);
         }
+        let earlier = self.record.history.tasks.len();
         self.commit_all(&auditors, &lists.iter().collect::<Vec<_>>(), read);
+        let reads = self.record.history.tasks[earlier..].iter().flat_map(|task| task.reads());
+        let too_long = BTreeSet::from_iter(reads.filter(|it| it.skipped > 0).map(|it| it.key.clone()));
+        for key in too_long {
+            self.read_whole(&[key]);
+        }
     }
 
     /// Commits a task for each list. Only a pending timer or an expired session is a reason to try again, or
