@@ -192,6 +192,7 @@ impl World {
         self.commit_all(&players, &cut.lists.keys().collect::<Vec<_>>(), read);
         for read in self.record.history.tasks.iter().flat_map(Task::reads) {
             let Some(held) = cut.lists.get(&read.key) else { continue };
+            assert!(read.skipped == 0, "{} is too long for this check to compare", read.key);
             let is_timers = |mark: &Mark| (1..MARK_STEP - 1).contains(&(mark % MARK_STEP));
             let is_whole = read.marks.strip_prefix(&held[..]).is_some_and(|new| new.iter().all(is_timers));
             let is_once = read.marks.iter().collect::<BTreeSet<_>>().len() == read.marks.len();

@@ -8,11 +8,15 @@ use std::cell::Cell;
 
 /// While a laggard is being served, its allowance doubles in this many ticks. The cell is short of a copy until it is done.
 const TICKS_TO_DOUBLE: usize = 16;
+/// In a quiet cell, Raft tries a laggard again only at a heartbeat. So a gap this short is no sign that it has caught up.
+const LONGEST_GAP_TICKS: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Pace {
     /// For about how many ticks that has been going on.
     ticks: usize,
+    /// Since anything was sent.
+    gap_ticks: usize,
     /// In this tick.
     committed_bytes: usize,
     allowed_bytes: usize,
@@ -34,14 +38,19 @@ impl Pace {
     }
 
     pub fn tick(&mut self, least_bytes: usize, members: usize) {
-        let ticks = if self.sent_bytes.get() > 0 { self.ticks + 1 } else { self.ticks / 2 };
+        let gap_ticks = if self.sent_bytes.get() > 0 { 0 } else { self.gap_ticks + 1 };
+        let ticks = match gap_ticks {
+            0 => self.ticks + 1,
+            1..=LONGEST_GAP_TICKS => self.ticks,
+            _ => self.ticks / 2,
+        };
         let allowed_bytes = match self.committed_bytes {
             // Either the cell is idle, and nobody is disturbed, or it needs the laggard for its majority.
             0 => self.allowed_bytes.saturating_mul(2).max(least_bytes),
             // One share more than there are followers, so they gain on the log even if all of them are behind.
             bytes => least_bytes.max(bytes * members).saturating_mul(1 << (ticks / TICKS_TO_DOUBLE).min(20)),
         };
-        *self = Pace { ticks, allowed_bytes, ..Pace::default() };
+        *self = Pace { ticks, gap_ticks, allowed_bytes, ..Pace::default() };
     }
 }
 
@@ -66,6 +75,19 @@ mod tests {
     #[test]
     fn laggards_gain_on_the_log_however_fast_it_grows() {
         assert_eq!(allowances(&[1, 50, 1_000_000, 1]), [100, 150, 3_000_000, 100]);
+    }
+
+    #[test]
+    fn a_catch_up_that_is_served_only_at_heartbeats_gathers_speed_and_then_loses_it() {
+        let mut pace = Pace::default();
+        let mut tick = |sent| {
+            pace.note_committed(1);
+            pace.note_sent(sent);
+            pace.tick(100, 3);
+            pace.left_bytes()
+        };
+        assert_eq!((0..64).map(|n| tick(usize::from(n % 2 == 0))).last(), Some(400));
+        assert_eq!((0..16).map(|_| tick(0)).last(), Some(100));
     }
 
     #[test]
