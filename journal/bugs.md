@@ -53,7 +53,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `control/tests/planner.rs` | `pass` counts changes of plan, not writes of the map. | **The old count was wrong once absences were written down, and the new one was gentler than it had to be:** it would have missed a planner that writes for ever. It now fails at the fourth such write in a row. |
 | `membership.rs` | A lost node's successor is promoted before it is removed, and the quorum need only be a majority of the seats. | The second is **as strict,** since every step is still pinned. **For the first, the old test was not wrong.** In the new order there are four voters, one of them dead, and the death of the newcomer then stops the cell. |
 | `9985523` | The test of cut links restarts its nodes one at a time. | **As strict about cuts.** The old one was wrong only where a machine cannot prove its disk, and passes on Linux. Its restart of every process without etcd is back, as a test of its own. The other restart without etcd is a power cut again. |
-| `chaos/tests/faults/rebuild.rs` | Kills became power cuts. | **The same faults, but two tests no longer check what their names say.** The lost node is off the roll before its rebuild starts. `await_plea` is met by a plea for other nodes, and the cell then goes on without the lost one. Only the judging of the history still counts. They have since been rewritten as three, which name the node that must be asked for, and demand a commit in the cell. The rewriting has not been checked by anybody else. |
+| `chaos/tests/faults/rebuild.rs` | Kills became power cuts. | **The same faults, but two tests no longer check what their names say.** The lost node is off the roll before its rebuild starts. `await_plea` is met by a plea for other nodes, and the cell then goes on without the lost one. Only the judging of the history still counts. They have since been rewritten as three, which name the node that must be asked for, and demand a commit in the cell. See `34b11cc` below. |
 | `second-failure` | The second node is killed, and never loses power. | **A power cut at any moment would be wrong, but this is gentler than it has to be.** One is covered once the dead node is off every roll. A third of the draws now try that. |
 | `sim/src/record.rs` | It accepts `unsettled` and `over_quota`. | **As strict.** Each is accepted only from one new task, which no seed draws. |
 | `silence_ends_by` | The audit tries again if a task that was sent within 600 ms of the cluster's recovery is `unavailable`. | **The old test was wrong, and the new one is a little gentler than it has to be.** A silence is promised to end within 600 ms of a cell's return, so an `unavailable` in that time breaks nothing. The limit is the promised one, goes by when the task was sent, and is off in seeds without faults. But it is counted from when the whole cluster is healthy, and not from the cell's return. And it excuses any `unavailable`, even one that took the whole deadline, or in a run in which no cell was ever silent. |
@@ -61,6 +61,17 @@ write the change checks it. These verdicts come from reading the changes to test
 | `every_planted_bug_is_caught` | Six bugs of the roll are left to scenarios, because at most one seed in 180 catches them. | **The old test was wrong for two of them, and the new one is gentler for the other four.** No seed of 1,000 caught `count-off-roll` or `forget-vote`. The others were caught by 2 to 11 of the 2,000 seeds with plots, so a search can find them, and nothing now notices if the seeds stop reaching those rules. Each of the six does have a scenario that must fail with it. But any panic counts as that failure, even one in the staging, and nothing ties the list of six to those scenarios. |
 | `muster_on_an_old_roll` | `grant-old-petition` must be caught by a second form of the scenario, in which etcd is stopped, and no longer by the first. Since `c7fbc80` that bug also makes replicas answer a muster on an old roll. | **The old test stopped reaching its point, and the new one is gentler.** Both forms must pass, and each must fail with a planted bug. But that bug now takes out two rules, so no scenario needs the planner's own check of the edition: with only that check removed, all 75 passed. No test of the planner has a petition either. And neither form asserts that a petition was made. |
 | `a_report_from_before_a_node_came_back_...` | The leader's appends are held for 200 ms before it is cut off from etcd. It used to be cut off once it had committed the new roll. | **The old staging was wrong, and the new one is as strict.** The old one waited for the commit, after which the leader may report the new roll, and so needed luck to leave an old report behind. The new one prevents that commit, and must still fail with `strike-on-old-report`. It asserts neither that an append was held, nor that the node stays on the roll: the invariant that no leader counts a node which is struck off is its only check. |
+| `judge.excuse_rot` | The independent check lets a node stop once after damage to its stored objects. | **The old check was wrong, and the new one is a little gentler than it has to be.** The documents say that such damage is found when it is read, and stops the node. The excuse needs our own damage on that node, status 1, and data set aside at the next start, and it is then used up. Every answer is judged as before. But the damage still counts after the disk has been emptied, and if the next start names the file, the reason for the stop is not read. |
+| `operate.py`, `restore` | A try that finds no node waits until the crashed ones have been started. | **The old check was wrong, and the new one is as strict.** It spent its tries while it had every node down itself. There are still four, with the same limits, and a world that is not filled still fails the audit. |
+| `Fact::ReadInTime` | With advances, the model judges an owner's read at the instant at which it ran, and not at its commit. | **The old rule was wrong for advances, and the new one still demands strict serializability.** That instant lies between request and answer. A value that is old by then is judged as before, an uncommitted one is still caught, and nothing changes without advances or for copies. Two tests of removed rules got new traces, and still find a stale read. The model has one object, so it says nothing of a task that reads this one and writes another. |
+| `34b11cc` | The two tests of `chaos/tests/faults/rebuild.rs` above became three. | **The old tests were wrong, and the new ones are stricter.** Each named node must ask for exactly one other, and the cell must then commit a new list, in two of them without the lost node. But only the first of the three power cuts is shown to come during the rebuild, and `commit` tries again after any rejection, not only `unavailable`. They were read, and not run. |
+| `relayed_by` | It takes the next call if the sender has given one up. | **The old helper was wrong, and the new one is a little gentler.** A sender may give up a call that a slow test has not answered. The call's names and the tests' assertions are unchanged. But every failed handshake is passed over, not only a closed one: a sender that spoils its first call passes, and one that spoils all hangs the test. |
+| `978af4c` | The scenario of the deposed leader's receipt cuts the successor's `Want`. | **The old staging was wrong, and the new one is stricter.** Without the cut the scenario passes even with `receipt-before-commit` planted. With it, it passes without the bug and breaks a promise with it. Both were run. |
+| `gateway/src/tests/transcripts.rs` | The older transcripts run with `early_below` 1. | **They were not wrong, but describe what is no longer the default, and they are as strict only about that.** No line of them changed. With the default of 8, 6 of the 34 at `978af4c` fail, among them those of `busy` from a cell, late tasks, acks and repeats. The new transcripts cover early tasks and their refusal, but not late tasks or repeats among them. Those are left to the simulator and [the independent check](../docs/independent-check.md). |
+| `e2e/src/cluster.rs`, `cluster.test.ts` | Their players do not follow hints. | **As strict: they do just what they did before there were hints.** A test that kills a player's node needs the player to be there. But both clients move by default, and their tests of moving fail no node. With real processes, only the independent check's own client moves during faults. |
+| `tidefall-load`, `by_waits` | A session that followed a hint no longer counts as having lost its node. | **The old rule would have been wrong, and the new one is as strict.** Counting such moves would dilute the affected with sessions that nothing happened to. One that is held up still counts, and the report for a known node takes a move as an escape. No test covers `fled_after`. |
+| `judge_operations.py`, `Sequel` | After `--recover behind`, an answer is also unknown if a lost node gave it over 250 ms after the cut, though the client sent the task only once. | **Not yet checked by anybody else.** A gateway sends a task again by itself, and [backup.md](../docs/backup.md#when-a-cell-has-lost-its-majority-for-good) allows the survivor's earlier run to remain. It sets aside 60 and 10 more answers in seeds 3009 and 3034, of which 17 and 8 differed. Those tasks must still be whole, and there at most once. |
+| `independent/run.py` | After `lost_cells` the audit waits 35 s for timers, not 5. | **Not yet checked by anybody else.** [handlers.md](../docs/handlers.md) lets such a timer pause for 30 s. Three rang between the audit's readings of their two lists. The judge is unchanged. |
 
 ## Found by 100,800 seeds and by review, after the roll
 

@@ -49,6 +49,7 @@ class Record:
         self.file, self.start, self.commits = open(path, "w"), time.monotonic(), 0
         self.connections = itertools.count(1)
         self.ragged = None  # While this is a random generator, all connections send fragments.
+        self.moves = False  # Whether sessions ask for hints, and follow them.
 
     def add(self, kind, subject, detail):
         self.file.write(json.dumps([time.monotonic() - self.start, kind, subject, detail]) + "\n")
@@ -62,14 +63,14 @@ class Connection:
         self.writer = self.pump = None
         self.padding = self.pongs = 0
 
-    async def dial(self, node, account, session, read=True, token=None):
+    async def dial(self, node, account, session, read=True, token=None, **more):
         self.reader, self.writer = await within(asyncio.open_connection(node.ip, 7001), 2)
         self.writer.write(HANDSHAKE)
         if (await within(self.reader.readuntil(b"\r\n\r\n"), 2)).startswith(b"HTTP/1.1 503"):
             raise ConnectionRefusedError
         self.record.add("connect", self.id, {"node": node.name, "account": account})
         login = {"type": "resume", "session": session} if session else {"type": "open"}
-        self.send({**login, "token": token or "dev:" + account})
+        self.send({**login, "token": token or "dev:" + account, **more})
         if read:
             self.pump = asyncio.create_task(self.read_all())
 
@@ -122,6 +123,7 @@ class Session:
         self.tasks, self.answers = {}, {}
         self.last = self.sent = self.ack = 0
         self.window, self.patience, self.refused = 1024, 3, False
+        self.hint, self.wish = None, {"moves": True} if record.moves and rng.random() < 0.8 else {}
 
     def submit(self, task):
         self.last += 1
@@ -140,7 +142,7 @@ class Session:
             self.old.pop(0).close()
         self.old.append(link)
         try:
-            await link.dial(self.rng.choice(self.nodes), self.account, self.name)
+            await link.dial(self.rng.choice(self.nodes), self.account, self.name, **self.wish)
             while True:
                 source, message = await within(self.inbox.get(), 4)
                 if source is link:
@@ -155,6 +157,31 @@ class Session:
         await asyncio.sleep(self.rng.uniform(0.05, 0.3))
         return False
 
+    async def move(self):
+        """Follows a hint at once, with tasks in flight on the old connection and their copies right behind the resume."""
+        hint, self.hint, link = self.hint, None, Connection(self.record, self.inbox)
+        nodes = [node for node in self.nodes if f"{node.ip}:7001" == hint["address"]]
+        if not nodes:
+            return
+        self.old.append(link)
+        try:
+            await link.dial(nodes[0], self.account, self.name, moves=True, cell=hint["cell"])
+            sent = min(self.last, self.ack + 64)
+            for seq in range(self.ack + 1, sent + 1):
+                self.send(seq, link)
+            while (got := await within(self.inbox.get(), 2))[0] is not link:
+                self.take(*got)
+            if got[1] and got[1]["type"] == "opened":
+                self.old[-1:] = [self.link] if self.link else []
+                self.link, self.sent, self.heard = link, sent, time.monotonic()
+                while len(self.old) > 2:
+                    self.old.pop(0).close()
+                return
+        except BROKEN:
+            pass
+        self.old.pop().close()
+        self.sent = self.ack
+
     def take(self, source, message):
         kind = message and message["type"]
         if kind in ("committed", "rejected"):
@@ -165,6 +192,8 @@ class Session:
         elif source is self.link and kind == "busy" and self.ack < message["seq"] <= self.sent:
             self.sent, self.window, self.refused = message["seq"] - 1, 1, True
             self.heard = time.monotonic()
+        elif source is self.link and kind == "move":
+            self.hint = message
         elif source is self.link and message is None:
             self.link.close()
             self.link = None
@@ -175,6 +204,8 @@ class Session:
 
     async def turn(self):
         """Sends what may be sent, and takes what has come."""
+        if self.hint:
+            await self.move()
         if not self.link and not await self.connect():
             return
         if self.refused:

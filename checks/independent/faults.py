@@ -150,7 +150,8 @@ class Faults:
         def damage(node):
             files = sorted(p for p in pathlib.Path(node.data).rglob("*") if p.is_file() and p.stat().st_size)
             for path in rng.sample(files, min(len(files), rng.choice([1, 3, 8]))):
-                how, at = rng.choice(["flip", "flip", "cut", "remove"]), rng.randrange(path.stat().st_size)
+                used = len(path.read_bytes().rstrip(b"\0")) or 1  # A log has zeros ahead of its end.
+                how, at = rng.choice(["flip", "flip", "cut", "remove"]), rng.randrange(used)
                 self.record.add("damage", node.name, [how, str(path.relative_to(node.data)), at])
                 if how == "flip":
                     with open(path, "r+b") as file:

@@ -18,6 +18,7 @@ class Link:
     session: str = None
     opened: float = math.inf
     next: int = None
+    login: dict = None
     messages: list = dataclasses.field(default_factory=list)
 
 
@@ -29,6 +30,7 @@ class Task:
     copies: list = dataclasses.field(default_factory=list)  # (time, link)
     answers: list = dataclasses.field(default_factory=list)  # (time, link, message)
     busy: list = dataclasses.field(default_factory=list)  # links
+    refusals: list = dataclasses.field(default_factory=list)  # times
 
     def __post_init__(self):
         args = self.message["args"]
@@ -39,6 +41,9 @@ class Task:
         self.copies.sort(key=lambda copy: copy[0])
         self.answers.sort(key=lambda answer: answer[0])
         self.sent = self.copies[0][0]
+        # While every copy so far has had `busy`, the task is as good as unsent.
+        clean = (time for i, (time, _) in enumerate(self.copies) if sum(when < time for when in self.refusals) == i)
+        self.may_start = max(clean) if self.refusals else self.sent
         self.answered, _, self.answer = self.answers[0] if self.answers else (math.inf, None, {})
         self.committed = self.answer.get("type") == "committed"
         # `ran` is false of a repeated id, which is answered with another task's reply.
@@ -60,6 +65,7 @@ class History:
             elif kind in ("send", "get"):
                 link = self.links[subject]
                 link.messages.append((time, detail))
+                link.login = link.login or detail
                 if detail["type"] == "opened":
                     link.session, link.opened, link.next = detail["session"], time, detail["next"]
             else:
@@ -85,15 +91,17 @@ class History:
 
     def take(self, link):
         for time, message in link.messages:
-            key = (link.session, message.get("seq"))
+            session = link.session or link.login.get("session")  # Tasks may follow a resume that is never answered.
+            key = (session, message.get("seq"))
             if message["type"] == "task":
                 if key not in self.tasks:
-                    self.tasks[key] = Task(link.session, link.account, message)
+                    self.tasks[key] = Task(session, link.account, message)
                 self.tasks[key].copies.append((time, link))
             elif "seq" in message and key not in self.tasks:
                 self.unasked.append((key, message))
             elif message["type"] == "busy":
                 self.tasks[key].busy.append(link)
+                self.tasks[key].refusals.append(time)
             elif "seq" in message:
                 self.tasks[key].answers.append((time, link, message))
 

@@ -54,7 +54,7 @@ def atomic(h):
 
 
 def serializable(h):
-    """Promises 2 and 4: there is no cycle of dependencies, real time and send order."""
+    """Promises 2 and 4: there is no cycle of dependencies, real time and send order. Nothing starts while it is `busy`."""
     after = collections.defaultdict(list)
     writers = {(name, i): tag for name, tags in h.lists.items() for i, tag in enumerate(tags)}
     tasks = [task for task in h.by_tag.values() if task.committed or task.seen or h.took_effect(task)]
@@ -83,7 +83,7 @@ def serializable(h):
             edge(task.answer["reply"][0], task.tag, "id")
         if task.answers:
             edge(task.tag, -bisect.bisect_left(ends, task.answered) - 1, "time")
-        edge(-bisect.bisect_left(ends, task.sent) or None, task.tag, "time")
+        edge(-bisect.bisect_left(ends, task.may_start) or None, task.tag, "time")
         edge(latest.get(task.session), task.tag, "session")
         latest[task.session] = task.tag
     if cycle := find_cycle(after):
@@ -244,8 +244,19 @@ def understood(h):
                 yield f"{link.session} got {message} at {time:.3f} s"
 
 
+def hints(h):
+    """A hint comes only to who asked, a second after the connection at the soonest, names another node, and never with hooks."""
+    has_hooks = any(options["features"] for _, _, options in h.events["options"])
+    for link in h.links.values():
+        for time, message in link.messages:
+            if message["type"] == "move":
+                is_due = link.login.get("moves") and time >= max(link.opened, link.asked + 0.9)
+                if has_hooks or not is_due or message["address"] == f"192.0.2.{link.node[1:]}:7001":
+                    yield f"{link.session} at {link.node} got {message} at {time:.3f} s"
+
+
 CHECKS = [durable, one_past, atomic, serializable, no_trace, once, one_answer, ids, timers]
-CHECKS += [resumes, in_order, shut_out, one_side, innocent, understood]
+CHECKS += [resumes, in_order, shut_out, one_side, innocent, understood, hints]
 CHECKS += judge_features.CHECKS + judge_chores.CHECKS
 
 
@@ -266,6 +277,8 @@ def describe(h):
         f"repeated ids {sum(task.committed and not task.ran for task in h.by_tag.values())},",
         f"timers {sum(tag % 2 for tag in h.places)}, must not run {sum(1 for _ in must_not_run(h))}",
     )
+    if moves := [link for link in h.links.values() if "cell" in link.login]:
+        print(f"moves begun {len(moves)}, and answered {sum(link.session is not None for link in moves)}")
     print("commits in splits (small, large):", [(len(s[True]), len(s[False])) for *_, s in within_splits(h)])
     print("commits a second in each kind of fault, at worst:", worst_rates(h))
     print("most:", {key: max((g[key] for *_, g in h.events["gauge"]), default=0) for key in ("MiB", "load")})

@@ -107,7 +107,9 @@ class Sequel(History):
                     task = self.by_tag[task.tag] = self.tasks[f"past {session}", task.seq] = copy.copy(task)
                     task.session = f"past {session}"
                     only_by_lost = all(link.node in lost for _, link, _ in task.answers)
-                    if task.answered > parted and only_by_lost and len(task.copies) > 1:
+                    # A gateway sends a task again by itself, once the majority has had time to elect a leader.
+                    may_have_run_twice = len(task.copies) > 1 or task.answered > parted + 0.25
+                    if task.answered > parted and only_by_lost and may_have_run_twice:
                         task.answers = []
                         task.conclude()
 

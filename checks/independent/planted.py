@@ -29,6 +29,22 @@ def half_a_task(h):
     h.places[writer(h).tag].pop()
 
 
+def ran_while_busy(h):
+    """Its only copy gets `busy`, and the next is sent after others have seen its writes."""
+    task = writer(h, lambda task: len(task.copies) == 1 and "boss" in task.writes)
+    _, link, answer = task.answers[0]
+    task.refusals, task.answers = [task.answered], [(task.answered + 6, link, answer)]
+    task.copies.append((task.answered + 5, link))
+    task.session = "alone"
+    task.conclude()
+
+
+def hint_unasked(h):
+    link = writer(h).copies[0][1]
+    link.login.pop("moves", None)
+    link.messages.append((link.opened + 2, {"type": "move", "address": "192.0.2.9:7001", "cell": 0}))
+
+
 def stale_read(h):
     """A session's only read sees a list as it was before a write that had been answered."""
     tasks = [task for task in h.by_tag.values() if task.ran and not task.writes and len(task.seen) == 1]
@@ -267,7 +283,7 @@ PLANTS = {
     judge.durable: [lost_write],
     judge.one_past: [dirty_read],
     judge.atomic: [half_a_task, smuggled_task],
-    judge.serializable: [stale_read, swapped_in_session],
+    judge.serializable: [stale_read, swapped_in_session, ran_while_busy],
     judge.no_trace: [rejected_but_done],
     judge.once: [done_twice],
     judge.one_answer: [second_answer_differs],
@@ -279,6 +295,7 @@ PLANTS = {
     judge.one_side: [minority_commits, both_sides_commit],
     judge.innocent: [false_runaway],
     judge.understood: [misread_frame],
+    judge.hints: [hint_unasked],
     judge_features.watches: [
         *(uncommitted_value, value_goes_back, stale_first_value),
         *(owners_view, too_many_values, last_value_lost),

@@ -38,6 +38,8 @@ def parse():
     parser.add_argument("--lose-node", action="store_true", help="half way, a node goes and others crash")
     parser.add_argument("--rebuild", action="store_true", help="replicas move as soon as a node is away")
     parser.add_argument("--chores", nargs="+", choices=CHORES, default=[], help="add these players; not timers with quotas")
+    parser.add_argument("--advances", action="store_true", help="the nodes lend objects before their entries commit")
+    parser.add_argument("--moves", action="store_true", help="most sessions ask for hints, and follow them")
     parser.add_argument("--snapshot-rate", help="for the nodes, such as 512KiB, to make catching up take long")
     parser.add_argument("--open-files", type=int, default=512, help="each node's limit, in a run with `throng`")
     parser.add_argument("--features", action="store_true", help="add watches, messages, hooks, collections, tokens")
@@ -112,6 +114,8 @@ async def exercise(cluster, record, options):
         record.add("stall", "tasks had no answer 40 s after the last fault", None)
     if options.chores and not (await finishes(chores.finish(), 400) and await finishes(chores.audit(), 60)):
         record.add("stall", "the audit of the chores did not finish", None)
+    if "lost_cells" in (options.faults or []):
+        await asyncio.sleep(30)  # A timer that has waited for a lost cell may pause for that long.
     if await finishes(workload.audit(), 60):
         record.add("audited", None, None)
     else:
@@ -126,6 +130,7 @@ async def main(options):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     os.makedirs(options.out)
     record = Record(f"{options.out}/record.jsonl")
+    record.moves = options.moves
     record.add("options", None, vars(options))
     with tempfile.TemporaryDirectory(prefix="independent-") as data:
         cluster = Cluster(options, data)

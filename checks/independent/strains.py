@@ -11,12 +11,13 @@ import time
 from client import BROKEN, HANDSHAKE, Connection, frame, within
 from faults import Faults
 
-STRAINS = "auction catch_up rude ragged throng hand_back".split()
+STRAINS = "auction catch_up rude ragged throng hand_back trickle".split()
 BALLAST = 8000
 # These show whether a strain reached what it aims at.
 COUNTERS = (
     "objects_followed snapshots_started snapshots_installed gateway_busy_late gateway_busy_out_of_turn "
-    "leaderships_handed_over log_bytes alarm_sheets_filled musters_founded packets_off_the_roll"
+    "leaderships_handed_over log_bytes alarm_sheets_filled musters_founded packets_off_the_roll "
+    "requests_behind gateway_busy_from_cell gateway_busy_withheld gateway_moves_made loans_advanced orphans_taken leaders_frozen"
 ).split()
 # Each hides a task in frames that must not be taken for one.
 BAD_FRAMES = [
@@ -130,6 +131,39 @@ class Strains(Faults):
             await self.blow()
 
         await self.during([self.boor(f"boor{i}", node) for i in range(10)], limp)
+
+    async def trickler(self, me):
+        """Sends each task before the last can have been answered. After `busy` it sends more, and may give the session up."""
+        rng = self.workload.rng
+        while True:
+            with self.workload.session(me) as session:
+                while not (session.refused and rng.random() < 0.5):
+                    await session.turn()
+                    for _ in range(rng.randint(2, 10) * (session.waiting() < 4)):
+                        plan = {"writes": [me, rng.choice(["boss", f"room{rng.randrange(6)}", f"cold{rng.randrange(150)}"])]}
+                        seq = session.submit(self.workload.step(rng.choice([plan, {"writes": [me]}, {"reads": [me]}])))
+                        if session.link and session.sent == seq - 1:
+                            session.sent = seq
+                            session.send(seq)
+                        await asyncio.sleep(rng.uniform(0, 0.003))
+                    session.drain()
+                if session.link:
+                    session.send(session.submit(self.workload.step({"writes": [me]})))
+                await asyncio.sleep(1)
+
+    async def trickle(self):
+        """Tasks follow each other to cells that slow handlers keep too busy to take them all, while two faults strike."""
+        rng = self.workload.rng
+
+        def hog(me):
+            return self.steady(me, 2, lambda: {"writes": [me], "sleep_ms": rng.choice([1, 5, 30])})
+
+        async def blows():
+            await self.blow()
+            await self.blow()
+
+        hogs = [hog(f"hog{i}") for i in range(rng.choice([0, 30, 60]))]
+        await self.during([*hogs, *(self.trickler(f"trickler{i}") for i in range(24))], blows)
 
     async def smuggle(self, disguise):
         """The task is not recorded, so the judge finds it in a list as one that nobody sent."""
