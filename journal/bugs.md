@@ -70,7 +70,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `gateway/src/tests/transcripts.rs` | The older transcripts run with `early_below` 1. | **They were not wrong, but describe what is no longer the default, and they are as strict only about that.** No line of them changed. With the default of 8, 6 of the 34 at `978af4c` fail, among them those of `busy` from a cell, late tasks, acks and repeats. The new transcripts cover early tasks and their refusal, but not late tasks or repeats among them. Those are left to the simulator and [the independent check](../docs/independent-check.md). |
 | `e2e/src/cluster.rs`, `cluster.test.ts` | Their players do not follow hints. | **As strict: they do just what they did before there were hints.** A test that kills a player's node needs the player to be there. But both clients move by default, and their tests of moving fail no node. With real processes, only the independent check's own client moves during faults. |
 | `tidefall-load`, `by_waits` | A session that followed a hint no longer counts as having lost its node. | **The old rule would have been wrong, and the new one is as strict.** Counting such moves would dilute the affected with sessions that nothing happened to. One that is held up still counts, and the report for a known node takes a move as an escape. No test covers `fled_after`. |
-| `judge_operations.py`, `Sequel` | After `--recover behind`, an answer is also unknown if a lost node gave it over 250 ms after the cut, though the client sent the task only once. | **Not yet checked by anybody else.** A gateway sends a task again by itself, and [backup.md](../docs/backup.md#when-a-cell-has-lost-its-majority-for-good) allows the survivor's earlier run to remain. It sets aside 60 and 10 more answers in seeds 3009 and 3034, of which 17 and 8 differed. Those tasks must still be whole, and there at most once. |
+| `judge_operations.py`, `Sequel` | After `--recover behind`, an answer is also unknown though the client sent the task only once, if it was sent before the cut was complete, and only lost nodes answered, after that and over 250 ms after the cut began. No answer that agrees with the surviving lists is set aside. | A gateway sends a task again by itself, and [backup.md](../docs/backup.md#when-a-cell-has-lost-its-majority-for-good) allows the survivor's earlier run to remain. A review found the first version too gentle; **this narrower one is not yet checked by anybody else.** In the records of seeds 3009 and 3034, which only bound the cut's end (190 and 305 ms after its start), it sets aside 17 and 8 such answers, not 60 and 10. Those tasks must still be whole, and there at most once. `planted_operations.py` moves one just outside the excuse in three ways, and each is caught. |
 | `independent/run.py` | After `lost_cells` the audit waits 35 s for timers, not 5. | **Not yet checked by anybody else.** [handlers.md](../docs/handlers.md) lets such a timer pause for 30 s. Three rang between the audit's readings of their two lists. The judge is unchanged. |
 
 ## Found by 100,800 seeds and by review, after the roll

@@ -7,6 +7,7 @@ A world that was restored or recovered is judged as the continuation of what it 
 import bisect
 import collections
 import copy
+import functools
 import gc
 import itertools
 import math
@@ -86,6 +87,11 @@ def whole_backups(h):
     yield from (f"{folder}: {said}" for _, folder, (status, said) in h.events["checked"] if status)
 
 
+def severed(past):
+    """When the last cut was complete. An older record only bounds that: 2.5 s of sleep lie before `abandoned`."""
+    return past.events["severed"][0][0] if past.events["severed"] else past.events["abandoned"][0][0] - 2.5
+
+
 class Sequel(History):
     """A world's own history, with those tasks of the `past` that it holds, or must hold."""
 
@@ -98,6 +104,9 @@ class Sequel(History):
         behind = self.kind == "recover" and past.events["options"][0][2]["recover"] == "behind"
         parted = past.events["victims"][-1][0] if behind else math.inf
         lost = past.events["abandoned"][0][1] if behind else []
+        self.severed = severed(past) if behind else math.inf
+        # A gateway sends a task again by itself, once the majority has had time to elect a leader.
+        self.resent_after = max(self.severed, parted + 0.25)
         self.reach = {}
         for session, tasks in past.session_tasks.items():
             kept = [task.seq for task in tasks if task.answered < self.began or task.tag in self.places]
@@ -107,11 +116,26 @@ class Sequel(History):
                     task = self.by_tag[task.tag] = self.tasks[f"past {session}", task.seq] = copy.copy(task)
                     task.session = f"past {session}"
                     only_by_lost = all(link.node in lost for _, link, _ in task.answers)
-                    # A gateway sends a task again by itself, once the majority has had time to elect a leader.
-                    may_have_run_twice = len(task.copies) > 1 or task.answered > parted + 0.25
-                    if task.answered > parted and only_by_lost and may_have_run_twice:
+                    spans_the_cut = task.sent < self.severed and task.answered > self.resent_after
+                    may_have_run_twice = len(task.copies) > 1 or spans_the_cut
+                    if task.answered > parted and only_by_lost and may_have_run_twice and not self.bears_out(task):
                         task.answers = []
                         task.conclude()
+
+    @functools.cached_property
+    def digests(self):
+        return {name: list(itertools.accumulate(tags, mix, initial=0)) for name, tags in self.lists.items()}
+
+    def bears_out(self, task):
+        """Whether the surviving lists agree with the task's answer."""
+        if not task.ran and task.tag in self.places:
+            return False
+        return all(
+            self.digests[name][length : length + 1] == [digest]
+            and (not task.ran or name not in task.writes or self.lists[name][length : length + 1] == [task.tag])
+            for name, length, digest in task.seen
+            if name in self.lists
+        )
 
     def lacks(self, task):
         return bool(task.writes) and self.past.took_effect(task) and task.tag not in self.places

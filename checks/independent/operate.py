@@ -141,6 +141,7 @@ async def operate(world, observers):
     lost = operations.pick(max(operations.minority + 1, len(world.fleet.nodes) - operations.minority - 1))
     if options.recover == "behind":
         await operations.cut(operations.across(lost))
+        world.record.add("severed", None, None)
         await asyncio.sleep(1.5)
     for node in lost:
         node.departed = True

@@ -2,10 +2,12 @@
 """Shows that each check of `judge_operations.py` can fail: `planted_operations.py FOLDER`, for a passing run.
 
 The anomalies of a restored world are planted in its record, so they also test how it is joined to the first.
+A run of `--recover behind --restores 0` must have an answer that `Sequel` excuses, which is moved out of the excuse.
 """
 
 import collections
 import copy
+import os
 import sys
 
 import judge
@@ -152,6 +154,19 @@ def diary_lost(s, events):
     event[2] -= len(event[3].pop(first)[1])
 
 
+def sent_after_the_cut(s, task):
+    task.copies = [(s.severed + 0.001, task.copies[0][1])]
+
+
+def answered_too_soon(s, task):
+    task.answers = [(s.resent_after - 0.001, *task.answers[0][1:])]
+
+
+def answered_by_a_survivor(s, task):
+    link = next(link for link in s.past.links.values() if link.node not in s.past.events["abandoned"][0][1])
+    task.answers = [(task.answered, link, task.answer)]
+
+
 PLANTS = {
     checks.inspector: [uncommitted_look, stale_look],
     checks.recordings: [traced_twice, trace_reordered, silently_untraced],
@@ -172,6 +187,20 @@ SEQUEL_PLANTS = {
 }
 
 
+def excuse_trials(folder):
+    past, events = History(load(f"{folder}/record.jsonl")), load(f"{folder}/recovered/record.jsonl")
+    sequel = checks.Sequel(events, past)
+    excused = (past.by_tag[tag] for tag, task in sequel.by_tag.items() if tag in past.by_tag and not task.answers)
+    task = next(task for task in excused if task.ran and len(task.copies) == 1)
+    for plant in sent_after_the_cut, answered_too_soon, answered_by_a_survivor:
+        copies, answers = task.copies, task.answers
+        plant(sequel, task)
+        task.conclude()
+        yield judge.one_past, plant, sequel, checks.Sequel(events, past)
+        task.copies, task.answers = copies, answers
+        task.conclude()
+
+
 def trials(folder):
     """Each check and plant, with the history before and after."""
     past, path = History(load(f"{folder}/record.jsonl")), f"{folder}/restored-0/record.jsonl"
@@ -189,8 +218,8 @@ def trials(folder):
 
 
 if __name__ == "__main__":
-    missed = 0
-    for check, plant, before, after in trials(sys.argv[1]):
+    missed, folder = 0, sys.argv[1]
+    for check, plant, before, after in (trials if os.path.exists(f"{folder}/restored-0") else excuse_trials)(folder):
         caught = not any(check(before)) and any(check(after))
         missed += not caught
         print(f"{check.__name__}: {plant.__name__}: {'caught' if caught else 'MISSED'}", flush=True)
