@@ -70,8 +70,9 @@ write the change checks it. These verdicts come from reading the changes to test
 | `gateway/src/tests/transcripts.rs` | The older transcripts run with `early_below` 1. | **They were not wrong, but describe what is no longer the default, and they are as strict only about that.** No line of them changed. With the default of 8, 6 of the 34 at `978af4c` fail, among them those of `busy` from a cell, late tasks, acks and repeats. The new transcripts cover early tasks and their refusal, but not late tasks or repeats among them. Those are left to the simulator and [the independent check](../docs/independent-check.md). |
 | `e2e/src/cluster.rs`, `cluster.test.ts` | Their players do not follow hints. | **As strict: they do just what they did before there were hints.** A test that kills a player's node needs the player to be there. But both clients move by default, and their tests of moving fail no node. With real processes, only the independent check's own client moves during faults. |
 | `tidefall-load`, `by_waits` | A session that followed a hint no longer counts as having lost its node. | **The old rule would have been wrong, and the new one is as strict.** Counting such moves would dilute the affected with sessions that nothing happened to. One that is held up still counts, and the report for a known node takes a move as an escape. No test covers `fled_after`. |
-| `judge_operations.py`, `Sequel` | After `--recover behind`, an answer is also unknown though the client sent the task only once, if it was sent before the cut was complete, and only lost nodes answered, after that and over 250 ms after the cut began. No answer that agrees with the surviving lists is set aside. | A gateway sends a task again by itself, and [backup.md](../docs/backup.md#when-a-cell-has-lost-its-majority-for-good) allows the survivor's earlier run to remain. A review found the first version too gentle; **this narrower one is not yet checked by anybody else.** In the records of seeds 3009 and 3034, which only bound the cut's end (190 and 305 ms after its start), it sets aside 17 and 8 such answers, not 60 and 10. Those tasks must still be whole, and there at most once. `planted_operations.py` moves one just outside the excuse in three ways, and each is caught. |
-| `independent/run.py` | After `lost_cells` the audit waits 35 s for timers, not 5. | **Not yet checked by anybody else.** [handlers.md](../docs/handlers.md) lets such a timer pause for 30 s. Three rang between the audit's readings of their two lists. The judge is unchanged. |
+| `judge_operations.py`, `Sequel` | After `--recover behind`, an answer is also unknown though the client sent the task only once, if it was sent before the cut was complete, and only lost nodes answered, after that and over 250 ms after the cut began. No answer that agrees with the surviving lists is set aside. | **The old test was wrong, and the new one is as strict as the promise allows.** [backup.md](../docs/backup.md#when-a-cell-has-lost-its-majority-for-good) lets a survivor's earlier run remain, whoever sent the task again. A first replacement was too gentle, and was narrowed: it now sets aside 17 and 8 more answers in seeds 3009 and 3034, and three planted answers just outside it are caught. Both records predate the `severed` event, which no run has yet written. |
+| `independent/run.py` | After `lost_cells` the audit was made to wait 35 s for timers, not 5. | **The old test is wrong, but the new one was gentler, so it was taken back.** [handlers.md](../docs/handlers.md) lets a timer that has waited for a lost cell pause for 30 s, and once three rang between the audit's readings of their two lists. But the longer wait excused every other timer too. See [Open](#open). |
+| `trial.rs`, `audit` | A list of over 40,000 marks is read in pieces. Seed 2750030067 had one that was too long for a reply. | **The old test was wrong, and the new one is as strict.** The pieces are checked against a digest that one task took. The check of a restored world has no such way out, and stops with a message if it meets such a list. |
 
 ## Found by 100,800 seeds and by review, after the roll
 
@@ -88,6 +89,7 @@ One lost data. Of the first 100,800 seeds 21 failed, and of the next 100,800 eig
 | A shrinking took over 100 s (1) | Three sweeps for each batch of two keys | Two |
 | With one node dead and a disk hung on another, the sound cells committed about one task a second, in two of eight runs of a fault test | The two cells that could not commit kept their leaders, which answered probes, so they never counted as silent | Mail says whether its sender has committed nothing for 0.9 s, and such mail is no sign of life |
 | A cell of five refused to go on after two disks were lost (1 seed) | A newcomer that a muster had given a vote, and no data yet, counted as a third empty disk | It does not count, once a leader has followed that muster, or if no disk has been emptied since |
+| A new replica of a quiet cell took over a minute to catch up (2 seeds) | The pace grew only while something was sent in every tick, and a quiet leader sends only at heartbeats, which come in every second one | A short gap no longer slows it |
 | A session was `busy` for as long as a dead node held up a shrinking (1 seed) | It was in a retiring cell that had no slots left, and its home was retiring too | Then it goes to any open cell |
 | A rebuild began two minutes after the death, and not one (1 seed) | The planner changed, and counted afresh | Each map says how long a node has been away |
 | A salvage named no doubt, though `recover` had found the world torn | It compared only the counts of letters | It names what `recover` would |
@@ -98,7 +100,15 @@ One lost data. Of the first 100,800 seeds 21 failed, and of the next 100,800 eig
 
 ## Open
 
-Nothing is known that loses a commit, gives a wrong answer or fails a seed.
+Nothing is known that loses a commit or gives a wrong answer.
+
+**Seeds 9000030328 and 2000032378 fail: a reshaping is still under way after 100 s.** It is not stuck. They make tens of thousands of objects, and hand them over a few at a time, where the default is 2,048.
+The mover takes two sweeps, 50 ms, for a batch of any size. We tried handing a batch over as soon as it is listed, which takes one. The second seed then passed, and the first did not. And the scenario for
+`checkpoint-while-listing` no longer caught that bug, so we did not keep the change. Either that rule is then needless, or it needs a new scenario. The simulator's limit has not been raised.
+
+**With `--advances true`, lost cells can stop healthy ones,** and the independent check's `lost_cells` run fails for it. [The rule that would prevent it](101-advances.md#as-built) is not built.
+
+The independent check's audit can misjudge a timer that has waited for a lost cell, and rings late. It should read the timers twice: at 5 s for those that never waited, and at 35 s for all.
 
 A newcomer to a cell that cannot commit says that it waits for nodes to be started, though they are running. It is only the message that is wrong.
 

@@ -114,8 +114,6 @@ async def exercise(cluster, record, options):
         record.add("stall", "tasks had no answer 40 s after the last fault", None)
     if options.chores and not (await finishes(chores.finish(), 400) and await finishes(chores.audit(), 60)):
         record.add("stall", "the audit of the chores did not finish", None)
-    if "lost_cells" in (options.faults or []):
-        await asyncio.sleep(30)  # A timer that has waited for a lost cell may pause for that long.
     if await finishes(workload.audit(), 60):
         record.add("audited", None, None)
     else:
