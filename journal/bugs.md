@@ -104,7 +104,8 @@ Nothing is known that loses a commit or gives a wrong answer.
 
 **Seeds 9000030328 and 2000032378 fail: a reshaping is still under way after 100 s.** It is not stuck. They make tens of thousands of objects, and hand them over a few at a time, where the default is 2,048.
 The mover takes two sweeps, 50 ms, for a batch of any size. We tried handing a batch over as soon as it is listed, which takes one. The second seed then passed, and the first did not. And the scenario for
-`checkpoint-while-listing` no longer caught that bug, so we did not keep the change. Either that rule is then needless, or it needs a new scenario. The simulator's limit has not been raised.
+`checkpoint-while-listing` no longer caught that bug, so we did not keep the change. The rule is still needed, since a real store answers some time after it has read. So the simulated one must learn to do that first.
+The mover also drops what it has not used of its rate at each sweep, which is probably what still holds up the first seed. The simulator's limit has not been raised.
 
 **With `--advances true`, lost cells can stop healthy ones,** and the independent check's `lost_cells` run fails for it. [The rule that would prevent it](101-advances.md#as-built) is not built.
 
