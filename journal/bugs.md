@@ -89,6 +89,7 @@ One lost data. Of the first 100,800 seeds 21 failed, and of the next 100,800 eig
 | A shrinking took over 100 s (1) | Three sweeps for each batch of two keys | Two |
 | With one node dead and a disk hung on another, the sound cells committed about one task a second, in two of eight runs of a fault test | The two cells that could not commit kept their leaders, which answered probes, so they never counted as silent | Mail says whether its sender has committed nothing for 0.9 s, and such mail is no sign of life |
 | A cell of five refused to go on after two disks were lost (1 seed) | A newcomer that a muster had given a vote, and no data yet, counted as a third empty disk | It does not count, once a leader has followed that muster, or if no disk has been emptied since |
+| A watch never showed a value, after a node's death (1 seed) | The gateway's route to the cell led to the dead node. It never tried another, because that cell kept answering asks which a different cell had passed on | Only an answer to what was sent to that cell vouches for the route |
 | A new replica of a quiet cell took over a minute to catch up (2 seeds) | The pace grew only while something was sent in every tick, and a quiet leader sends only at heartbeats, which come in every second one | A short gap no longer slows it |
 | A session was `busy` for as long as a dead node held up a shrinking (1 seed) | It was in a retiring cell that had no slots left, and its home was retiring too | Then it goes to any open cell |
 | A rebuild began two minutes after the death, and not one (1 seed) | The planner changed, and counted afresh | Each map says how long a node has been away |

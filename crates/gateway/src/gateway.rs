@@ -241,7 +241,10 @@ impl Gateway {
                     }
                 }
                 Outcome::Verdict(verdict) => {
-                    context.cells.reached(now.time, response.session_at);
+                    // If another cell passed the ask on, the answer says nothing of our own route.
+                    if self.watches.last_asked(id, response.ticket) == Some(response.session_at) {
+                        context.cells.reached(now.time, response.session_at);
+                    }
                     self.watches.handle_verdict(now.time, (id, response.ticket), verdict, feeds, context);
                 }
                 _ => {

@@ -144,6 +144,12 @@ impl Watches {
         Vec::from_iter(asking).into_iter().for_each(|who| self.wake(now, who));
     }
 
+    /// Where the last copy of an ask was sent.
+    pub fn last_asked(&self, who: ConnectionId, ticket: u32) -> Option<CellId> {
+        let ask = self.lists.get(&who)?.asks.iter().find(|ask| ask.ticket == ticket)?;
+        ask.last_copy.map(|(cell, _)| cell)
+    }
+
     pub fn handle_verdict(
         &mut self,
         now: Time,
