@@ -103,6 +103,13 @@ One lost data. Of the first 100,800 seeds 21 failed, and of the next 100,800 eig
 
 Nothing is known that loses a commit or gives a wrong answer.
 
+Four seeds are known to fail, all for want of progress. They are not in `failed-seeds.txt`, which holds those that have been mended. The causes of the first two are read from their traces, and not confirmed.
+
+**Seed 1000041462: a cell waits for an operator after one node's death.** A replica crashed, left the roll, and came back. The leader had lost power meanwhile, so the cell had no leader to count it again.
+All its nodes were then up for three seconds, without a muster, and the old leader died for good. The death falls in [the window that the guarantees state](../docs/guarantees.md), but the missing muster is not explained.
+
+**Seed 3750050042: a cell refuses to go on after one disk is lost.** A muster gave a vote to a newcomer that never heard the founding, and so cannot say that it is new. Its disk counts as a second empty one. The third replica has the data.
+
 **Seeds 9000030328 and 2000032378 fail: a reshaping is still under way after 100 s.** It is not stuck. They make tens of thousands of objects, and hand them over a few at a time, where the default is 2,048.
 The mover takes two sweeps, 50 ms, for a batch of any size. We tried handing a batch over as soon as it is listed, which takes one. The second seed then passed, and the first did not. And the scenario for
 `checkpoint-while-listing` no longer caught that bug, so we did not keep the change. The rule is still needed, since a real store answers some time after it has read. So the simulated one must learn to do that first.
