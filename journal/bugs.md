@@ -90,7 +90,7 @@ One lost data. Of the first 100,800 seeds 21 failed, and of the next 100,800 eig
 | With one node dead and a disk hung on another, the sound cells committed about one task a second, in two of eight runs of a fault test | The two cells that could not commit kept their leaders, which answered probes, so they never counted as silent | Mail says whether its sender has committed nothing for 0.9 s, and such mail is no sign of life |
 | A cell of five refused to go on after two disks were lost (1 seed) | A newcomer that a muster had given a vote, and no data yet, counted as a third empty disk | It does not count, once a leader has followed that muster, or if no disk has been emptied since |
 | A watch never showed a value, after a node's death (1 seed) | The gateway's route to the cell led to the dead node. It never tried another, because that cell kept answering asks which a different cell had passed on | Only an answer to what was sent to that cell vouches for the route |
-| A new replica of a quiet cell took over a minute to catch up (2 seeds) | The pace grew only while something was sent in every tick, and a quiet leader sends only at heartbeats, which come in every second one | A short gap no longer slows it |
+| A new replica of a quiet cell took tens of seconds to catch up (2 seeds) | The pace grew only while something was sent in every tick, and a quiet leader sends only at heartbeats, which come in every second one | A short gap no longer slows it |
 | A session was `busy` for as long as a dead node held up a shrinking (1 seed) | It was in a retiring cell that had no slots left, and its home was retiring too | Then it goes to any open cell |
 | A rebuild began two minutes after the death, and not one (1 seed) | The planner changed, and counted afresh | Each map says how long a node has been away |
 | A salvage named no doubt, though `recover` had found the world torn | It compared only the counts of letters | It names what `recover` would |
@@ -110,7 +110,7 @@ All its nodes were then up for three seconds, without a muster, and the old lead
 
 **Seed 3750050042: a cell refuses to go on after one disk is lost.** A muster gave a vote to a newcomer that never heard the founding, and so cannot say that it is new. Its disk counts as a second empty one. The third replica has the data.
 
-**Seeds 9000030328 and 2000032378 fail: a reshaping is still under way after 100 s.** It is not stuck. They make tens of thousands of objects, and hand them over a few at a time, where the default is 2,048.
+**Seeds 9000030328 and 2000032378 fail: a reshaping is still under way after 100 s.** It is not stuck. They run 24,000 and 36,000 tasks, and hand the objects over a few at a time, where the default is 2,048.
 The mover takes two sweeps, 50 ms, for a batch of any size. We tried handing a batch over as soon as it is listed, which takes one. The second seed then passed, and the first did not. And the scenario for
 `checkpoint-while-listing` no longer caught that bug, so we did not keep the change. The rule is still needed, since a real store answers some time after it has read. So the simulated one must learn to do that first.
 The mover also drops what it has not used of its rate at each sweep, which is probably what still holds up the first seed. The simulator's limit has not been raised.
