@@ -33,6 +33,14 @@ pub struct Petition {
     pub edition: u64,
 }
 
+impl Petition {
+    /// Whether etcd's roll has moved on without granting it, so that it never will.
+    pub(crate) fn is_lost(&self, wish: &Wish) -> bool {
+        let is_trusted = planted::is(Bug::TrustOldRoll) || planted::is(Bug::GrantOldPetition);
+        wish.roll.edition > self.edition && wish.granted != Some(self.nonce) && !is_trusted
+    }
+}
+
 impl Roll {
     /// Whether this node's copy of the wish may be acted on. An older one may name nodes that have been struck off.
     pub(crate) fn heeds(&self, wish: &Wish) -> bool {

@@ -25,6 +25,10 @@ use crate::{Setup, tools, trace};
 /// Polling takes time, so a replica that always has more to do cannot stop the clock.
 const LEAST_POLL: Micros = 10;
 
+/// A listing is a long read, so a whole checkpoint may come between its start and its answer.
+const LATE_LISTINGS: f64 = 0.2;
+const LATEST_LISTING: Micros = 25_000;
+
 pub enum Input {
     Packet(Packet),
     Disk {
@@ -155,8 +159,8 @@ impl Around<'_> {
         tools::carry(self.env, self.network.weather, Happening::Tool(ticket, Some(reply)));
     }
 
-    fn after_disk(&mut self, happening: Happening) {
-        let delay = self.machine.latency.draw(&mut self.env.dice);
+    fn after_disk(&mut self, extra: Micros, happening: Happening) {
+        let delay = extra + self.machine.latency.draw(&mut self.env.dice);
         self.machine.disk_busy_until = self.machine.disk_busy_until.max(self.env.now + delay);
         self.env.after(delay, happening);
     }
@@ -234,10 +238,13 @@ impl Process {
         }
         trace::enter_cell(cell);
         match around.machine.disk.volumes.entry(cell).or_default().step(&mut around.env.dice, job) {
-            Ok(Progress::Unfinished(job)) => around.after_disk(Happening::Disk(node, cell, job)),
+            Ok(Progress::Unfinished(job)) => around.after_disk(0, Happening::Disk(node, cell, job)),
             Ok(Progress::Done(reply)) => {
+                let is_late =
+                    matches!(reply, DiskReply::Listed { .. }) && around.env.dice.chance(LATE_LISTINGS);
+                let extra = if is_late { around.env.dice.within(0..=LATEST_LISTING) } else { 0 };
                 let input = Input::Disk { cell, run, reply };
-                around.after_disk(Happening::Input(node, around.machine.life, input));
+                around.after_disk(extra, Happening::Input(node, around.machine.life, input));
             }
             Err(damaged) => self.start_afresh(around, cell, damaged),
         }
@@ -418,7 +425,7 @@ impl Process {
             if let Some(job) =
                 around.machine.disk.volumes.entry(cell).or_default().submit(hosted.run, request)
             {
-                around.after_disk(Happening::Disk(node, cell, job));
+                around.after_disk(0, Happening::Disk(node, cell, job));
             }
         }
     }

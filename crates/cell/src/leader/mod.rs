@@ -237,6 +237,7 @@ impl Leader {
         if !orders::awaits_restore(cx, &self.objects.draft) {
             self.dispatch(cx).ring(sweeps);
         }
+        self.mover.work(cx, &mut self.objects, &self.peers, &mut self.placement);
         self.dispatch(cx).work();
         self.publisher.work(cx, &mut self.objects, &mut self.peers, &self.placement);
         self.inspector.work(cx, &mut self.objects, &self.jobs.waiting);
@@ -254,7 +255,7 @@ impl Leader {
         self.dispatch(cx).sweep();
         self.upkeep.sweep(cx, &mut self.objects, &self.peers, &mut self.placement);
         self.placement.balance(cx, &self.objects, &mut self.peers, self.jobs.rng());
-        self.mover.sweep(cx, &mut self.objects, &self.peers, &mut self.placement);
+        self.mover.sweep(cx, &mut self.objects, &self.peers);
         if self.partings_due {
             for (cell, last) in parting::missing_receipts(&cx.layout, self.objects.draft.books()) {
                 Inbox(self.dispatch(cx)).handle_receipt(cell, last);

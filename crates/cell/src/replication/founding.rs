@@ -58,10 +58,18 @@ impl Founding {
         Ok(founding)
     }
 
-    /// All who were heard are voters. The leader that they elect removes those that the layout does not want.
+    /// All who were heard have a vote. The leader that they elect removes those that the layout does not want.
+    ///
+    /// An empty disk casts its own only if there is no majority without it, or the cell is new. Otherwise it catches up
+    /// first, as a learner. So if a majority of the voters that ever ran have empty disks, data has been lost.
     fn of(heard: &Reports, roll: Roll, least_term: u64) -> Founding {
         let term = heard.values().map(|report| report.term).fold(least_term, u64::max) + 1;
-        let voters = heard.values().map(|report| report.id).collect();
+        let with_data = heard.values().filter(|report| !report.is_blank()).count();
+        let needed = if with_data == 0 { heard.len() } else { heard.len() / 2 + 1 };
+        let blank = heard.values().filter(|report| report.is_blank());
+        let spare = Vec::from_iter(blank.skip(needed.saturating_sub(with_data)).map(|report| report.id));
+        let voter = |id: ReplicaId| if spare.contains(&id) { ReplicaId::absent(id.node()) } else { id };
+        let voters = heard.values().map(|report| voter(report.id)).collect();
         let floor = heard.values().map(|report| report.last).max().filter(|_| !planted::is(Bug::SkipFloor));
         let membership =
             Membership { version: Position { term, index: 0 }, roll, voters, learners: Vec::new() };
@@ -83,15 +91,9 @@ pub(super) fn check_all_heard(roll: &Roll, reports: &Reports) -> Result<(), Stri
 /// More has been lost than the promises allow. This much can be seen, so the cell stops instead of forgetting.
 fn check_not_emptied(heard: &Reports) -> Result<(), String> {
     let newest = heard.values().map(|report| &report.membership).max_by_key(|membership| membership.version);
-    // A muster may have given a vote to a replica that has had no time to get any data, and so has lost none since.
-    // All that the muster found is safe if a leader has taken over, or if no other disk has been emptied.
-    let last_term = heard.values().map(|report| report.last.term).max().unwrap_or(0);
-    let was_mustered = |it: &Report| it.membership.version.index == 0 && it.membership.version.term > 0;
-    let is_unchanged = heard.values().filter(|it| it.is_blank()).all(was_mustered);
-    let is_newcomer =
-        |it: &Report| was_mustered(it) && (it.membership.version.term < last_term || is_unchanged);
-    let is_blank =
-        |id: &&ReplicaId| heard.get(&id.node()).is_some_and(|it| it.is_blank() && !is_newcomer(it));
+    let is_blank = |&&id: &&ReplicaId| {
+        id != ReplicaId::absent(id.node()) && heard.get(&id.node()).is_some_and(Report::is_blank)
+    };
     let could_commit = newest.is_some_and(|it| it.voters.iter().filter(is_blank).count() >= it.quorum());
     let blank = heard.values().filter(|report| report.is_blank()).count();
     if could_commit || blank == heard.len() {
@@ -108,26 +110,34 @@ mod tests {
     use super::*;
     use crate::NodeId;
 
+    /// From nodes 1, 2 and so on, whose logs are this long. Those with data have this membership.
+    fn reports(logs: &[u64], membership: &Membership) -> Reports {
+        let report = |(node, &index): (u16, &u64)| {
+            let (id, last) = (ReplicaId(2 << 16 | u64::from(node)), Position { term: index.min(1), index });
+            let membership = if index == 0 { Membership::default() } else { membership.clone() };
+            let (floor, counted) = Default::default();
+            (NodeId(node), Report { id, term: last.term, last, floor, membership, counted })
+        };
+        (1..).zip(logs).map(report).collect()
+    }
+
+    fn founded(logs: &[u64]) -> Membership {
+        Founding::of(&reports(logs, &Membership::default()), Roll::default(), 0).membership
+    }
+
     #[test]
-    fn a_newcomer_that_a_muster_gave_a_vote_has_not_lost_a_disk() {
-        let voters = Vec::from_iter((1..=3).map(|node| ReplicaId::absent(NodeId(node))));
-        let mustered = Membership {
-            version: Position { term: 5, index: 0 },
-            voters: voters.clone(),
-            ..Default::default()
-        };
-        let is_refused = |newcomers: &Membership, last_term| {
-            let disks = [(Membership::default(), 0), (newcomers.clone(), 0), (mustered.clone(), last_term)];
-            let reports = voters.iter().zip(disks).map(|(&id, (membership, term))| {
-                let (last, floor, counted) =
-                    (Position { term, index: term }, Position::default(), Default::default());
-                (id.node(), Report { id, term, last, floor, membership, counted })
-            });
-            check_not_emptied(&reports.collect()).is_err()
-        };
-        assert_eq!(
-            [is_refused(&mustered, 6), is_refused(&mustered, 4), is_refused(&Membership::default(), 6)],
-            [false, true, true]
-        );
+    fn an_empty_disk_votes_only_if_there_is_no_majority_without_it() {
+        let casts =
+            |logs| Vec::from_iter(founded(logs).voters.iter().map(|&id| id != ReplicaId::absent(id.node())));
+        assert_eq!(casts(&[5, 0, 5]), [true, false, true]);
+        assert_eq!(casts(&[0, 0, 5]), [true, false, true]);
+        assert_eq!(casts(&[0, 0, 0]), [true, true, true]);
+    }
+
+    #[test]
+    fn a_newcomer_that_never_had_data_has_not_lost_a_disk() {
+        let is_refused = |before, after| check_not_emptied(&reports(after, &founded(before))).is_err();
+        assert!(!is_refused(&[5, 0, 5], &[0, 0, 9]));
+        assert!(is_refused(&[5, 5, 5], &[0, 0, 9]));
     }
 }

@@ -38,7 +38,6 @@ use self::retention::Retention;
 use self::snapshot::{Download, Uploads};
 use self::steward::{GONE_AFTER, Steward, Survey};
 use crate::disk::{Checkpoint, Damaged, DiskRequest, Garbage, Recovered, Stored};
-use crate::planted::{self, Bug};
 use crate::{Config, Counters, Era, Event, NodeId, Petition, Role, Roll, Time, Wish};
 
 /// The circumstances of one call.
@@ -139,11 +138,8 @@ impl Replication {
                     && !setting.wish.needs(id.node());
             }
             Message::Muster { nonce, of, edition } => {
-                // etcd would never grant it, so to answer would only cost this replica its vote.
-                let is_stale = edition.is_some_and(|edition| edition < setting.wish.roll.edition);
-                let is_trusting = planted::is(Bug::TrustOldRoll) || planted::is(Bug::GrantOldPetition);
-                let of = of.filter(|_| !is_stale || is_trusting);
-                recovery.handle_muster(setting, group, (from, nonce), of, counters)
+                let petition = edition.map(|edition| Petition { nonce, edition });
+                recovery.handle_muster(setting, group, (from, nonce), of.map(|of| (of, petition)), counters)
             }
             Message::Report { nonce, report } => {
                 group.outbox.extend(recovery.caller.handle_report(setting, nonce, *report));

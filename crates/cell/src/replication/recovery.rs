@@ -10,7 +10,7 @@ use super::log::Position;
 use super::muster::{Caller, PATIENCE};
 use super::report::{Likeness, Report};
 use super::{Message, Setting};
-use crate::{Counters, Event, NodeId, Time};
+use crate::{Counters, Event, NodeId, Petition, Time};
 
 #[derive(Debug, Default)]
 pub(super) struct Recovery {
@@ -23,6 +23,8 @@ pub(super) struct Recovery {
 #[derive(Debug)]
 struct Pledge {
     nonce: u64,
+    /// `None` if an operator has overruled the roll.
+    petition: Option<Petition>,
     expires: Time,
     report: Report,
 }
@@ -39,7 +41,8 @@ impl Recovery {
 
     pub fn tick(&mut self, setting: &Setting, group: &mut Group) {
         let (now, timeout) = (setting.now, setting.config.election_timeout);
-        if self.pledge.take_if(|pledge| now >= pledge.expires).is_some() {
+        if self.pledge.take_if(|pledge| now >= pledge.expires || is_lost(setting, pledge.petition)).is_some()
+        {
             start_over(group);
         }
         let leaderless = is_leaderless(setting, group);
@@ -69,15 +72,20 @@ impl Recovery {
         setting: &Setting,
         group: &mut Group,
         (caller, nonce): (NodeId, u64),
-        of: Option<Likeness>,
+        summons: Option<(Likeness, Option<Petition>)>,
         counters: &mut Counters,
     ) {
         let expires = setting.now + PATIENCE * setting.config.election_timeout;
         let is_free = !self.is_pledged() && is_leaderless(setting, group);
-        if is_free && of == Some(Report::new(setting, group).likeness()) {
+        // To answer a muster that etcd will never grant would only cost this replica its vote.
+        if let Some((of, petition)) = summons
+            && is_free
+            && of == Report::new(setting, group).likeness()
+            && !is_lost(setting, petition)
+        {
             counters.count(Event::MustersJoined);
             group.reincarnate();
-            self.pledge = Some(Pledge { nonce, expires, report: Report::new(setting, group) });
+            self.pledge = Some(Pledge { nonce, petition, expires, report: Report::new(setting, group) });
         }
         if let Some(pledge) = self.pledge.as_mut().filter(|pledge| pledge.nonce == nonce) {
             pledge.expires = expires;
@@ -112,6 +120,10 @@ impl Recovery {
             group.hasten_election(setting.rank(group));
         }
     }
+}
+
+fn is_lost(setting: &Setting, petition: Option<Petition>) -> bool {
+    petition.is_some_and(|it| it.is_lost(setting.wish))
 }
 
 /// The pledged identity may be in a founding, so it is given up as well.

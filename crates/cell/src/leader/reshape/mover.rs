@@ -35,6 +35,8 @@ const IN_USE_FOR: Duration = Duration::from_secs(10);
 const READ_AHEAD: usize = 64;
 /// What a move costs beyond the object's bytes.
 const MOVE_BYTES: f32 = 1024.0;
+/// How long the allowance is saved up for.
+const BURST: Duration = Duration::from_millis(50);
 const ALARMS_AT_A_TIME: usize = 1024;
 
 #[derive(Debug)]
@@ -43,6 +45,8 @@ pub(crate) struct Mover {
     /// Starts at random, as the cache's does.
     ticket: u64,
     rests_until: Time,
+    /// It looks for the next batch after each batch, and after each sweep.
+    is_due_to_look: bool,
     /// How many keys it looked through for the last batch.
     seen: usize,
     /// Guests that should go home.
@@ -71,6 +75,7 @@ impl Mover {
             listing,
             ticket,
             rests_until: now,
+            is_due_to_look: false,
             seen: 0,
             leaving,
             allowance: 0.0,
@@ -106,23 +111,35 @@ impl Mover {
         cx.config.handover_keys.max(self.seen / SEEN_PER_MOVE)
     }
 
-    pub fn sweep(
+    pub fn sweep(&mut self, cx: &mut Context, objects: &mut Objects, peers: &Peers) {
+        self.is_due_to_look = true;
+        if is_retiring(cx, objects) && objects.draft.books().slots() == 0 {
+            hand_over_alarms(cx, objects, peers);
+        }
+    }
+
+    /// Takes each step as soon as the last is done, so that small batches do not slow it down.
+    pub fn work(
         &mut self,
         cx: &mut Context,
         objects: &mut Objects,
         peers: &Peers,
         placement: &mut Placement,
     ) {
-        let is_retiring = cx.layout.stage(objects.here()) >= Some(Stage::Retiring);
         if let Some(listing) = self.listing.take_if(|listing| listing.answer.is_some()) {
             self.hand_over(cx, objects, peers, listing);
         }
         self.send_home(cx, objects, peers, placement);
-        if self.listing.is_none() && self.leaving.is_empty() && cx.now.time >= self.rests_until {
+        if self.is_due_to_look
+            && self.listing.is_none()
+            && self.leaving.is_empty()
+            && cx.now.time >= self.rests_until
+        {
+            self.is_due_to_look = false;
             // Objects that are still here when the last slot goes could not be used, so the guests go before it.
             let order = next_move(cx, &objects.draft);
             let held = objects.draft.books().slots();
-            self.is_clearing_out = is_retiring && held <= 1;
+            self.is_clearing_out = is_retiring(cx, objects) && held <= 1;
             if self.is_clearing_out {
                 self.find_guests(cx, objects, peers);
                 self.rest(cx.now.time, objects.draft.books().keys_on_record());
@@ -138,9 +155,6 @@ impl Mover {
             self.ticket = self.ticket.wrapping_add(1);
             let enough = self.batch_keys(cx);
             cx.output.disk.push(DiskRequest::List { ticket: self.ticket, slots, enough });
-        }
-        if is_retiring && objects.draft.books().slots() == 0 {
-            hand_over_alarms(cx, objects, peers);
         }
     }
 
@@ -167,6 +181,7 @@ impl Mover {
         }
         cx.counters.add(Event::SlotsHandedOver, slots.len() as u64);
         self.rest(cx.now.time, seen);
+        self.is_due_to_look = true;
         self.leaving.extend(keys.iter().cloned());
         objects.draft.record(Op::HandOver { slots, to, keys });
         objects.draft.seal_if_full();
@@ -194,7 +209,7 @@ impl Mover {
     ) {
         let (now, rate) = (cx.now.time, cx.config.move_bytes_per_s as f32);
         let elapsed = now - std::mem::replace(&mut self.allowed_at, now);
-        self.allowance = self.allowance.min(0.0) + rate * elapsed.as_secs_f32().min(0.05);
+        self.allowance = (self.allowance + rate * elapsed.as_secs_f32()).min(rate * BURST.as_secs_f32());
         let mut position = 0;
         while let Some(key) = self.leaving.get(position).filter(|_| position < READ_AHEAD) {
             let last_used = objects.cached(key).and_then(|entry| entry.heat.last_used);
@@ -215,6 +230,10 @@ impl Mover {
             }
         }
     }
+}
+
+fn is_retiring(cx: &Context, objects: &Objects) -> bool {
+    cx.layout.stage(objects.here()) >= Some(Stage::Retiring)
 }
 
 /// The home of one of our guests, if it may go there now. If that is retiring too, another cell will do for one
