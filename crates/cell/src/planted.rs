@@ -21,6 +21,8 @@ pub enum Bug {
     ReplyBeforeSync,
     /// A leader lets out what it read without committing an entry first.
     ReadWithoutConfirming,
+    /// The same, for another cell's task.
+    ReadRemotelyWithoutConfirming,
     /// A cell takes a repeated letter as if it were new.
     TakeTransferTwice,
     /// An owner writes an object while copies of it are out.

@@ -61,6 +61,7 @@ impl Inbox<'_> {
                 Unnumbered::Hint(hint) => self.handle_hint(from, hint),
                 Unnumbered::Visit(visit) => self.0.handle_visit(from, *visit),
                 Unnumbered::Advance(advance) => self.take_advance(mail.from, advance),
+                Unnumbered::ReadAnswer(ticket, answer) => self.0.handle_read_answer(ticket, Some(answer)),
                 Unnumbered::AlarmDone(alarm) => self.0.objects.draft.clear_alarm(alarm),
             }
         }
@@ -247,7 +248,10 @@ impl Inbox<'_> {
                 }
             }
             Hint::Forward(forward) => self.0.admit(*forward),
+            Hint::Announce { key, age } => self.0.tending().ask_ahead(&key, age),
             Hint::AlarmStuck(alarm) => self.0.put_off(alarm, self.0.objects.here()),
+            Hint::Read(read) => self.0.handle_read(read),
+            Hint::ReadDeclined(ticket) => self.0.handle_read_answer(ticket, None),
             Hint::Gap => peers.handle_gap(cx, objects, from),
             Hint::HowBusy => peers.send_receipt(from),
             Hint::Reads { key, count } => {

@@ -96,7 +96,7 @@ impl Leader {
         let mut draft = Draft::new(cx.layout.clone(), cx.committed_books.clone(), last_index);
         let jobs = Scheduler::new(cx, &draft, logic.clone(), seed);
         orders::note_birth(cx, &mut draft);
-        draft.take_over_lines(here.term, cx.config.advances);
+        draft.take_over_lines(here, cx.config.advances);
         cx.counters.add(Event::LeadersFrozen, draft.is_frozen().into());
         Leader {
             group_commit: GroupCommit::default(),

@@ -27,6 +27,10 @@ pub enum Event {
 
     /// A task went to a cell that held more of the weight that it needed.
     TasksTravelled,
+    /// A task that only read ran in another cell, with nothing lent.
+    RemoteReads,
+    /// That cell turned it down, so it gathered its objects after all.
+    RemoteReadsDeclined,
     /// A request came to a cell that did not have its session, and was passed on.
     RequestsForwarded,
     /// Loans that left before their entry had committed.
@@ -98,6 +102,8 @@ pub enum Event {
     LoansKept,
     /// An object stayed, whoever wanted it, because a hot object's next task is likely to need it.
     LoansLingered,
+    /// An object was asked for before the task that was expected to need it had come.
+    ObjectsAskedAhead,
     /// An object that is pulled to and fro stayed a while before its next loan.
     LoansDelayed,
     /// A session was given to another cell, with its player's objects.

@@ -5,7 +5,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Access;
 
 use crate::CellId;
-use crate::request::{Connection, Request, Work};
+use crate::request::{Connection, Request, Task, Work};
 use crate::state::books::Alarm;
 
 /// The lesser is the older, and wins conflicts, as in wound-wait. Two cells' jobs are never equally old.
@@ -68,6 +68,11 @@ impl Errand {
             Errand::Alarm { alarm, .. } => Some(&alarm.key),
             Errand::Request(_) | Errand::Begin => None,
         }
+    }
+
+    pub fn next_task(&self) -> Option<&Task> {
+        let Errand::Request(Request { work: Work::Tasks { tasks, .. }, .. }) = self else { return None };
+        tasks.front()
     }
 
     pub fn size(&self) -> usize {

@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 use unzoned_api::Key;
-use unzoned_api::host::Access;
+use unzoned_api::host::{Access, Origin};
 
 use super::errand::{Age, Errand, Needs};
 use crate::packet::LeaderNews;
+use crate::request::{Answer, answer_size};
 use crate::state::books::{Alarm, Letter, LetterNo, LoanId};
 use crate::{CellId, Path};
 
@@ -68,6 +70,28 @@ pub(crate) enum Unnumbered {
     /// What the alarm was for has been done, so the cell that set it can clear it.
     AlarmDone(Alarm),
     Advance(Advance),
+    ReadAnswer(ReadTicket, Answer),
+}
+
+/// A task that is expected only to read, and whose turn it is. Passed on until it finds the owner of `key`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Read {
+    pub by: CellId,
+    pub ticket: ReadTicket,
+    pub key: Key,
+    pub hops: u8,
+    pub name: SmolStr,
+    pub args: Bytes,
+    pub caller: SmolStr,
+    pub origin: Origin,
+    pub seed: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ReadTicket {
+    pub session: Key,
+    /// Random, so that no other job and no later leader takes the answer for its own.
+    pub number: u64,
 }
 
 /// A loan, ahead of its letter. Its term is that of the mail.
@@ -99,6 +123,11 @@ pub(crate) enum Hint {
         age: Age,
     },
     Forward(Box<Forward>),
+    /// A task of this age is coming for the object, as soon as its loans have committed.
+    Announce {
+        key: Key,
+        age: Age,
+    },
     /// What the alarm is for needs a cell that is silent.
     AlarmStuck(Alarm),
     /// A letter came before one that precedes it.
@@ -110,6 +139,8 @@ pub(crate) enum Hint {
     },
     /// Asks for any mail at all, since each tells its sender's load.
     HowBusy,
+    Read(Box<Read>),
+    ReadDeclined(ReadTicket),
 }
 
 /// Asks for a loan or a copy. Passed on until it finds the owner.
@@ -180,6 +211,8 @@ impl Unnumbered {
             Unnumbered::Visit(visit) => visit.errand.size() + 64 * visit.needs.len(),
             Unnumbered::Hint(Hint::Forward(forward)) => forward.errand.size(),
             Unnumbered::Advance(advance) => 64 + advance.cargo.value.as_ref().map_or(0, Bytes::len),
+            Unnumbered::Hint(Hint::Read(read)) => 128 + read.args.len(),
+            Unnumbered::ReadAnswer(_, answer) => 64 + answer_size(answer),
             _ => 64,
         }
     }

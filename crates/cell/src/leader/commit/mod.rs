@@ -17,6 +17,7 @@ use unzoned_api::Key;
 pub(crate) use self::group::GroupCommit;
 use self::lines::{Line, Lines};
 use crate::finding::Finding;
+use crate::packet::LeaderNews;
 use crate::planted::{self, Bug};
 use crate::request::Response;
 use crate::state::books::{Alarm, Books, Effect, Letter, LetterNo, Op, Ring};
@@ -102,8 +103,8 @@ pub(crate) struct Draft {
     /// Since when entries have been proposed and none has committed.
     waits_since: Option<Time>,
     lines: Lines,
-    /// This leader's term, if it may advance.
-    advances_in: Option<u64>,
+    /// This leader, if it may advance.
+    advancer: Option<LeaderNews>,
     early: Early,
     /// Alarms set since somebody last looked, by when they ring.
     new_alarms: Vec<(Ring, Alarm)>,
@@ -131,7 +132,7 @@ impl Draft {
             in_flight_bytes: 0,
             waits_since: None,
             lines: Lines::default(),
-            advances_in: None,
+            advancer: None,
             early: Early::default(),
             new_alarms: Vec::new(),
         }
@@ -192,8 +193,7 @@ impl Draft {
 
     pub fn record_and(&mut self, op: Op, mut on_effect: impl FnMut(Effect<'_>)) {
         op.encode(&mut self.open);
-        let mut touch =
-            |key: &Key| self.advances_in.into_iter().for_each(|_| self.lines.touch(key, self.index));
+        let mut touch = |key: &Key| self.advancer.into_iter().for_each(|_| self.lines.touch(key, self.index));
         op.key().into_iter().for_each(&mut touch);
         if let Op::Take { from, ref letter } = op {
             self.outputs.taken.push((from, self.books.taken_from(from).next()));
@@ -220,11 +220,11 @@ impl Draft {
     }
 
     /// Hails the cells that the last leader may have advanced to. Call it before any other letter is posted.
-    pub fn take_over_lines(&mut self, term: u64, advances: bool) {
-        self.advances_in = advances.then_some(term);
+    pub fn take_over_lines(&mut self, here: LeaderNews, advances: bool) {
+        self.advancer = advances.then_some(here);
         self.lines.note_commit(self.index - 1);
         for to in Vec::from_iter(self.books.channels().filter(|(_, it)| it.has_line).map(|(to, _)| to)) {
-            self.record(Op::Hail { to, term });
+            self.record(Op::Hail { to, term: here.term });
             self.lines.set(to, Line::Hailed { is_inherited: true });
         }
     }
@@ -243,8 +243,17 @@ impl Draft {
         matches!(self.lines.get(cell), Some(Line::Closed | Line::Open { .. }))
     }
 
+    /// This leader, if it may have a line to the cell. The deaths that lose that cell must either spare this leader, or
+    /// lose its cell too. Otherwise a healthy cell's next leader would stay frozen for as long as the other is lost.
+    fn advancer_to(&self, cell: CellId) -> Option<LeaderNews> {
+        self.advancer.filter(|here| {
+            let (ours, theirs) = (self.layout.replicas(here.cell), self.layout.replicas(cell));
+            !theirs.contains(&here.leader) || theirs.iter().all(|node| ours.contains(node))
+        })
+    }
+
     pub fn handle_hailed(&mut self, now: Time, by: CellId) {
-        match (self.books.has_line(by), self.advances_in) {
+        match (self.books.has_line(by), self.advancer_to(by)) {
             (true, Some(_)) => self.lines.set(by, Line::Open { since_index: self.index, used_at: now }),
             _ => self.close_line(by),
         }
@@ -259,8 +268,11 @@ impl Draft {
 
     /// Closes the lines that are idle or `unwanted`.
     pub fn sweep_lines(&mut self, now: Time, unwanted: impl Fn(CellId) -> bool) {
-        let ending = self.lines.sweep(now).into_iter().filter(|&(to, is_idle)| is_idle || unwanted(to));
-        ending.for_each(|(to, _)| self.close_line(to));
+        for (to, is_idle) in self.lines.sweep(now) {
+            if is_idle || unwanted(to) || self.advancer_to(to).is_none() {
+                self.close_line(to);
+            }
+        }
     }
 
     /// Logs a loan, and advances it if it can. Returns whether it did.
@@ -274,8 +286,8 @@ impl Draft {
         } else {
             self.grant(op, cargo);
         }
-        match (self.lines.get(to), self.advances_in) {
-            (None, Some(term)) => {
+        match (self.lines.get(to), self.advancer_to(to)) {
+            (None, Some(LeaderNews { term, .. })) => {
                 self.record(Op::Hail { to, term });
                 self.lines.set(to, Line::Hailed { is_inherited: false });
             }
@@ -293,8 +305,7 @@ impl Draft {
 
     /// A player's job goes early if all that it takes along has. A repeat of it could do no more than a resend does.
     pub fn send_visit(&mut self, to: CellId, visit: Visit, all_advanced: bool) {
-        let is_early =
-            all_advanced && self.advances_in.is_some() && matches!(visit.errand, Errand::Request(_));
+        let is_early = all_advanced && self.advancer.is_some() && matches!(visit.errand, Errand::Request(_));
         let queue = if is_early { &mut self.early.0 } else { &mut self.outputs.unnumbered };
         queue.push((to, Unnumbered::Visit(Box::new(visit))));
     }

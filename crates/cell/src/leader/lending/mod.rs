@@ -26,6 +26,7 @@ use crate::wire::errand::Age;
 use crate::wire::mail::{Hint, Want};
 use crate::{CellId, Time};
 
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// A want that has not been repeated for this long is dropped.
 const WANT_LASTS: Duration = Duration::from_millis(350);
 /// A want follows locations for this many hops, and then goes by way of the home.
@@ -171,7 +172,9 @@ impl Broker {
             queue.retain(|queued| now - queued.at < WANT_LASTS);
             !queue.is_empty()
         });
-        self.asked.retain(|key, _| demands.is_pinned(key) || self.wants.contains_key(key));
+        self.asked.retain(|key, asked| {
+            now - asked.at < ASK_AGAIN_AFTER || demands.is_pinned(key) || self.wants.contains_key(key)
+        });
         self.untended.extend(self.wants.keys().chain(demands.pinned_keys()).cloned());
     }
 

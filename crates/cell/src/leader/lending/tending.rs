@@ -6,16 +6,17 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
-use super::{Asked, Broker, Demand, Demands, Queued, pass_on};
+use super::{ASK_AGAIN_AFTER, Asked, Broker, Demand, Demands, Queued, pass_on};
 use crate::leader::Context;
 use crate::leader::objects::Objects;
+use crate::leader::objects::heat::HEAVY;
 use crate::leader::peers::Peers;
 use crate::leader::placement::{Lending, Placement};
 use crate::state::books::{LoanId, Tenure};
+use crate::wire::errand::Age;
 use crate::wire::mail::{Hint, Unnumbered, Want};
 use crate::{CellId, Event, Stage};
 
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// A loan that is used this often is kept.
 const USES_TO_KEEP: u32 = 6;
 /// It must also match what its owner would have used it for in this long, or a busy place would follow its visitors.
@@ -65,6 +66,17 @@ impl<D: Demands> Tending<'_, D> {
         self.objects.lend(cx, key, to, keep)
     }
 
+    /// Asks for what a job that is on its way to this object will probably need.
+    pub fn ask_ahead(&mut self, drawn_by: &Key, age: Age) {
+        for key in self.placement.handle_announcement(self.cx, drawn_by) {
+            if matches!(self.objects.tenure(&key), Tenure::Elsewhere { .. }) {
+                self.cx.counters.count(Event::ObjectsAskedAhead);
+                let (pull, access) = (HEAVY, Access::Write);
+                self.ask(key, Some(Demand { oldest: age, pull, undecided: false, access, follows: false }));
+            }
+        }
+    }
+
     fn tend(&mut self, key: Key) {
         if let Some(until) = self.placement.holds(self.cx.now.time, &key)
             && self.objects.get(&key, Access::Write).is_some()
@@ -110,7 +122,8 @@ impl<D: Demands> Tending<'_, D> {
         // An object that is pulled to and fro stays a while between loans, and each loan serves more tasks.
         let last_lent =
             entry.heat.last_lent.filter(|_| entry.heat.churn_per_s >= RESTLESS_PER_S && !key.is_internal());
-        let rests_until = last_lent.map_or(now, |(at, _)| at.min(wants[0].at) + REST);
+        let rests_until = last_lent
+            .map_or(now, |(at, _)| at.min(wants[0].at) + REST.mul_f32(unzoned_api::trial!("X_REST", 1)));
         if is_loaded && (is_copied || read_mostly) && (!writer_waits || stuck) {
             for reader in wants.extract_if(.., |queued| queued.want.access == Access::Read) {
                 self.cx.counters.add(Event::CopiesGrantedPastWriter, writer_waits.into());
@@ -239,7 +252,6 @@ impl<D: Demands> Tending<'_, D> {
 mod tests {
     use super::*;
     use crate::leader::testing::{A, B, Bench, C, x};
-    use crate::wire::errand::Age;
 
     /// At most one job, which was born then and waits to write.
     struct Waiter(Option<u64>);

@@ -61,7 +61,7 @@ impl Locations {
         match objects.tenure(key) {
             Tenure::Owned | Tenure::Lent { .. } => Location {
                 owner: here,
-                weight: objects.weight(now, key),
+                weight: objects.cached(key).map_or(1.0, |entry| entry.heat.draw(now)),
                 read_mostly: objects.cached(key).is_some_and(|entry| entry.heat.is_read_mostly()),
             },
             Tenure::Borrowed { from, .. } => Location { weight: objects.weight(now, key), ..unseen(from) },

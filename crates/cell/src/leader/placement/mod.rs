@@ -38,9 +38,9 @@ use self::prefetch::Prefetch;
 pub(crate) use self::prefetch::is_own;
 use self::reach::{Hearsay, Reach};
 use self::shedding::Shedding;
-use self::trail::{LEAVES_TRAIL, Trails};
+use self::trail::{LINGERS, Trails};
 use super::Context;
-use super::objects::heat::HEAVY;
+use super::objects::heat::{HEAVY, HOT};
 use super::objects::{Objects, Usage};
 use super::peers::Peers;
 use crate::request::SESSION_KIND;
@@ -93,6 +93,13 @@ impl Placement {
     /// Until when the object should stay for a hot object's next task, at most.
     pub fn holds(&mut self, now: Time, key: &Key) -> Option<Time> {
         self.trails.holds(now, key)
+    }
+
+    /// A task is on its way to this object. Returns what it will probably need from elsewhere, which is held for it.
+    pub fn handle_announcement(&mut self, cx: &Context, key: &Key) -> SmallVec<[Key; 2]> {
+        let expected = self.trails.expected(key);
+        self.trails.hold(cx.now.time + cx.config.linger, expected.iter().cloned());
+        expected
     }
 
     /// The objects that were held and in somebody's way, and are free now.
@@ -176,8 +183,12 @@ impl Placement {
                 self.shedding.note_heavy(key);
                 heavy.extend((!own).then_some(key));
             }
-            if owner == here && weight >= hottest.map_or(LEAVES_TRAIL, |(_, most)| most) {
+            let draw = || objects.cached(key).map_or(weight, |entry| entry.heat.draw(now));
+            if owner == here && hottest.map_or_else(|| draw() >= HEAVY, |(_, most)| weight >= most) {
                 hottest = Some((key, weight));
+            }
+            if owner == here && !lives_here {
+                objects.heat_mut(key).expect("it is ours").note_visitor();
             }
             if *own && owner == here && lives_here {
                 objects.heat_mut(key).expect("it is ours").attended_at = Some(now);
@@ -188,8 +199,8 @@ impl Placement {
                 heaviest = Some((owner, weight));
             }
         }
-        if let Some((hottest, _)) = hottest {
-            self.trails.note(now, cx.config.linger, hottest, &touched[1..]);
+        if let Some((hottest, weight)) = hottest {
+            self.note_trail(cx, &objects, (hottest, weight), &touched[1..]);
         }
         for key in heavy.iter().filter(|_| heavy.len() > 1) {
             objects.heat_mut(key).expect("it is ours").joint_per_s += 1.0;
@@ -203,6 +214,21 @@ impl Placement {
         if let Some(to) = drawn_to.or_else(|| is_loose.then(|| self.shedding.evict(rate)).flatten()) {
             cx.counters.count(Event::HouseholdsMoved);
             self.send_away(self.belongings(now, &objects, caller).into_iter().chain([anchor.clone()]), to);
+        }
+    }
+
+    fn note_trail(&mut self, cx: &Context, objects: &Objects, (of, weight): (&Key, f32), touched: &[Need]) {
+        let now = cx.now.time;
+        self.trails.note(now, of, touched);
+        let expected = self.trails.expected(of);
+        // They will have gone back by the time that they are needed again.
+        for key in expected.iter().filter(|_| weight < HOT) {
+            if matches!(objects.tenure(key), Tenure::Borrowed { .. }) {
+                self.locations.note(key.clone(), self.locations.locate(now, objects, key));
+            }
+        }
+        if weight >= LINGERS {
+            self.trails.hold(now + cx.config.linger, expected);
         }
     }
 

@@ -21,6 +21,8 @@ pub(crate) struct Prefetch {
     /// By task name, and then by order of use: the last key there, and how often in a row it was the same.
     regulars: FxHashMap<SmolStr, Vec<(Key, Access, u32)>>,
     guesses: u32,
+    /// By task name: the share of its recent remote reads that were declined.
+    declined: FxHashMap<SmolStr, f32>,
     /// The kinds of object that players have one of each, named after them.
     own_kinds: Vec<SmolStr>,
 }
@@ -40,6 +42,26 @@ struct Habit {
 impl Prefetch {
     pub fn own_kinds(&self) -> &[SmolStr] {
         &self.own_kinds
+    }
+
+    /// Whether the task usually goes on to an object that none of these is like.
+    pub fn expects_more(&self, task: &str, needs: &[Need]) -> bool {
+        let is_met =
+            |habit: &Habit| needs.iter().any(|need| need.own == habit.own && need.key.kind() == habit.kind);
+        self.by_task.get(task).is_some_and(|habits| !habits.iter().all(is_met))
+    }
+
+    /// Whether the task has only read so far, and its remote reads are mostly served.
+    pub fn may_read_remotely(&self, task: &str) -> bool {
+        let only_reads = |habits: &Vec<Habit>| habits.iter().all(|habit| habit.access == Access::Read);
+        let is_served = self.declined.get(task).is_none_or(|&share| share < 0.5);
+        self.by_task.get(task).is_some_and(only_reads)
+            && (is_served || self.guesses.is_multiple_of(DOUBT_EVERY))
+    }
+
+    pub fn note_remote_read(&mut self, task: &SmolStr, was_served: bool) {
+        let share = self.declined.entry(task.clone()).or_default();
+        *share += (f32::from(!was_served) - *share) / 8.0;
     }
 
     /// Learns from an attempt. One that `finished` has shown everything, so it also unlearns.

@@ -3,6 +3,9 @@
 //! Each bid on a lot refunds the bidder before it. If that one object leaves, every bid waits for it to come
 //! back, and holds its own player's objects meanwhile, which makes the next break likelier. So where a hot
 //! object's tasks tend to use what the last one brought, that stays until the next has run, whoever wants it.
+//!
+//! A cooler object's next task may be seconds away. So a task announces itself when it sets out, and the trail is
+//! fetched while the task's own loans commit.
 
 use std::time::Duration;
 
@@ -14,9 +17,9 @@ use crate::Time;
 use crate::wire::errand::Need;
 
 /// An object of this weight is more likely than not to be used again while its trail lingers.
-pub(crate) const LEAVES_TRAIL: f32 = 3.0;
+pub(crate) const LINGERS: f32 = 3.0;
 const MAX_KEYS: usize = 8;
-const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 /// A trail is held while at least this share of the recent ones was followed.
 const WORTHWHILE: f32 = 0.4;
 
@@ -44,8 +47,8 @@ struct Hold {
 }
 
 impl Trails {
-    /// A task has used the hot object `of`, among others.
-    pub fn note(&mut self, now: Time, linger: Duration, of: &Key, touched: &[Need]) {
+    /// A task has used the shared object `of`, among others.
+    pub fn note(&mut self, now: Time, of: &Key, touched: &[Need]) {
         let trail = self.trails.entry(of.clone()).or_default();
         let last = std::mem::take(&mut trail.keys);
         for (key, _) in last.iter().filter(|(_, was_new)| *was_new && trail.followed >= WORTHWHILE) {
@@ -59,8 +62,18 @@ impl Trails {
         }
         trail.at = now;
         trail.followed += (f32::from(is_followed) - trail.followed) / 8.0;
-        for (key, _) in trail.keys.iter().filter(|(_, is_new)| *is_new && trail.followed >= WORTHWHILE) {
-            self.held.entry(key.clone()).or_insert(Hold { until: now + linger, was_in_the_way: false });
+    }
+
+    /// What the next task on this object is expected to need.
+    pub fn expected(&self, of: &Key) -> SmallVec<[Key; 2]> {
+        let trail = self.trails.get(of).filter(|trail| trail.followed >= WORTHWHILE);
+        let new = trail.into_iter().flat_map(|trail| &trail.keys).filter(|(_, is_new)| *is_new);
+        new.map(|(key, _)| key.clone()).collect()
+    }
+
+    pub fn hold(&mut self, until: Time, keys: impl IntoIterator<Item = Key>) {
+        for key in keys {
+            self.held.entry(key).or_insert(Hold { until, was_in_the_way: false });
         }
     }
 
@@ -95,7 +108,8 @@ mod tests {
         for players in tasks {
             let need =
                 |&number| Need { own: number == players[0], ..Need::sure(&player(number), Access::Write) };
-            trails.note(Time(0), HOLD, &"lot".into(), &Vec::from_iter(players.iter().map(need)));
+            trails.note(Time(0), &"lot".into(), &Vec::from_iter(players.iter().map(need)));
+            trails.hold(Time(0) + HOLD, trails.expected(&"lot".into()));
         }
         trails
     }

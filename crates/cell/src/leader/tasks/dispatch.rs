@@ -4,7 +4,7 @@ use rand::Rng;
 use unzoned_api::Key;
 use unzoned_api::host::Access;
 
-use super::job::{Job, Phase};
+use super::job::{Job, Phase, Remote};
 use super::serving::Serving;
 use super::travel::travel;
 use super::waiting::{JobId, Waiting};
@@ -128,6 +128,8 @@ impl Dispatch<'_> {
                 }
             } else if let Some(job) = self.jobs.visitors.pop_front() {
                 self.review(job);
+            } else if let Some(read) = self.jobs.reads.pop_front() {
+                self.serve_read(read);
             } else if self.jobs.admission.is_open(&self.jobs.waiting)
                 && let Some(mut job) = self.jobs.admission.pop()
             {
@@ -184,6 +186,13 @@ impl Dispatch<'_> {
     }
 
     fn review(&mut self, mut job: Box<Job>) {
+        if job.turn.awaits_read(self.cx.now.time) {
+            self.jobs.waiting.park(job);
+            return;
+        }
+        if job.turn.is_read_overdue(self.cx.now.time) {
+            job.turn.remote = Remote::Failed;
+        }
         if job.turn.phase == Phase::Behind {
             // Its session has moved on, or has left with the earlier task and will be back.
             let is_lent =
@@ -256,6 +265,7 @@ impl Dispatch<'_> {
             job.turn.story.note_wait(&lost.key);
             return self.give_up(job);
         }
+        let Some(mut job) = self.read_remotely(job) else { return };
         for need in &mut job.needs {
             match self.objects.tenure(&need.key) {
                 Tenure::Owned => _ = self.objects.load(self.cx, &need.key),
@@ -329,6 +339,8 @@ impl Dispatch<'_> {
             }
         }
         let Scheduler { waiting, admission, .. } = self.jobs;
+        let unanswered = waiting.iter().filter(|(_, job)| job.turn.is_read_overdue(now));
+        Vec::from_iter(unanswered.map(|(id, _)| id)).into_iter().for_each(|id| waiting.wake(now, id));
         if self.peers.any_silent() {
             let reach = self.placement.reach(now, self.objects, self.peers);
             let is_lost = |need: &Need| reach.is_lost(&need.key, need.access);
@@ -342,7 +354,7 @@ impl Dispatch<'_> {
         self.broker.sweep(now, &self.jobs.waiting);
     }
 
-    fn tending(&mut self) -> Tending<'_, Waiting> {
+    pub fn tending(&mut self) -> Tending<'_, Waiting> {
         let Dispatch { cx, objects, peers, placement, broker, jobs } = self;
         Tending { cx, objects, peers, placement, broker, demands: &jobs.waiting }
     }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use smol_str::SmolStr;
 use unzoned_api::Key;
 
 use crate::observe::diary::Story;
-use crate::request::Seq;
+use crate::request::{Answer, Identity, Seq};
 use crate::wire::errand::{Age, Errand, Need, Needs};
 use crate::wire::path::Step;
 use crate::{Path, Time};
@@ -46,6 +47,7 @@ pub(super) struct Turn {
     pub phase: Phase,
     pub story: Story,
     pub luck: Luck,
+    pub remote: Remote,
     futile_attempts: u8,
     changes: u8,
     /// How many copies have been revoked while it waited.
@@ -66,6 +68,20 @@ pub(super) struct Luck {
     pub now_ms: Option<u64>,
     /// In the order in which they were asked for.
     pub minted: Vec<Key>,
+}
+
+/// How far a task has come as a [remote read](super::remote).
+#[derive(Debug)]
+pub(super) enum Remote {
+    /// With its caller, once an attempt has been in vain.
+    Untried(Option<Identity>),
+    Sent {
+        ticket: u64,
+        until: Time,
+        task: SmolStr,
+    },
+    Answered(Answer),
+    Failed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +107,7 @@ impl Turn {
             phase,
             story: Story::default(),
             luck: Luck::default(),
+            remote: Remote::Untried(None),
             futile_attempts: 0,
             changes: 0,
             copies_lost: 0,
@@ -110,7 +127,8 @@ impl Turn {
     /// It has come through admission.
     pub fn start_over(&mut self, now: Time) {
         let (story, luck) = (std::mem::take(&mut self.story), std::mem::take(&mut self.luck));
-        *self = Turn { story, luck, ..Turn::new(now, self.seq) };
+        let remote = std::mem::replace(&mut self.remote, Remote::Failed);
+        *self = Turn { story, luck, remote, ..Turn::new(now, self.seq) };
     }
 
     /// Whether an attempt that has touched so many objects has got further than any before it.
@@ -124,6 +142,14 @@ impl Turn {
 
     pub fn is_out_of_patience(&self, now: Time) -> bool {
         matches!(self.phase, Phase::Gathering { since } if now - since >= PATIENCE * (1 << self.stalls.min(8)))
+    }
+
+    pub fn awaits_read(&self, now: Time) -> bool {
+        matches!(self.remote, Remote::Sent { until, .. } if now < until)
+    }
+
+    pub fn is_read_overdue(&self, now: Time) -> bool {
+        matches!(self.remote, Remote::Sent { until, .. } if now >= until)
     }
 
     pub fn is_left_behind(&self, now: Time) -> bool {

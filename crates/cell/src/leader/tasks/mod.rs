@@ -18,6 +18,7 @@ mod dispatch;
 mod job;
 mod presence;
 mod quota;
+mod remote;
 mod ringer;
 mod rules;
 mod runner;
@@ -44,6 +45,7 @@ use super::Context;
 use super::commit::Draft;
 use crate::Time;
 use crate::wire::errand::Errand;
+use crate::wire::mail::Read;
 
 /// A cell whose next job has been ready for this long admits no more.
 const MAX_DELAY: Duration = Duration::from_millis(50);
@@ -65,6 +67,8 @@ pub(crate) struct Scheduler {
     fresh: VecDeque<Box<Job>>,
     /// Have just come, with their loans. Most run at once, and never need to pin them.
     visitors: VecDeque<Box<Job>>,
+    /// Other cells' tasks that only read.
+    reads: VecDeque<Read>,
     admission: Admission,
     /// How many slices in a row have run out.
     full_slices: u8,
@@ -79,6 +83,7 @@ impl Scheduler {
             ringer: Ringer::new(draft),
             fresh: VecDeque::new(),
             visitors: VecDeque::new(),
+            reads: VecDeque::new(),
             admission: Admission::new(&cx.config),
             full_slices: 0,
         }
@@ -103,6 +108,7 @@ impl Scheduler {
 
     pub fn has_work(&self, draft: &Draft) -> bool {
         let is_ready = !self.fresh.is_empty()
+            || !self.reads.is_empty()
             || self.admission.len() > 0 && self.admission.is_open(&self.waiting)
             || self.waiting.woken_since().is_some();
         is_ready && !draft.is_too_far_ahead()
@@ -135,7 +141,7 @@ impl Scheduler {
     }
 
     fn active(&self) -> usize {
-        self.fresh.len() + self.visitors.len() + self.admission.len() + self.waiting.len()
+        self.fresh.len() + self.visitors.len() + self.reads.len() + self.admission.len() + self.waiting.len()
             - self.waiting.stalled()
     }
 }

@@ -10,7 +10,7 @@ use unzoned_api::host::{
 use unzoned_api::{Key, code};
 
 use super::attempt::{Attempt, Mint};
-use super::job::Turn;
+use super::job::{Remote, Turn};
 use super::quota::{self, Bill, Receipts};
 use super::serving::Serving;
 use crate::Event;
@@ -73,6 +73,13 @@ pub(super) fn run(serving: &mut Serving, task: Assignment) -> Result<Finished, N
     }
     let mut touched = Needs::with_capacity(8);
     touched.push(Need::sure(anchor, Access::Write));
+    if let Remote::Answered(answer) = &turn.remote {
+        cx.counters.count(Event::TasksWaited);
+        cx.counters.count(if answer.is_ok() { Event::TasksCommitted } else { Event::TasksRejected });
+        cx.diary.note_task(cx.now, task.heading(*age), &turn.story, &touched, answer.as_ref().err());
+        placement.handle_task(cx, objects.usage(), peers, caller, &touched);
+        return Ok(Finished { answer: answer.clone(), wrote: false });
+    }
     let mut attempt = Attempt::new(objects, waiting, &mut runner.mint, &mut turn.luck.minted, *age, touched);
 
     let first_reply = task.id.as_ref().map_or(Ok(None), |id| attempt.get(id, Access::Write));

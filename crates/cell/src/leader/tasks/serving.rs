@@ -3,7 +3,7 @@
 use unzoned_api::host::{Access, Origin, Rejection, Value};
 use unzoned_api::{Key, Leaving};
 
-use super::job::{Phase, Turn};
+use super::job::{Phase, Remote, Turn};
 use super::runner::{self, Assignment, Finished, Runner};
 use super::waiting::Waiting;
 use super::{presence, rules};
@@ -226,7 +226,11 @@ impl Serving<'_> {
             );
             return Ok(Finished { answer: Err(rejection), wrote: false });
         }
-        runner::run(self, assignment)
+        let result = runner::run(self, assignment);
+        if let (Err(_), Remote::Untried(caller @ None)) = (&result, &mut self.turn.remote) {
+            *caller = Some(session.identity.clone());
+        }
+        result
     }
 
     pub fn require(&self, key: &Key, access: Access) -> Result<Option<Value>, Needs> {

@@ -5,10 +5,11 @@ use unzoned_api::host::Access;
 
 use super::job::Job;
 use crate::leader::lending::{Demands, Tending};
-use crate::leader::objects::heat::HEAVY;
+use crate::leader::objects::heat::{HEAVY, HOT};
 use crate::leader::placement::Lending;
+use crate::request::Task;
 use crate::wire::errand::Need;
-use crate::wire::mail::Visit;
+use crate::wire::mail::{Hint, Visit};
 use crate::{CellId, Event};
 
 /// Sends a job to another cell, with those of its objects that are light and free.
@@ -22,6 +23,14 @@ pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, dra
     here.cx.counters.add(Event::HouseholdsMoved, moves.into());
     let player = job.needs.iter().find(|need| need.own && moves).map(|need| need.key.name());
     let mut belongings = player.map_or(Vec::new(), |it| here.placement.belongings(now, here.objects, it));
+    // A hot object's trail is there already.
+    let expects_more = |task: &Task| here.placement.prefetch.expects_more(&task.name, &job.needs);
+    if drawn_by.1 < HOT
+        && job.errand.next_task().is_some_and(expects_more)
+        && unzoned_api::trial!("X_ANNOUNCE", 1) > 0.0
+    {
+        here.peers.hint(to, Hint::Announce { key: drawn_by.0.clone(), age: job.age });
+    }
     let mut all_advanced = true;
     for Need { key, access, .. } in &job.needs {
         let is_free = here.objects.can_lend(key)

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Value};
 
-use super::job::{Job, Phase};
+use super::job::{Job, Phase, Turn};
 use crate::Time;
 use crate::leader::lending::{Demand, Demands};
 use crate::leader::objects::Objects;
@@ -173,6 +173,18 @@ impl Waiting {
         for pin in &pins.queue {
             wake(&mut self.jobs, &mut self.woken, now, pin.job);
         }
+    }
+
+    /// Wakes the first job that has pinned the key and is `chosen`.
+    pub(super) fn wake_one(
+        &mut self,
+        now: Time,
+        key: &Key,
+        chosen: impl Fn(&Job) -> bool,
+    ) -> Option<&mut Turn> {
+        let id = self.pins.get(key)?.queue.iter().map(|pin| pin.job).find(|id| chosen(&self.jobs[id].job))?;
+        self.wake(now, id);
+        self.jobs.get_mut(&id).map(|parked| &mut parked.job.turn)
     }
 
     /// Wakes the jobs that wait for an earlier task of this session.
