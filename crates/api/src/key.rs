@@ -89,14 +89,7 @@ impl From<&str> for Key {
             let digits = name.bytes().position(|byte| byte == b'.')?;
             u32::from_str_radix(&name[..digits], 16).ok()
         });
-        let name = split(whole).1;
-        let by_name = || {
-            (crate::trial!("X_SLOT", 0) > 0.0 && !name.is_empty())
-                .then(|| xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32)
-        };
-        let hash = spelled
-            .or_else(by_name)
-            .map_or(hash, |slot| hash & !u64::from(SLOTS - 1) | u64::from(slot % SLOTS));
+        let hash = spelled.map_or(hash, |slot| hash & !u64::from(SLOTS - 1) | u64::from(slot % SLOTS));
         let text = if whole.len() <= INLINE_BYTES { SmolStr::new_inline(whole) } else { SmolStr::new(whole) };
         Key { text, hash }
     }

@@ -83,14 +83,3 @@ pub mod __private {
     pub use crate::schema::{Older, version_before};
     pub use crate::task::Outcome;
 }
-
-/// A trial's switch, from the environment.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal, $default:expr) => {{
-        static IT: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| {
-            std::env::var($name).map_or($default as f32, |it| it.parse().unwrap())
-        });
-        *IT
-    }};
-}

@@ -71,7 +71,7 @@ impl Default for Config {
             move_bytes_per_s: 4 << 20,
             handover_keys: 2048,
             max_waiting: 4096,
-            gathering: unzoned_api::trial!("X_PLACES", 256) as usize,
+            gathering: 256,
             portable_bytes: 16 << 10,
             task_deadline: Duration::from_secs(5),
             session_ttl: Duration::from_secs(3600),

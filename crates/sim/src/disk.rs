@@ -98,6 +98,10 @@ impl Disk {
 }
 
 impl Volume {
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.objects.keys()
+    }
+
     pub fn recovered(&self, lineage: u64) -> Recovered {
         let Log { entries, state } = self.log.clone();
         Recovered { lineage, checkpoint: self.checkpoint.clone(), state, entries }

@@ -1,4 +1,4 @@
-//! Demands that the planner finishes while the players play on.
+//! Demands that the planner finishes, also while the players play on.
 //!
 //! It has `PATIENCE`, like everything else. The one excuse is a cell that is still retiring because the players made
 //! new keys faster than the seed allows it to move them, which draws a drain out exponentially. They then play on at a
@@ -7,14 +7,15 @@
 use std::collections::BTreeSet;
 
 use tracing::info;
-use unzoned_cell::Stage;
+use unzoned_cell::{Event, Stage};
 
 use crate::World;
+use crate::disk::Volume;
 use crate::env::{MS, SECOND};
 use crate::world::PATIENCE;
 
-/// A batch is listed, handed over and sent, each in a sweep of its own.
-const BATCHES_PER_S: u64 = 10;
+/// The mover takes at least one batch in each sweep.
+const BATCHES_PER_S: u64 = 40;
 /// What the smallest object costs of `move_bytes_per_s`.
 const KEY_BYTES: u64 = 1024;
 /// A batch grows by a key for this much cache: one in 32 of its entries, at 256 bytes each.
@@ -47,11 +48,32 @@ impl World {
         }
     }
 
+    /// Waits until the cluster is healthy and in shape. While slots are moving, it is given back the time that the seed's
+    /// own `move_bytes_per_s` has cost so far, but for no more objects than the world has stored.
+    pub fn settle(&mut self) {
+        let resettled = |world: &World| world.coverage().events(Event::ObjectsResettled);
+        let (start, before) = (self.now(), resettled(self));
+        let mut end = start + PATIENCE;
+        loop {
+            self.run_while(50 * MS, |world| world.cluster.unhealthy().filter(|_| world.now() < end));
+            let Some(obstacle) = self.cluster.unhealthy() else { return };
+            let bytes = resettled(self).saturating_sub(before).min(self.keys_stored()) * KEY_BYTES;
+            end = start + PATIENCE + bytes * SECOND / self.cluster.setup.cell.move_bytes_per_s;
+            let is_excused = !self.cluster.etcd.map.moves.is_empty() && self.now() < end;
+            assert!(is_excused, "no progress: {obstacle}{}", self.describe());
+        }
+    }
+
     /// Returns what is still to do after `PATIENCE`.
     fn reshape_patiently(&mut self) -> Option<String> {
         let end = self.now() + PATIENCE - SECOND;
         self.run_while(50 * MS, |world| world.cluster.unhealthy().filter(|_| world.now() < end));
         self.cluster.unhealthy()
+    }
+
+    fn keys_stored(&self) -> u64 {
+        let volumes = self.cluster.nodes.iter().flat_map(|node| node.machine.disk.volumes.values());
+        BTreeSet::from_iter(volumes.flat_map(Volume::keys)).len() as u64
     }
 
     /// The lists and the callers' ids that tasks have named. The cluster keeps an object for each id.

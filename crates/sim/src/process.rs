@@ -26,7 +26,6 @@ use crate::{Setup, tools, trace};
 const LEAST_POLL: Micros = 10;
 
 /// A listing is a long read, so a whole checkpoint may come between its start and its answer.
-const LATE_LISTINGS: f64 = 0.2;
 const LATEST_LISTING: Micros = 25_000;
 
 pub enum Input {
@@ -240,8 +239,7 @@ impl Process {
         match around.machine.disk.volumes.entry(cell).or_default().step(&mut around.env.dice, job) {
             Ok(Progress::Unfinished(job)) => around.after_disk(0, Happening::Disk(node, cell, job)),
             Ok(Progress::Done(reply)) => {
-                let is_late =
-                    matches!(reply, DiskReply::Listed { .. }) && around.env.dice.chance(LATE_LISTINGS);
+                let is_late = matches!(reply, DiskReply::Listed { .. }) && around.setup.late_listings;
                 let extra = if is_late { around.env.dice.within(0..=LATEST_LISTING) } else { 0 };
                 let input = Input::Disk { cell, run, reply };
                 around.after_disk(extra, Happening::Input(node, around.machine.life, input));

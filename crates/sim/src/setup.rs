@@ -28,6 +28,9 @@ use crate::workload::{Kind, Workload};
 /// From here the first hundred thousand million seeds repeat, with advances.
 pub const FIRST_SEED_WITH_ADVANCES: u64 = 100_000_000_000;
 
+/// And from here again, with listings that are answered late.
+pub const FIRST_SEED_WITH_LATE_LISTINGS: u64 = 2 * FIRST_SEED_WITH_ADVANCES;
+
 /// How far apart wall clocks start.
 pub const SKEW: Micros = 20 * MS;
 
@@ -69,6 +72,8 @@ pub struct Setup {
     pub reshapes_under_load: bool,
     /// Whether players ask for hints to move, and follow them.
     pub players_move: bool,
+    /// Whether the disk is slow to answer when it has listed some slots.
+    pub late_listings: bool,
 }
 
 impl Setup {
@@ -99,6 +104,7 @@ impl Setup {
             departure: Departure::Spare,
             reshapes_under_load: false,
             players_move: false,
+            late_listings: false,
         }
     }
 
@@ -107,6 +113,9 @@ impl Setup {
             let mut setup = Setup::draw(seed - FIRST_SEED_WITH_ADVANCES);
             setup.cell.advances = true;
             return setup;
+        }
+        if seed / FIRST_SEED_WITH_ADVANCES == 2 {
+            return Setup { late_listings: true, ..Setup::draw(seed - FIRST_SEED_WITH_LATE_LISTINGS) };
         }
         // Draw anything new last, so that the seeds that once failed keep their cluster and their faults.
         let (mut setup, dice) = (Setup::draw_plain(seed), &mut Dice::new(seed.rotate_left(32) ^ 1));
@@ -253,6 +262,7 @@ impl Setup {
             departure: Departure::Spare,
             reshapes_under_load: false,
             players_move: false,
+            late_listings: false,
         }
     }
 

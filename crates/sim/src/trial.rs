@@ -55,11 +55,6 @@ pub fn run(setup: Setup) -> Outcome {
 }
 
 impl World {
-    /// Runs until the world is open, and every replica votes.
-    pub fn settle(&mut self) {
-        self.run_while(50 * MS, |world| world.cluster.unhealthy());
-    }
-
     /// Ends all faults, demands progress, reads everything back, and checks the history. Panics on a failure.
     pub fn finish(&mut self) {
         self.check();

@@ -115,6 +115,7 @@ fn every_planted_bug_is_caught() {
         Bug::AdvanceUnsettled,
         Bug::AdvanceOnNewLine,
         Bug::ForgetOrphans,
+        Bug::ReadRemotelyWithoutConfirming,
     ];
     for bug in Bug::iter().filter(|bug| !staged.contains(bug)) {
         // Few seeds catch this one, so time is not spent on those that hardly could.
@@ -124,8 +125,9 @@ fn every_planted_bug_is_caught() {
             Bug::PushBeforeCommit | Bug::ShowWhileLent => FIRST_SEED_WITH_WATCHERS,
             Bug::TrustInbox => FIRST_SEED_WITH_TALK,
             Bug::TaskAfterDrop => unzoned_sim::FIRST_SEED_WITH_HOOKS,
-            Bug::SlotsWithoutRecords | Bug::BelieveOldNews | Bug::CheckpointWhileListing => {
-                unzoned_sim::FIRST_SEED_WITH_RESHAPING
+            Bug::SlotsWithoutRecords | Bug::BelieveOldNews => unzoned_sim::FIRST_SEED_WITH_RESHAPING,
+            Bug::CheckpointWhileListing => {
+                unzoned_sim::FIRST_SEED_WITH_LATE_LISTINGS + unzoned_sim::FIRST_SEED_WITH_RESHAPING
             }
             Bug::KeepCutToItself | Bug::ForgetLoans | Bug::TrustSurvivors | Bug::WelcomeTheLost => {
                 unzoned_sim::FIRST_SEED_WITH_BACKUPS

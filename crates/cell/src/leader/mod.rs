@@ -306,7 +306,8 @@ impl Leader {
         let jobs = self.jobs.has_work(draft).then_some(cx.now.time);
         let loans = self.broker.wake_at().map(|at| at.max(self.listens_from(cx.now)));
         let pass = self.publisher.wake_at(&self.objects).map(|at| at.max(self.listens_from(cx.now)));
-        [alarm, jobs, loans, pass, self.group_commit.wake_at(draft)]
+        let moves = self.mover.wake_at(cx).map(|at| at.max(self.listens_from(cx.now)));
+        [alarm, jobs, loans, pass, moves, self.group_commit.wake_at(draft)]
             .into_iter()
             .flatten()
             .fold(self.next_sweep, Time::min)

@@ -117,8 +117,10 @@ impl Membership {
         }
         let mut unwished =
             self.voters.iter().copied().filter(|&id| id != leader && !seats.contains(&id.node()));
-        if self.voters.len() > seats.len() && self.superseded().is_none() {
-            return without(unwished.min_by_key(|&id| answers(id))?);
+        let has_surplus = self.voters.len() > seats.len() && self.superseded().is_none();
+        let surplus = unwished.clone().min_by_key(|&id| answers(id)).filter(|_| has_surplus);
+        if let Some(next) = surplus.and_then(without) {
+            return Some(next);
         }
         // A learner's old self is dead for certain, and a voter that is off the roll counts for nothing. Those go first
         // where that keeps the quorum, or the cell would depend on the learner. Any other may yet be of use, and goes after.
@@ -201,6 +203,13 @@ mod tests {
     #[test]
     fn a_live_voter_leaves_only_after_its_successor_votes() {
         check(&[11, 21, 31], &[1, 2, 4], &[41], &[], &[&[11, 21, 31, 41], &[11, 21, 41]]);
+    }
+
+    #[test]
+    fn surplus_voters_that_the_quorum_needs_wait_for_those_that_have_restarted() {
+        let steps: &[&[u64]] =
+            &[&[11, 21, 31, 51], &[11, 31, 51], &[11, 31, 51, 42], &[11, 51, 42], &[11, 42], &[11, 42, 52]];
+        check(&[11, 21, 31, 41, 51], &[1, 4, 5], &[42, 52], &[41, 51], steps);
     }
 
     #[test]

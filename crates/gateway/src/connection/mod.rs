@@ -328,14 +328,7 @@ impl Connection {
         let (cell, work) = match &mut self.phase {
             Phase::Opening { identity: Some(identity), resumes: None, .. } => {
                 let failed = flight.last().map(|last| last.cell);
-                (
-                    if failed.is_none() && unzoned_api::trial!("X_OPEN", 0) > 0.0 {
-                        context.cells.layout().home(&Key::new("a", &identity.account))
-                    } else {
-                        context.cells.for_new_session(now, failed)
-                    },
-                    Work::Open { identity: identity.clone() },
-                )
+                (context.cells.for_new_session(now, failed), Work::Open { identity: identity.clone() })
             }
             Phase::Opening { identity: Some(identity), resumes: Some(key), .. } => (
                 context.cells.for_resume(self.expected_at.take(), key),

@@ -14,6 +14,7 @@ use super::Shared;
 use super::congestion::Congestion;
 use super::inbox::{Inbox, Input};
 use super::questions::Questions;
+use super::stalls::Stalls;
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
 use crate::queries::Askers;
@@ -74,8 +75,7 @@ impl Driver {
         let (mut congestion, mut tally) = (Congestion::default(), Tally::default());
         let mut complaint = Complaint::default();
         let (mut questions, mut turn_at) = (Questions::default(), clock::time());
-        let (mut stalled, mut is_stalling) = (0.0f32, false);
-        let mut askers = Askers::default();
+        let (mut askers, mut stalls) = (Askers::default(), Stalls::default());
         replica.set_stopwatch(clock::time);
         let mut post_at = clock::time();
         let (mut wake_at, mut listens_from) = (post_at, post_at);
@@ -84,8 +84,7 @@ impl Driver {
             self.inbox.wait(wake_at - asleep_at, listens_from - asleep_at);
             let mut now = clock::now();
             let overslept = now.time - wake_at.max(asleep_at);
-            stalled +=
-                if overslept > Duration::from_millis(15) { overslept.as_secs_f32().min(0.1) } else { 0.0 };
+            stalls.observe(overslept);
             if overslept > PAUSE {
                 std::thread::sleep(GRACE);
                 now = clock::now();
@@ -119,11 +118,7 @@ impl Driver {
 
             if now.time >= turn_at {
                 turn_at = now.time + PAGE_INTERVAL;
-                // Seconds lost in about the last ten.
-                stalled *= 0.9;
-                is_stalling =
-                    stalled > unzoned_api::trial!("X_STALL", 1000) * if is_stalling { 0.25 } else { 1.0 };
-                replica.set_stalling(is_stalling);
+                replica.set_stalling(stalls.judge());
                 let mut page = replica.turn_page();
                 // A former leader would never hear that these have run, or been cancelled.
                 if !page.stuck.is_empty() && replica.status().role != Role::Leader {

@@ -89,9 +89,34 @@ fn a_deposed_leader_cannot_give_the_receipt_for_a_copy_that_its_successor_holds(
 }
 
 #[test]
+fn a_deposed_leader_cannot_answer_a_remote_read() {
+    play(6, 3, |stage| {
+        let [x, y] = &["x", "y"].map(|family| stage.list_in(A, family));
+        let [writer, reader] = [A, D].map(|cell| stage.player_in(cell));
+        let (old, followers) = (stage.leader(A), stage.cluster.layout().replicas(A)[1..].to_vec());
+        stage.move_player(writer, followers[0]);
+        stage.commit(writer, &[], &[x]);
+        stage.commit(reader, &[y], &[]);
+
+        // The reader's cell never hears of the successor.
+        let mut rest = stage.cluster.node_ids();
+        rest.retain(|node| !followers.contains(node));
+        stage.apply(Fault::Pause(old));
+        stage.cut(Cut::between(&rest, &followers));
+        stage.until("a successor", |world| world.cluster.leader(A).is_some_and(|(node, _)| node != old));
+        stage.commit(writer, &[], &[x]);
+
+        stage.apply(Fault::Resume(old));
+        stage.run_for(5 * MS);
+        stage.send(reader, &[x], &[], None);
+        stage.run_for(100 * MS);
+    });
+}
+
+#[test]
 fn objects_that_are_on_their_way_to_the_store_go_with_their_slots() {
     let setup = |seed| {
-        let mut setup = Setup::quiet(seed, 3, 3);
+        let mut setup = Setup { late_listings: true, ..Setup::quiet(seed, 3, 3) };
         (setup.cell.cache_bytes, setup.cell.checkpoint_bytes, setup.cell.handover_keys) = (200, 2000, 1);
         setup.policy.reshape_after = std::time::Duration::ZERO;
         setup
@@ -114,7 +139,7 @@ fn without_its_rule_each_scenario_breaks_a_promise() {
     use unzoned_cell::planted::{Bug, plant};
     use unzoned_check::Concern::*;
 
-    let guards: [(Bug, fn()); 5] = [
+    let guards: [(Bug, fn()); 6] = [
         (Bug::TaskAfterResume, a_task_that_was_under_way_on_the_old_connection_does_not_run_after_a_resume),
         (Bug::TaskOutOfTurn, a_task_does_not_overtake_one_that_was_refused),
         (Bug::ForgetIds, an_id_that_comes_again_in_another_session_does_not_run_again),
@@ -122,6 +147,7 @@ fn without_its_rule_each_scenario_breaks_a_promise() {
             Bug::ReceiptBeforeCommit,
             a_deposed_leader_cannot_give_the_receipt_for_a_copy_that_its_successor_holds,
         ),
+        (Bug::ReadRemotelyWithoutConfirming, a_deposed_leader_cannot_answer_a_remote_read),
         (Bug::CheckpointWhileListing, objects_that_are_on_their_way_to_the_store_go_with_their_slots),
     ];
     for (bug, scenario) in guards {

@@ -122,8 +122,7 @@ impl<D: Demands> Tending<'_, D> {
         // An object that is pulled to and fro stays a while between loans, and each loan serves more tasks.
         let last_lent =
             entry.heat.last_lent.filter(|_| entry.heat.churn_per_s >= RESTLESS_PER_S && !key.is_internal());
-        let rests_until = last_lent
-            .map_or(now, |(at, _)| at.min(wants[0].at) + REST.mul_f32(unzoned_api::trial!("X_REST", 1)));
+        let rests_until = last_lent.map_or(now, |(at, _)| at.min(wants[0].at) + REST);
         if is_loaded && (is_copied || read_mostly) && (!writer_waits || stuck) {
             for reader in wants.extract_if(.., |queued| queued.want.access == Access::Read) {
                 self.cx.counters.add(Event::CopiesGrantedPastWriter, writer_waits.into());

@@ -16,7 +16,7 @@ pub(crate) const HOT: f32 = 12.0;
 /// lighter one's uses. A busy place meets all its neighbours often, and still belongs with none of them.
 const OFTEN_PER_S: f32 = 8.0;
 const OFTEN_SHARE: f32 = 0.2;
-/// An object that other cells use this often draws this much more, which outweighs a session and its player's object.
+/// An object that changes users this often draws this much more, which outweighs a session and its player's object.
 const SHARED_PER_S: f32 = 0.5;
 const SHARED_DRAW: f32 = 1.5;
 /// Reads and writes are compared over about this many seconds.
@@ -45,8 +45,9 @@ pub(crate) struct Heat {
     pub attended_at: Option<Time>,
     reads: f32,
     writes: f32,
-    /// Uses by the players of other cells, over the same time as those.
-    foreign: f32,
+    /// The cell whose task used it last, and how often that has changed, over the same time as those.
+    user: Option<CellId>,
+    turns: f32,
     /// The cell that has used the object most of late, and by how many uses it leads all others together.
     suitor: Option<(CellId, u8)>,
     /// For how many votes in a row it has had no rival.
@@ -71,16 +72,18 @@ impl Heat {
         weight(self.uses_per_s(now))
     }
 
-    /// How strongly it draws tasks. A loan keeps an object away for several commits, so one that other cells share even
-    /// once or twice a second would often be waited for. It stays, and their tasks come to it. A player's own is not shared.
+    /// How strongly it draws tasks. A loan keeps an object away for several commits, so one that cells use in turn even
+    /// once a second would often be waited for. It stays, and their tasks come to it. A player's own is not shared so.
     pub fn draw(&self, now: Time) -> f32 {
-        let foreign_per_s = self.foreign * (-self.idle_seconds(now) / MIX_SECONDS).exp() / MIX_SECONDS;
-        let shared = if self.attended_at.is_some() { 0.0 } else { (foreign_per_s / SHARED_PER_S).min(1.0) };
-        self.weight(now) + shared * unzoned_api::trial!("X_DRAW", SHARED_DRAW)
+        // One change is a handover.
+        let turns = self.turns * (-self.idle_seconds(now) / MIX_SECONDS).exp() - 1.0;
+        let turns_per_s = turns.max(0.0) / MIX_SECONDS;
+        let shared = if self.attended_at.is_some() { 0.0 } else { (turns_per_s / SHARED_PER_S).min(1.0) };
+        self.weight(now) + shared * SHARED_DRAW
     }
 
-    pub fn note_visitor(&mut self) {
-        self.foreign += 1.0;
+    pub fn note_user(&mut self, cell: CellId) {
+        self.turns += f32::from(self.user.replace(cell).is_some_and(|last| last != cell));
     }
 
     pub fn note_uses(&mut self, now: Time, access: Access, count: u32) {
@@ -89,7 +92,7 @@ impl Heat {
         self.uses_per_s = self.uses_per_s * quickly + count as f32;
         (self.churn_per_s, self.joint_per_s) = (self.churn_per_s * quickly, self.joint_per_s * quickly);
         (self.reads, self.writes, self.last_used) = (self.reads * fading, self.writes * fading, Some(now));
-        self.foreign *= fading;
+        self.turns *= fading;
         match access {
             Access::Read => self.reads = (self.reads + count as f32).min(MOST_READS),
             Access::Write => self.writes = (self.writes + count as f32).min(MOST_WRITES),
@@ -106,7 +109,7 @@ impl Heat {
     pub fn note_asked_loan(&mut self, now: Time, to: CellId) -> u8 {
         self.uses_per_s += if self.churn_per_s >= 3.0 { 2.0 } else { 0.0 };
         self.churn_per_s += 1.0;
-        self.note_visitor();
+        self.note_user(to);
         let is_repeat = self.last_lent.replace((now, to)).is_some_and(|(_, last)| last == to);
         self.lent_in_a_row = if is_repeat { self.lent_in_a_row.saturating_add(1) } else { 1 };
         self.lent_in_a_row
@@ -161,6 +164,20 @@ mod tests {
         let (heat, now) = after(10, 200, 1);
         assert!((heat.weight(now) - 11.0).abs() < 0.1);
         assert!(heat.weight(Time(now.0 + 10_000_000)) < 1.01);
+    }
+
+    #[test]
+    fn an_object_that_cells_use_in_turn_draws_tasks_and_one_that_has_moved_once_does_not() {
+        let extra = |user: fn(u64) -> u32| {
+            let mut heat = Heat::default();
+            for second in 0..20 {
+                heat.note_uses(Time(second * 1_000_000), Access::Write, 1);
+                heat.note_user(CellId(user(second)));
+            }
+            heat.draw(Time(19_000_000)) - heat.weight(Time(19_000_000))
+        };
+        assert_eq!(extra(|second| (second % 3) as _), SHARED_DRAW);
+        assert_eq!(extra(|second| (second > 17).into()), 0.0);
     }
 
     #[test]

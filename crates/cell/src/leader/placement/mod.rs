@@ -172,6 +172,7 @@ impl Placement {
         self.load.count_task();
         let (now, anchor, here) = (cx.now.time, &touched[0].key, objects.here());
         let lives_here = objects.cached(anchor).is_some();
+        let user = if lives_here { here } else { self.locations.locate(now, &objects, anchor).owner };
         let mut heaviest: Option<(CellId, f32)> = None;
         let mut hottest: Option<(&Key, f32)> = None;
         let mut heavy = SmallVec::<[&Key; 4]>::new();
@@ -187,8 +188,8 @@ impl Placement {
             if owner == here && hottest.map_or_else(|| draw() >= HEAVY, |(_, most)| weight >= most) {
                 hottest = Some((key, weight));
             }
-            if owner == here && !lives_here {
-                objects.heat_mut(key).expect("it is ours").note_visitor();
+            if let Some(heat) = objects.heat_mut(key) {
+                heat.note_user(user);
             }
             if *own && owner == here && lives_here {
                 objects.heat_mut(key).expect("it is ours").attended_at = Some(now);

@@ -101,6 +101,15 @@ impl Mover {
         self.listing.is_some() && !planted::is(Bug::CheckpointWhileListing)
     }
 
+    /// When its rest ends, or its rate allows the next object.
+    pub fn wake_at(&self, cx: &Context) -> Option<Time> {
+        if self.leaving.is_empty() {
+            return (self.is_due_to_look && self.listing.is_none()).then_some(self.rests_until);
+        }
+        let owed_s = -self.allowance / cx.config.move_bytes_per_s as f32;
+        (owed_s >= 0.0).then(|| self.allowed_at + Duration::from_secs_f32(owed_s) + Duration::from_millis(1))
+    }
+
     fn rest(&mut self, now: Time, keys: usize) {
         // Never none at all, or listings would follow each other with no room for a checkpoint between them.
         self.rests_until = now + REST_PER_KEY * keys.max(1) as u32;

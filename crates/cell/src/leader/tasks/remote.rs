@@ -55,8 +55,7 @@ impl Dispatch<'_> {
         let is_ours = |need: &Need| !matches!(objects.tenure(&need.key), Tenure::Elsewhere { .. });
         let (Need { key: session, .. }, rest) = needs.split_first()?;
         let key = &rest.iter().find(|need| objects.get(&need.key, need.access).is_none())?.key;
-        let may_go = unzoned_api::trial!("X_READ", 1) > 0.0
-            && matches!(turn.phase, Phase::Gathering { .. })
+        let may_go = matches!(turn.phase, Phase::Gathering { .. })
             && errand.anchor() == Some(session)
             && objects.tenure(session) == Tenure::Owned
             && rest.iter().all(|need| need.access == Access::Read && !is_ours(need))

@@ -25,10 +25,7 @@ pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, dra
     let mut belongings = player.map_or(Vec::new(), |it| here.placement.belongings(now, here.objects, it));
     // A hot object's trail is there already.
     let expects_more = |task: &Task| here.placement.prefetch.expects_more(&task.name, &job.needs);
-    if drawn_by.1 < HOT
-        && job.errand.next_task().is_some_and(expects_more)
-        && unzoned_api::trial!("X_ANNOUNCE", 1) > 0.0
-    {
+    if drawn_by.1 < HOT && job.errand.next_task().is_some_and(expects_more) {
         here.peers.hint(to, Hint::Announce { key: drawn_by.0.clone(), age: job.age });
     }
     let mut all_advanced = true;
