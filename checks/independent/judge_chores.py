@@ -1,10 +1,12 @@
-"""Judges timers in bulk, made-up names, quotas, stuck tasks, proofs of disks, and how long tasks waited."""
+"""Judges timers in bulk and late ones, made-up names, quotas, stuck tasks, proofs of disks, and how long tasks waited."""
 
 import bisect
 import collections
 import itertools
+import math
 
 from chores import ID_QUOTA, NEVER, TIMER_QUOTA
+from workload import RING_WITHIN, TIMER_PAUSE
 
 
 def chore(task, verb):
@@ -42,6 +44,37 @@ def tallies(h):
                 silent = cancelled or chore(task, "wind")["at_ms"] >= NEVER or tag in snags and snags[tag][i] in struck
                 if cancelled > 1 or rung != (not silent):
                     yield f"timer {i} of {task} rang {rung} times, and was cancelled {cancelled} times"
+
+
+def latecomers(h):
+    """What a list gained between the audit's two readings, if there were two."""
+    for _, name, tags in h.events["first_reading"] if h.events["audited"] else []:
+        yield from ((name, tag) for tag in h.lists[name][len(tags) :])
+
+
+def late_timers(h):
+    """The first reading is the last, but for timers that may still be in the pause that a lost cell gave them."""
+    if not h.events["audited"] or not h.events["first_reading"]:
+        return
+    asked, seen = {}, {}
+    for task in h.tasks.values():
+        if task.message["name"] == "audit":
+            name = task.message["args"]["name"]
+            asked[name] = min(task.sent, asked.get(name, math.inf))
+    for time, name, tags in h.events["first_reading"]:
+        if h.lists[name][: len(tags)] != tags:
+            yield f"{name} does not begin with what was first read of it"
+        for tag in tags:
+            seen.setdefault(tag, time)
+    back = {tag: time for _, tag, time in sorted(h.events["waited"], key=lambda event: event[2])}
+    for name, tag in latecomers(h):
+        what = f"{tag} of {h.by_tag.get(tag - tag % 2)} came to {name} after its first reading"
+        if tag not in back or not name.startswith(("fired-", "room")):
+            yield f"{what}, and is no ring of a timer that waited for a lost cell"
+        elif asked[name] > back[tag] + TIMER_PAUSE + RING_WITHIN:
+            yield f"{what}, though the cells were back at {back[tag]:.1f} s"
+        elif seen.get(tag, math.inf) < asked[name]:
+            yield f"{what}, though it was in another list before"
 
 
 def purses(h):
@@ -137,7 +170,7 @@ def slowness(h):
                     yield f"the bystander {task} got {task.answer}"
 
 
-CHECKS = [tallies, purses, quotas, stuck, proofs]
+CHECKS = [tallies, late_timers, purses, quotas, stuck, proofs]
 
 
 def describe(h):
@@ -147,6 +180,8 @@ def describe(h):
         print("struck:", sum(len(names) for *_, names in h.events["struck"]))
     if h.events["went_on"]:
         print("went on after:", [(what, round(seconds, 1)) for _, what, seconds in h.events["went_on"]])
+    if waited := {tag for _, tag, _ in h.events["waited"]}:
+        print(f"timers still waiting when lost cells were back {len(waited)}, late {len({tag for _, tag in latecomers(h)})}")
     if h.events["proof"]:
         print("disks proved:", dict(collections.Counter(proved for *_, (_, proved) in h.events["proof"])))
     for name, _, found in waits(h):

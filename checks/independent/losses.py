@@ -11,7 +11,7 @@ import time
 
 from client import within
 from cluster import HUB, Process, shell
-from fleet import amended
+from fleet import amended, run
 from operations import roll_back
 from strains import Strains
 
@@ -24,6 +24,7 @@ class Losses(Strains):
     def __init__(self, cluster, *more):
         super().__init__(cluster, *more)
         self.fresh, self.decks, self.spare = itertools.count(), {}, cluster.spare
+        self.listings = []
 
     def cast(self):
         """The nodes that will die, the one that is struck next, and the rest."""
@@ -392,6 +393,23 @@ class Losses(Strains):
                 self.record.add("timed", kind, [time.monotonic() - start, answer.get("code"), me])
                 await asyncio.sleep(0.05)
 
+    async def note_waiting(self, delay, nodes, back, known):
+        """Notes the players' timers that are listed as waiting for a lost cell. They are looked into once it is `back`."""
+        await asyncio.sleep(delay)
+        cluster = ",".join(f"http://{node.ip}:7002" for node in nodes)
+        _, said = await run([self.options.binary, "stuck", "--json", "--cluster", cluster], 30)
+        rows = json.JSONDecoder().raw_decode(said)[0]["stuck"] if said.startswith("{") else []
+        keys = {row["anchor"] for row in rows if row["task"] in ("fire", "(unknown)") and "cannot be reached" in row["why"]}
+        since = await back
+        keys -= known
+        known |= keys
+        for key in keys:
+            while (page := await nodes[0].page(f"/api/object?key={key}"))[0] != 200:
+                await asyncio.sleep(0.1)
+            if (stored := json.loads(page[1])["stored"]) and stored["value"].get("name") == "fire":
+                self.record.add("waited", stored["value"]["args"]["tag"], since)
+                self.workload.timers_waited = True
+
     async def lost_cells(self):
         """A majority of some cells dies. Hermits use one list each, and explorers ask for names whose home may be lost."""
         await self.settle()
@@ -406,6 +424,8 @@ class Losses(Strains):
             pause = self.choose("lost cells are paused", [False, True])
             for node in nodes:
                 node.send(signal.SIGSTOP) if pause else await node.stop()
+            others, back, known = [node for node in self.nodes if node not in nodes], asyncio.Future(), set()
+            self.listings += [asyncio.create_task(self.note_waiting(delay, others, back, known)) for delay in range(1, 17) if others]
             await asyncio.sleep(6)
             self.record.add("measuring", "lost_cells", None)
             await asyncio.sleep(10)
@@ -414,6 +434,7 @@ class Losses(Strains):
                 node.start()
                 node.send(signal.SIGCONT)
             await self.goes_on("lost cells are back")
+            back.set_result(time.monotonic() - self.record.start)
 
         await self.during(hermits + explorers, outage)
 

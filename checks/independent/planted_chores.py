@@ -35,6 +35,45 @@ def struck_but_rung(h):
     h.events["struck"].append((0, None, names))
 
 
+def ring_late(h, tag, only=""):
+    """The timer is not in its lists at the first reading, and last in them at the second."""
+    for _, name, tags in h.events["first_reading"]:
+        if name.startswith(only) and tag in h.lists[name]:
+            tags[:] = [other for other in tags if other != tag]
+            h.lists[name] = [other for other in h.lists[name] if other != tag] + [tag]
+
+
+def never_waited(h, wanted):
+    waited = {tag for _, tag, _ in h.events["waited"]}
+    rung = (tag for tag, names in h.places.items() if tag % 2 and len(names) == 2 and tag not in waited)
+    return next(tag for tag in rung if wanted(h.by_tag[tag - 1]))
+
+
+def late_without_waiting(h):
+    """It was set after the last lost cell was back."""
+    back = max((time for *_, time in h.events["waited"]), default=0)
+    ring_late(h, never_waited(h, lambda task: task.sent > back))
+
+
+def late_bystander(h):
+    """It was set while cells were lost, and needed none of them."""
+    spans = [(start, end) for (start, name, _), (end, *_) in zip(h.events["measuring"], h.events["measured"]) if name == "lost_cells"]
+    ring_late(h, never_waited(h, lambda task: any(start < task.sent < end - 5 for start, end in spans[-1:])))
+
+
+def late_beyond_its_pause(h):
+    tag = never_waited(h, bool)
+    h.events["waited"].append((0, tag, next(iter(h.events["first_reading"]))[0] - 36))
+    ring_late(h, tag)
+
+
+def late_in_one_list(h):
+    """It waited, but is missing from a list that was read after its other one had shown it."""
+    start, first = next((time, tags) for time, name, tags in h.events["first_reading"] if name.startswith("fired-") and tags)
+    h.events["waited"].append((0, first[-1], start))
+    ring_late(h, first[-1], only="room")
+
+
 def purses(h):
     return (found for *_, page in h.events["purses"] for found in page.values() if found)
 
@@ -79,6 +118,7 @@ def waited_for_the_deadline(h):
 
 PLANTS = {
     j.tallies: [timer_lost, timer_twice, timer_early, cancelled_but_rung, struck_but_rung],
+    j.late_timers: [late_without_waiting, late_bystander, late_beyond_its_pause, late_in_one_list],
     j.purses: [coin_overwritten, name_made_twice],
     j.quotas: [quota_overrun, refused_too_soon, quota_leaks],
     j.stuck: [not_listed],

@@ -114,7 +114,7 @@ async def exercise(cluster, record, options):
         record.add("stall", "tasks had no answer 40 s after the last fault", None)
     if options.chores and not (await finishes(chores.finish(), 400) and await finishes(chores.audit(), 60)):
         record.add("stall", "the audit of the chores did not finish", None)
-    if await finishes(workload.audit(), 60):
+    if await finishes(workload.audit(), 60) and await finishes(workload.reread(), 60):
         record.add("audited", None, None)
     else:
         record.add("stall", "the audit did not finish in 60 s", None)

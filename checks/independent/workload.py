@@ -10,6 +10,8 @@ import time
 from client import BROKEN, Connection, Session
 
 ACCOUNTS, ROOMS, AUDIT_PAGES, PAGE = 24, 6, 64, 32
+# The seconds that the audit gives a timer, and the longest pause of one that has waited for a lost cell.
+RING_WITHIN, TIMER_PAUSE = 5, 30
 
 
 class Workload:
@@ -17,6 +19,7 @@ class Workload:
         self.record, self.nodes, self.rng = record, nodes, random.Random(f"players {seed}")
         self.tags, self.lists, self.playing = itertools.count(2, 2), {"early"}, True
         self.lists.update(f"room{i}" for i in range(ROOMS))
+        self.timers_waited, self.reread_at = False, None
 
     def session(self, account):
         return contextlib.closing(Session(self.record, self.nodes, self.rng, account))
@@ -142,11 +145,21 @@ class Workload:
                 if answer["type"] == "committed" and answer["reply"][0] + 5 >= answer["reply"][1]:
                     break
                 await asyncio.sleep(0.2)
-        await asyncio.sleep(5)
-        names = sorted(self.lists)
-        await asyncio.gather(*(self.read_lists(names[i::16]) for i in range(16)))
+        await asyncio.sleep(RING_WITHIN)
+        self.reread_at = time.monotonic() + TIMER_PAUSE if self.timers_waited else None
+        await self.read_all("first_reading" if self.reread_at else "audit")
 
-    async def read_lists(self, names):
+    async def reread(self):
+        """If timers have waited for a lost cell, every list is read again once they have had their pause."""
+        if self.reread_at:
+            await asyncio.sleep(self.reread_at - time.monotonic())
+            await self.read_all("audit")
+
+    async def read_all(self, kind):
+        names = sorted(self.lists)
+        await asyncio.gather(*(self.read_lists(names[i::16], kind) for i in range(16)))
+
+    async def read_lists(self, names, kind):
         with self.session("auditor") as session:
             for name in names:
                 tags, length = [], None
@@ -155,7 +168,7 @@ class Workload:
                     answer = await session.call("audit", {"name": name, "page": page})
                     if answer["type"] == "committed":
                         length, tags[page * PAGE :] = answer["reply"]
-                self.record.add("audit", name, tags)
+                self.record.add(kind, name, tags)
 
 
 async def discard(reader):
