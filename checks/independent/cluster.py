@@ -10,7 +10,8 @@ import time
 
 # A range that is reserved for examples. It exists only inside the namespaces of the check.
 HUB = "192.0.2.254"
-SECRET = os.urandom(32).hex()
+# It guards nothing, as the nodes are `--insecure`. machine.sh has the same.
+SECRET = "independent" * 6
 
 
 async def shell(command, text=""):

@@ -251,7 +251,8 @@ def hints(h):
         for time, message in link.messages:
             if message["type"] == "move":
                 is_due = link.login.get("moves") and time >= max(link.opened, link.asked + 0.9)
-                if has_hooks or not is_due or message["address"] == f"192.0.2.{link.node[1:]}:7001":
+                own = f"192.0.2.{link.node[1:]}:7001", f"{link.node}:7001"  # apart.py calls a node by its host.
+                if has_hooks or not is_due or message["address"] in own:
                     yield f"{link.session} at {link.node} got {message} at {time:.3f} s"
 
 
@@ -279,6 +280,9 @@ def describe(h):
     )
     if moves := [link for link in h.links.values() if "cell" in link.login]:
         print(f"moves begun {len(moves)}, and answered {sum(link.session is not None for link in moves)}")
+    if h.events["seen"]:
+        spans = count(int(task.answered // 5) for task in tasks if task.committed)
+        print("commits a second, for each 5 s:", [spans[i] // 5 for i in range(max(spans, default=0) + 1)])
     print("commits in splits (small, large):", [(len(s[True]), len(s[False])) for *_, s in within_splits(h)])
     print("commits a second in each kind of fault, at worst:", worst_rates(h))
     print("most:", {key: max((g[key] for *_, g in h.events["gauge"]), default=0) for key in ("MiB", "load")})

@@ -106,7 +106,15 @@ async def exercise(cluster, record, options):
             record.add("stall", f"the lost node {lost.name} had to come back for the audit", late)
             lost.start()
     await faults.settle()
-    for node in cluster.nodes:
+    await conclude(workload, players, features, chores, options)
+    supervisor.cancel()
+    await asyncio.gather(supervisor, return_exceptions=True)
+
+
+async def conclude(workload, players, features, chores, options):
+    """Ends the play, and audits."""
+    record = workload.record
+    for node in workload.nodes:
         record.add("census", node.name, (await node.page("/census"))[1])
         record.add("status", node.name, (await node.page("/status"))[1])
     workload.playing = False
@@ -120,8 +128,6 @@ async def exercise(cluster, record, options):
         record.add("stall", "the audit did not finish in 60 s", None)
     if options.features and not await finishes(features.audit(), 60 + options.grace * (options.grace <= 60)):
         record.add("stall", "the audit of the features did not finish", None)
-    supervisor.cancel()
-    await asyncio.gather(supervisor, return_exceptions=True)
 
 
 async def main(options):
