@@ -72,7 +72,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `tidefall-load`, `by_waits` | A session that followed a hint no longer counts as having lost its node. | **The old rule would have been wrong, and the new one is as strict.** Counting such moves would dilute the affected with sessions that nothing happened to. One that is held up still counts, and the report for a known node takes a move as an escape. No test covers `fled_after`. |
 | `judge_operations.py`, `Sequel` | After `--recover behind`, an answer is also unknown though the client sent the task only once, if it was sent before the cut was complete, and only lost nodes answered, after that and over 250 ms after the cut began. No answer that agrees with the surviving lists is set aside. | **The old test was wrong, and the new one is as strict as the promise allows.** [backup.md](../docs/backup.md#when-a-cell-has-lost-its-majority-for-good) lets a survivor's earlier run remain, whoever sent the task again. A first replacement was too gentle, and was narrowed: it now sets aside 17 and 8 more answers in seeds 3009 and 3034, and three planted answers just outside it are caught. Both records predate the `severed` event. Seed 5009 has since written it and passed, but had no answer that only this rule sets aside. |
 | `independent/run.py` | After `lost_cells` the audit was made to wait 35 s for timers, not 5. | **The old test is wrong, but the new one was gentler, so it was taken back.** [handlers.md](../docs/handlers.md) lets a timer that has waited for a lost cell pause for 30 s, and once three rang between the audit's readings of their two lists. But the longer wait excused every other timer too. The next row replaces it. |
-| `independent/judge_chores.py`, `late_timers` | If `stuck` listed timers as waiting during `lost_cells`, the audit reads every list at 5 s and again at 35 s. The readings may differ only by the rings of those timers, and only if their cells had been back for less than 35 s at the first. | **Awaits a second reader.** Its author holds it as strict: a timer that was not listed must be in the 5 s reading, even if it was due while cells were lost, and all must be in the second. Four plants show that. |
+| `independent/judge_chores.py`, `late_timers` | If `stuck` listed timers as waiting during `lost_cells`, the audit reads at 5 s, at 35 s after each return of the cells, and 30 s after its first reading. A reading may lack only the rings of those timers, and only if their cells had been back for less than 35 s. The features' audit follows the first reading, so a watch may end on that or on an excused ring after it. | **The old audit was wrong.** The first replacement was as strict for timers that were never listed as waiting, but gave an excused timer up to 65 s and the features' audit up to 30 s more; both are closed in the commit "End a timer's excuse 35 s after its cells are back". The reader accepted that the check takes `stuck`'s word for which timers waited during a real outage. The closing commit, with its rule for watches, awaits a second reader. |
 | `trial.rs`, `audit` | A list of over 40,000 marks is read in pieces. Seed 2750030067 had one that was too long for a reply. | **The old test was wrong, and the new one is as strict.** The pieces are checked against a digest that one task took. The check of a restored world has no such way out, and stops with a message if it meets such a list. |
 
 ## Found by 100,800 seeds and by review, after the roll
@@ -117,6 +117,9 @@ The mover takes two sweeps, 50 ms, for a batch of any size. We tried handing a b
 The mover also drops what it has not used of its rate at each sweep, which is probably what still holds up the first seed. The simulator's limit has not been raised.
 
 **With `--advances true`, lost cells can stop healthy ones,** and the independent check's `lost_cells` run fails for it. [The rule that would prevent it](101-advances.md#as-built) is not built.
+
+**One answer during `lost_cells` took too long.** In `run.py --seed 3030 --seconds 80 --nodes 5 --faults lost_cells two_from_two`, a task for a new name was sent 8 s into the second outage, and got `unavailable` after 3.095 s.
+The limit is 3 s, and the median was 2 ms. Several other measured answers in that outage took 1.7 to 2.2 s. Another run shared the 8 cores. The cause is not known, and the run was not repeated.
 
 A newcomer to a cell that cannot commit says that it waits for nodes to be started, though they are running. It is only the message that is wrong.
 

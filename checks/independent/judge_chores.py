@@ -6,7 +6,7 @@ import itertools
 import math
 
 from chores import ID_QUOTA, NEVER, TIMER_QUOTA
-from workload import RING_WITHIN, TIMER_PAUSE
+from workload import RING_WITHIN, RUNG_IN, TIMER_PAUSE
 
 
 def chore(task, verb):
@@ -46,35 +46,40 @@ def tallies(h):
                     yield f"timer {i} of {task} rang {rung} times, and was cancelled {cancelled} times"
 
 
+def readings(h):
+    """Each reading of a list before its last, in order: when it was asked for, when it ended, the name and the tags."""
+    asks, ended = collections.defaultdict(list), {}
+    for task in h.tasks.values():
+        if task.message["name"] == "audit":
+            asks[task.message["args"]["name"]].append(task.sent)
+    for time, name, tags in h.events["first_reading"] + h.events["rings_reading"] if h.events["audited"] else []:
+        yield min(sent for sent in asks[name] if sent > ended.get(name, -math.inf)), time, name, tags
+        ended[name] = time
+
+
 def latecomers(h):
-    """What a list gained between the audit's two readings, if there were two."""
-    for _, name, tags in h.events["first_reading"] if h.events["audited"] else []:
-        yield from ((name, tag) for tag in h.lists[name][len(tags) :])
+    """What a list gained after each of those readings, and when that one was asked for."""
+    for asked, _, name, tags in readings(h):
+        yield from ((asked, name, tag) for tag in h.lists[name][len(tags) :])
 
 
 def late_timers(h):
-    """The first reading is the last, but for timers that may still be in the pause that a lost cell gave them."""
-    if not h.events["audited"] or not h.events["first_reading"]:
-        return
-    asked, seen = {}, {}
-    for task in h.tasks.values():
-        if task.message["name"] == "audit":
-            name = task.message["args"]["name"]
-            asked[name] = min(task.sent, asked.get(name, math.inf))
-    for time, name, tags in h.events["first_reading"]:
+    """Every reading is the last, but for timers that may still be in the pause that a lost cell gave them."""
+    seen = {}
+    for _, time, name, tags in readings(h):
         if h.lists[name][: len(tags)] != tags:
-            yield f"{name} does not begin with what was first read of it"
+            yield f"{name} does not begin with what was read of it at {time:.1f} s"
         for tag in tags:
             seen.setdefault(tag, time)
     back = {tag: time for _, tag, time in sorted(h.events["waited"], key=lambda event: event[2])}
-    for name, tag in latecomers(h):
-        what = f"{tag} of {h.by_tag.get(tag - tag % 2)} came to {name} after its first reading"
-        if tag not in back or not name.startswith(("fired-", "room")):
+    for asked, name, tag in latecomers(h):
+        what = f"{tag} of {h.by_tag.get(tag - tag % 2)} came to {name} after its reading at {asked:.1f} s"
+        if tag not in back or not name.startswith(RUNG_IN):
             yield f"{what}, and is no ring of a timer that waited for a lost cell"
-        elif asked[name] > back[tag] + TIMER_PAUSE + RING_WITHIN:
+        elif asked >= back[tag] + TIMER_PAUSE + RING_WITHIN:
             yield f"{what}, though the cells were back at {back[tag]:.1f} s"
-        elif seen.get(tag, math.inf) < asked[name]:
-            yield f"{what}, though it was in another list before"
+        elif seen.get(tag, math.inf) < asked:
+            yield f"{what}, though it was in a list before"
 
 
 def purses(h):
@@ -181,7 +186,7 @@ def describe(h):
     if h.events["went_on"]:
         print("went on after:", [(what, round(seconds, 1)) for _, what, seconds in h.events["went_on"]])
     if waited := {tag for _, tag, _ in h.events["waited"]}:
-        print(f"timers still waiting when lost cells were back {len(waited)}, late {len({tag for _, tag in latecomers(h)})}")
+        print(f"timers still waiting when lost cells were back {len(waited)}, late {len({tag for *_, tag in latecomers(h)})}")
     if h.events["proof"]:
         print("disks proved:", dict(collections.Counter(proved for *_, (_, proved) in h.events["proof"])))
     for name, _, found in waits(h):

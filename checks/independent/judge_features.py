@@ -51,7 +51,12 @@ def watches(h):
     def absent(name, length):
         return length == 0 or name.startswith("flip") and length % 2 == 1
 
+    def view(name, length, account):
+        return None if absent(name, length) else [length, digests[name][length], name == account]
+
     last_links = [h.links[number] for _, number, _ in h.events["last_link"]]
+    # The audience leaves 3 s after the first reading. A list may gain an excused ring later, and `late_timers` allows nothing else.
+    first_read = {name: len(tags) for _, name, tags in h.events["first_reading"]}
     for link in links:
         floor, due, shown = {}, {}, {}
         for time, kind, key, message in watch_events(link):
@@ -78,9 +83,9 @@ def watches(h):
                 floor[name], due[name] = length, due[name] + TICK
         for name in floor if link in last_links else []:
             length = len(digests[name]) - 1
-            latest = None if absent(name, length) else [length, digests[name][length], name == link.account]
-            if shown.get(name, "nothing") != latest:
-                yield f"{link.account} ended on {shown.get(name, 'nothing')} of {name}, not {latest}"
+            latest = [view(name, n, link.account) for n in range(first_read.get(name, length), length + 1)]
+            if shown.get(name, "nothing") not in latest:
+                yield f"{link.account} ended on {shown.get(name, 'nothing')} of {name}, not one of {latest}"
 
 
 def forbidden_watches(h):

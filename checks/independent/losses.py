@@ -434,7 +434,8 @@ class Losses(Strains):
                 node.start()
                 node.send(signal.SIGCONT)
             await self.goes_on("lost cells are back")
-            back.set_result(time.monotonic() - self.record.start)
+            self.workload.cells_back.append(now := time.monotonic())
+            back.set_result(now - self.record.start)
 
         await self.during(hermits + explorers, outage)
 

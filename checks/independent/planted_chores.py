@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
 """Shows that the checks of judge_chores.py can fail: `planted_chores.py RECORD...` plants what each passing record allows."""
 
+import math
 import sys
 
 import judge_chores as j
+import judge_features
 from history import History, load
 
 
@@ -35,11 +37,11 @@ def struck_but_rung(h):
     h.events["struck"].append((0, None, names))
 
 
-def ring_late(h, tag, only=""):
-    """The timer is not in its lists at the first reading, and last in them at the second."""
-    for _, name, tags in h.events["first_reading"]:
+def ring_late(h, tag, only="", at=math.inf):
+    """The timer is in no reading of its lists before `at`, and in the last at their end."""
+    for time, name, tags in h.events["first_reading"] + h.events["rings_reading"]:
         if name.startswith(only) and tag in h.lists[name]:
-            tags[:] = [other for other in tags if other != tag]
+            tags[:] = [other for other in tags if other != tag] + [tag] * (time >= at)
             h.lists[name] = [other for other in h.lists[name] if other != tag] + [tag]
 
 
@@ -65,6 +67,23 @@ def late_beyond_its_pause(h):
     tag = never_waited(h, bool)
     h.events["waited"].append((0, tag, next(iter(h.events["first_reading"]))[0] - 36))
     ring_late(h, tag)
+
+
+def late_by_50_seconds(h):
+    """It waited, and is excused at the first reading, but rings 50 s after the cells were back."""
+    first = next(iter(h.events["first_reading"]))[0]
+    back = next(time for *_, time in reversed(h.events["waited"]) if first < time + 30)
+    h.events["waited"].append((0, tag := never_waited(h, bool), back))
+    ring_late(h, tag, at=back + 50)
+
+
+def watch_behind_first_reading(h):
+    """A room gains an excused ring, but its watcher ends on less than the first reading had."""
+    links = (h.links[number] for _, number, _ in h.events["last_link"])
+    link, key = next((link, m["key"]) for link in links for _, m in link.messages if m.get("key", "").startswith("list/room"))
+    tags = next(tags for _, name, tags in h.events["first_reading"] if name == key[5:])
+    h.lists[key[5:]].append(1)
+    link.messages = [(time, m) for time, m in link.messages if m.get("key") != key or (m.get("value") or [0])[0] < len(tags)]
 
 
 def late_in_one_list(h):
@@ -118,7 +137,8 @@ def waited_for_the_deadline(h):
 
 PLANTS = {
     j.tallies: [timer_lost, timer_twice, timer_early, cancelled_but_rung, struck_but_rung],
-    j.late_timers: [late_without_waiting, late_bystander, late_beyond_its_pause, late_in_one_list],
+    j.late_timers: [late_without_waiting, late_bystander, late_beyond_its_pause, late_by_50_seconds, late_in_one_list],
+    judge_features.watches: [watch_behind_first_reading],
     j.purses: [coin_overwritten, name_made_twice],
     j.quotas: [quota_overrun, refused_too_soon, quota_leaks],
     j.stuck: [not_listed],

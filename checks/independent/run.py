@@ -122,12 +122,20 @@ async def conclude(workload, players, features, chores, options):
         record.add("stall", "tasks had no answer 40 s after the last fault", None)
     if options.chores and not (await finishes(chores.finish(), 400) and await finishes(chores.audit(), 60)):
         record.add("stall", "the audit of the chores did not finish", None)
-    if await finishes(workload.audit(), 60) and await finishes(workload.reread(), 60):
-        record.add("audited", None, None)
-    else:
-        record.add("stall", "the audit did not finish in 60 s", None)
-    if options.features and not await finishes(features.audit(), 60 + options.grace * (options.grace <= 60)):
-        record.add("stall", "the audit of the features did not finish", None)
+    was_read = await finishes(workload.audit(), 60)
+
+    async def audit_lists():
+        if was_read and await finishes(workload.reread(), 60):
+            record.add("audited", None, None)
+        else:
+            record.add("stall", "the audit did not finish in 60 s", None)
+
+    async def audit_features():
+        """Its tasks append to no list, so the later readings need no exception for them."""
+        if options.features and not await finishes(features.audit(), 60 + options.grace * (options.grace <= 60)):
+            record.add("stall", "the audit of the features did not finish", None)
+
+    await asyncio.gather(audit_lists(), audit_features())
 
 
 async def main(options):

@@ -12,6 +12,7 @@ from client import BROKEN, Connection, Session
 ACCOUNTS, ROOMS, AUDIT_PAGES, PAGE = 24, 6, 64, 32
 # The seconds that the audit gives a timer, and the longest pause of one that has waited for a lost cell.
 RING_WITHIN, TIMER_PAUSE = 5, 30
+RUNG_IN = ("fired-", "room")
 
 
 class Workload:
@@ -19,7 +20,8 @@ class Workload:
         self.record, self.nodes, self.rng = record, nodes, random.Random(f"players {seed}")
         self.tags, self.lists, self.playing = itertools.count(2, 2), {"early"}, True
         self.lists.update(f"room{i}" for i in range(ROOMS))
-        self.timers_waited, self.reread_at = False, None
+        self.timers_waited, self.cells_back = False, []
+        self.read_at = self.reread_at = None
 
     def session(self, account):
         return contextlib.closing(Session(self.record, self.nodes, self.rng, account))
@@ -146,17 +148,22 @@ class Workload:
                     break
                 await asyncio.sleep(0.2)
         await asyncio.sleep(RING_WITHIN)
-        self.reread_at = time.monotonic() + TIMER_PAUSE if self.timers_waited else None
+        self.read_at = time.monotonic()
+        self.reread_at = self.read_at + TIMER_PAUSE if self.timers_waited else None
         await self.read_all("first_reading" if self.reread_at else "audit")
 
     async def reread(self):
-        """If timers have waited for a lost cell, every list is read again once they have had their pause."""
+        """If timers have waited for a lost cell, reads the rings as each outage's excuse ends, and then every list."""
         if self.reread_at:
+            for back in self.cells_back:
+                if (end := back + TIMER_PAUSE + RING_WITHIN) > self.read_at:
+                    await asyncio.sleep(end - time.monotonic())
+                    await self.read_all("rings_reading", RUNG_IN)
             await asyncio.sleep(self.reread_at - time.monotonic())
             await self.read_all("audit")
 
-    async def read_all(self, kind):
-        names = sorted(self.lists)
+    async def read_all(self, kind, prefixes=""):
+        names = sorted(name for name in self.lists if name.startswith(prefixes))
         await asyncio.gather(*(self.read_lists(names[i::16], kind) for i in range(16)))
 
     async def read_lists(self, names, kind):
