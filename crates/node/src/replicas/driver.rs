@@ -17,6 +17,7 @@ use super::questions::Questions;
 use super::stalls::Stalls;
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
+use crate::observe::Conditions;
 use crate::queries::Askers;
 use crate::runaway::{Guard, Probe};
 
@@ -76,6 +77,7 @@ impl Driver {
         let mut complaint = Complaint::default();
         let (mut questions, mut turn_at) = (Questions::default(), clock::time());
         let (mut askers, mut stalls) = (Askers::default(), Stalls::default());
+        let mut machine = Conditions::since_boot();
         replica.set_stopwatch(clock::time);
         let mut post_at = clock::time();
         let (mut wake_at, mut listens_from) = (post_at, post_at);
@@ -118,7 +120,8 @@ impl Driver {
 
             if now.time >= turn_at {
                 turn_at = now.time + PAGE_INTERVAL;
-                replica.set_stalling(stalls.judge());
+                let before = std::mem::replace(&mut machine, Conditions::since_boot());
+                replica.set_stalling(stalls.judge(machine.since(&before).stolen_share().unwrap_or(0.0)));
                 let mut page = replica.turn_page();
                 // A former leader would never hear that these have run, or been cancelled.
                 if !page.stuck.is_empty() && replica.status().role != Role::Leader {

@@ -1,4 +1,5 @@
-//! Tells a machine that keeps stalling from one that has stalled once, by how late a replica's thread wakes.
+//! Tells a machine that keeps stalling from one that has stalled once, by how late a replica's thread wakes, and by
+//! how much time the hypervisor says that it has taken.
 
 use std::time::Duration;
 
@@ -6,6 +7,8 @@ use std::time::Duration;
 const LATE: Duration = Duration::from_millis(15);
 /// No one stall counts for more.
 const LONGEST: Duration = Duration::from_millis(100);
+/// Stolen time counts above this share. Most of it comes in slices too short to make a thread late.
+const USUALLY_STOLEN: f64 = 0.15;
 /// So the sum is what was lost in about the last ten seconds.
 const KEPT_EACH_SECOND: f32 = 0.9;
 /// A replica stops leading above the first, and leads again below the second.
@@ -25,8 +28,9 @@ impl Stalls {
         }
     }
 
-    /// Call it once a second. Says whether the machine keeps stalling.
-    pub fn judge(&mut self) -> bool {
+    /// Call it once a second, with the share of that second that was stolen. Says whether the machine keeps stalling.
+    pub fn judge(&mut self, stolen: f64) -> bool {
+        self.observe(Duration::from_secs_f64((stolen - USUALLY_STOLEN).max(0.0)));
         self.lost = self.lost.mul_f32(KEPT_EACH_SECOND);
         self.is_stalling = self.lost > if self.is_stalling { LITTLE } else { TOO_MUCH };
         self.is_stalling
@@ -42,7 +46,7 @@ mod tests {
         let mut stalls = Stalls::default();
         let verdicts = stalls_ms.iter().chain(&[0; 60]).map(|&ms| {
             stalls.observe(Duration::from_millis(ms));
-            stalls.judge()
+            stalls.judge(0.1)
         });
         verdicts.filter(|&it| it).count()
     }
@@ -50,6 +54,12 @@ mod tests {
     #[test]
     fn one_long_pause_or_many_short_ones_change_nothing() {
         assert_eq!([seconds_stalling(&[5000]), seconds_stalling(&[10; 100])], [0, 0]);
+    }
+
+    #[test]
+    fn a_machine_that_loses_a_third_of_its_time_is_stalling_within_five_seconds() {
+        let mut stalls = Stalls::default();
+        assert_eq!([(); 5].map(|_| stalls.judge(0.33)), [false, false, false, true, true]);
     }
 
     #[test]
