@@ -64,7 +64,6 @@ pub struct Replica {
     /// The driver's word on its queue.
     queue_is_long: bool,
     stopping: bool,
-    stalling: bool,
     /// Found in the log. Reported with the disk's next reply.
     damage: Option<Damaged>,
     census: Option<Arc<Census>>,
@@ -78,7 +77,7 @@ macro_rules! setting {
             config: &$replica.cx.config,
             wish: &$replica.wish,
             turn: $replica.turn,
-            stopping: $replica.stopping || $replica.stalling,
+            stopping: $replica.stopping,
             world_opened: $replica.cx.layout.opened
                 && $replica.cx.layout.stage($replica.cell) != Some(Stage::Founding),
             released: $replica.cx.committed_books.notes().released,
@@ -117,7 +116,6 @@ impl Replica {
             checkpoint_at_bytes: rng.random_range(config.checkpoint_bytes / 4..=config.checkpoint_bytes),
             queue_is_long: false,
             stopping: false,
-            stalling: false,
             rng,
             cx: Context::new(now, config, layout, books),
             leader: None,
@@ -224,11 +222,6 @@ impl Replica {
     /// The node is about to stop, so another replica should lead.
     pub fn set_stopping(&mut self) {
         self.stopping = true;
-    }
-
-    /// This machine keeps stalling, so another replica should lead if its own does not.
-    pub fn set_stalling(&mut self, stalling: bool) {
-        self.stalling = stalling;
     }
 
     /// The driver shares its memory among those of its replicas that lead.

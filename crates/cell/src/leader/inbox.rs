@@ -250,7 +250,7 @@ impl Inbox<'_> {
             Hint::Forward(forward) => self.0.admit(*forward),
             Hint::Announce { key, age } => self.0.tending().ask_ahead(&key, age),
             Hint::AlarmStuck(alarm) => self.0.put_off(alarm, self.0.objects.here()),
-            Hint::Read(read) => self.0.handle_read(read),
+            Hint::Read(read) => self.0.handle_read(*read),
             Hint::ReadDeclined(ticket) => self.0.handle_read_answer(ticket, None),
             Hint::Gap => peers.handle_gap(cx, objects, from),
             Hint::HowBusy => peers.send_receipt(from),

@@ -50,7 +50,7 @@ pub(crate) struct Setting<'a> {
     /// This cell's place among those that the layout wants led by the same node.
     pub turn: u32,
     pub world_opened: bool,
-    /// The node is about to stop, or keeps stalling.
+    /// The node is about to stop.
     pub stopping: bool,
     /// The latest era that the cell is known to have been released in.
     pub released: Era,

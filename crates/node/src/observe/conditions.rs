@@ -31,7 +31,7 @@ impl Conditions {
     }
 
     /// Only the machine's part.
-    pub(crate) fn since_boot() -> Conditions {
+    pub(super) fn since_boot() -> Conditions {
         Conditions::of_machine(&std::fs::read_to_string("/proc/stat").unwrap_or_default())
     }
 

@@ -14,10 +14,8 @@ use super::Shared;
 use super::congestion::Congestion;
 use super::inbox::{Inbox, Input};
 use super::questions::Questions;
-use super::stalls::Stalls;
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
-use crate::observe::Conditions;
 use crate::queries::Askers;
 use crate::runaway::{Guard, Probe};
 
@@ -76,8 +74,7 @@ impl Driver {
         let (mut congestion, mut tally) = (Congestion::default(), Tally::default());
         let mut complaint = Complaint::default();
         let (mut questions, mut turn_at) = (Questions::default(), clock::time());
-        let (mut askers, mut stalls) = (Askers::default(), Stalls::default());
-        let mut machine = Conditions::since_boot();
+        let mut askers = Askers::default();
         replica.set_stopwatch(clock::time);
         let mut post_at = clock::time();
         let (mut wake_at, mut listens_from) = (post_at, post_at);
@@ -85,9 +82,7 @@ impl Driver {
             let asleep_at = clock::time();
             self.inbox.wait(wake_at - asleep_at, listens_from - asleep_at);
             let mut now = clock::now();
-            let overslept = now.time - wake_at.max(asleep_at);
-            stalls.observe(overslept);
-            if overslept > PAUSE {
+            if now.time - wake_at.max(asleep_at) > PAUSE {
                 std::thread::sleep(GRACE);
                 now = clock::now();
             }
@@ -120,8 +115,6 @@ impl Driver {
 
             if now.time >= turn_at {
                 turn_at = now.time + PAGE_INTERVAL;
-                let before = std::mem::replace(&mut machine, Conditions::since_boot());
-                replica.set_stalling(stalls.judge(machine.since(&before).stolen_share().unwrap_or(0.0)));
                 let mut page = replica.turn_page();
                 // A former leader would never hear that these have run, or been cancelled.
                 if !page.stuck.is_empty() && replica.status().role != Role::Leader {

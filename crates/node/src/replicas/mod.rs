@@ -5,7 +5,6 @@ mod congestion;
 mod driver;
 mod inbox;
 mod questions;
-mod stalls;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

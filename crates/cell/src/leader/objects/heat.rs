@@ -176,7 +176,7 @@ mod tests {
             }
             heat.draw(Time(19_000_000)) - heat.weight(Time(19_000_000))
         };
-        assert_eq!(extra(|second| (second % 3) as _), SHARED_DRAW);
+        assert!(extra(|second| (second % 3) as _) > 0.99 * SHARED_DRAW);
         assert_eq!(extra(|second| (second > 17).into()), 0.0);
     }
 

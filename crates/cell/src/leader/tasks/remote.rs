@@ -79,18 +79,18 @@ impl Dispatch<'_> {
     }
 
     /// Another cell's task wants to read here, or is looking for the owner.
-    pub fn handle_read(&mut self, read: Box<Read>) {
+    pub fn handle_read(&mut self, read: Read) {
         let (now, draft) = (self.cx.now.time, &self.objects.draft);
         if !matches!(self.objects.tenure(&read.key), Tenure::Elsewhere { .. }) {
             return match draft.is_frozen() || self.jobs.is_congested(self.cx, draft) {
-                true => self.decline(*read),
-                false => self.jobs.reads.push_back(*read),
+                true => self.decline(read),
+                false => self.jobs.reads.push_back(read),
             };
         }
         let reach = self.placement.reach(now, self.objects, self.peers);
         match reach.whom_to_ask(&read.key, read.hops < HOPS_BY_GUESS).filter(|_| read.hops < MAX_HOPS) {
-            Some(to) => self.peers.hint(to, Hint::Read(Box::new(Read { hops: read.hops + 1, ..*read }))),
-            None => self.decline(*read),
+            Some(to) => self.peers.hint(to, Hint::Read(Box::new(Read { hops: read.hops + 1, ..read }))),
+            None => self.decline(read),
         }
     }
 
