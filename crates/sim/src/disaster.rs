@@ -90,6 +90,14 @@ impl World {
         }
     }
 
+    /// Whether `recover` lets the world go on in place without these nodes.
+    pub fn recovers_in_place(&mut self, lost: Vec<NodeId>) -> bool {
+        let survey = self.start_tool(async move |terminal| survey(&terminal, &lost, ENDLESS).await);
+        let wrecks = self.await_tool("survey", survey);
+        let run = self.start_tool(async move |terminal| recover(&terminal, &wrecks, ENDLESS).await);
+        matches!(self.await_tool("recovery", run), Verdict::InPlace(_))
+    }
+
     fn strike_down(&mut self, dice: &mut Dice, cell: CellId, victims: &[NodeId], survivors: &[NodeId]) {
         // The survivors may have fallen behind, or even have led on in vain.
         if dice.chance(0.5) {

@@ -9,10 +9,11 @@ use std::collections::BTreeSet;
 use tracing::info;
 use unzoned_cell::{Event, Stage};
 
-use crate::World;
 use crate::disk::Volume;
 use crate::env::{MS, SECOND};
+use crate::process::Process;
 use crate::world::PATIENCE;
+use crate::{Coverage, World};
 
 /// The mover takes at least one batch in each sweep.
 const BATCHES_PER_S: u64 = 40;
@@ -48,20 +49,31 @@ impl World {
         }
     }
 
-    /// Waits until the cluster is healthy and in shape. While slots are moving, it is given back the time that the seed's
-    /// own `move_bytes_per_s` has cost so far, but for no more objects than the world has stored.
+    /// Waits until the cluster is healthy and in shape. If nothing is left but to move slots, it is given back the time that
+    /// the seed's own `move_bytes_per_s` has cost the busiest node, for no more objects than the world has stored.
     pub fn settle(&mut self) {
-        let resettled = |world: &World| world.coverage().events(Event::ObjectsResettled);
-        let (start, before) = (self.now(), resettled(self));
+        let (start, before) = (self.now(), self.resettled());
         let mut end = start + PATIENCE;
         loop {
             self.run_while(50 * MS, |world| world.cluster.unhealthy().filter(|_| world.now() < end));
             let Some(obstacle) = self.cluster.unhealthy() else { return };
-            let bytes = resettled(self).saturating_sub(before).min(self.keys_stored()) * KEY_BYTES;
+            let moved =
+                self.resettled().into_iter().zip(&before).map(|(now, then)| now.saturating_sub(*then));
+            let bytes = moved.max().unwrap_or(0).min(self.keys_stored()) * KEY_BYTES;
             end = start + PATIENCE + bytes * SECOND / self.cluster.setup.cell.move_bytes_per_s;
-            let is_excused = !self.cluster.etcd.map.moves.is_empty() && self.now() < end;
-            assert!(is_excused, "no progress: {obstacle}{}", self.describe());
+            let is_moving = !self.cluster.etcd.map.moves.is_empty() && self.cluster.unwell().is_none();
+            assert!(is_moving && self.now() < end, "no progress: {obstacle}{}", self.describe());
         }
+    }
+
+    /// How many objects each node's process has sent after their slots.
+    fn resettled(&self) -> Vec<u64> {
+        let count = |process: &Process| {
+            let mut counts = Coverage::default();
+            counts.add(process.counters());
+            counts.events(Event::ObjectsResettled)
+        };
+        self.cluster.nodes.iter().map(|node| node.vitals.process.as_ref().map_or(0, count)).collect()
     }
 
     /// Returns what is still to do after `PATIENCE`.

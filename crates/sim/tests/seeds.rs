@@ -46,6 +46,13 @@ fn the_first_seeds_that_grow_and_shrink_pass() {
 }
 
 #[test]
+fn the_first_seeds_with_late_listings_pass() {
+    all_pass(
+        (unzoned_sim::FIRST_SEED_WITH_LATE_LISTINGS + unzoned_sim::FIRST_SEED_WITH_RESHAPING..).take(60),
+    );
+}
+
+#[test]
 fn the_first_seeds_in_which_players_move_pass() {
     // Alone, with talk, with watchers, with both, with hooks, and with both while the world grows and shrinks.
     let firsts = [1, 3, 5, 7, 9, 23].map(|stretch| stretch * unzoned_sim::FIRST_SEED_WITH_MOVES);

@@ -102,10 +102,12 @@ impl Inbox<'_> {
             draft.record(Op::Note(Note::Cut(mail.dateline.cut)));
         }
         // Should that cell ever go on from survivors, counting letters shows whether they lack something that we
-        // have acted on. It does not if they missed a whole term, or the end of a timer whose alarm we clear, or a value that was advanced.
+        // have acted on. It does not if they missed a whole term, or the end of a timer whose alarm we clear, or a
+        // value that was advanced or read there.
         let at = Position { term, index: mail.dateline.committed };
         let is_acted_on = || {
-            mail.unnumbered.iter().any(|it| matches!(it, Unnumbered::AlarmDone(_) | Unnumbered::Advance(_)))
+            use Unnumbered::{Advance, AlarmDone, ReadAnswer};
+            mail.unnumbered.iter().any(|it| matches!(it, AlarmDone(_) | Advance(_) | ReadAnswer(..)))
         };
         if term > known.heard.term || at > known.heard && is_acted_on() {
             draft.record(Op::Note(Note::Heard { from: cell, at }));

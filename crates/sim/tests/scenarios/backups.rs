@@ -1,7 +1,7 @@
 //! Backups by a tool whose layout lacks a cell.
 
 use unzoned_cell::{CellId, NodeId, Stage::Closing, Stage::Open};
-use unzoned_sim::Fault;
+use unzoned_sim::{Cut, Fault, MS, Setup};
 
 use crate::stage::{A, D, Stage, play};
 
@@ -49,4 +49,29 @@ fn a_backup_does_without_a_cell_that_is_known_to_be_gone() {
         stage.settle();
         stage.try_backup().unwrap();
     });
+}
+
+#[test]
+fn survivors_that_lack_what_another_cell_has_read_remotely_do_not_go_on_in_place() {
+    for is_read in [false, true] {
+        let mut stage = Stage::new(Setup::quiet(0, 6, 3));
+        let [x, y] = &["x", "y"].map(|family| stage.list_in(A, family));
+        let [writer, reader] = [A, D].map(|cell| stage.player_in(cell));
+        stage.commit(writer, &[], &[x]);
+        stage.commit(reader, &[y], &[]);
+        stage.run_for(30 * MS);
+
+        let mut lost = stage.cluster.layout().replicas(A).to_vec();
+        let survivor = lost.split_off(2);
+        let only = Some(format!("{A:?}, message: CellMessage(Replication"));
+        let lag = stage.cut(Cut { only, ..Cut::between(&lost, &survivor) });
+        stage.commit(writer, &[], &[x]);
+        if is_read {
+            stage.commit(reader, &[x], &[]);
+            assert_eq!(stage.coverage().times("remote_reads"), 1);
+        }
+        lost.iter().for_each(|&node| stage.apply(Fault::PowerCut(node)));
+        stage.apply(Fault::Heal(lag));
+        assert_eq!(stage.recovers_in_place(lost), !is_read);
+    }
 }

@@ -77,6 +77,22 @@ fn a_node_that_is_off_the_roll_can_stand_in_at_once_for_one_that_dies() {
 }
 
 #[test]
+fn three_of_five_found_their_cell_again_though_one_has_an_empty_disk() {
+    play(5, 5, |stage| {
+        let (player, x) = (stage.add_player(Some(NodeId(1))), &stage.list_in(A, "x"));
+        stage.commit(player, &[], &[x]);
+        for dead in [4, 5].map(NodeId) {
+            stage.apply(Fault::PowerCut(dead));
+            await_strike(stage, dead);
+        }
+        stage.apply(Fault::Damage(NodeId(3), Damage::Empty));
+        stage.apply(Fault::Start(NodeId(3)));
+        stage.run_for(5 * SECOND);
+        stage.commit(player, &[], &[x]);
+    });
+}
+
+#[test]
 fn a_node_whose_seat_has_been_given_away_can_stand_in_until_its_successor_votes() {
     survives(4, |stage, [leader, paused, third]| {
         let newcomer = stage.cluster.node_ids().into_iter().find(|it| ![leader, paused, third].contains(it));
