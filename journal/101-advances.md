@@ -131,7 +131,7 @@ The lender's side is `leader/commit/lines.rs`, and the borrower's `state/books/a
 - A line covers every object, and **a new leader is frozen whole** until each line has answered. It takes mail, returns what it is lent, and logs cuts. That is one `if` in `Leader::work`, where freezing single objects would have
   touched every reader of a tenure. The model has checked the finer rule, and only a smaller, earlier model this one.
 - After 0.9 s it tells other cells that it is stuck, so tasks that need it are rejected.
-- Lines close when they are idle for 5 s, when their cell is quiet, and before a handover. The rule about which cells may have a line at all is not built.
+- Lines close when they are idle for 5 s, when their cell is quiet, and before a handover. The rule about which cells may have a line at all came later, in 78b5cb1.
 - An advance carries the value, and the letter that confirms it does not.
 - Taking one logs how far its sender had committed, so that `recover` sees what survivors lack.
 
@@ -146,7 +146,7 @@ a fault in resending letters, which had nothing to do with advances.
 | with | 3.1, 3.3, 3.6 | 35, 37, 39 | 20 in the first | 58, 60, 63 | 0.79, 0.77, 0.77 |
 
 The median `bid` waited 8.3 ms for the lot and 8.3 for the last bidder. With advances it waits 3.0 and 2.6. But its slowest 1% waited 24 and 38, and still waits 23 and 28. We had expected the tail to
-shrink with the median. Those bids are probably behind other loans of the same objects, and a *return* still waits for its commit: we have not confirmed that.
+shrink with the median. Those bids were [behind other loans of the same lot](107-the-tail-of-a-bid.md).
 
 In [three runs of full length](../docs/performance.md#on-separate-machines), `bid`'s p99 was 47, 56 and 150 ms with advances, and 118, 66 and 412 without. The first is the only run of 12,000 players that has been within the tick.
 

@@ -34,8 +34,8 @@ The rule that adapts the places goes by the share of loans that are recalled. It
 
 It was 6 KB, which left each player's 12 KB `journal` behind. Now `quest` has the median and the p99 of `craft`, which touches only the caller's small objects. It costs about 7% more bytes between nodes: 2,400 for each task against 2,240.
 
-## Not built
+## What came later
 
-A session still begins in the cell of the node that its player came in by, and a task that only reads still takes a logged loan, unless the object is read often enough to be copied.
+[Remote reads](108-remote-reads.md) were built and kept, and [a warm start](109-two-ideas-that-lost.md) was built and lost.
 **The cold start is no better than half solved:** 4 to 7 s of refusals on six machines, where 994c586 had 7. On 24 machines, 48,000 players who all started at once never got through it, in two runs. They committed about
 half of what was offered, and less and less.

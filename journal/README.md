@@ -92,6 +92,9 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [43](43-memory-is-the-cost.md) What a task costs is mostly memory
 - [104](104-sessions-that-do-not-wait.md) A session does not stop and wait
 - [106](106-fewer-cells-and-wider-admission.md) Fewer cells, wider admission, and what moves with a player
+- [107](107-the-tail-of-a-bid.md) The tail of a bid: shared objects stay, and tasks announce themselves
+- [108](108-remote-reads.md) A task that only reads takes no loan
+- [109](109-two-ideas-that-lost.md) Two ideas that lost: a warm start, and leaders that leave a stalling machine
 
 ## Measuring
 

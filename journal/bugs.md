@@ -72,8 +72,12 @@ write the change checks it. These verdicts come from reading the changes to test
 | `tidefall-load`, `by_waits` | A session that followed a hint no longer counts as having lost its node. | **The old rule would have been wrong, and the new one is as strict.** Counting such moves would dilute the affected with sessions that nothing happened to. One that is held up still counts, and the report for a known node takes a move as an escape. No test covers `fled_after`. |
 | `judge_operations.py`, `Sequel` | After `--recover behind`, an answer is also unknown though the client sent the task only once, if it was sent before the cut was complete, and only lost nodes answered, after that and over 250 ms after the cut began. No answer that agrees with the surviving lists is set aside. | **The old test was wrong, and the new one is as strict as the promise allows.** [backup.md](../docs/backup.md#when-a-cell-has-lost-its-majority-for-good) lets a survivor's earlier run remain, whoever sent the task again. A first replacement was too gentle, and was narrowed: it now sets aside 17 and 8 more answers in seeds 3009 and 3034, and three planted answers just outside it are caught. Both records predate the `severed` event. Seed 5009 has since written it and passed, but had no answer that only this rule sets aside. |
 | `independent/run.py` | After `lost_cells` the audit was made to wait 35 s for timers, not 5. | **The old test is wrong, but the new one was gentler, so it was taken back.** [handlers.md](../docs/handlers.md) lets a timer that has waited for a lost cell pause for 30 s, and once three rang between the audit's readings of their two lists. But the longer wait excused every other timer too. The next row replaces it. |
-| `independent/judge_chores.py`, `late_timers` | If `stuck` listed timers as waiting during `lost_cells`, the audit reads at 5 s, at 35 s after each return of the cells, and 30 s after its first reading. A reading may lack only the rings of those timers, and only if their cells had been back for less than 35 s. The features' audit follows the first reading, so a watch may end on that or on an excused ring after it. | **The old audit was wrong.** The first replacement was as strict for timers that were never listed as waiting, but gave an excused timer up to 65 s and the features' audit up to 30 s more; both are closed in the commit "End a timer's excuse 35 s after its cells are back". The reader accepted that the check takes `stuck`'s word for which timers waited during a real outage. The closing commit, with its rule for watches, awaits a second reader. |
+| `independent/judge_chores.py`, `late_timers` | If `stuck` listed timers as waiting during `lost_cells`, the audit reads at 5 s, at 35 s after each return of the cells, and 30 s after its first reading. A reading may lack only the rings of those timers, and only if their cells had been back for less than 35 s. The features' audit follows the first reading, so a watch may end on that or on an excused ring after it. | **The old audit was wrong.** The first replacement was as strict for timers that were never listed as waiting, but gave an excused timer up to 65 s and the features' audit up to 30 s more; both are closed in the commit "End a timer's excuse 35 s after its cells are back". The reader accepted that the check takes `stuck`'s word for which timers waited during a real outage. A second reader found both gaps closed, and the rule for watches as strict as the promise allows. That was read, and not run. |
 | `trial.rs`, `audit` | A list of over 40,000 marks is read in pieces. Seed 2750030067 had one that was too long for a reply. | **The old test was wrong, and the new one is as strict.** The pieces are checked against a digest that one task took. The check of a restored world has no such way out, and stops with a message if it meets such a list. |
+| `sim/src/outrunning.rs`, `settle` | While slots are moving, the simulator gives back the time that the seed's own `move_bytes_per_s` has cost. Seed 9000030328 has to move some 50,000 objects at 305 a second, and had 100 s. | **The old test was wrong, and the first replacement was gentler than it had to be.** It excused every obstacle while a move was pending, and added up the time of movers that run side by side. As the reader asked, every cell must now be well after 100 s, and only the busiest node's time is given back. |
+| `outrunning.rs`, `BATCHES_PER_S` | 40, and not 10. | **The old figure no longer described the mover, and the new one is stricter:** the excuse is harder to earn. |
+| `Setup::late_listings` | The simulated disk answers listings late, in new seeds and in one scenario, and `checkpoint-while-listing` is sought there. | **The simulated disk was too quick, and the change is as strict:** 3 of 93 such seeds catch the bug. Its first form changed the dice of every recorded seed, and was rejected for that. The reader asked for the new seeds to be run without the bug too, and they now are. |
+| `founding.rs`, the test of empty disks | e061ee6 dropped an assertion that a muster is refused if no leader has followed the last one. | **The old test was right, and the change was rejected.** It hid a fault in the runtime. The assertion is back. |
 
 ## Found by 100,800 seeds and by review, after the roll
 
@@ -99,22 +103,17 @@ One lost data. Of the first 100,800 seeds 21 failed, and of the next 100,800 eig
 | A player at the quota of timers could dodge `on_drop` and `on_leave` | A hook that set a timer was rejected, and counted as run | Hooks are charged, and never refused |
 | A cell stopped if a newcomer died just as it got its vote | It was promoted before the dead voter was removed: four voters, two of them dead | A voter that is off the roll goes first |
 | 20,000 timers that needed a lost cell made another account's timer 16 s late | Each held its place among the ringing alarms for 100 ms | They make way at once |
+| A cell waited for an operator after one node's death (seed 1000041462) | Its replicas were held by a muster on a roll that had changed, which etcd would never grant | The muster ends with its roll |
+| A cell refused to go on after one disk was lost (3750050042) | A newcomer with a vote and no data counted as a second empty disk | An empty disk gets no vote unless the majority needs it |
+| A shrinking took over 100 s (2000032378) | The mover took one step in each sweep | It takes each as soon as the last is done |
+| Two newcomers never got their votes (6125063280) | Two old voters could not leave without them, and no learner was promoted while there were too many voters | A learner is promoted if no voter can leave |
+| **A muster could go on with a majority of empty disks,** where it must refuse. Found by review, and never released | A disk that the last muster had done without was never counted | It counts, unless a leader has followed or no other disk has been emptied |
+| Three nodes of five, one with an empty disk, could found a cell that never elected. Found by the same review | The majority was counted among those heard, and not among the seats | A scenario, and the right count |
+| **`recover` could go on in place though a remote read had seen a lost write.** The same review | It looked at letters, and a remote read has none | [The reader's cell logs what it has heard](108-remote-reads.md#what-we-got-wrong) |
 
 ## Open
 
-Nothing is known that loses a commit or gives a wrong answer.
-
-Four seeds are known to fail, all for want of progress. They are not in `failed-seeds.txt`, which holds those that have been mended. The causes of the first two are read from their traces, and not confirmed.
-
-**Seed 1000041462: a cell waits for an operator after one node's death.** A replica crashed, left the roll, and came back. The leader had lost power meanwhile, so the cell had no leader to count it again.
-All its nodes were then up for three seconds, without a muster, and the old leader died for good. The death falls in [the window that the guarantees state](../docs/guarantees.md), but the missing muster is not explained.
-
-**Seed 3750050042: a cell refuses to go on after one disk is lost.** A muster gave a vote to a newcomer that never heard the founding, and so cannot say that it is new. Its disk counts as a second empty one. The third replica has the data.
-
-**Seeds 9000030328 and 2000032378 fail: a reshaping is still under way after 100 s.** It is not stuck. They run 24,000 and 36,000 tasks, and hand the objects over a few at a time, where the default is 2,048.
-The mover takes two sweeps, 50 ms, for a batch of any size. We tried handing a batch over as soon as it is listed, which takes one. The second seed then passed, and the first did not. And the scenario for
-`checkpoint-while-listing` no longer caught that bug, so we did not keep the change. The rule is still needed, since a real store answers some time after it has read. So the simulated one must learn to do that first.
-The mover also drops what it has not used of its rate at each sweep, which is probably what still holds up the first seed. The simulator's limit has not been raised.
+Nothing is known that loses a commit or gives a wrong answer, and no seed is known to fail.
 
 **With `--advances true`, lost cells can stop healthy ones,** and the independent check's `lost_cells` run fails for it. [The rule that would prevent it](101-advances.md#as-built) is not built.
 
