@@ -5,6 +5,10 @@ import dataclasses
 import json
 import math
 
+# The tasks that carry out a plan, and reply with what they saw.
+LOOKS = ("look", "peek", "glance")
+PLANNED = ("step", *LOOKS)
+
 
 def mix(digest, tag):
     return (digest * 1_000_003 + tag) % 2_147_483_647
@@ -47,7 +51,7 @@ class Task:
         self.answered, _, self.answer = self.answers[0] if self.answers else (math.inf, None, {})
         self.committed = self.answer.get("type") == "committed"
         # `ran` is false of a repeated id, which is answered with another task's reply.
-        self.ran = self.committed and self.message["name"] == "step" and self.answer["reply"][0] == self.tag
+        self.ran = self.committed and self.message["name"] in PLANNED and self.answer["reply"][0] == self.tag
         self.seen = self.answer["reply"][1] if self.ran else []
         if self.answer.get("code") == "refused":
             self.seen = json.loads(self.answer["message"].replace("(", "[").replace(")", "]"))

@@ -9,7 +9,7 @@ import sys
 
 import judge_chores
 import judge_features
-from history import History, load, mix
+from history import LOOKS, History, load, mix
 
 
 def durable(h):
@@ -268,6 +268,16 @@ def worst_rates(h):
     return rates
 
 
+def counted(h, name):
+    """A counter's sum over all processes. It lacks what each counted after its last reading."""
+    total, last = 0, collections.Counter()
+    for _, node, counters in h.events["counters"]:
+        if (now := counters.get(name)) is not None:
+            total += now - last[node] if now >= last[node] else now
+            last[node] = now
+    return total
+
+
 def describe(h):
     count, tasks = collections.Counter, h.tasks.values()
     print("answers:", dict(count(task.answer.get("code", task.answer.get("type")) for task in tasks)))
@@ -288,6 +298,10 @@ def describe(h):
     print("most:", {key: max((g[key] for *_, g in h.events["gauge"]), default=0) for key in ("MiB", "load")})
     if peaks := sorted((name, n) for *_, counters in h.events["counters"] for name, n in counters.items()):
         print("the highest that a node counted:", dict(peaks))
+        print("all nodes counted:", {name: counted(h, name) for name in ("remote_reads", "remote_reads_declined", "objects_asked_ahead")})
+    if looks := [task for task in h.by_tag.values() if task.message["name"] in LOOKS and task.seen]:
+        kinds = (f"{task.message['name']} {'refused' if not task.ran else 'wrote' if task.writes else 'read'}" for task in looks)
+        print("looks:", dict(count(kinds)))
     judge_features.describe(h)
     judge_chores.describe(h)
     for kind in ("note", "exit", "stall"):

@@ -13,6 +13,7 @@ import types
 
 from client import BROKEN, Connection, within
 from fleet import run, until
+from history import PLANNED
 
 BALLAST, LONGEST_TIMER = 2400, 12
 INSPECTED = "boss room0 room1 rules0 p0 p1 cold0 ballast0 ballast1".split()
@@ -65,7 +66,7 @@ class Observers:
             if status == 0:
                 with open(path) as file:
                     lines = [json.loads(line) for line in file][1:]
-                tasks = [[line["args"]["tag"], line["player"]] for line in lines if line["task"] == "step"]
+                tasks = [[line["args"]["tag"], line["player"]] for line in lines if line["task"] in PLANNED]
                 self.record.add("trace", said, {"began": began, "seconds": seconds, "tasks": tasks})
                 os.remove(path)
             if await until(lambda: self.over, 1):

@@ -21,9 +21,11 @@ from chores import Chores
 from client import Record
 from features import Features
 from fleet import Fleet, amended, run
+from looks import lookers
 from observers import LONGEST_TIMER, Observers, damaged_copies, repeat_ids, resume_sessions
 from operations import BLOWS, OPERATIONS, Operations, Stuck
-from run import ROOT, finishes, isolate
+from run import ROOT, finishes, isolate, keep_count
+from strains import Strains
 from workload import ACCOUNTS, Workload
 
 
@@ -39,6 +41,7 @@ def parse():
     parser.add_argument("--recover", choices=["in_turn", "at_once", "behind"], help="at the end, a majority is lost")
     parser.add_argument("--chores", nargs="+", choices=["timers", "names"], default=[], help="in the first world")
     parser.add_argument("--secure", action="store_true", help="TLS between nodes, and tokens for the admin port")
+    parser.add_argument("--looks", action="store_true", help="add players whose tasks may run as remote reads")
     parser.add_argument("--advances", action="store_true", help="the nodes lend objects before their entries commit")
     parser.add_argument("--snapshot-rate", default="2MiB")
     parser.add_argument("--move-rate", default="512KiB")
@@ -92,9 +95,11 @@ class World:
 
         async def everybody():
             players = [self.workload.player(f"p{i % ACCOUNTS}") for i in range(2 * ACCOUNTS)]
-            await asyncio.gather(*players, features(), *more)
+            await asyncio.gather(*players, features(), *more, *lookers(self.workload, self.options))
 
         self.players = self.spawn(everybody())
+        if self.options.looks and not self.options.secure:
+            self.spawn(keep_count(Strains(self.fleet, self.workload, self.record, self.options)))
 
     async def audit(self, timers=0):
         await self.operations.settle()

@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
-"""Shows that each check can fail: `planted.py RECORD` plants anomalies in a passing record of `--features`."""
+"""Shows that each check can fail: `planted.py RECORD` plants anomalies in a passing record of `--features`.
+
+With `--looks` after it, it plants those that need a record of `--looks` instead.
+"""
 
 import sys
 
 import judge
 import judge_features
-from history import History, Link, load
+from history import History, Link, load, mix
 
 
 def writer(h, wanted=lambda task: True):
@@ -54,6 +57,48 @@ def stale_read(h):
         if last and last.ran and last.answered < task.sent:
             task.seen[0], task.session = next(seen for seen in last.seen if seen[0] == name), "alone"
             return
+
+
+def looks(h, outcome):
+    """Each `peek`, with the appends before and after what it saw."""
+    for task in h.by_tag.values():
+        if task.message["name"] == "peek" and len(task.seen) == 1 and task.answer["type"] == outcome:
+            name, length, _ = task.seen[0]
+            around = [h.by_tag.get(tag) for tag in h.lists.get(name, [])[max(0, length - 1) : length + 1]]
+            if len(around) == 2 and length and all(other and other.ran for other in around):
+                yield task, *around
+
+
+def see_as(task, other, with_its_append=False):
+    name, length, digest = next(seen for seen in other.seen if seen[0] == task.seen[0][0])
+    task.seen[0] = [name, length + 1, mix(digest, other.tag)] if with_its_append else [name, length, digest]
+
+
+def stale_look(h, outcome="committed"):
+    """It lacks one append, which another session had been answered. Only real time tells."""
+    task, last = next((a, b) for a, b, _ in looks(h, outcome) if b.session != a.session and b.answered < a.sent)
+    see_as(task, last)
+    task.session = "alone"
+
+
+def stale_rejection(h):
+    stale_look(h, "rejected")
+
+
+def look_overtakes(h):
+    """It lacks its own session's append, which was still in flight."""
+    see_as(*next((a, b) for a, b, _ in looks(h, "committed") if b.session == a.session and b.answered > a.sent))
+
+
+def look_overtaken(h):
+    """It sees the append that its own session sent behind it."""
+    see_as(*next((a, b) for a, _, b in looks(h, "committed") if b.session == a.session and b.sent < a.answered), True)
+
+
+def uncommitted_look(h):
+    task = next(looks(h, "committed"))[0]
+    name, length, digest = task.seen[0]
+    task.seen[0] = [name, length + 1, mix(digest, 10**12)]
 
 
 def swapped_in_session(h):
@@ -310,11 +355,15 @@ PLANTS = {
     judge_features.queue: [popped_out_of_turn],
     judge_features.tokens: [forgery_let_in],
 }
+LOOK_PLANTS = {
+    judge.serializable: [stale_look, stale_rejection, look_overtakes, look_overtaken],
+    judge.one_past: [uncommitted_look],
+}
 
 if __name__ == "__main__":
     missed = 0
-    for check in PLANTS:
-        for plant in PLANTS[check]:
+    for check, plants in (LOOK_PLANTS if "--looks" in sys.argv[2:] else PLANTS).items():
+        for plant in plants:
             history = History(load(sys.argv[1]))
             clean = not any(check(history))
             plant(history)

@@ -21,6 +21,7 @@ from client import Record
 from cluster import Cluster
 from faults import EXTRAS, NAMES
 from features import Features
+from looks import lookers
 from losses import LOSSES, Losses
 from strains import STRAINS
 from workload import ACCOUNTS, Workload
@@ -38,6 +39,7 @@ def parse():
     parser.add_argument("--lose-node", action="store_true", help="half way, a node goes and others crash")
     parser.add_argument("--rebuild", action="store_true", help="replicas move as soon as a node is away")
     parser.add_argument("--chores", nargs="+", choices=CHORES, default=[], help="add these players; not timers with quotas")
+    parser.add_argument("--looks", action="store_true", help="add players whose tasks may run as remote reads")
     parser.add_argument("--advances", action="store_true", help="the nodes lend objects before their entries commit")
     parser.add_argument("--moves", action="store_true", help="most sessions ask for hints, and follow them")
     parser.add_argument("--snapshot-rate", help="for the nodes, such as 512KiB, to make catching up take long")
@@ -96,7 +98,7 @@ async def exercise(cluster, record, options):
     if options.features:
         players = asyncio.gather(players, await features.start())
     chores = Chores(workload, options)
-    players = asyncio.gather(players, chores.start())
+    players = asyncio.gather(players, chores.start(), *lookers(workload, options))
     await asyncio.sleep(3)
     end = time.monotonic() + options.seconds
     await faults.run(lambda: time.monotonic() > end - options.lose_node * options.seconds / 2)

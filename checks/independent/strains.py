@@ -11,13 +11,14 @@ import time
 from client import BROKEN, HANDSHAKE, Connection, frame, within
 from faults import Faults
 
-STRAINS = "auction catch_up rude ragged throng hand_back trickle".split()
+STRAINS = "auction slow_auction catch_up rude ragged throng hand_back trickle".split()
 BALLAST = 8000
 # These show whether a strain reached what it aims at.
 COUNTERS = (
     "objects_followed snapshots_started snapshots_installed gateway_busy_late gateway_busy_out_of_turn "
     "leaderships_handed_over log_bytes alarm_sheets_filled musters_founded packets_off_the_roll "
-    "requests_behind gateway_busy_from_cell gateway_busy_withheld gateway_moves_made loans_advanced orphans_taken leaders_frozen"
+    "requests_behind gateway_busy_from_cell gateway_busy_withheld gateway_moves_made loans_advanced orphans_taken leaders_frozen "
+    "remote_reads remote_reads_declined objects_asked_ahead"
 ).split()
 # Each hides a task in frames that must not be taken for one.
 BAD_FRAMES = [
@@ -71,6 +72,23 @@ class Strains(Faults):
 
         bidders = [f"bidder{i}" for i in range(40)] + [f"p{i}" for i in range(4)]
         await self.during([*map(bidder, bidders), self.steady("onlooker", 1, onlooker)], self.blow)
+
+    async def slow_auction(self):
+        """The same, with bids so far apart that the last bidder's list has gone home, and tasks announce themselves."""
+        rng, gap = self.workload.rng, self.rng.choice([0.03, 0.06])
+
+        async def bidder(me):
+            with self.workload.session(me) as session:
+                while True:
+                    await asyncio.sleep(rng.uniform(0, 2 * 30 * gap))
+                    await session.call(**self.workload.step({"writes": [me, "lot"], "outbid": True, "refuse": rng.random() < 0.05}))
+
+        async def blows():
+            await self.wait(2, 3)
+            await self.blow()
+            await self.blow()
+
+        await self.during([bidder(f"bidder{i}") for i in range(30)], blows)
 
     async def load_ballast(self, part):
         with self.workload.session(f"loader{part}") as session:

@@ -186,6 +186,47 @@ fn step(tx: &mut Tx, tag: u64, plan: Plan, hints: Vec<Ref<List>>) -> Result<(u64
     Ok((tag, seen, found))
 }
 
+/// Like `step`, but its players never have it write, so it may run as a remote read.
+#[task]
+fn look(tx: &mut Tx, tag: u64, plan: Plan, hints: Vec<Ref<List>>) -> Result<(u64, Vec<Seen>, Vec<u64>)> {
+    drop(hints);
+    survey(tx, tag, &plan)
+}
+
+/// Like `look`, but always of one object. A node learns from each task's name what it needs.
+#[task]
+fn peek(tx: &mut Tx, tag: u64, plan: Plan, hints: Vec<Ref<List>>) -> Result<(u64, Vec<Seen>, Vec<u64>)> {
+    drop(hints);
+    survey(tx, tag, &plan)
+}
+
+/// Like `look`, but once in a long while it writes after all.
+#[task]
+fn glance(tx: &mut Tx, tag: u64, plan: Plan, hints: Vec<Ref<List>>) -> Result<(u64, Vec<Seen>, Vec<u64>)> {
+    drop(hints);
+    survey(tx, tag, &plan)
+}
+
+fn survey(tx: &mut Tx, tag: u64, plan: &Plan) -> Result<(u64, Vec<Seen>, Vec<u64>)> {
+    let mut seen = Vec::new();
+    for name in &plan.reads {
+        let list = load(tx, name)?;
+        seen.push((name.clone(), list.len, list.hash));
+    }
+    if plan.hop {
+        let name = format!("room{}", seen.iter().map(|seen| seen.2).sum::<u64>() % 6);
+        let list = load(tx, &name)?;
+        seen.push((name, list.len, list.hash));
+    }
+    for name in &plan.writes {
+        seen.push(append(tx, name, tag)?);
+    }
+    if plan.refuse {
+        return Err(reject!(code = "refused", "{:?}", seen));
+    }
+    Ok((tag, seen, Vec::new()))
+}
+
 #[task]
 fn fire(tx: &mut Tx, tag: u64, due_ms: u64) -> Result<()> {
     if tx.now_ms() < due_ms {
@@ -260,5 +301,6 @@ fn begin(tx: &mut Tx) -> Result<()> {
 
 fn main() -> std::process::ExitCode {
     let game = Game::new().task(step).task(audit).task(pulse).task(run_away);
+    let game = game.task(look).task(peek).task(glance);
     chores::add_to(features::add_to(game)).scheduled(fire).scheduled(beat).on_new_world(begin).main()
 }
