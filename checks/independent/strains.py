@@ -11,7 +11,7 @@ import time
 from client import BROKEN, HANDSHAKE, Connection, frame, within
 from faults import Faults
 
-STRAINS = "auction slow_auction catch_up rude ragged throng hand_back trickle".split()
+STRAINS = "auction slow_auction far_reads catch_up rude ragged throng hand_back trickle".split()
 BALLAST = 8000
 # These show whether a strain reached what it aims at.
 COUNTERS = (
@@ -89,6 +89,30 @@ class Strains(Faults):
             await self.blow()
 
         await self.during([bidder(f"bidder{i}") for i in range(30)], blows)
+
+    async def far_reads(self):
+        """Loners each keep a list busy, so that it stays in their cell and is not copied. Strangers peek at those."""
+        rng, tour = self.workload.rng, self.rng.randrange(10**6)
+        loners = [f"loner{tour}-{i}" for i in range(20)]
+
+        async def stranger(me):
+            with self.workload.session(me) as session:
+                depth = rng.choice([1, 1, 3])
+                while True:
+                    while session.waiting() < depth:
+                        if rng.random() < 0.2:
+                            session.submit(self.workload.step({"writes": [me]}))
+                        plan = {"reads": [rng.choice(loners)], "refuse": rng.random() < 0.1}
+                        session.submit({**self.workload.step(plan), "name": "peek"})
+                    await session.turn()
+
+        async def blows():
+            for _ in range(3):
+                await self.count()
+                await self.rng.choice([self.kill, self.pause, self.stutter, self.flapping, self.split, self.one_way, self.partial])()
+
+        writers = [self.steady(me, 2, lambda me=me: {"writes": [me]}) for me in loners]
+        await self.during([*writers, *(stranger(f"stranger{tour}-{i}") for i in range(30))], blows)
 
     async def load_ballast(self, part):
         with self.workload.session(f"loader{part}") as session:
