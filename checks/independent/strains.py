@@ -11,13 +11,14 @@ import time
 from client import BROKEN, HANDSHAKE, Connection, frame, within
 from faults import Faults
 
-STRAINS = "auction catch_up rude ragged throng hand_back trickle".split()
+STRAINS = "auction slow_auction far_reads catch_up rude ragged throng hand_back trickle".split()
 BALLAST = 8000
 # These show whether a strain reached what it aims at.
 COUNTERS = (
     "objects_followed snapshots_started snapshots_installed gateway_busy_late gateway_busy_out_of_turn "
     "leaderships_handed_over log_bytes alarm_sheets_filled musters_founded packets_off_the_roll "
-    "requests_behind gateway_busy_from_cell gateway_busy_withheld gateway_moves_made loans_advanced orphans_taken leaders_frozen"
+    "requests_behind gateway_busy_from_cell gateway_busy_withheld gateway_moves_made loans_advanced orphans_taken leaders_frozen "
+    "remote_reads remote_reads_declined objects_asked_ahead"
 ).split()
 # Each hides a task in frames that must not be taken for one.
 BAD_FRAMES = [
@@ -71,6 +72,47 @@ class Strains(Faults):
 
         bidders = [f"bidder{i}" for i in range(40)] + [f"p{i}" for i in range(4)]
         await self.during([*map(bidder, bidders), self.steady("onlooker", 1, onlooker)], self.blow)
+
+    async def slow_auction(self):
+        """The same, with bids so far apart that the last bidder's list has gone home, and tasks announce themselves."""
+        rng, gap = self.workload.rng, self.rng.choice([0.03, 0.06])
+
+        async def bidder(me):
+            with self.workload.session(me) as session:
+                while True:
+                    await asyncio.sleep(rng.uniform(0, 2 * 30 * gap))
+                    await session.call(**self.workload.step({"writes": [me, "lot"], "outbid": True, "refuse": rng.random() < 0.05}))
+
+        async def blows():
+            await self.wait(2, 3)
+            await self.blow()
+            await self.blow()
+
+        await self.during([bidder(f"bidder{i}") for i in range(30)], blows)
+
+    async def far_reads(self):
+        """Loners each keep a list busy, so that it stays in their cell and is not copied. Strangers peek at those."""
+        rng, tour = self.workload.rng, self.rng.randrange(10**6)
+        loners = [f"loner{tour}-{i}" for i in range(20)]
+
+        async def stranger(me):
+            with self.workload.session(me) as session:
+                depth = rng.choice([1, 1, 3])
+                while True:
+                    while session.waiting() < depth:
+                        if rng.random() < 0.2:
+                            session.submit(self.workload.step({"writes": [me]}))
+                        plan = {"reads": [rng.choice(loners)], "refuse": rng.random() < 0.1}
+                        session.submit({**self.workload.step(plan), "name": "peek"})
+                    await session.turn()
+
+        async def blows():
+            for _ in range(3):
+                await self.count()
+                await self.rng.choice([self.kill, self.pause, self.stutter, self.flapping, self.split, self.one_way, self.partial])()
+
+        writers = [self.steady(me, 2, lambda me=me: {"writes": [me]}) for me in loners]
+        await self.during([*writers, *(stranger(f"stranger{tour}-{i}") for i in range(30))], blows)
 
     async def load_ballast(self, part):
         with self.workload.session(f"loader{part}") as session:
