@@ -442,6 +442,7 @@ impl Replica {
             leader: self.replication.leader(),
             term: self.replication.term(),
             voters: self.replication.voters(),
+            vacant: self.replication.vacant(),
             roll: self.replication.committed_roll(),
             petition: self.replication.petition(),
             applied: self.replication.applied().index,

@@ -212,10 +212,16 @@ impl World {
             // A task that has waited out its deadline has no excuse.
             let is_early =
                 is_early && self.now() - sent_at < self.cluster.setup.cell.task_deadline.as_micros() as u64;
+            let came_early =
+                |mark| self.record.by_mark(mark).outcome().is_some_and(|it| it.at < self.silence_ends_by);
             let mut marks = marks.into_iter();
             left.retain(|key| match marks.next().map(|mark| (mark, self.answer(mark))) {
                 Some((_, Some(Answer::Committed(_)))) => false,
-                Some((_, Some(Answer::Rejected { code, .. }))) if is_early && code == "unavailable" => true,
+                Some((mark, Some(Answer::Rejected { code, .. })))
+                    if code == "unavailable" && (is_early || came_early(mark)) =>
+                {
+                    true
+                }
                 Some((mark, Some(Answer::Rejected { code, .. }))) if code != REFUSED => {
                     panic!(
                         "{}, on {key}, was {code} after the faults{}",

@@ -28,6 +28,9 @@ pub struct Status {
     pub term: u64,
     /// The nodes whose replicas vote.
     pub voters: Vec<NodeId>,
+    /// Those of them that a muster did without. Nobody casts their votes until they have caught up.
+    #[serde(skip)]
+    pub vacant: Vec<NodeId>,
     /// From a leader: the roll that the cell has committed.
     #[serde(skip)]
     pub roll: Option<Roll>,

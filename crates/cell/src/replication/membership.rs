@@ -47,7 +47,7 @@ pub(crate) enum Health {
     /// Answers, and holds the current membership's entry and nearly all after it.
     CaughtUp,
     Behind,
-    /// Has not answered for an election timeout.
+    /// Has not answered for an election timeout, or less where a change would depend on it.
     Silent,
     /// Has not answered for longer than a restart takes.
     Absent,

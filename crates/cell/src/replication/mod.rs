@@ -410,6 +410,11 @@ impl Replication {
         self.group.membership().voters.iter().map(|id| id.node()).collect()
     }
 
+    pub fn vacant(&self) -> Vec<NodeId> {
+        let voters = self.group.membership().voters.iter();
+        voters.filter(|&&id| id == ReplicaId::absent(id.node())).map(|id| id.node()).collect()
+    }
+
     /// Only a leader in office knows that its membership has committed: a muster's is in no log.
     pub fn committed_roll(&self) -> Option<Roll> {
         self.group.is_in_office().then(|| self.group.membership().roll.clone())

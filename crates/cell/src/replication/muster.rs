@@ -99,7 +99,7 @@ impl Caller {
         } else {
             // A muster ends the identities that are left, and a crash in the middle of it would leave none.
             let electors = of_newest_era(&hellos);
-            if electors.values().any(|report| report.could_win(&electors)) {
+            if electors.values().any(|report| report.could_win(&electors, roll)) {
                 self.trouble = None;
                 return None;
             }

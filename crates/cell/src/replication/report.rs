@@ -8,7 +8,7 @@ use super::Setting;
 use super::group::Group;
 use super::log::Position;
 use super::membership::{Membership, ReplicaId};
-use crate::{Era, NodeId};
+use crate::{Era, NodeId, Roll};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -67,11 +67,15 @@ impl Report {
         self.id == other.id && age(self) < age(other)
     }
 
-    /// Whether these replicas would elect it, given time.
-    pub(super) fn could_win(&self, others: &Reports) -> bool {
-        let would_vote = |it: &&Report| self.counted.contains(&it.id) && self.last >= it.last.max(it.floor);
-        self.counted.contains(&self.id)
-            && others.values().filter(would_vote).count() >= self.membership.quorum()
+    /// Whether these replicas would elect it, given time. A voter that it has stopped counting, but that is still on
+    /// etcd's `roll`, is counted again as soon as etcd hears from it.
+    pub(super) fn could_win(&self, others: &Reports, roll: &Roll) -> bool {
+        let counts = |id: ReplicaId| {
+            self.counted.contains(&id)
+                || self.membership.voters.contains(&id) && roll.nodes.contains(&id.node())
+        };
+        let would_vote = |it: &&Report| counts(it.id) && self.last >= it.last.max(it.floor);
+        counts(self.id) && others.values().filter(would_vote).count() >= self.membership.quorum()
     }
 }
 

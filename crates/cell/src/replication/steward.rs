@@ -44,7 +44,12 @@ impl Steward {
         for id in membership.members() {
             self.first_seen.entry(id).or_insert(survey.now);
         }
-        membership.next(survey.group.id, survey.wish, applicants, |id| self.health(survey, id))
+        // A change cannot be taken back, so it counts on nobody who has missed the last two heartbeats.
+        let (group, lately) = (survey.group, survey.election_timeout / 3);
+        membership.next(group.id, survey.wish, applicants, |id| {
+            let is_quiet = id != group.id && group.silent_for(survey.now, id) > lately;
+            self.health(survey, id).max(if is_quiet { Health::Silent } else { Health::CaughtUp })
+        })
     }
 
     pub fn note_stopping(&mut self, now: Time, node: NodeId) {
