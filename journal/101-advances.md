@@ -152,4 +152,6 @@ In [three runs of full length](../docs/performance.md#on-separate-machines), `bi
 
 **The price.** The independent check lost some cells three times, with the same seed. Without advances, bystanders committed 530, 291 and 25 tasks during the outages. With them, none.
 
-**Why it is off.** It does not reliably bring `bid` within the tick, and its price in a failover has not been measured. With it, a power cut after which one machine stays dead can freeze cells that have lost nothing.
+With the rule for lines, bystanders commit again. One of six machines was killed under `peak`, once with advances and once without. The affected sessions' p99 was 490 ms against 278, and the others' 48 against 54.
+
+**Why it is off.** Since [tasks announce themselves](107-the-tail-of-a-bid.md), it gains less than the machines' noise: `bid`'s p99 was 65, 171 and 101 ms with it, and 115, 111 and 79 without. With it, a power cut after which one machine stays dead can freeze cells that have lost nothing.

@@ -74,10 +74,12 @@ write the change checks it. These verdicts come from reading the changes to test
 | `independent/run.py` | After `lost_cells` the audit was made to wait 35 s for timers, not 5. | **The old test is wrong, but the new one was gentler, so it was taken back.** [handlers.md](../docs/handlers.md) lets a timer that has waited for a lost cell pause for 30 s, and once three rang between the audit's readings of their two lists. But the longer wait excused every other timer too. The next row replaces it. |
 | `independent/judge_chores.py`, `late_timers` | If `stuck` listed timers as waiting during `lost_cells`, the audit reads at 5 s, at 35 s after each return of the cells, and 30 s after its first reading. A reading may lack only the rings of those timers, and only if their cells had been back for less than 35 s. The features' audit follows the first reading, so a watch may end on that or on an excused ring after it. | **The old audit was wrong.** The first replacement was as strict for timers that were never listed as waiting, but gave an excused timer up to 65 s and the features' audit up to 30 s more; both are closed in the commit "End a timer's excuse 35 s after its cells are back". The reader accepted that the check takes `stuck`'s word for which timers waited during a real outage. A second reader found both gaps closed, and the rule for watches as strict as the promise allows. That was read, and not run. |
 | `trial.rs`, `audit` | A list of over 40,000 marks is read in pieces. Seed 2750030067 had one that was too long for a reply. | **The old test was wrong, and the new one is as strict.** The pieces are checked against a digest that one task took. The check of a restored world has no such way out, and stops with a message if it meets such a list. |
-| `sim/src/outrunning.rs`, `settle` | While slots are moving, the simulator gives back the time that the seed's own `move_bytes_per_s` has cost. Seed 9000030328 has to move some 50,000 objects at 305 a second, and had 100 s. | **The old test was wrong, and the first replacement was gentler than it had to be.** It excused every obstacle while a move was pending, and added up the time of movers that run side by side. As the reader asked, every cell must now be well after 100 s, and only the busiest node's time is given back. |
+| `sim/src/outrunning.rs`, `settle` | While slots are moving, the simulator gives back the time that the seed's own `move_bytes_per_s` has cost. Seed 9000030328 has to move some 50,000 objects at 305 a second, and had 100 s. | **The old test was wrong, and the first replacement was gentler than it had to be.** It excused every obstacle while a move was pending, and added up the time of movers that run side by side. As the reader asked, every cell must now be well after 100 s, and only the busiest replica's time is given back. A second reader found that the first form of that still added up a node's cells. |
 | `outrunning.rs`, `BATCHES_PER_S` | 40, and not 10. | **The old figure no longer described the mover, and the new one is stricter:** the excuse is harder to earn. |
 | `Setup::late_listings` | The simulated disk answers listings late, in new seeds and in one scenario, and `checkpoint-while-listing` is sought there. | **The simulated disk was too quick, and the change is as strict:** 3 of 93 such seeds catch the bug. Its first form changed the dice of every recorded seed, and was rejected for that. The reader asked for the new seeds to be run without the bug too, and they now are. |
 | `founding.rs`, the test of empty disks | e061ee6 dropped an assertion that a muster is refused if no leader has followed the last one. | **The old test was right, and the change was rejected.** It hid a fault in the runtime. The assertion is back. |
+| `trial.rs`, `came_early` | A task that is `unavailable` within 600 ms of the healing keeps its excuse, however long the rest of the audit takes (seed 80236). | **The old test was wrong, and the new one is as strict.** The older excuse, which goes by when the batch was sent, is looser than the promise, and is still there. |
+| `fairness.rs`, `vacant` | A node whose vote a muster took while it was away counts as faulty, so no second is killed for good until it has caught up (seed 80482). | **This narrows a promise, and is not as strict.** The guarantees did not clearly excuse that stall, and now do. The fault is withheld, so the seed no longer reaches that state: 20 deaths in 120 seeds, where there were 21. As the reader asked, a cell now counts as well only when no live node's vote is vacant. |
 
 ## Found by 100,800 seeds and by review, after the roll
 
@@ -110,12 +112,21 @@ One lost data. Of the first 100,800 seeds 21 failed, and of the next 100,800 eig
 | **A muster could go on with a majority of empty disks,** where it must refuse. Found by review, and never released | A disk that the last muster had done without was never counted | It counts, unless a leader has followed or no other disk has been emptied |
 | Three nodes of five, one with an empty disk, could found a cell that never elected. Found by the same review | The majority was counted among those heard, and not among the seats | A scenario, and the right count |
 | **`recover` could go on in place though a remote read had seen a lost write.** The same review | It looked at letters, and a remote read has none | [The reader's cell logs what it has heard](108-remote-reads.md#what-we-got-wrong) |
+| A cell of five waited for an operator after two deaths (2000080217) | Two replicas had given up their votes for a muster. Their leader had stopped counting them, but would have again once etcd heard from them | A voter that is still on etcd's roll counts when asking whether anybody could win |
+| A cell was left with two voters, one of them dead (2750078507) | The leader removed a voter that was away, and counted on one that had died 200 ms before | It counts on nobody who has missed two heartbeats. **That makes the window 100 ms, and does not close it** |
 
 ## Open
 
-Nothing is known that loses a commit or gives a wrong answer, and no seed is known to fail.
+Within the promises, nothing is known that loses a commit or gives a wrong answer, and no seed is known to fail.
 
-**With `--advances true`, lost cells can stop healthy ones,** and the independent check's `lost_cells` run fails for it. [The rule that would prevent it](101-advances.md#as-built) is not built.
+**Two windows were written into [the guarantees](../docs/guarantees.md#what-keeps-working), and not closed.** In each, one node is away and a second dies for good, and the cell waits for an operator though the first comes back.
+One is after a muster that did without the first. The other is the moment between removing it and promoting its successor, which Raft's joint consensus would close. A new seed can still find that one.
+
+**Beyond the promises, two empty disks of three can go unnoticed.** The check goes by the voters that the remaining disk knows of, and it may have missed a promotion. The guarantees used to say that such a cell always refuses. This was found by reading.
+
+If etcd goes back to an older map than any node has, a replica may expect a vote that it will never count, and call no muster. That too is from reading, and may be unreachable.
+
+With most disks empty, `/readyz` says only that it waits for a replica to catch up. The log has the reason.
 
 **One answer during `lost_cells` took too long.** In `run.py --seed 3030 --seconds 80 --nodes 5 --faults lost_cells two_from_two`, a task for a new name was sent 8 s into the second outage, and got `unavailable` after 3.095 s.
 The limit is 3 s, and the median was 2 ms. Several other measured answers in that outage took 1.7 to 2.2 s. Another run shared the 8 cores. The cause is not known, and the run was not repeated.

@@ -18,11 +18,6 @@ impl Coverage {
         self.0.get(name).unwrap_or_else(|| panic!("nothing counts `{name}`")).times
     }
 
-    /// Unlike [`Coverage::times`], this may be asked before any replica has started.
-    pub(crate) fn events(&self, event: unzoned_cell::Event) -> u64 {
-        self.0.get(<&str>::from(event)).map_or(0, |reach| reach.times)
-    }
-
     pub fn never_reached(&self) -> Vec<&'static str> {
         self.0.iter().filter(|(_, reach)| reach.times == 0).map(|(&name, _)| name).collect()
     }

@@ -4,16 +4,15 @@
 //! new keys faster than the seed allows it to move them, which draws a drain out exponentially. They then play on at a
 //! rate that the cell can beat, and it has `PATIENCE` once more.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tracing::info;
-use unzoned_cell::{Event, Stage};
+use unzoned_cell::{CellId, Event, NodeId, Stage};
 
+use crate::World;
 use crate::disk::Volume;
 use crate::env::{MS, SECOND};
-use crate::process::Process;
 use crate::world::PATIENCE;
-use crate::{Coverage, World};
 
 /// The mover takes at least one batch in each sweep.
 const BATCHES_PER_S: u64 = 40;
@@ -50,15 +49,17 @@ impl World {
     }
 
     /// Waits until the cluster is healthy and in shape. If nothing is left but to move slots, it is given back the time that
-    /// the seed's own `move_bytes_per_s` has cost the busiest node, for no more objects than the world has stored.
+    /// the seed's own `move_bytes_per_s` has cost the busiest replica, for no more objects than the world has stored.
     pub fn settle(&mut self) {
         let (start, before) = (self.now(), self.resettled());
         let mut end = start + PATIENCE;
         loop {
             self.run_while(50 * MS, |world| world.cluster.unhealthy().filter(|_| world.now() < end));
             let Some(obstacle) = self.cluster.unhealthy() else { return };
-            let moved =
-                self.resettled().into_iter().zip(&before).map(|(now, then)| now.saturating_sub(*then));
+            let moved = self
+                .resettled()
+                .into_iter()
+                .map(|(by, now)| now.saturating_sub(*before.get(&by).unwrap_or(&0)));
             let bytes = moved.max().unwrap_or(0).min(self.keys_stored()) * KEY_BYTES;
             end = start + PATIENCE + bytes * SECOND / self.cluster.setup.cell.move_bytes_per_s;
             let is_moving = !self.cluster.etcd.map.moves.is_empty() && self.cluster.unwell().is_none();
@@ -66,14 +67,14 @@ impl World {
         }
     }
 
-    /// How many objects each node's process has sent after their slots.
-    fn resettled(&self) -> Vec<u64> {
-        let count = |process: &Process| {
-            let mut counts = Coverage::default();
-            counts.add(process.counters());
-            counts.events(Event::ObjectsResettled)
-        };
-        self.cluster.nodes.iter().map(|node| node.vitals.process.as_ref().map_or(0, count)).collect()
+    /// How many objects each replica has sent after their slots.
+    fn resettled(&self) -> BTreeMap<(NodeId, CellId), u64> {
+        let mut counts = BTreeMap::new();
+        for node in &self.cluster.nodes {
+            let own = node.vitals.process.iter().flat_map(|process| process.count(Event::ObjectsResettled));
+            counts.extend(own.map(|(cell, count)| ((node.machine.id, cell), count)));
+        }
+        counts
     }
 
     /// Returns what is still to do after `PATIENCE`.

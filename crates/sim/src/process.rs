@@ -170,6 +170,10 @@ impl Process {
         self.replicas.values().map(|hosted| hosted.replica.status())
     }
 
+    pub fn count(&self, event: unzoned_cell::Event) -> impl Iterator<Item = (CellId, u64)> {
+        self.replicas.iter().map(move |(&cell, hosted)| (cell, hosted.replica.counters().get(event)))
+    }
+
     pub fn counters(&self) -> impl Iterator<Item = (&'static str, u64)> {
         let gateway = self.gateway.iter().flat_map(|gateway| gateway.counters().iter());
         self.replicas.values().flat_map(|hosted| hosted.replica.counters().iter()).chain(gateway)
