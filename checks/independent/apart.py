@@ -21,6 +21,7 @@ from chores import Chores
 from client import Record
 from cluster import Cluster, Node
 from features import Features
+from looks import lookers
 from losses import Losses
 from run import ROOT, conclude, finishes, keep_count
 from strains import Strains
@@ -37,6 +38,7 @@ def parse():
     parser.add_argument("--crowds", type=int, default=2, help="further processes, each with 48 players and 8 who trickle")
     parser.add_argument("--features", action="store_true", help="for nodes that have INDEPENDENT_GRACE=3600")
     parser.add_argument("--moves", action="store_true", help="most sessions ask for hints; with --features none may come")
+    parser.add_argument("--looks", action="store_true", help="add players whose tasks may run as remote reads")
     parser.add_argument("--chores", nargs="+", choices=["timers", "names"], default=[], help="add these players")
     parser.add_argument("--out", help="a new folder for the record")
     parser.set_defaults(grace=3600, replicas=3)
@@ -90,12 +92,15 @@ async def crowd(options, start, number):
     workload = share(options, start, number)
     strains = Strains(FarCluster(options), workload, workload.record, options)
     players = usual_players(workload)
-    tricklers = [asyncio.create_task(strains.trickler(f"trickler{number}-{i}")) for i in range(TRICKLERS)]
+    jobs = [strains.trickler(f"trickler{number}-{i}") for i in range(TRICKLERS)]
+    if options.looks and number == 1:
+        jobs += strains.far_readers()
+    others = [asyncio.create_task(job) for job in jobs]
     await asyncio.sleep(start + options.seconds - time.monotonic())
     workload.playing = False
-    for trickler in tricklers:
-        if not trickler.cancel():
-            trickler.result()
+    for other in others:
+        if not other.cancel():
+            other.result()
     if not await finishes(players, 40):
         workload.record.add("stall", "tasks had no answer 40 s after the last fault", None)
     with open(f"{options.out}/lists{number}", "w") as file:
@@ -124,7 +129,7 @@ async def lead(options, start, crowds):
         if options.features:
             await (await features.start())
 
-    players = asyncio.gather(usual_players(workload), play_features(), chores.start())
+    players = asyncio.gather(usual_players(workload), play_features(), chores.start(), *lookers(workload, options))
     print(f"playing for {options.seconds:.0f} s from {time.time() - (time.monotonic() - start):.1f}, in Unix time")
     await asyncio.sleep(start + options.seconds - time.monotonic())
     await faults.settle()

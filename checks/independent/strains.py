@@ -90,7 +90,7 @@ class Strains(Faults):
 
         await self.during([bidder(f"bidder{i}") for i in range(30)], blows)
 
-    async def far_reads(self):
+    def far_readers(self):
         """Loners each keep a list busy, so that it stays in their cell and is not copied. Strangers peek at those."""
         rng, tour = self.workload.rng, self.rng.randrange(10**6)
         loners = [f"loner{tour}-{i}" for i in range(20)]
@@ -106,13 +106,16 @@ class Strains(Faults):
                         session.submit({**self.workload.step(plan), "name": "peek"})
                     await session.turn()
 
+        writers = [self.steady(me, 2, lambda me=me: {"writes": [me]}) for me in loners]
+        return [*writers, *(stranger(f"stranger{tour}-{i}") for i in range(30))]
+
+    async def far_reads(self):
         async def blows():
             for _ in range(3):
                 await self.count()
                 await self.rng.choice([self.kill, self.pause, self.stutter, self.flapping, self.split, self.one_way, self.partial])()
 
-        writers = [self.steady(me, 2, lambda me=me: {"writes": [me]}) for me in loners]
-        await self.during([*writers, *(stranger(f"stranger{tour}-{i}") for i in range(30))], blows)
+        await self.during(self.far_readers(), blows)
 
     async def load_ballast(self, part):
         with self.workload.session(f"loader{part}") as session:
