@@ -80,7 +80,8 @@ class Losses(Strains):
 
     async def wipe_etcd(self):
         await self.cluster.etcd.stop()
-        shutil.rmtree(self.cluster.etcd.command[2])
+        if os.path.exists(folder := self.cluster.etcd.command[2]):  # Since the last wipe it may not have lived to make one.
+            shutil.rmtree(folder)
         self.cluster.etcd.start()
 
     async def bring_back(self, dead, any_disk=True):
