@@ -114,6 +114,8 @@ One lost data. Of the first 100,800 seeds 21 failed, and of the next 100,800 eig
 | **`recover` could go on in place though a remote read had seen a lost write.** The same review | It looked at letters, and a remote read has none | [The reader's cell logs what it has heard](108-remote-reads.md#what-we-got-wrong) |
 | A cell of five waited for an operator after two deaths (2000080217) | Two replicas had given up their votes for a muster. Their leader had stopped counting them, but would have again once etcd heard from them | A voter that is still on etcd's roll counts when asking whether anybody could win |
 | A cell was left with two voters, one of them dead (2750078507) | The leader removed a voter that was away, and counted on one that had died 200 ms before | It counts on nobody who has missed two heartbeats. **That makes the window 100 ms, and does not close it** |
+| A task was `busy` for good in a cell with one place (100500073170) | Watches that asked to be renewed came back sooner than the player did, and took the place each time | One more place is kept for tasks |
+| A recording lacked a task, and did not name its node (the independent check, seed 8028) | The node was paused as the recording began, and losses counted only from when all had begun | A node that begins a second after the first is named |
 
 ## Open
 

@@ -50,7 +50,7 @@ impl Dispatch<'_> {
     /// Takes on an errand that starts here, or one that is looking for its anchor.
     pub fn admit(&mut self, Forward { errand, born_us, forwards }: Forward) {
         let Some(errand) = self.merge(errand) else { return };
-        if self.jobs.is_congested(self.cx, &self.objects.draft) {
+        if self.jobs.refuses(self.cx, &self.objects.draft, &errand) {
             self.placement.handle_refusal();
             return self.refuse(&errand);
         }

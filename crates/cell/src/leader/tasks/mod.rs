@@ -95,10 +95,19 @@ impl Scheduler {
 
     /// Whether new work is being refused.
     pub fn is_congested(&self, cx: &Context, draft: &Draft) -> bool {
+        self.is_fuller_than(cx, draft, cx.config.max_waiting)
+    }
+
+    /// One more place is kept for tasks, or watches that keep asking to be renewed could take every one.
+    fn refuses(&self, cx: &Context, draft: &Draft, errand: &Errand) -> bool {
+        self.is_fuller_than(cx, draft, cx.config.max_waiting + usize::from(errand.next_task().is_some()))
+    }
+
+    fn is_fuller_than(&self, cx: &Context, draft: &Draft, places: usize) -> bool {
         let ready_since =
             self.fresh.front().map(|job| job.turn.since).into_iter().chain(self.waiting.woken_since());
         let is_slow = cx.congested || ready_since.min().is_some_and(|since| cx.now.time - since > MAX_DELAY);
-        is_slow && self.has_queue() || self.active() >= cx.config.max_waiting || draft.is_too_far_ahead()
+        is_slow && self.has_queue() || self.active() >= places || draft.is_too_far_ahead()
     }
 
     /// Whether so many visitors wait here that more would only tie up their objects.

@@ -23,6 +23,8 @@ use self::nodes::Nodes;
 const INTERVAL: Duration = Duration::from_millis(100);
 /// How long a node that does not answer can hold up the start, and the end.
 const GRACE_US: u64 = 3_000_000;
+/// A node that begins to record this much later than the first is named in the report.
+const STRAGGLING_US: u64 = 1_000_000;
 
 #[derive(clap::Args)]
 pub(super) struct Record {
@@ -75,6 +77,7 @@ impl Record {
         let origin = Instant::now();
         let time_us = |at: Instant| (at - origin).as_micros() as u64;
         let (mut start_us, mut end_us, mut is_told_to_stop) = (None, None, false);
+        let mut all_due_us = None;
         let (mut pulls, mut searches) = (FuturesUnordered::new(), FuturesUnordered::new());
         searches.push(nodes.search());
         loop {
@@ -107,6 +110,9 @@ impl Record {
 
             let now_us = time_us(Instant::now());
             std::iter::from_fn(|| recorder.poll(now_us)).try_for_each(|sent| file.write(&sent))?;
+            if all_due_us.is_none() && nodes.names().any(|name| recorder.has_heard(name, 1)) {
+                all_due_us = Some(now_us + STRAGGLING_US);
+            }
             if start_us.is_none() && (recorder.has_begun() || now_us > GRACE_US) {
                 let recording = nodes.names().filter(|name| recorder.has_heard(name, 1)).count();
                 ensure!(recording > 0, "no node has begun to record: is the world open? `status` shows it");
@@ -123,7 +129,7 @@ impl Record {
             if let Some(end_us) = end_us
                 && (now_us > end_us + GRACE_US || nodes.names().all(|name| recorder.has_heard(name, end_us)))
             {
-                return Ok(start_us..end_us);
+                return Ok(start_us.min(all_due_us.unwrap_or(start_us))..end_us);
             }
         }
     }
