@@ -20,7 +20,7 @@ A hash of the name alone would also have changed every stored key's home. Wider 
 
 What is left is to make a move cheaper, or to remember where each account last played. The second would help a restart, and not a first launch.
 
-**It can be far worse than five seconds.** On six machines, one run of 20 took 19 s to get through its cold start, and 994c586 once took 22.
+**It can be far worse than five seconds.** On six machines, two runs of about 25 took 20 s to get through their cold start, and 18,000 players never did. 994c586 once took over 30.
 
 ## Leaders that leave a stalling machine
 

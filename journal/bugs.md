@@ -79,6 +79,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `Setup::late_listings` | The simulated disk answers listings late, in new seeds and in one scenario, and `checkpoint-while-listing` is sought there. | **The simulated disk was too quick, and the change is as strict:** 3 of 93 such seeds catch the bug. Its first form changed the dice of every recorded seed, and was rejected for that. The reader asked for the new seeds to be run without the bug too, and they now are. |
 | `founding.rs`, the test of empty disks | e061ee6 dropped an assertion that a muster is refused if no leader has followed the last one. | **The old test was right, and the change was rejected.** It hid a fault in the runtime. The assertion is back. |
 | `trial.rs`, `came_early` | A task that is `unavailable` within 600 ms of the healing keeps its excuse, however long the rest of the audit takes (seed 80236). | **The old test was wrong, and the new one is as strict.** The older excuse, which goes by when the batch was sent, is looser than the promise, and is still there. |
+| `independent/losses.py`, `wipe_etcd` | It removes etcd's folder only if there is one (seed 8015). | **The old check was wrong, and the new one is as strict.** etcd had been killed before it made its folder. The seed was then run once more, and passed. |
 | `fairness.rs`, `vacant` | A node whose vote a muster took while it was away counts as faulty, so no second is killed for good until it has caught up (seed 80482). | **This narrows a promise, and is not as strict.** The guarantees did not clearly excuse that stall, and now do. The fault is withheld, so the seed no longer reaches that state: 20 deaths in 120 seeds, where there were 21. As the reader asked, a cell now counts as well only when no live node's vote is vacant. |
 
 ## Found by 100,800 seeds and by review, after the roll
@@ -127,6 +128,8 @@ One is after a muster that did without the first. The other is the moment betwee
 **Beyond the promises, two empty disks of three can go unnoticed.** The check goes by the voters that the remaining disk knows of, and it may have missed a promotion. The guarantees used to say that such a cell always refuses. This was found by reading.
 
 If etcd goes back to an older map than any node has, a replica may expect a vote that it will never count, and call no muster. That too is from reading, and may be unreachable.
+
+A recording can count tasks as missing that came before it began, if an earlier one is sent again.
 
 With most disks empty, `/readyz` says only that it waits for a replica to catch up. The log has the reason.
 
