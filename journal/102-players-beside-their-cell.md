@@ -54,7 +54,8 @@ With 5,000 players, 6 s timed after 6, three runs each, all on a quiet host. Tha
 In `crowd` the boss's watchers lose about 5 to 10 ms at the 99th percentile, and one node had up to 1,629 sessions, against a mean of 833.
 
 **With TLS the load generator fell seconds behind, so those waits and that CPU say nothing about the servers.** The likely cause, not yet profiled, is that its threads now make
-about 700 handshakes a second between their tasks, and their number does not allow for that. The price of TLS has still to be measured, with more `--threads`.
+about 700 handshakes a second between their tasks, and their number does not allow for that. That was it. With twelve threads, on 2289260 and with no delays, 5,000 players made about 5,000 moves, and TLS made no difference that one run can show:
+328 µs a task and a p99 of 13.4 ms without it, 327 and 13.6 with it on the players' port, and 335 and 13.1 with it everywhere.
 
 ## What is left
 
