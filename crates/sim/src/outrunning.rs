@@ -62,7 +62,7 @@ impl World {
                 .map(|(by, now)| now.saturating_sub(*before.get(&by).unwrap_or(&0)));
             let bytes = moved.max().unwrap_or(0).min(self.keys_stored()) * KEY_BYTES;
             end = start + PATIENCE + bytes * SECOND / self.cluster.setup.cell.move_bytes_per_s;
-            let is_moving = !self.cluster.etcd.map.moves.is_empty() && self.cluster.unwell().is_none();
+            let is_moving = !self.cluster.etcd.map.moves.is_empty() && self.cluster.unwell(true).is_none();
             assert!(is_moving && self.now() < end, "no progress: {obstacle}{}", self.describe());
         }
     }
