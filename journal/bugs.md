@@ -80,7 +80,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `founding.rs`, the test of empty disks | e061ee6 dropped an assertion that a muster is refused if no leader has followed the last one. | **The old test was right, and the change was rejected.** It hid a fault in the runtime. The assertion is back. |
 | `trial.rs`, `came_early` | A task that is `unavailable` within 600 ms of the healing keeps its excuse, however long the rest of the audit takes (seed 80236). | **The old test was wrong, and the new one is as strict.** The older excuse, which goes by when the batch was sent, is looser than the promise, and is still there. |
 | `independent/losses.py`, `wipe_etcd` | It removes etcd's folder only if there is one (seed 8015). | **The old check was wrong, and the new one is as strict.** etcd had been killed before it made its folder. The seed was then run once more, and passed. |
-| `fairness.rs`, `vacant` | A node whose vote a muster took while it was away counts as faulty, so no second is killed for good until it has caught up (seed 80482). | **This narrows a promise, and is not as strict.** The guarantees did not clearly excuse that stall, and now do. The fault is withheld, so the seed no longer reaches that state: 20 deaths in 120 seeds, where there were 21. As the reader asked, a cell now counts as well only when no live node's vote is vacant. |
+| `fairness.rs`, `vacant` | A node whose vote a muster took while it was away counts as faulty, so no second is killed for good until it has caught up (seed 80482). | **This narrows a promise, and is not as strict.** The guarantees did not clearly excuse that stall, and now do. The fault is withheld, so the seed no longer reaches that state: 20 deaths in 120 seeds, where there were 21. As the reader asked, a cell now counts as well only when no live node's vote is vacant. A scenario now stages that state, and checks that nothing is lost. It demands no progress there. |
 
 ## Found by 100,800 seeds and by review, after the roll
 

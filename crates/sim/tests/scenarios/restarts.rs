@@ -77,6 +77,26 @@ fn a_node_that_is_off_the_roll_can_stand_in_at_once_for_one_that_dies() {
 }
 
 #[test]
+fn nothing_is_lost_if_a_second_node_dies_before_one_that_a_muster_did_without_has_caught_up() {
+    play(3, 3, |stage| {
+        let ([first, away, third], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.add_player(Some(third));
+        stage.apply(Fault::Pause(away));
+        await_strike(stage, away);
+        [Fault::PowerCut(first), Fault::Start(first)].into_iter().for_each(|it| stage.apply(it));
+        stage.until("a muster", |world| world.cluster.leader(A).is_some_and(|(_, it)| it.vacant == [away]));
+        stage.run_for(2 * SECOND);
+        stage.commit(player, &[], &[x]);
+
+        stage.apply(Fault::Damage(first, Damage::Empty));
+        stage.apply(Fault::Resume(away));
+        let stale = stage.add_player(Some(away));
+        [player, stale].into_iter().for_each(|it| _ = stage.send(it, &[x], &[x], None));
+        stage.run_for(10 * SECOND);
+    });
+}
+
+#[test]
 fn three_of_five_found_their_cell_again_though_one_has_an_empty_disk() {
     play(5, 5, |stage| {
         let (player, x) = (stage.add_player(Some(NodeId(1))), &stage.list_in(A, "x"));
