@@ -17,7 +17,7 @@ The read takes effect when the owner runs it. Its answer leaves after the owner'
 If anything is amiss, the owner declines, and the task gathers its objects as before: it would write, it needs an object that is not in the owner's memory, or the object is popular enough to be copied.
 A lost read costs 100 ms. A task with a caller's id never goes, since the id is a write.
 
-No handler is marked. A cell tries it for a task *name* that has only read so far, and stops for one that is mostly declined.
+No handler is marked. A cell tries it for a task *name* whose last task only read, and stops for one that is mostly declined.
 
 ## The gain
 

@@ -15,7 +15,7 @@ One machine, six nodes with delays, 12,000 players. Tasks refused in the cold st
 | 4,096 places at admission, for 256 | 2,000 to 12,000 |
 | No limit at admission at all | 20,000 |
 
-**It gained nothing.** A player's first task is drawn to the place where the player is, and the household follows. So whatever begins together still moves once, and the two seconds that it takes here are spent on the processor, not in waiting.
+**It gained nothing here.** It has not been tried on separate machines, where the cold start is much longer. A player's first task is drawn to the place where the player is, and the household follows. So whatever begins together still moves once, and the two seconds that it takes here are spent on the processor, not in waiting.
 A hash of the name alone would also have changed every stored key's home. Wider admission helps a cold start and [hurts a storm](106-fewer-cells-and-wider-admission.md#admission-256-places-at-least), so it stays at 256.
 
 What is left is to make a move cheaper, or to remember where each account last played. The second would help a restart, and not a first launch.
@@ -24,7 +24,7 @@ What is left is to make a move cheaper, or to remember where each account last p
 
 ## Leaders that leave a stalling machine
 
-On rented machines the slowest 1% follow the time that the host steals from the *worst* server. With 13% stolen from it, a run was within the tick. With 37%, the p99 was 60 to 80 ms. A commit needs only two replicas of three,
+On rented machines the slowest 1% follow the time that the host steals from the *worst* server. With 13% stolen from it, a run was within the tick. With 37%, the p99 was 60 to 83 ms. A commit needs only two replicas of three,
 so a slow follower costs nothing. The idea was to have the slow machine only follow.
 
 **By late wake-ups** (edc299f). A replica whose thread had overslept by 0.3 s in about ten handed its lead over. We stopped one node of six for 20 to 80 ms, about three times a second, and the p99 fell from 69 ms to 37.
