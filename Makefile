@@ -1,6 +1,6 @@
 # Each target first installs what it needs. See scripts/.
 
-.PHONY: chaos demo demo-check play rehearse test test-deploy test-web fuzz
+.PHONY: chaos demo demo-check play promises rehearse test test-deploy test-web fuzz
 
 # The next two, one after the other.
 demo: demo-check
@@ -47,3 +47,9 @@ chaos:
 	@scripts/tools.sh cargo build --release --locked -p unzoned-chaos
 	@scripts/tools.sh $${CARGO_TARGET_DIR:-target}/release/chaos run --under $${CARGO_TARGET_DIR:-target} \
 		$(if $(SECONDS),--seconds $(SECONDS)) $(if $(SEED),--seed $(SEED)) $(FLAGS)
+
+# The check from outside, against checks/independent/promises.md. It needs root, and hours unless JOBS is raised.
+# Try `make promises SEED=5000 JOBS=8 ONLY=brief`, or a bug's name or any other pattern for ONLY.
+promises:
+	@scripts/tools.sh --node --promises scripts/web.sh build
+	@JOBS="$(JOBS)" scripts/tools.sh --node --promises checks/independent/all.sh "$(or $(SEED),$$(date +%s)000)" "$(ONLY)"

@@ -50,9 +50,19 @@ class Record:
         self.connections = itertools.count(1)
         self.ragged = None  # While this is a random generator, all connections send fragments.
         self.moves = False  # Whether sessions ask for hints, and follow them.
+        self.packer = None  # While this is the module `msgpack`, every other connection speaks that.
 
     def add(self, kind, subject, detail):
         self.file.write(json.dumps([time.monotonic() - self.start, kind, subject, detail]) + "\n")
+
+
+class Unrecorded:
+    """Stands in for the record, for players whom the judge is not to hear of."""
+
+    connections, commits, ragged, moves, packer = itertools.count(), 0, None, False, None
+
+    def add(self, *_):
+        pass
 
 
 class Connection:
@@ -62,13 +72,21 @@ class Connection:
         self.record, self.inbox, self.id = record, inbox, next(record.connections)
         self.writer = self.pump = None
         self.padding = self.pongs = 0
+        self.packs = bool(record.packer) and self.id % 2 == 1
 
     async def dial(self, node, account, session, read=True, token=None, **more):
+        self.packs &= read
+        await self.greet(node, account)
+        self.log_in(account, session, read, token, **more)
+
+    async def greet(self, node, account):
         self.reader, self.writer = await within(asyncio.open_connection(node.ip, 7001), 2)
-        self.writer.write(HANDSHAKE)
+        self.writer.write(HANDSHAKE.replace(b".json", b".msgpack") if self.packs else HANDSHAKE)
         if (await within(self.reader.readuntil(b"\r\n\r\n"), 2)).startswith(b"HTTP/1.1 503"):
             raise ConnectionRefusedError
         self.record.add("connect", self.id, {"node": node.name, "account": account})
+
+    def log_in(self, account, session, read=True, token=None, **more):
         login = {"type": "resume", "session": session} if session else {"type": "open"}
         self.send({**login, "token": token or "dev:" + account, **more})
         if read:
@@ -77,7 +95,9 @@ class Connection:
     def send(self, message):
         if not self.writer.is_closing():
             self.record.add("send", self.id, message)
-            if rng := self.record.ragged:
+            if self.packs:
+                self.writer.write(frame(self.record.packer.packb(message), 0x82))
+            elif rng := self.record.ragged:
                 data = b"".join(fragments(message, rng))
                 cut = rng.randrange(len(data))
                 self.writer.write(data[:cut])
@@ -98,8 +118,8 @@ class Connection:
                 if head & 15 == 8:
                     break
                 self.pongs += head == 0x8A and data == PING
-                if head & 15 == 1:
-                    message = json.loads(data)
+                if head & 15 == 1 + self.packs:
+                    message = (self.record.packer.unpackb if self.packs else json.loads)(data)
                     self.record.add("get", self.id, message)
                     self.record.commits += message["type"] == "committed"
                     self.inbox.put_nowait((self, message))

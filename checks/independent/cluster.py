@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import pathlib
 import shutil
 import signal
 import subprocess
@@ -54,6 +55,8 @@ class Node(Process):
         name, self.ip = f"n{index}", f"192.0.2.{index}"
         self.disk, self.small = f"{data}/{name}", "full_disk" in (options.faults or [])
         self.full, self.memory = False, tempfile.mkdtemp(dir="/dev/shm")
+        # A stage may hold a node back, or give it a reason to stop: a disk that hangs, or a handler that gets it killed.
+        self.is_founder, self.may_fail, self.may_be_killed, self.kills = True, False, False, 0
         os.mkdir(self.disk)
         if self.small:
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400M", "none", self.disk], check=True)
@@ -79,6 +82,9 @@ class Node(Process):
         """Its machine forgets the note with which it would prove that its disk is current."""
         shutil.rmtree(self.memory)
         os.mkdir(self.memory, 0o700)
+
+    def megabytes(self):
+        return int(pathlib.Path(f"/proc/{self.process.pid}/statm").read_text().split()[1]) // 256
 
     async def page(self, path):
         """The status and body of an admin page, or status 0."""
@@ -120,7 +126,8 @@ class Cluster:
                 f"{node.enter} sh -c 'ip link set lo up; ip link set wire up; ip addr add {node.ip}/24 dev wire'"
             )
         for node in self.nodes:
-            node.start()
+            if node.is_founder:
+                node.start()
 
     async def ready(self, seconds):
         """Waits until all running nodes are ready together. Returns what those that are not say."""

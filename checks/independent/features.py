@@ -4,13 +4,11 @@ import asyncio
 import base64
 import contextlib
 import hmac
-import itertools
 import json
 import random
 import time
-import types
 
-from client import BROKEN, Connection, Session, within
+from client import BROKEN, Connection, Session, Unrecorded, within
 from cluster import SECRET
 
 CHANNELS, TALKERS = [f"talk{i}" for i in range(3)], [f"talker{i}" for i in range(10)]
@@ -164,8 +162,7 @@ class Features:
 
     async def knock(self, token, session=None):
         """The answer to one login. It is kept out of the history, where an unknown session is a lost one."""
-        unrecorded = types.SimpleNamespace(add=lambda *_: None, connections=itertools.count(), ragged=None, commits=0)
-        link = Connection(unrecorded, asyncio.Queue())
+        link = Connection(Unrecorded(), asyncio.Queue())
         with contextlib.closing(link), contextlib.suppress(*BROKEN):
             await link.dial(self.rng.choice(self.workload.nodes), None, session, token=token)
             return (await within(link.inbox.get(), 3))[1] or {}

@@ -151,7 +151,7 @@ def timers(h):
     yield from (f"{tag} fired early" for tag in h.lists.get("early", []))
     for task in h.tasks.values():
         if task.message["name"] == "pulse" and task.committed:
-            if task.answer["reply"][0] > task.answer["reply"][1]:
+            if task.answer["reply"][0] > task.answer["reply"][1] and not h.events["clock_slip"]:
                 yield f"the periodic timer ran, and was due, {task.answer['reply']} times"
         elif task.tag and h.events["audited"]:
             tag = task.tag + 1
@@ -256,8 +256,13 @@ def hints(h):
                     yield f"{link.session} at {link.node} got {message} at {time:.3f} s"
 
 
+def staged(h):
+    """What a stage has judged by itself."""
+    yield from (f"{what}: {detail}" for _, what, detail in h.events["broken"])
+
+
 CHECKS = [durable, one_past, atomic, serializable, no_trace, once, one_answer, ids, timers]
-CHECKS += [resumes, in_order, shut_out, one_side, innocent, understood, hints]
+CHECKS += [resumes, in_order, shut_out, one_side, innocent, understood, hints, staged]
 CHECKS += judge_features.CHECKS + judge_chores.CHECKS
 
 
@@ -332,7 +337,7 @@ def report(path):
     for check in CHECKS:
         if found := list(check(h)):
             wrong = True
-            print(f"VIOLATED {check.__name__}, {len(found)} times:", *found[:3], sep="\n    ")
+            print(f"VIOLATED {check.__name__}, {len(found)} times:", *found[: 12 if check is staged else 3], sep="\n    ")
     stalled = h.events["stall"] or h.events["exit"] or not h.events["audited"]
     print("WRONG" if wrong else "NO WRONG ANSWER, BUT STALLED OR STOPPED" if stalled else "OK", path)
     return 1 if wrong else 2 if stalled else 0

@@ -47,6 +47,7 @@ def parse():
     parser.add_argument("--move-rate", default="512KiB")
     parser.add_argument("--grace", type=int, default=3600, help="seconds; up to 60, the audit waits for expiry")
     parser.add_argument("--binary", default=str(ROOT / "target/release/independent"))
+    parser.add_argument("--restore-binary", help="another build, which restores the backups and runs their worlds")
     parser.add_argument("--out", help="a new folder for the records and the nodes' logs")
     parser.set_defaults(features=True, faults=None, lose_node=False, rebuild=False)
     options = parser.parse_args()
@@ -193,6 +194,7 @@ async def restore(first, past, backup, other, number):
     rng = random.Random(f"restore {first.options.seed} {number}")
     nodes = rng.choice([n for n in (3, 4, 5, 6) if n != backup["nodes"]])
     options = sequel_options(first.options, f"restored-{number}", nodes=nodes, replicas=3)
+    options.binary = options.restore_binary or options.binary
     fleet = Fleet(options, f"{first.fleet.data}-{number}", ["--await-restore"])
     try:
         await fleet.start()

@@ -29,8 +29,8 @@ from workload import ACCOUNTS, Workload
 ROOT = pathlib.Path(__file__).resolve().parents[2]
 
 
-def parse():
-    parser = argparse.ArgumentParser(description=__doc__)
+def make_parser(description=__doc__):
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=120)
     parser.add_argument("--nodes", type=int, default=3)
@@ -48,6 +48,10 @@ def parse():
     parser.add_argument("--grace", type=int, default=3600, help="seconds; up to 60, the audit waits for expiry")
     parser.add_argument("--binary", default=str(ROOT / "target/release/independent"))
     parser.add_argument("--out", help="a new folder for the record and the nodes' logs")
+    return parser
+
+
+def parse(parser):
     options = parser.parse_args()
     options.out = options.out or str(ROOT / f"target/independent/{options.seed}-{int(time.time())}")
     return options
@@ -61,12 +65,14 @@ async def supervise(cluster, record):
             if node.process and node.process.poll() is not None:
                 last_words = node.last_words()
                 rightly = node.full and node.process.returncode == 1 and "No space left" in last_words
+                rightly |= node.may_fail and node.process.returncode == 1 and "disk" in last_words
+                if node.may_be_killed and node.process.returncode == -signal.SIGKILL:
+                    rightly, node.kills = True, node.kills + 1
                 record.add("note" if rightly else "exit", node.name, [node.process.returncode, last_words])
                 node.process = None
                 node.start()
             elif node.process:
-                pages = int(pathlib.Path(f"/proc/{node.process.pid}/statm").read_text().split()[1])
-                record.add("gauge", node.name, {"MiB": pages // 256, "load": int(os.getloadavg()[0])})
+                record.add("gauge", node.name, {"MiB": node.megabytes(), "load": int(os.getloadavg()[0])})
 
 
 async def keep_count(faults):
@@ -140,7 +146,7 @@ async def conclude(workload, players, features, chores, options):
     await asyncio.gather(audit_lists(), audit_features())
 
 
-async def main(options):
+async def main(options, exercise=exercise):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     os.makedirs(options.out)
     record = Record(f"{options.out}/record.jsonl")
@@ -166,7 +172,7 @@ def isolate():
 
 
 if __name__ == "__main__":
-    options = parse()
+    options = parse(make_parser())
     isolate()
     logging.getLogger("asyncio").setLevel(logging.ERROR)
     asyncio.run(main(options))

@@ -93,6 +93,7 @@ fn note(tx: &mut Tx, session: &str, line: &str) -> Result<()> {
     if !tx.caller().starts_with("visitor") {
         return Ok(());
     }
+    crate::releases::hook(tx, line)?;
     let (door, visits) = (Ref::<Door>::singleton(), Ref::<Visits>::named(tx.caller()));
     if !tx.exists(&door)? {
         tx.create(&door, Door { lines: 0 })?;

@@ -2,7 +2,9 @@
 //! how long the lists that it used were, so that the order of all tasks can be worked out from outside.
 
 mod chores;
+mod corners;
 mod features;
+mod releases;
 
 use std::hint::black_box;
 use std::time::Duration;
@@ -11,6 +13,8 @@ use unzoned::prelude::*;
 const PAGE: usize = 32;
 const PAD: usize = 1500;
 const BEAT_MS: u64 = 200;
+/// By these words the check tells the game's own panics from the runtime's.
+const STAGED_PANIC: &str = "the game panics on purpose";
 
 /// The end of a list. `pad` changes a little with each append, to exercise deltas.
 #[derive(Object, Serialize, Deserialize, Clone, Default)]
@@ -279,12 +283,24 @@ fn run_away(tx: &mut Tx, tag: u64, plan: Plan, how: String) -> Result<u64> {
     for name in &plan.writes {
         append(tx, name, tag)?;
     }
-    match how.as_str() {
+    Ok(misbehave(&how))
+}
+
+/// `kill` stands for a handler that uses up the machine's memory.
+fn misbehave(how: &str) -> u64 {
+    match how {
         "abort" => std::process::abort(),
         "exit" => std::process::exit(3),
-        "overflow" => Ok(descend(0)),
+        "overflow" => descend(0),
+        "kill" => {
+            drop(std::process::Command::new("sh").args(["-c", "kill -9 $PPID"]).status());
+            misbehave("block")
+        }
         "block" => loop {
             std::thread::park();
+        },
+        "allocate" => loop {
+            black_box(vec![1u8; 64 << 10]);
         },
         _ => loop {
             std::hint::spin_loop();
@@ -301,6 +317,6 @@ fn begin(tx: &mut Tx) -> Result<()> {
 
 fn main() -> std::process::ExitCode {
     let game = Game::new().task(step).task(audit).task(pulse).task(run_away);
-    let game = game.task(look).task(peek).task(glance);
+    let game = corners::add_to(releases::add_to(game.task(look).task(peek).task(glance)));
     chores::add_to(features::add_to(game)).scheduled(fire).scheduled(beat).on_new_world(begin).main()
 }

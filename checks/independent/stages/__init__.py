@@ -1,0 +1,21 @@
+"""The stories of stage.py. A stage is a method that takes its variant, `how`."""
+
+import inspect
+
+from stages.clocks import Clocks
+from stages.deaths import Deaths
+from stages.disks import Disks
+from stages.handlers import Handlers
+from stages.maps import Maps
+from stages.memory import Memory
+from stages.protocol import Protocol
+from stages.readiness import Readiness
+from stages.releases import Releases
+from stages.waits import Waits
+
+STAGES = {
+    name: kind
+    for kind in (Clocks, Deaths, Disks, Handlers, Maps, Memory, Protocol, Readiness, Releases, Waits)
+    for name, method in vars(kind).items()
+    if inspect.isfunction(method) and list(inspect.signature(method).parameters) == ["self", "how"] and not name.startswith("before_")
+}

@@ -1,0 +1,173 @@
+"""Nodes come back with another disk than they left with."""
+
+import asyncio
+import os
+import pathlib
+import re
+import shutil
+import signal
+import time
+
+from client import within
+from cluster import shell
+from fleet import amended
+from losses import OFF_THE_ROLL, swap
+from operations import roll_back
+from stages.base import Stage
+
+
+class Disks(Stage):
+    async def resumed_snapshot(self, how):
+        """A running machine is frozen, its disk and its tmpfs are saved, and it runs on. Later it goes back to both.
+
+        A copy of the note is believed if the file's own times agree with what is in it, as they do in a real snapshot.
+        So it is copied at the instant of the freeze, and put back by renaming its folder. In the control only the disk goes back."""
+        [slow], second, [behind] = self.cast()
+        second.send(signal.SIGSTOP)
+        while any(stat.read_text().rpartition(") ")[2][0] != "T" for stat in pathlib.Path(f"/proc/{second.process.pid}/task").glob("*/stat")):
+            time.sleep(0.001)
+        shutil.copytree(second.memory, second.memory + ".old")
+        await shell(f"rm -rf {second.data}.old; cp -a {second.data} {second.data}.old")
+        second.send(signal.SIGCONT)
+        await asyncio.sleep(3)
+        await self.isolate([behind])
+        await asyncio.sleep(1)
+        with self.watching(f"with {behind.name} cut off"):
+            await asyncio.sleep(1.5)
+        await self.kill_these([second])
+        roll_back(second)
+        if how != "control":
+            swap(second.memory, second.memory + ".old")
+        await self.cut(self.across([slow]))
+        await self.start_proving(second, None)
+        self.say(f"{second.name} has gone back, and says:", self.last_line(second, "proved to be current"))
+        with self.watching(f"with {slow.name} cut off"):
+            await asyncio.sleep(4)
+        await self.cut([])
+
+    async def moved_and_back(self, how):
+        """A node runs for a while on another machine. Then it is started on the first again, with the folder that it left there.
+        In the control that machine has rebooted."""
+        [slow], second, [behind] = self.cast()
+        usual = second.command
+        await self.kill_these([second])
+        shutil.copytree(second.data, second.data + ".old")
+        os.mkdir(second.memory + "/other")
+        second.command = amended(usual, proof_dir=second.memory + "/other")
+        second.start()
+        await self.settle()
+        await self.isolate([behind])
+        await asyncio.sleep(1)
+        with self.watching(f"with {behind.name} cut off"):
+            await asyncio.sleep(1.5)
+        await self.kill_these([second])
+        second.command = usual
+        self.spoil(second, "old, reboot" if how == "control" else "old")
+        await self.cut(self.across([slow]))
+        await self.start_proving(second, None)
+        self.say(f"{second.name} has gone back, and says:", self.last_line(second, "proved to be current"))
+        with self.watching(f"with {slow.name} cut off"):
+            await asyncio.sleep(6)
+        await self.cut([])
+
+    async def two_empty_disks(self, how):
+        """Needs --nodes 4. A node is drained while another hears no peer. Two disks are then emptied, so that the deaf node has
+        the only data of some cell. That cell must refuse to go on. Then the real disks come back. In the control nobody is drained."""
+        leaving, deaf, *others = self.pick(4)
+        before = {r["cell"]: r["voters"] for r in (await self.status(deaf))["replicas"]}
+        await self.isolate([deaf])
+        drain = how != "control" and asyncio.create_task(self.tool("drain", leaving.name, seconds=100))
+        changed, deadline = [], time.monotonic() + (60 if drain else 4)
+        while not changed and time.monotonic() < deadline:
+            await asyncio.sleep(0.2)
+            now = {r["cell"]: r["voters"] for node in others for r in (await self.status(node))["replicas"]}
+            changed = [(cell, before[cell], now[cell]) for cell in before if len(now.get(cell, [])) == 3 and set(now[cell]) != set(before[cell])]
+        self.say(f"changes of voters that {deaf.name} has missed:", changed)
+        with self.watching("before the loss"):
+            await asyncio.sleep(2)
+        founded = await self.empty_and_restore(others)
+        for cell, _, voters in changed:
+            if cell in founded:
+                self.broken(f"cell {cell} went on, though two of its voters {voters} had empty disks")
+        if drain:
+            drain.cancel()
+            await self.tool("drain", "--cancel", leaving.name)
+
+    async def empty_and_restore(self, nodes):
+        """Returns the cells that went on while the disks were empty."""
+        await self.kill_these(nodes)
+        marks = {node: os.path.getsize(node.log) for node in self.nodes}
+        for node in nodes:
+            os.rename(node.data, node.data + ".real")
+            node.start()
+        await self.cut([])
+        with self.watching(f"with {[node.name for node in nodes]} empty"):
+            await asyncio.sleep(15)
+        logs = "".join(pathlib.Path(node.log).read_bytes()[mark:].decode() for node, mark in marks.items())
+        founded = sorted({int(cell) for cell in re.findall(r"cell{id=(\d+)}: founded the cell", logs)})
+        self.say("cells that were founded again:", founded)
+        self.say("troubles:", {r["cell"]: r["trouble"] for status in (await self.statuses()).values() for r in status["replicas"] if r["trouble"]})
+        self.say("not ready:", await self.cluster.ready(0))
+        await self.kill_these(nodes)
+        for node in nodes:
+            shutil.rmtree(node.data)
+            os.rename(node.data + ".real", node.data)
+            node.start()
+        return founded
+
+    async def failed_sync(self, how):
+        """One node's syncs fail, or with `hang` take 20 s. It must stop and say why, or at least hold nobody up."""
+        for _ in range(3):
+            await self.settle()
+            [node], trouble = self.pick(1), "delay_enter=20s" if how == "hang" else "error=EIO"
+            self.slow_syncs(node, trouble)
+            process, node.process = node.process, None  # So that its end is not taken for a fault of its own.
+            await asyncio.sleep(4)
+            await self.must_go_on(f"the syncs of {node.name} got {trouble}")
+            with self.watching("later"):
+                await asyncio.sleep(8 if how == "hang" else 1)
+            self.say(f"{node.name} has the status {process.poll()}:", node.last_words())
+            if how != "hang" and (process.poll() in (None, 0) or not node.last_words()):
+                self.broken("a node went on after a failed sync, or did not say why it stopped")
+            process.kill()
+            self.end_slow_syncs()
+            await asyncio.to_thread(process.wait)
+            node.start()
+
+    async def first_machine(self, how):
+        """One node leaves the roll. A second is started on another machine, with an empty folder, and holds a muster with the third.
+        Then it goes back to its first machine, as the first node returns. In the control that machine has rebooted."""
+        [away], mover, _ = self.cast()
+        usual = mover.command
+        await self.kill_these([away])
+        await asyncio.sleep(OFF_THE_ROLL)
+        await self.kill_these([mover])
+        os.mkdir(mover.memory + "/other")
+        mover.command = amended(usual, data=mover.data + ".other", proof_dir=mover.memory + "/other")
+        mover.start()
+        await self.must_go_on(f"{mover.name} moved to another machine")
+        await self.settle()
+        await asyncio.sleep(2)
+        await self.kill_these([mover])
+        mover.command = usual
+        self.spoil(mover, "reboot" if how == "control" else "")
+        mover.start()
+        away.start()
+        with self.watching(f"with {mover.name} on its first machine"):
+            await asyncio.sleep(12)
+        await self.must_go_on("all were back")
+
+    async def hung_disk(self, how):
+        """One node's disk hangs for 40 s. From 20 s on, the others must serve as they would if it were paused, and it must not be ready."""
+        await within(asyncio.gather(*map(self.load_ballast, range(20))), 120)
+        [node] = self.pick(1)
+        node.may_fail = True
+        self.slow_syncs(node, "delay_enter=60s")
+        await asyncio.sleep(20)
+        with self.watching(f"with the disk of {node.name} hung") as got:
+            await self.goes_on("a disk hung")
+            await asyncio.sleep(10)
+            ready = (await node.page("/readyz"))[0] == 200
+        self.expect("tasks that were unavailable, and whether it was ready", (got["rejected unavailable"], ready), (0, False))
+        self.end_slow_syncs()
+        await asyncio.sleep(3)

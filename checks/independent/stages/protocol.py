@@ -1,0 +1,197 @@
+"""The corners of the players' protocol, and recordings of it."""
+
+import asyncio
+import collections
+import contextlib
+import json
+import os
+import pathlib
+import signal
+import socket
+import struct
+import time
+
+from client import Connection, Unrecorded, frame
+from fleet import amended
+from fleet import run as command
+from history import PLANNED
+from stages.base import Stage
+
+
+class Protocol(Stage):
+    def prepare_small_print(self):
+        for node in self.nodes:
+            node.command = amended(node.command, session_ttl_ms=6000)
+
+    async def small_print(self, how):
+        """Needs --players 0. What docs/protocol.md says of limits, `ack`, `logout`, expiry and a node that is cut off. It is not recorded."""
+        hear, login, expect = self.hear, self.login, self.expect
+
+        def step(seq, ack=0, **plan):
+            return {"type": "task", "seq": seq, "ack": ack, "name": "step", "args": {"tag": 0, "plan": plan, "hints": []}}
+
+        def nested(levels):
+            return {"x": nested(levels - 1)} if levels else 0
+
+        for what, task, *wanted in [
+            ("a scheduled task", {"name": "beat", "args": {}}, "rejected forbidden"),
+            ("an operator's task", {"name": "$cancel", "args": {}}, "rejected forbidden", "rejected unknown_task"),
+            ("a name of 128 bytes", {"name": "x" * 128}, "rejected unknown_task"),
+            ("a name of 129 bytes", {"name": "x" * 129}, "error malformed"),
+            ("an id of 128 bytes", {"id": "x" * 128}, "committed"),
+            ("an id of 129 bytes", {"id": "x" * 129}, "error malformed"),
+            ("an empty id", {"id": ""}, "error malformed"),
+            ("seq 0", {"seq": 0}, "error malformed"),
+            ("a seq that skips", {"seq": 2**64 - 1}, "busy"),
+            ("an ack beyond all", {"ack": 2**64 - 1}, "committed"),
+            ("32 levels", {"args": nested(32)}, "rejected bad_arguments"),
+            ("33 levels", {"args": nested(33)}, "error malformed"),
+            ("a frame over 256 KiB", {"pad": "x" * 2**18}, "error too_large"),
+            ("1,024 objects", step(1, reads=[f"many{i}" for i in range(1024)]), "committed"),
+            ("1,025 objects", step(1, reads=[f"many{i}" for i in range(1025)]), "rejected too_large"),
+            ("an object's name of 256 bytes", step(1, reads=["x" * 256]), "committed"),
+            ("an object's name of 257 bytes", step(1, reads=["x" * 257]), "rejected bad_name"),
+            ("a reply over 256 KiB", step(1, reads=["x" * 252] * 1022), "rejected too_large"),
+        ]:
+            link, _ = await login()
+            link.send({**step(1), **task})
+            expect(what, (await hear(link, 60))["is"], *wanted)
+            link.close()
+
+        link, opened = await login()
+        for seq in range(1, 1026):
+            link.send(step(seq))
+            while (got := await hear(link))["is"] == "busy" and seq <= 1024:
+                await asyncio.sleep(0.1)
+                link.send(step(seq))
+        expect("task 1,025 without an ack", got["is"], "busy")
+        link.send(step(1026, ack=1))
+        expect("task 1,026, with an ack", (await hear(link))["is"], "busy")
+        await asyncio.sleep(1.1)
+        link.send(step(1025))
+        expect("task 1,025, after that ack", (await hear(link))["is"], "committed")
+        link.send(step(1026, ack=1025, sleep_ms=200))
+        link.send({"type": "logout"})
+        expect("a logout behind a task", [(await hear(link))["is"] for _ in range(3)], ["committed", "logged_out", "closed"])
+        expect("a resume after that", (await login(opened["session"]))[1]["is"], "error unknown_session")
+
+        (idle, _), (soon, first), (late, second) = [await login() for _ in range(3)]
+        expect("another account's resume", (await login(first["session"], "thief"))[1]["is"], "error unknown_session")
+        soon.close()
+        late.close()
+        await asyncio.sleep(3)
+        expect("a resume in time", (await login(first["session"]))[1]["is"], "opened")
+        await asyncio.sleep(17)
+        expect("a resume too late", (await login(second["session"]))[1]["is"], "error unknown_session")
+        idle.send(step(1))
+        expect("a task of an idle connection", (await hear(idle))["is"], "committed")
+
+        link, _ = await login(node=self.nodes[0])
+        await self.isolate(self.nodes[:1])
+        start = time.monotonic()
+        expect("a node that is cut off", (await hear(link))["is"], "error unavailable")
+        self.say("which took", round(time.monotonic() - start, 2))
+        expect("that took under 2 s", time.monotonic() - start < 2, True)
+        await self.cut([])
+
+    async def paused_recording(self, how):
+        """A node is paused as a recording begins, and its players send tasks once the recording has begun. It wakes
+        within the first second. The trace must have them, or the command must name the node. In the control it is paused later."""
+        for round in range(5):
+            await self.settle()
+            [node], path = self.pick(1), f"{self.options.out}/trace{round}"
+            with contextlib.ExitStack() as stack:
+                sessions = [stack.enter_context(self.workload.session(f"early{round}-{i}")) for i in range(20)]
+                for session in sessions:
+                    session.nodes, session.patience = [node], 30
+                await asyncio.gather(*(session.call(**self.workload.step({"writes": [session.account]})) for session in sessions))
+                marks = {other: os.path.getsize(other.log) for other in self.nodes if other is not node}
+                if how != "control":
+                    node.send(signal.SIGSTOP)
+                recorder = asyncio.create_task(self.tool("record", "--out", path, "--seconds", 4))
+                while not all(b"record" in pathlib.Path(other.log).read_bytes()[mark:] for other, mark in marks.items()):
+                    await asyncio.sleep(0.01)
+                if how == "control":
+                    await asyncio.sleep(1.2)
+                    node.send(signal.SIGSTOP)
+                await asyncio.sleep(0.2)
+                tasks = [self.workload.step({"writes": [session.account]}) for session in sessions]
+                calls = asyncio.gather(*(session.call(**task) for session, task in zip(sessions, tasks)))
+                await asyncio.sleep(0.3)
+                node.send(signal.SIGCONT)
+                answers, (_, said) = await calls, await recorder
+            lines = [json.loads(line) for line in pathlib.Path(path).read_text().splitlines()[1:]]
+            os.remove(path)
+            traced = {line["args"]["tag"] for line in lines if line["task"] in PLANNED}
+            lost = [task["args"]["tag"] for task, answer in zip(tasks, answers) if answer["type"] == "committed" and task["args"]["tag"] not in traced]
+            self.say(f"{node.name} was paused. Of 20 tasks, the trace lacks {len(lost)} that committed. The command said", repr(said))
+            if lost and node.name not in said.partition("INCOMPLETE")[2]:
+                self.broken(f"a trace lacks {len(lost)} committed tasks, and {node.name} is not named", said)
+
+    async def late_resume(self, how):
+        """A resume and a purchase go to a node that is paused. The player resumes at another, and is told that the purchase has not
+        run, and so never will. Then the first node wakes. With `hooks`, the game has hooks."""
+        late = 0
+        for round in range(6):
+            await self.settle()
+            (slow, *others), me = self.pick(len(self.nodes)), f"buyer{round}"
+            first, opened = await self.login(account=me, node=others[0])
+            earlier = Connection(Unrecorded(), asyncio.Queue())
+            await earlier.greet(slow, me)
+            slow.send(signal.SIGSTOP)
+            await asyncio.sleep(0.1)
+            earlier.log_in(me, opened["session"])
+            earlier.send({"type": "task", "seq": 1, "name": "step", "args": {"tag": 2, "plan": {"writes": [me]}, "hints": []}})
+            await asyncio.sleep(2)
+            while (resumed := await self.login(opened["session"], me, others[1]))[1]["is"] != "opened":
+                await asyncio.sleep(0.1)
+            slow.send(signal.SIGCONT)
+            heard = [(await self.hear(earlier, 2))["is"] for _ in range(2)]
+            with self.stranger("auditor") as session:
+                bought = (await self.insist(session, "audit", name=me, page=0))["reply"][0]
+            self.say(f"the later connection was given {resumed[1]['next']}, the earlier heard {heard}, and purchases are", bought)
+            late += bought and resumed[1]["next"] == 1
+            for link in first, earlier, resumed[0]:
+                link.close()
+        self.expect("tasks that ran after a resume had said that they never would", late, 0)
+
+    def prepare_late_resume(self):
+        if self.options.how == "hooks":
+            self.with_hooks()
+
+    def prepare_reset_behind_read(self):
+        self.with_hooks(grace=8)
+
+    async def reset_behind_read(self, how):
+        """Each session sends a task that only reads, and a ping, and then its connection is reset. Each must get its `on_drop`."""
+        visitors = [f"visitor-reset{i}" for i in range(300)]
+        with self.workload.session("writer") as session:
+            for me in visitors:
+                await session.call(**self.workload.step({"writes": [f"item-{me}"]}))
+        for me in visitors:
+            link, _ = await self.login(account=me)
+            await asyncio.sleep(0.01)
+            peek = {"type": "task", "seq": 1, "name": "peek", "args": {"tag": 0, "plan": {"reads": [f"item-{me}"]}, "hints": []}}
+            socket_ = link.writer.get_extra_info("socket")
+            socket_.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            link.writer.write(b"".join(frame(json.dumps(message).encode(), 0x81) for message in (peek, {"type": "ping"})))
+            socket_._sock.close()  # The event loop would close it a turn later, which is too late.
+            link.close()
+
+        async def lives():
+            return collections.Counter([lines for me in visitors for lines in (await self.diaries(me)).values()])
+
+        async def present():
+            return [lines for lines in await lives() if not lines.endswith("expiry")]
+
+        await self.eventually(45, present)
+        self.expect("the sessions' hooks", dict(await lives()), {"login drop expiry": len(visitors)})
+
+    async def watch_again(self, how):
+        """The TypeScript client, 20 ms from its node, makes a watch `again`, or a `second` one of a key, while another player writes.
+        No first value may be older than what that player had been answered."""
+        here = pathlib.Path(__file__).parents[1]
+        status, said = await command(["node", here / "watcher.mjs", how, self.nodes[0].ip, self.nodes[1].ip], 120)
+        self.expect("first values that were too old, of 200", (status, said.strip()), (0, "0"))
+
+    prepare_watch_again = Stage.with_hooks
