@@ -57,6 +57,7 @@ class Node(Process):
         self.full, self.memory = False, tempfile.mkdtemp(dir="/dev/shm")
         # A stage may hold a node back, or give it a reason to stop: a disk that hangs, or a handler that gets it killed.
         self.is_founder, self.may_fail, self.may_be_killed, self.kills = True, False, False, 0
+        self.rot = []  # Each file that we have damaged, the place, and the up to eight bytes that are there since.
         os.mkdir(self.disk)
         if self.small:
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400M", "none", self.disk], check=True)
@@ -82,6 +83,11 @@ class Node(Process):
         """Its machine forgets the note with which it would prove that its disk is current."""
         shutil.rmtree(self.memory)
         os.mkdir(self.memory, 0o700)
+
+    def rotten_files(self):
+        """The files that have our damage now. It goes when a disk is emptied or set aside, and may return with an old copy."""
+        files = (path for path, at, left in self.rot if path.is_file() and path.read_bytes()[at : at + 8] == left)
+        return [str(path.relative_to(self.data)) for path in files]
 
     def megabytes(self):
         return int(pathlib.Path(f"/proc/{self.process.pid}/statm").read_text().split()[1]) // 256

@@ -144,6 +144,13 @@ class Faults:
 
         await self.harm_disks(restore, self.rng.choice([None, recent_copy]))
 
+    def flip(self, node, path, at, rng):
+        self.record.add("damage", node.name, ["flip", str(path.relative_to(node.data)), at])
+        with open(path, "r+b") as file:
+            file.seek(at)
+            file.write(noise := rng.randbytes(8))
+        node.rot.append((path, at, noise))
+
     async def corrupt_disk(self):
         rng = random.Random(self.rng.random())
 
@@ -152,13 +159,13 @@ class Faults:
             for path in rng.sample(files, min(len(files), rng.choice([1, 3, 8]))):
                 used = len(path.read_bytes().rstrip(b"\0")) or 1  # A log has zeros ahead of its end.
                 how, at = rng.choice(["flip", "flip", "cut", "remove"]), rng.randrange(used)
-                self.record.add("damage", node.name, [how, str(path.relative_to(node.data)), at])
                 if how == "flip":
-                    with open(path, "r+b") as file:
-                        file.seek(at)
-                        file.write(rng.randbytes(8))
-                elif how == "cut":
+                    self.flip(node, path, at, rng)
+                    continue
+                self.record.add("damage", node.name, [how, str(path.relative_to(node.data)), at])
+                if how == "cut":
                     os.truncate(path, at)
+                    node.rot.append((path, at, b""))
                 else:
                     path.unlink()
 

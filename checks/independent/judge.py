@@ -315,16 +315,16 @@ def describe(h):
 
 
 def excuse_rot(h, folder):
-    """Damage to stored objects is found late, and stops the node once. It must say so, and set them aside at its next start."""
-    rot = [(time, node, file) for time, node, (_, file, _) in h.events["damage"] if file.startswith("store/data/objects/")]
+    """Damage to stored objects is found late, and stops the node once. That damage must be on its disk as it stops, its last words
+    must say so, and it must set the objects aside at its next start."""
     logs = {node: (folder / f"{node}.log").read_text() for _, node, _ in h.events["exit"]}
     for time, node, (status, words) in list(h.events["exit"]):
         logs[node] = logs[node].partition(f"\n{words}\n")[2]
         after = logs[node].partition("is ready")[0]
-        ours = [file for when, name, file in rot if when < time and name == node]
+        *_, rotten = [[], *(files for when, name, files in h.events["rotten"] if when <= time and name == node)]
+        ours = [file for file in rotten if file.startswith("store/data/objects/")]
         named = [file for file in ours if f"{file} fails" in after or "is damaged: the objects" in words]
-        if status == 1 and named and "DATA IS DAMAGED" in after:
-            rot = [r for r in rot if r[0] > time or r[1] != node]
+        if status == 1 and named and " is damaged" in words and "DATA IS DAMAGED" in after:
             h.events["exit"].remove((time, node, [status, words]))
             h.events["note"].append((time, node, f"it stopped on the damage to {named[-1]}, and started empty"))
 

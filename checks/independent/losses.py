@@ -198,11 +198,7 @@ class Losses(Strains):
         node, rng = self.nodes[0], self.power
         await node.stop()
         for path in sorted(pathlib.Path(node.data).glob("store/data/objects/**/tables/*"))[-1:]:
-            at = rng.randrange(1 + path.stat().st_size // 2)
-            self.record.add("damage", node.name, ["flip", str(path.relative_to(node.data)), at])
-            with open(path, "r+b") as file:
-                file.seek(at)
-                file.write(rng.randbytes(8))
+            self.flip(node, path, rng.randrange(1 + path.stat().st_size // 2), rng)
         node.start()
         await self.wait(1, 2)
         await self.restart([self.rng.choice(self.nodes[1:])], 4)

@@ -68,6 +68,7 @@ async def supervise(cluster, record):
                 rightly |= node.may_fail and node.process.returncode == 1 and "disk" in last_words
                 if node.may_be_killed and node.process.returncode == -signal.SIGKILL:
                     rightly, node.kills = True, node.kills + 1
+                record.add("rotten", node.name, node.rotten_files())
                 record.add("note" if rightly else "exit", node.name, [node.process.returncode, last_words])
                 node.process = None
                 node.start()

@@ -14,6 +14,7 @@ from fleet import amended
 from losses import OFF_THE_ROLL, swap
 from operations import roll_back
 from stages.base import Stage
+from strains import BALLAST
 
 
 class Disks(Stage):
@@ -170,4 +171,25 @@ class Disks(Stage):
             ready = (await node.page("/readyz"))[0] == 200
         self.expect("tasks that were unavailable, and whether it was ready", (got["rejected unavailable"], ready), (0, False))
         self.end_slow_syncs()
+        await asyncio.sleep(3)
+
+    async def late_rot(self, how):
+        """Bytes rot deep in a node's largest file of objects, behind a good note. Tasks then read every list, also while that node
+        leads. The judge allows it to stop once for that, and never to serve what is damaged."""
+        await within(asyncio.gather(*map(self.load_ballast, range(20))), 120)
+        [node] = self.pick(1)
+        await node.stop()
+        files = [path for path in pathlib.Path(node.data).glob("store/data/objects/**/*") if path.parent.name in ("tables", "blobs")]
+        path = max(files, key=lambda path: path.stat().st_size)
+        self.flip(node, path, path.stat().st_size // 3, self.rng)
+        node.start()
+        await self.settle()
+        for other in self.nodes:
+            if other is not node:
+                await self.restart([other], 0)
+                await self.settle()
+        await asyncio.sleep(15)  # It is handed its cells again, one every five seconds.
+        with self.workload.session("reader") as session:
+            for at in range(0, BALLAST, 100):
+                await session.call(**self.workload.step({"reads": [f"ballast{i}" for i in range(at, at + 100)]}))
         await asyncio.sleep(3)
