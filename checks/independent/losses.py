@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import pathlib
+import re
 import shutil
 import signal
 import time
@@ -14,6 +15,7 @@ from cluster import HUB, Process, shell
 from fleet import amended, run
 from operations import roll_back
 from strains import Strains
+from workload import ROOMS
 
 LOSSES = "bereaved blackout window stale_roll relay churn fork rot mongrel deaf_twin lost_cells two_from_two resumed_machine".split()
 # Twice the time in which docs/guarantees.md says that a dead node leaves the roll.
@@ -396,16 +398,19 @@ class Losses(Strains):
         cluster = ",".join(f"http://{node.ip}:7002" for node in nodes)
         _, said = await run([self.options.binary, "stuck", "--json", "--cluster", cluster], 30)
         rows = json.JSONDecoder().raw_decode(said)[0]["stuck"] if said.startswith("{") else []
-        keys = {row["anchor"] for row in rows if row["task"] in ("fire", "(unknown)") and "cannot be reached" in row["why"]}
+        reasons = {row["anchor"]: row["why"] for row in rows if row["task"] in ("fire", "(unknown)") and "cannot be reached" in row["why"]}
         since = await back
-        keys -= known
+        keys = reasons.keys() - known
         known |= keys
         for key in keys:
             while (page := await nodes[0].page(f"/api/object?key={key}"))[0] != 200:
                 await asyncio.sleep(0.1)
             if (stored := json.loads(page[1])["stored"]) and stored["value"].get("name") == "fire":
-                self.record.add("waited", stored["value"]["args"]["tag"], since)
-                self.workload.timers_waited = True
+                if is_excuse(key, stored["value"], reasons[key], self.record.start + since):
+                    self.record.add("waited", stored["value"]["args"]["tag"], since)
+                    self.workload.timers_waited = True
+                else:
+                    self.record.add("broken", "a timer was listed as waiting for what it did not need", [reasons[key], stored["value"]])
 
     async def lost_cells(self):
         """A majority of some cells dies. Hermits use one list each, and explorers ask for names whose home may be lost."""
@@ -451,6 +456,14 @@ class Losses(Strains):
             self.record.add("measured", "two_from_two", None)
 
         await self.during([self.timed("crosser", f"crosser{i}", plan) for i, plan in enumerate(plans)], outage)
+
+
+def is_excuse(key, timer, why, back):
+    """`stuck` is believed only of a timer that was due before the cells were `back`, and that needs the object which it names."""
+    me, room = re.escape(timer["caller"]), timer["args"]["tag"] // 2 % ROOMS
+    needs = rf"{re.escape(key)}|\$usage/{me}|list/(fired-{me}|room{room})|page/(fired-{me}|room{room})\.\d+"
+    was_due = timer["args"]["due_ms"] / 1000 < time.time() - (time.monotonic() - back)
+    return was_due and re.fullmatch(f"({needs}) cannot be reached", why)
 
 
 def swap(a, b):
