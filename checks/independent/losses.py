@@ -26,7 +26,7 @@ class Losses(Strains):
     def __init__(self, cluster, *more):
         super().__init__(cluster, *more)
         self.fresh, self.decks, self.spare = itertools.count(), {}, cluster.spare
-        self.listings = []
+        self.listings, self.reachable = [], list(self.nodes)
 
     def cast(self):
         """The nodes that will die, the one that is struck next, and the rest."""
@@ -384,8 +384,10 @@ class Losses(Strains):
         await self.settle()
 
     async def timed(self, kind, me, plan):
-        """One task at a time, so that each one's wait is its own."""
+        """One task at a time, so that each one's wait is its own. It includes the time to connect, so the session does not call on
+        nodes that we have paused or killed: each try at a paused one would add the client's own 2 s."""
         with self.workload.session(me) as session:
+            session.nodes = self.reachable
             while True:
                 start = time.monotonic()
                 answer = await session.call(**self.workload.step(plan()))
@@ -424,6 +426,7 @@ class Losses(Strains):
 
         async def outage():
             pause = self.choose("lost cells are paused", [False, True])
+            self.reachable[:] = [node for node in self.nodes if node not in nodes]
             for node in nodes:
                 node.send(signal.SIGSTOP) if pause else await node.stop()
             others, back, known = [node for node in self.nodes if node not in nodes], asyncio.Future(), set()
@@ -435,6 +438,7 @@ class Losses(Strains):
             for node in nodes:
                 node.start()
                 node.send(signal.SIGCONT)
+            self.reachable[:] = self.nodes
             await self.goes_on("lost cells are back")
             self.workload.cells_back.append(now := time.monotonic())
             back.set_result(now - self.record.start)
