@@ -414,13 +414,16 @@ class Losses(Strains):
                 else:
                     self.record.add("broken", "a timer was listed as waiting for what it did not need", [reasons[key], stored["value"]])
 
+    async def majority_of_a_cell(self):
+        plan = json.loads((await self.nodes[0].page("/map"))[1])
+        seats = self.rng.choice(sorted(cell["seats"] for cell in plan["cells"].values()))
+        names = [node["profile"]["name"] for node in plan["nodes"] if node["id"] in seats[: self.minority + 1]]
+        return [node for node in self.nodes if node.name in names]
+
     async def lost_cells(self):
         """A majority of some cells dies. Hermits use one list each, and explorers ask for names whose home may be lost."""
         await self.settle()
-        plan, tour = json.loads((await self.nodes[0].page("/map"))[1]), next(self.fresh)
-        seats = self.rng.choice(sorted(cell["seats"] for cell in plan["cells"].values()))
-        names = [node["profile"]["name"] for node in plan["nodes"] if node["id"] in seats[: self.minority + 1]]
-        nodes = [node for node in self.nodes if node.name in names]
+        nodes, tour = await self.majority_of_a_cell(), next(self.fresh)
         hermits = [self.timed("hermit", me, lambda me=me: {"writes": [me]}) for me in (f"hermit{tour}-{i}" for i in range(16))]
         explorers = [self.timed("explorer", f"explorer{i}", lambda: {"reads": [f"far{next(self.fresh)}"]}) for i in range(16)]
 

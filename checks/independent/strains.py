@@ -117,9 +117,9 @@ class Strains(Faults):
 
         await self.during(self.far_readers(), blows)
 
-    async def load_ballast(self, part):
+    async def load_ballast(self, part, count=BALLAST):
         with self.workload.session(f"loader{part}") as session:
-            for i in range(part * 10, BALLAST, 200):
+            for i in range(part * 10, count, 200):
                 await session.call(**self.workload.step({"writes": [f"ballast{i + j}" for j in range(10)]}))
 
     async def catch_up(self):

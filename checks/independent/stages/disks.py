@@ -193,3 +193,18 @@ class Disks(Stage):
             for at in range(0, BALLAST, 100):
                 await session.call(**self.workload.step({"reads": [f"ballast{i}" for i in range(at, at + 100)]}))
         await asyncio.sleep(3)
+
+    async def hanging_disks(self, how):
+        """A node's syncs hang for seconds at a time, while another hands its cells over or links flap. Give it a quick drift."""
+        end = time.monotonic() + self.options.seconds
+        while time.monotonic() < end:
+            node, other = self.pick(2)
+            node.may_fail = True
+            self.slow_syncs(node, f"delay_enter={self.rng.choice([200, 1000, 3000])}ms")
+            if self.choose("meanwhile", [True, False]):
+                await asyncio.gather(other.stop(signal.SIGTERM), self.flapping())
+                other.start()
+            await self.wait(2, 4)
+            self.end_slow_syncs()
+            await self.goes_on("a disk hung")
+            await self.settle()

@@ -4,6 +4,7 @@ import asyncio
 import collections
 import itertools
 import signal
+import pathlib
 import string
 import time
 
@@ -137,3 +138,17 @@ class Memory(Stage):
         self.say("bytes of log for each task:", each := (await logged() - before) // 400)
         if each > 16 << 10:
             self.broken("a task of 1 KiB cost the log more than 16", each)
+
+    async def cancelled_timers(self, how):
+        """Needs --players 0. A player has 200 timers for next year, and renews them 500 times. Unless he is refused as `over_quota`,
+        the 100,000 that he has cancelled must not be in the world, which a backup measures."""
+        with self.stranger("tenant") as session:
+            for _ in range(500):
+                if (answer := await self.insist(session, "renew", count=200)).get("code") == "over_quota":
+                    return self.say("he was refused:", answer)
+        await asyncio.sleep(5)
+        folder = pathlib.Path(self.nodes[0].disk, "backup")
+        self.expect("the status of `backup`", (await self.tool("backup", "--to", folder))[0], 0)
+        self.say("bytes in the world:", size := sum(path.stat().st_size for path in folder.iterdir()))
+        if size > 1 << 20:
+            self.broken("200 timers, renewed, left over 1 MiB", size)

@@ -15,6 +15,7 @@ from client import Connection, Unrecorded, frame
 from fleet import amended
 from fleet import run as command
 from history import PLANNED
+from run import finishes
 from stages.base import Stage
 
 
@@ -195,3 +196,55 @@ class Protocol(Stage):
         self.expect("first values that were too old, of 200", (status, said.strip()), (0, "0"))
 
     prepare_watch_again = Stage.with_hooks
+
+    prepare_rights_lapse = Stage.with_hooks
+
+    async def rights_lapse(self, how):
+        """Guests watch lists that keep changing, and are banned. No value may come over 5 s after a ban, and we allow 2 s more.
+        With `lost`, which needs --nodes 5, some cells lose their majority first. Only the bans that then commit count."""
+        lost, names, banned, shown = [], [f"show{i}" for i in range(12)], {}, {}
+        if how == "lost":
+            lost = await self.majority_of_a_cell()
+        others = [node for node in self.nodes if node not in lost]
+
+        async def writer(name):
+            with self.workload.session(name) as session:
+                session.nodes = others
+                while True:
+                    await session.call(**self.workload.step({"writes": [name]}))
+                    await asyncio.sleep(0.1)
+
+        async def guest(me):
+            link, _ = await self.login(account=me, node=self.rng.choice(others))
+            with contextlib.closing(link):
+                for name in names:
+                    link.send({"type": "watch", "key": f"list/{name}"})
+                while (got := await self.hear(link, 60))["is"] != "closed":
+                    if got["is"] == "changed":
+                        shown[me] = time.monotonic()
+
+        async def ban(me):
+            with self.workload.session(f"warden-{me}") as session:
+                session.nodes = others
+                if (await session.call(**self.workload.step({"writes": [f"ban-{me}"]})))["type"] == "committed":
+                    banned[me] = time.monotonic()
+
+        async def bans():
+            await self.kill_these(lost)
+            await asyncio.gather(*(finishes(ban(me), 8) for me in guests))
+            await asyncio.sleep(15)
+
+        guests = [f"guest{i}" for i in range(30)]
+        await self.during([*map(writer, names), *map(guest, guests)], bans)
+        late = {me: round(shown[me] - when, 1) for me, when in banned.items() if shown.get(me, 0) > when + 7}
+        self.say(f"{len(shown)} guests were shown values, and {len(banned)} were banned")
+        self.expect("seconds for which banned guests were still shown values", late if shown and banned else "nothing was tried", {})
+        await self.bring_back(lost, any_disk=False)
+
+    async def private_files(self, how):
+        """Only its owner may read a backup, also in a folder that was there before."""
+        folder = pathlib.Path(self.nodes[0].disk, "monday")
+        folder.mkdir(0o755)
+        self.expect("the status of `backup`", (await self.tool("backup", "--to", folder))[0], 0)
+        is_open = folder.stat().st_mode & 0o011
+        self.expect("files that others can read", [path.name for path in folder.iterdir() if is_open and path.stat().st_mode & 0o044], [])

@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import itertools
+import json
 import re
 import signal
 import time
@@ -86,6 +87,16 @@ class Releases(Stage):
             wrong += [lines for name, lines in diaries.items() if name not in sessions and not re.fullmatch("login( drop resume)*( drop)?", lines)]
             found += [("hooks did not run exactly once", account, lines) for lines in wrong]
         return found
+
+    async def unlisted(self):
+        """How many timers each account is owed beyond those that `stuck` lists."""
+        said = (await self.tool("stuck", "--json"))[1]
+        rows = json.JSONDecoder().raw_decode(said)[0]["stuck"] if said.startswith("{") else []
+        owed = collections.Counter()
+        with self.stranger("auditor") as session:
+            for account, numbers in self.promised.items():
+                owed[account] = len(numbers - set((await self.insist(session, "ledger", of=account))["reply"][0]))
+        return dict(owed - collections.Counter(row["caller"] for row in rows))
 
     async def all_is_done(self):
         for what, *detail in await self.eventually(RETRY_WITHIN, self.undone):
@@ -172,7 +183,8 @@ class Releases(Stage):
                     await self.promise(session, "settle", 1000 * second)
         await asyncio.sleep(22)
         await self.must_go_on("timers ran away")
-        self.say("listed as stuck:", len(re.findall(r"\$timer/", (await self.tool("stuck", "--json"))[1])))
+        if unlisted := await self.eventually(RETRY_WITHIN, self.unlisted):
+            self.broken("timers had neither run nor were listed as stuck", unlisted)
         if how != "one":
             await self.roll(self.nodes, 2)
         await self.all_is_done()

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import json
 import time
 
 from stages.base import Stage
@@ -25,10 +24,7 @@ class Waits(Stage):
     async def first_to_ask(self, how):
         """Needs --nodes 5. guarantees.md: "after 1.5 s, tasks that depend on it are rejected at once". Here they come 10 s after the
         loss, on connections that are open, one at a time. None may wait for a second. In the control they have been coming all along."""
-        plan = json.loads((await self.nodes[0].page("/map"))[1])
-        seats = self.rng.choice(sorted(cell["seats"] for cell in plan["cells"].values()))
-        names = [node["profile"]["name"] for node in plan["nodes"] if node["id"] in seats[:2]]
-        lost, waits = [node for node in self.nodes if node.name in names], []
+        lost, waits = await self.majority_of_a_cell(), []
 
         async def explore(session, rounds):
             for _ in range(rounds):

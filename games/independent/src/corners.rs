@@ -108,6 +108,24 @@ fn shatter(tx: &mut Tx, when_dropped: bool) -> Result<()> {
     Err(reject!(code = "shattered", "the vase is thrown away"))
 }
 
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Leases {
+    timers: Vec<TimerHandle>,
+}
+
+/// Cancels the caller's timers, and sets as many for a year from now.
+#[task]
+fn renew(tx: &mut Tx, count: usize) -> Result<()> {
+    let leases = Ref::<Leases>::named(tx.caller());
+    if let Some(old) = tx.try_read(&leases)?.map(|old| old.timers.clone()) {
+        old.iter().try_for_each(|timer| tx.cancel(timer).map(drop))?;
+        tx.delete(&leases)?;
+    }
+    let year = std::time::Duration::from_secs(365 * 86_400);
+    let timers = (0..count).map(|_| tx.schedule_after(year, renew(0))).collect::<Result<_>>()?;
+    tx.create(leases, Leases { timers })
+}
+
 pub fn add_to(game: Game) -> Game {
-    game.task(found_clan).task(wrap).task(give).task(count_gold).task(forge).task(shatter)
+    game.task(found_clan).task(wrap).task(give).task(count_gold).task(forge).task(shatter).task(renew)
 }

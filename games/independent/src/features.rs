@@ -60,7 +60,11 @@ pub fn carry_out(tx: &mut Tx, deed: &Deed, tag: u64) -> Result<Vec<u64>> {
 }
 
 /// All lists but one are public. For some accounts the rule reads, so that it is asked again and again.
+/// A guest may watch until there is a list that bans it.
 fn public(tx: &Tx, list: &Ref<List>) -> Result<bool> {
+    if tx.caller().starts_with("guest") {
+        return Ok(!tx.exists(Ref::<List>::named(format!("ban-{}", tx.caller())))?);
+    }
     if tx.caller().ends_with('1') {
         tx.try_read(list)?;
     }
