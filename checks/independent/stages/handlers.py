@@ -73,9 +73,8 @@ class Handlers(Stage):
 
         async def walk(me):
             with self.workload.session(me) as session:
-                task = self.workload.step({"reads": [f"stone{next(self.fresh)}" for _ in range(900)]})
-                task["args"]["hints"], session.patience = [], 30
-                return (await session.call(**task)).get("code", "committed")
+                session.patience = 30
+                return (await session.call("prospect", {"first": 1000 * next(self.fresh), "count": 900})).get("code", "committed")
 
         def walks():
             return asyncio.gather(*(walk(f"walker{i}") for i in range(3)))

@@ -11,11 +11,11 @@ import socket
 import struct
 import time
 
+from chores import soon
 from client import Connection, Unrecorded, frame
 from fleet import amended
 from fleet import run as command
 from history import PLANNED
-from run import finishes
 from stages.base import Stage
 
 
@@ -201,7 +201,7 @@ class Protocol(Stage):
 
     async def rights_lapse(self, how):
         """Guests watch lists that keep changing, and are banned. No value may come over 5 s after a ban, and we allow 2 s more.
-        With `lost`, which needs --nodes 5, some cells lose their majority first. Only the bans that then commit count."""
+        With `lost`, which needs --nodes 5, some cells lose their majority first, and the guests' rights run out by the clock."""
         lost, names, banned, shown = [], [f"show{i}" for i in range(12)], {}, {}
         if how == "lost":
             lost = await self.majority_of_a_cell()
@@ -231,10 +231,11 @@ class Protocol(Stage):
 
         async def bans():
             await self.kill_these(lost)
-            await asyncio.gather(*(finishes(ban(me), 8) for me in guests))
-            await asyncio.sleep(15)
+            await asyncio.gather(*(ban(me) for me in guests if not lost))
+            await asyncio.sleep(20)
 
-        guests = [f"guest{i}" for i in range(30)]
+        guests = [f"guest-until{soon(8) + i}" if lost else f"guest{i}" for i in range(30)]
+        banned.update({me: time.monotonic() + 8.1 for me in guests if lost})
         await self.during([*map(writer, names), *map(guest, guests)], bans)
         late = {me: round(shown[me] - when, 1) for me, when in banned.items() if shown.get(me, 0) > when + 7}
         self.say(f"{len(shown)} guests were shown values, and {len(banned)} were banned")

@@ -116,7 +116,7 @@ class Readiness(Stage):
         return [cell["stage"] for cell in json.loads((await self.nodes[0].page("/map"))[1])["cells"].values()]
 
     async def disks_while_growing(self, how):
-        """Needs --nodes 6, a cell to a node, a small cache, and low rates for moves and snapshots. Three nodes join. While their cells take their first slots, the
+        """Needs --nodes 6, a cell to a node, a small cache, a slow drift, and low rates for moves and snapshots. Three nodes join. While their cells take their first slots, the
         disk of each is replaced in turn, a second after all nodes have been ready."""
         await within(asyncio.gather(*(self.load_ballast(part, 24_000) for part in range(20))), 120)  # Too many for one batch of slots.
         await asyncio.sleep(11)  # Objects that were used in the last ten seconds do not follow their slots.

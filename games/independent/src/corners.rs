@@ -78,6 +78,12 @@ struct Ingot {
     metal: Bytes,
 }
 
+/// Asks for objects to write, one by one. None of them exists.
+#[task]
+fn prospect(tx: &mut Tx, first: u64, count: u64) -> Result<()> {
+    (first..first + count).try_for_each(|name| tx.try_write(Ref::<Ingot>::named(name)).map(drop))
+}
+
 /// Makes objects that cannot be compressed.
 #[task]
 fn forge(tx: &mut Tx, count: usize, bytes: usize) -> Result<()> {
@@ -127,5 +133,12 @@ fn renew(tx: &mut Tx, count: usize) -> Result<()> {
 }
 
 pub fn add_to(game: Game) -> Game {
-    game.task(found_clan).task(wrap).task(give).task(count_gold).task(forge).task(shatter).task(renew)
+    game.task(found_clan)
+        .task(wrap)
+        .task(give)
+        .task(count_gold)
+        .task(prospect)
+        .task(forge)
+        .task(shatter)
+        .task(renew)
 }

@@ -60,8 +60,11 @@ pub fn carry_out(tx: &mut Tx, deed: &Deed, tag: u64) -> Result<Vec<u64>> {
 }
 
 /// All lists but one are public. For some accounts the rule reads, so that it is asked again and again.
-/// A guest may watch until there is a list that bans it.
+/// A guest may watch until there is a list that bans it, or until the time that is in its name.
 fn public(tx: &Tx, list: &Ref<List>) -> Result<bool> {
+    if let Some(until_ms) = tx.caller().strip_prefix("guest-until") {
+        return Ok(tx.now_ms() < until_ms.parse::<u64>()?);
+    }
     if tx.caller().starts_with("guest") {
         return Ok(!tx.exists(Ref::<List>::named(format!("ban-{}", tx.caller())))?);
     }
