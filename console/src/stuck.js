@@ -29,6 +29,6 @@ export function showStuck(stuck, now_ms) {
   patch(advice, [
     line("List them all: ", "GAME stuck --cluster CLUSTER"),
     ...[...new Set(timers.map((it) => it.task))].map(cancel),
-    ...(timers.length < stuck.length ? [line("A session's hook cannot be cancelled.")] : []),
+    ...(timers.length < stuck.length ? [line("A hook cannot be cancelled unless its session ends.")] : []),
   ]);
 }

@@ -37,6 +37,8 @@ pub mod code {
     pub const OVER_QUOTA: &str = "over_quota";
     /// Each attempt at the task asked for other objects than the last.
     pub const UNSETTLED: &str = "unsettled";
+    /// The handler has looped, blocked or ended its process, and the call or the whole task is barred.
+    pub const RUNAWAY: &str = "runaway";
 }
 
 /// Rejections are stored in sessions, and may quote what a client sent.

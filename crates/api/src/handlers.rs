@@ -8,7 +8,9 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::hooks::Hooks;
-use crate::host::{CANCEL_TASK, Call, Effects, Host, Logic, MAX_OBJECTS, Origin, Patience, Rejection};
+use crate::host::{
+    CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Origin, Patience, Rejection,
+};
 use crate::shape::{Shape, Signature};
 use crate::watch::Views;
 use crate::{Handler, Key, Object, Ref, Result, Task, Tx};
@@ -268,6 +270,10 @@ impl Logic for Handlers {
 
     fn patience(&self) -> Option<Patience> {
         self.hooks.as_ref().map(|hooks| hooks.patience)
+    }
+
+    fn hooks(&self) -> HookSet {
+        self.hooks.as_ref().map(Hooks::set).unwrap_or_default()
     }
 
     fn references(&self, name: &str, args: &[u8]) -> Vec<Key> {

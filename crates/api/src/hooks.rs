@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Handlers, Result, Tx};
+use crate::host::Rejection;
+use crate::{Handlers, Result, Tx, code};
 
 /// Less than this, and an ordinary change of leader would drop everybody.
 const MIN_DROP_AFTER: Duration = Duration::from_secs(1);
@@ -51,6 +52,31 @@ impl Hook {
     }
 }
 
+/// The hooks that a build has for after a login. Sessions store this, so the bits never change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HookSet(pub u8);
+
+impl HookSet {
+    fn bit(hook: Hook) -> u8 {
+        match hook {
+            Hook::Login => 0,
+            Hook::Drop => 1,
+            Hook::Resume => 2,
+            Hook::Leave(_) => 4,
+        }
+    }
+
+    /// Fails if this build lacks `hook`, and the one that logged the session in had it.
+    pub fn check(self, hook: Hook, at_login: HookSet) -> Result<(), Rejection> {
+        if at_login.0 & !self.0 & HookSet::bit(hook) == 0 {
+            return Ok(());
+        }
+        let message = "the session logged in under a build that has this hook, and this build lacks it: keep the \
+                       hook, if only as an empty function";
+        Err(Rejection::new(code::OUTDATED, message))
+    }
+}
+
 /// How long a game waits for a player who has gone quiet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Patience {
@@ -79,6 +105,15 @@ pub(crate) struct Hooks {
 }
 
 impl Hooks {
+    pub fn set(&self) -> HookSet {
+        let bit = |is_set: bool, hook| if is_set { HookSet::bit(hook) } else { 0 };
+        HookSet(
+            bit(self.drop.is_some(), Hook::Drop)
+                | bit(self.resume.is_some(), Hook::Resume)
+                | bit(self.leave.is_some(), Hook::Leave(Leaving::Expired)),
+        )
+    }
+
     pub fn run(&self, hook: Hook, tx: &mut Tx<'_>, session: &str) -> Result<()> {
         let handler = match hook {
             Hook::Login => &self.login,

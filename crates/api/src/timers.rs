@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smol_str::SmolStr;
 
-use crate::host::{CANCEL_TASK, MAX_NAME_BYTES, MAX_OBJECT_BYTES, TIMER_KIND, Timer, Value};
+use crate::host::{CANCEL_TASK, MAX_NAME_BYTES, MAX_OBJECT_BYTES, SESSION_KIND, TIMER_KIND, Timer, Value};
 use crate::{Error, Key, Result, Storable, Task, Tx, code, encoding, reject, schema};
 
 /// Names a scheduled task. Store it in an object, to [`cancel`](crate::Tx::cancel) the task later.
@@ -46,18 +46,24 @@ pub(crate) fn encode<T: Task>(task: &T, caller: &str, due_ms: u64, period_ms: Op
 
 pub(crate) fn once(name: &'static str, args: Bytes, caller: &str, due_ms: u64) -> Timer {
     let (name, caller) = (SmolStr::new_static(name), caller.into());
-    Timer { name, args, caller, due_ms, period_ms: None, first_try_ms: None }
+    Timer { name, args, caller, due_ms, period_ms: None }
 }
 
 pub(crate) fn cancel_by_name(tx: &Tx<'_>, args: &[u8]) -> Result<bool> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Cancel {
-        timer: TimerHandle,
+        timer: Option<TimerHandle>,
+        session: Option<SmolStr>,
     }
-    let Cancel { timer } = rmp_serde::from_slice(args)
-        .map_err(|error| reject!(code = code::BAD_ARGUMENTS, "`{CANCEL_TASK}` takes one `timer`: {error}"))?;
-    tx.cancel(&timer)
+    let misuse = |why: &dyn std::fmt::Display| {
+        reject!(code = code::BAD_ARGUMENTS, "`{CANCEL_TASK}` takes one `timer` or one `session`: {why}")
+    };
+    match rmp_serde::from_slice(args).map_err(|error| misuse(&error))? {
+        Cancel { timer: Some(timer), session: None } => tx.cancel(&timer),
+        Cancel { timer: None, session: Some(name) } => tx.cancel(&TimerHandle(Key::new(SESSION_KIND, &name))),
+        _ => Err(misuse(&"name exactly one")),
+    }
 }
 
 /// A call that has been stored, perhaps by another build.

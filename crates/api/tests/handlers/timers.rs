@@ -104,7 +104,7 @@ fn a_task_that_could_never_run_is_refused_when_it_is_scheduled() {
 
 mod other_builds {
     use unzoned_api::Handlers;
-    use unzoned_api::host::{Call, Origin, Rejection, Timer};
+    use unzoned_api::host::{Call, Origin, Rejection, Timer, Value};
     use unzoned_api::prelude::*;
 
     use super::json;
@@ -143,15 +143,20 @@ mod other_builds {
     }
 
     #[test]
-    fn an_outdated_timer_is_put_off_for_a_day_and_no_other_at_all() {
-        let (name, args, caller, period_ms, first_try_ms) = Default::default();
-        let first = Timer { name, args, caller, due_ms: 0, period_ms, first_try_ms };
-        let outdated = Rejection::new("outdated", "");
-        let tries = std::iter::successors(Some(first.clone()), |it| it.put_off(&outdated, it.due_ms));
-        let seconds = Vec::from_iter(tries.map(|timer| timer.due_ms / 1000));
-        assert_eq!(seconds[..9], [0, 1, 2, 4, 8, 16, 32, 64, 124]);
-        assert_eq!(seconds.last(), Some(&(24 * 3600 + 4)));
-        assert_eq!(first.put_off(&Rejection::new("rejected", ""), 0), None);
-        assert_eq!(Timer { period_ms: Some(5), ..first }.put_off(&outdated, 0), None);
+    fn a_timer_that_an_earlier_release_had_put_off_is_still_read() {
+        let stored = json!({"name": "award", "args": [128], "caller": "7", "due_ms": 9, "period_ms": null, "first_try_ms": 5});
+        let timer = Timer::from_value(&Value::new(pack(&stored).into())).unwrap();
+        assert_eq!((&*timer.name, timer.due_ms), ("award", 9));
+    }
+
+    #[test]
+    fn only_a_handlers_own_answer_is_a_verdict() {
+        let is_verdict = |code| Rejection::new(code, "").is_verdict();
+        assert!(
+            ["rejected", "too_poor", "not_found", "already_exists", "panicked"].into_iter().all(is_verdict)
+        );
+        assert!(
+            !["outdated", "wrong_type", "over_quota", "unsettled", "runaway"].into_iter().any(is_verdict)
+        );
     }
 }

@@ -77,6 +77,10 @@ pub enum Event {
     LoginsRefused,
     /// A hook panicked, or one that cannot refuse was rejected.
     HooksFailed,
+    /// The runtime refused to run a hook, so its session has not taken the step.
+    HooksPutOff,
+    /// A scheduled task's handler said no or panicked, which counts as its run.
+    TimersRejected,
 
     /// A task or a hook was given up, because each attempt asked for other objects.
     TasksUnsettled,

@@ -40,7 +40,7 @@ impl StuckTasks {
             *known = stuck;
             return;
         }
-        self.complain(&stuck.task, &stuck.anchor, &stuck.why);
+        self.complain(&stuck.task, &stuck.anchor, &format!("it is put off: {}", stuck.why));
         if self.by_anchor.len() < MAX_STUCK {
             self.by_anchor.insert(stuck.anchor.clone(), stuck);
         }
@@ -50,7 +50,7 @@ impl StuckTasks {
     pub fn complain(&mut self, task: &str, anchor: &Key, why: &str) {
         self.count += 1;
         if self.count < 16 || self.count.is_power_of_two() {
-            tracing::warn!(task = ?task, of = %anchor, count = self.count, "a task gets nowhere: {why}");
+            tracing::warn!(task = ?task, of = %anchor, count = self.count, ?why, "a task gets nowhere");
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
-use unzoned_api::host::Value;
+use unzoned_api::host::{HookSet, Value};
 
 use crate::finding::SessionRecord;
 use crate::planted::{self, Bug};
@@ -34,6 +34,9 @@ pub(crate) struct Session {
     /// Those of the tasks just before `next`.
     answers: VecDeque<Answer>,
     pub presence: Presence,
+    /// Those of the build that logged it in. They are stored in one more byte, if there are any.
+    #[serde(skip)]
+    pub hooks: HookSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -46,6 +49,8 @@ pub(crate) enum Presence {
     Refused(String),
     Present,
     Dropped,
+    /// The player has logged out, and `on_leave` has yet to run.
+    Leaving,
 }
 
 impl Session {
@@ -67,16 +72,20 @@ impl Session {
             next: 1,
             answers: VecDeque::new(),
             presence: Presence::Ignored,
+            hooks: HookSet::default(),
         }
     }
 
     pub fn from_value(value: &Value) -> Option<Session> {
-        postcard::from_bytes(value.bytes()).ok()
+        let (session, rest) = postcard::take_from_bytes(value.bytes()).ok()?;
+        Some(Session { hooks: HookSet(rest.first().copied().unwrap_or(0)), ..session })
     }
 
     pub fn to_value(&self) -> Value {
         let bytes = postcard::to_io(self, Vec::with_capacity(96 + self.unacknowledged_bytes()));
-        Value::new(bytes.expect("a session is plain data").into())
+        let mut bytes = bytes.expect("a session is plain data");
+        bytes.extend(Some(self.hooks.0).filter(|&hooks| hooks != 0));
+        Value::new(bytes.into())
     }
 
     pub fn into_record(self) -> SessionRecord {
@@ -147,6 +156,17 @@ mod tests {
             Session::new(Identity { account: "7".into(), operator: false }, connection(1), 0, 0, 1);
         (1..=count).for_each(|n| session.finish(Ok(n.to_string().into())));
         session
+    }
+
+    #[test]
+    fn a_session_is_read_as_format_5_stored_it_and_keeps_its_hooks() {
+        let stored = [1, b'7', 0, 1, 0, 1, 0, 1, 1, 0, 2, 1, 0, 1, b'1', 3];
+        let mut session = Session::from_value(&Value::new(stored.to_vec().into())).unwrap();
+        let first = Some(Outcome::Finished { seq: 1, answer: Ok("1".into()) });
+        assert_eq!((&session.presence, session.outcome_without_running(1)), (&Presence::Present, first));
+        assert_eq!(session.to_value().bytes()[..], stored);
+        session.hooks = HookSet(5);
+        assert_eq!(Session::from_value(&session.to_value()).unwrap().hooks, HookSet(5));
     }
 
     #[test]

@@ -12,12 +12,10 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_api::host::Rejection;
+pub use unzoned_api::host::SESSION_KIND;
 
 use crate::feed::{Orders, Push, Update, Verdict};
 use crate::{CellId, GatewayId, Path};
-
-/// The kind of a session's key. Players know a session by the key's name.
-pub const SESSION_KIND: &str = "$s";
 
 /// A session with this many answers unacknowledged runs no more tasks.
 pub const MAX_UNACKNOWLEDGED: usize = 1024;

@@ -6,7 +6,9 @@ use unzoned_api::host::Patience;
 use unzoned_cell::NodeId;
 use unzoned_check::Answer;
 use unzoned_check::hooks::Event;
-use unzoned_sim::{FIRST_SEED_WITH_HOOKS, Fault, MS, SECOND, Setup, Unruly, World, run};
+use unzoned_sim::{
+    FIRST_SEED_WITH_HOOKS, FIRST_SEED_WITH_REFUSALS, Fault, MS, SECOND, Setup, Unruly, World, run,
+};
 
 const DROP_AFTER: u64 = 4 * SECOND;
 const GRACE: u64 = 10 * SECOND;
@@ -88,4 +90,65 @@ fn an_account_that_has_used_up_its_timers_cannot_dodge_its_hooks() {
     world.run_for(DROP_AFTER + GRACE + 2 * SECOND);
     let life = world.diary(reader, 0).into_iter().filter(|(name, _)| *name == session);
     assert_eq!(Vec::from_iter(life.map(|(_, event)| event)), [Event::Login, Event::Drop, Event::Expiry]);
+}
+
+fn is_listed(world: &World, hook: &str) -> bool {
+    world.cluster.diaries().stuck.iter().any(|it| it.task == "(hook)" && it.why.contains(hook))
+}
+
+#[test]
+fn a_drop_and_an_expiry_that_the_runtime_refuses_are_listed_and_run_later() {
+    play(|world, _, life| {
+        world.cluster.apply(Fault::PowerCut(NodeId(1)));
+        for (hook, before, event) in [("on_drop", 1, Event::Drop), ("on_leave", 2, Event::Expiry)] {
+            world.cluster.refuse(100);
+            world.run_for(GRACE + 5 * SECOND);
+            assert!(is_listed(world, hook), "{hook}");
+            assert_eq!(life(world).len(), before);
+            world.cluster.refuse(0);
+            world.run_while(100 * MS, |world| is_listed(world, hook).then(|| "it is still listed".into()));
+            assert_eq!(life(world)[before..], [event]);
+        }
+    });
+}
+
+#[test]
+fn a_logout_whose_hook_the_runtime_refuses_takes_effect_later_though_the_player_has_gone() {
+    play(|world, player, life| {
+        world.cluster.refuse(100);
+        world.retire(player);
+        world.run_for(SECOND);
+        world.cluster.apply(Fault::PowerCut(NodeId(1)));
+        world.run_for(3 * GRACE);
+        assert!(is_listed(world, "on_leave"));
+        world.cluster.refuse(0);
+        world.run_for(32 * SECOND);
+        assert_eq!(life(world), [Event::Login, Event::Logout]);
+    });
+}
+
+#[test]
+fn a_login_and_a_resume_wait_while_the_runtime_refuses_their_hooks() {
+    play(|world, player, life| {
+        world.cluster.refuse(100);
+        world.move_player(player, NodeId(3));
+        let newcomer = world.add_player(None);
+        world.run_for(DROP_AFTER);
+        assert_eq!((life(world), world.session_name(newcomer)), (vec![Event::Login], None));
+        world.cluster.refuse(0);
+        world.run_for(GRACE);
+        assert_eq!(life(world), [Event::Login, Event::Drop, Event::Resume]);
+        assert!(world.session_name(newcomer).is_some());
+    });
+}
+
+#[test]
+fn timers_and_hooks_run_once_under_random_faults_and_refusals() {
+    let mut coverage = unzoned_sim::Coverage::default();
+    for seed in FIRST_SEED_WITH_REFUSALS..FIRST_SEED_WITH_REFUSALS + 12 {
+        let outcome = run(Setup::draw(seed));
+        assert_eq!(outcome.failure, None, "seed {seed}");
+        coverage.merge(&outcome.coverage);
+    }
+    assert!(coverage.times("hooks_put_off") > 0);
 }

@@ -132,3 +132,23 @@ fn timers_that_wait_for_a_lost_cell_do_not_hold_up_those_of_other_accounts() {
         assert!(stage.now() - due_at < SECOND, "it ran {} ms late", (stage.now() - due_at) / MS);
     });
 }
+
+#[test]
+fn timers_that_the_runtime_refuses_are_listed_keep_their_place_in_the_quota_and_run_later() {
+    play_with(Config { account_timers: 50, ..Config::default() }, 3, 3, |stage| {
+        let (player, node) = (stage.player_in(A), stage.leader(A));
+        let flood = |timers| Unruly::Flood { timers, after_ms: 100, spread_ms: 100 };
+        stage.cluster.refuse(100);
+        assert_eq!(answer(stage, player, flood(50)), "committed");
+        stage.run_for(2 * SECOND);
+        [Fault::Crash(node), Fault::Start(node)].into_iter().for_each(|fault| stage.apply(fault));
+        stage.run_for(10 * SECOND);
+        assert!(stage.cluster.diaries().stuck.iter().any(|it| it.task == "tick"));
+        assert_eq!(answer(stage, player, flood(1)), "over_quota");
+
+        stage.cluster.refuse(0);
+        stage.run_for(32 * SECOND);
+        assert_eq!(answer(stage, player, Unruly::Count(50)), "committed");
+        assert_eq!(answer(stage, player, flood(50)), "committed");
+    });
+}

@@ -27,6 +27,9 @@ pub(super) struct Cancel {
     /// Every timer that `stuck` lists with this task. --cluster then needs an admin address too
     #[arg(long, value_name = "NAME")]
     task: Option<String>,
+    /// Also take sessions, whose hooks are stuck. Each is ended at once, and no further hook of it runs
+    #[arg(long)]
+    end_sessions: bool,
     #[command(flatten)]
     login: Login,
     #[command(flatten)]
@@ -37,7 +40,7 @@ impl Cancel {
     pub fn run(self) -> anyhow::Result<()> {
         let login = self.login.of_operator();
         let Some(task) = self.task else {
-            return cancel_all(&login, self.timers.iter().map(|text| key(text)));
+            return cancel_all(&login, self.timers.iter().map(|text| key(text)), self.end_sessions);
         };
         let listing = Listing::gather(&self.access, &login.addresses()?)?;
         let mut timers =
@@ -46,7 +49,7 @@ impl Cancel {
             listing.check_whole()?;
             bail!("no stuck task is named {task:?}, so nothing was cancelled. `stuck` lists them");
         }
-        cancel_all(&login, timers)?;
+        cancel_all(&login, timers, self.end_sessions)?;
         listing.check_whole()
     }
 }
@@ -55,9 +58,9 @@ fn key(text: &str) -> Key {
     if text.contains('/') { text.into() } else { Key::new(TIMER_KIND, text) }
 }
 
-fn cancel_all(login: &Login, timers: impl Iterator<Item = Key>) -> anyhow::Result<()> {
+fn cancel_all(login: &Login, timers: impl Iterator<Item = Key>, ends_sessions: bool) -> anyhow::Result<()> {
     let timers = Vec::from_iter(timers);
-    timers.iter().try_for_each(check_is_timer)?;
+    timers.iter().try_for_each(|key| check_kind(key, ends_sessions))?;
     login.play(async |client: &Client| {
         let mut outcomes =
             stream::iter(&timers).map(async |timer| (timer, cancel(client, timer).await)).buffered(IN_FLIGHT);
@@ -65,7 +68,9 @@ fn cancel_all(login: &Login, timers: impl Iterator<Item = Key>) -> anyhow::Resul
         while let Some((timer, outcome)) = outcomes.next().await {
             match outcome {
                 Ok(true) => output::print(&format!("{timer}: cancelled")),
-                Ok(false) => output::print(&format!("{timer}: no such timer. It has run, or been cancelled")),
+                Ok(false) => {
+                    output::print(&format!("{timer}: no such {}. It has run, or been cancelled", noun(timer)))
+                }
                 Err(error) => {
                     eprintln!("{timer}: {error:#}");
                     failures += 1;
@@ -81,20 +86,25 @@ fn cancel_all(login: &Login, timers: impl Iterator<Item = Key>) -> anyhow::Resul
     })
 }
 
-fn check_is_timer(key: &Key) -> anyhow::Result<()> {
+fn check_kind(key: &Key, ends_sessions: bool) -> anyhow::Result<()> {
     match key.kind() {
         TIMER_KIND => Ok(()),
+        SESSION_KIND if ends_sessions => Ok(()),
         SESSION_KIND => bail!(
-            "nothing was cancelled: {key} is a session, and its hook cannot be cancelled. It runs once the cells \
-             that it needs are back"
+            "nothing was cancelled: {key} is a session, and its hook cannot be cancelled unless the session \
+             ends too, with no `on_leave`. Add --end-sessions for that"
         ),
         _ => bail!("nothing was cancelled: {key} is not a timer. Put '$timer/NAME' in single quotes"),
     }
 }
 
+fn noun(key: &Key) -> &'static str {
+    if key.kind() == SESSION_KIND { "session" } else { "timer" }
+}
+
 /// Whether there was such a timer.
 async fn cancel(client: &Client, timer: &Key) -> anyhow::Result<bool> {
-    let answer = client.call(CANCEL_TASK, &json!({ "timer": timer.name() }));
+    let answer = client.call(CANCEL_TASK, &json!({ noun(timer): timer.name() }));
     match tokio::time::timeout(ANSWER_TIMEOUT, answer).await.context("no answer came")? {
         Err(Error::Rejected(rejection)) if rejection.code == code::UNKNOWN_TASK => {
             bail!("only an operator may cancel: log in with an operator's token")

@@ -123,7 +123,7 @@ impl Player {
     }
 
     /// Connects again, so `on_resume` runs, after `on_drop` if the player was still connected. Fails with
-    /// `unknown_session` if the session has expired.
+    /// `unknown_session` if the session has expired, and with `unavailable` if the runtime refuses either hook.
     #[track_caller]
     pub fn resume(&self) -> Result<(), Rejection> {
         self.session.resume(&mut self.world.stage())

@@ -2,24 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use unzoned_api::Leaving;
-use unzoned_api::host::{Hook, Logic, Origin, Rejection};
+use unzoned_api::host::{Hook, HookSet, Logic, Origin, Rejection};
+use unzoned_api::{Bytes, Leaving};
 use unzoned_cell::Config;
 
-use super::stage::{Order, Stage};
+use super::stage::{Order, Pending, Stage};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Session {
     pub name: String,
     pub account: String,
     pub operator: bool,
+    /// Those of the game that logged it in.
+    hooks: HookSet,
 }
 
 /// Any other session is connected.
 #[derive(Clone, Default)]
 pub(super) struct Away {
-    /// With the time at which each expires.
-    pub dropped: BTreeMap<Session, u64>,
+    /// With the time at which each expires, unless its `on_drop` is stuck.
+    pub dropped: BTreeMap<Session, Option<u64>>,
     pub ended: BTreeSet<Session>,
 }
 
@@ -29,27 +31,31 @@ impl Session {
         Order { name, args, caller: &self.account, origin }
     }
 
-    /// What to run for a hook, unless there is nothing.
-    fn hook(&self, stage: &Stage, hook: Hook) -> Option<Order<'_>> {
-        let order = Order { origin: Origin::Hook(hook), ..self.task(hook.name(), self.name.as_bytes()) };
-        (!self.operator && stage.game.patience().is_some()).then_some(order)
+    #[track_caller]
+    fn run(&self, stage: &mut Stage, hook: Hook) -> Result<Bytes, Rejection> {
+        stage.game.hooks().check(hook, self.hooks)?;
+        if self.operator || stage.game.patience().is_none() {
+            return Ok(Bytes::new());
+        }
+        stage.run(Order { origin: Origin::Hook(hook), ..self.task(hook.name(), self.name.as_bytes()) })
     }
 
+    /// Returns whether the hook is used up.
     #[track_caller]
-    fn tell(&self, stage: &mut Stage, hook: Hook) {
-        if let Some(order) = self.hook(stage, hook) {
-            stage.run_unheard(order);
-        }
+    fn tell(&self, stage: &mut Stage, hook: Hook) -> bool {
+        let outcome = self.run(stage, hook);
+        stage.conclude(Pending::Hook(self.clone(), hook), hook.name(), outcome)
     }
 
     #[track_caller]
     pub fn open(stage: &mut Stage, account: String, operator: bool) -> Result<Session, Rejection> {
         stage.sessions_opened += 1;
-        let session = Session { name: format!("~0.{}", stage.sessions_opened), account, operator };
-        if let Some(order) = session.hook(stage, Hook::Login) {
-            stage.run(order)?;
+        let hooks = if operator { HookSet::default() } else { stage.game.hooks() };
+        let session = Session { name: format!("~0.{}", stage.sessions_opened), account, operator, hooks };
+        match session.run(stage, Hook::Login) {
+            Err(why) if !why.is_verdict() => Err(unavailable(Hook::Login, why)),
+            outcome => outcome.map(|_| session),
         }
-        Ok(session)
     }
 
     #[track_caller]
@@ -62,11 +68,18 @@ impl Session {
     #[track_caller]
     pub fn disconnect(&self, stage: &mut Stage) {
         self.insist_on_connection(stage);
+        self.drop_out(stage);
+    }
+
+    /// Returns whether `on_drop` has run, which starts the grace period.
+    #[track_caller]
+    pub fn drop_out(&self, stage: &mut Stage) -> bool {
         let grace = stage.game.patience().and_then(|patience| patience.grace_period);
         let grace = grace.filter(|_| !self.operator).unwrap_or(Config::default().session_ttl);
         let expires_ms = stage.state.now_ms.saturating_add(grace.as_millis() as u64);
-        stage.state.away.dropped.insert(self.clone(), expires_ms);
-        self.tell(stage, Hook::Drop);
+        let has_run = self.tell(stage, Hook::Drop);
+        stage.state.away.dropped.insert(self.clone(), has_run.then_some(expires_ms));
+        has_run
     }
 
     #[track_caller]
@@ -74,10 +87,16 @@ impl Session {
         if stage.state.away.ended.contains(self) {
             return Err(Rejection::new("unknown_session", "the session has ended: open a new one"));
         }
-        if stage.state.away.dropped.remove(self).is_none() {
-            self.tell(stage, Hook::Drop);
+        if stage.state.away.dropped.get(self).is_none_or(Option::is_none) && !self.drop_out(stage) {
+            return Err(unavailable(Hook::Drop, "it is stuck"));
         }
-        self.tell(stage, Hook::Resume);
+        match self.run(stage, Hook::Resume) {
+            Err(why) if !why.is_verdict() => return Err(unavailable(Hook::Resume, why)),
+            outcome => {
+                stage.conclude(Pending::Hook(self.clone(), Hook::Resume), Hook::Resume.name(), outcome)
+            }
+        };
+        stage.state.away.dropped.remove(self);
         Ok(())
     }
 
@@ -89,9 +108,13 @@ impl Session {
     }
 }
 
+fn unavailable(hook: Hook, why: impl std::fmt::Display) -> Rejection {
+    Rejection::new("unavailable", format!("`{}` cannot run for now, so try again: {why}", hook.name()))
+}
+
 impl Away {
     pub fn next_to_expire(&self) -> Option<(u64, Session)> {
-        let first = self.dropped.iter().map(|(session, &at_ms)| (at_ms, session)).min();
+        let first = self.dropped.iter().filter_map(|(session, &at_ms)| Some((at_ms?, session))).min();
         first.map(|(at_ms, session)| (at_ms, session.clone()))
     }
 }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use unzoned_api::host::{self, Call, Effects, Logic, Origin, Rejection, Timer};
+use unzoned_api::host::{self, Call, Effects, Hook, Logic, Origin, Rejection, Timer};
 use unzoned_api::{Bytes, Handlers, Key, Leaving, Tx};
 
-use super::sessions::Away;
+use super::sessions::{Away, Session};
 use super::shelf::{Attempt, Scene, Shelf};
 use super::{Options, rehearsal};
 
@@ -28,10 +28,18 @@ pub(super) struct State {
     pub now_ms: u64,
     pub away: Away,
     pub unheard: Vec<Unheard>,
+    /// What the runtime has refused, oldest first.
+    pub stuck: Vec<Pending>,
     /// The first reply for each account and id.
     ids: BTreeMap<(String, String), Bytes>,
     rng: SmallRng,
     improvised: u64,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(super) enum Pending {
+    Timer(Key),
+    Hook(Session, Hook),
 }
 
 /// The rejection of a task that has nobody to answer: a scheduled one or a hook. A node would log it.
@@ -63,6 +71,7 @@ impl Stage {
             now_ms,
             away: Away::default(),
             unheard: Vec::new(),
+            stuck: Vec::new(),
             ids: BTreeMap::new(),
             rng,
             improvised: 0,
@@ -107,15 +116,23 @@ impl Stage {
         Ok(reply)
     }
 
-    /// As `run`, for a task whose answer goes to nobody.
-    #[track_caller]
-    pub fn run_unheard(&mut self, order: Order<'_>) -> Option<Rejection> {
-        let rejection = self.run(order).err()?;
-        // The test runner shows this if the test fails.
-        eprintln!("`{}` was rejected, with nobody to tell: {rejection}", order.name);
-        let (task, at_ms) = (order.name.into(), self.state.now_ms);
-        self.state.unheard.push(Unheard { task, at_ms, rejection: rejection.clone() });
-        Some(rejection)
+    /// Takes the outcome of a try at a timer or a hook, and says whether that is used up. If not, it is stuck, and
+    /// only its first refusal is reported.
+    pub fn conclude(&mut self, pending: Pending, task: &str, outcome: Result<Bytes, Rejection>) -> bool {
+        let State { stuck, unheard, now_ms, .. } = &mut self.state;
+        let place = stuck.iter().position(|it| *it == pending);
+        let is_used_up = outcome.as_ref().err().is_none_or(Rejection::is_verdict);
+        match place {
+            Some(_) if !is_used_up => return false,
+            Some(place) => drop(stuck.remove(place)),
+            None => stuck.extend((!is_used_up).then_some(pending)),
+        }
+        if let Err(rejection) = outcome {
+            // The test runner shows this if the test fails.
+            eprintln!("`{task}` was rejected, with nobody to tell: {rejection}");
+            unheard.push(Unheard { task: task.into(), at_ms: *now_ms, rejection });
+        }
+        is_used_up
     }
 
     /// Runs a test's own closure. It draws no number from the world's luck, so looking changes no later result.
@@ -141,8 +158,35 @@ impl Stage {
     }
 
     /// Moves the clock to `until_ms`, and stops on the way for each timer and each session that expires.
+    /// What is stuck is tried before and after.
     #[track_caller]
     pub fn advance(&mut self, until_ms: u64) {
+        self.retry();
+        self.play_until(until_ms);
+        while self.retry() {
+            self.play_until(until_ms);
+        }
+    }
+
+    /// Returns whether anything is no longer stuck.
+    #[track_caller]
+    fn retry(&mut self) -> bool {
+        let before = self.state.stuck.clone();
+        for pending in &before {
+            match pending {
+                Pending::Timer(key) => match self.state.shelf.objects.get(key).and_then(Timer::from_value) {
+                    Some(timer) => self.fire(key.clone(), timer),
+                    None => self.state.stuck.retain(|it| it != pending),
+                },
+                Pending::Hook(session, Hook::Leave(why)) => session.end(self, *why),
+                Pending::Hook(session, _) => _ = session.drop_out(self),
+            }
+        }
+        self.state.stuck.len() < before.len()
+    }
+
+    #[track_caller]
+    fn play_until(&mut self, until_ms: u64) {
         while let Some((at_ms, session)) = self.state.away.next_to_expire().filter(|next| next.0 <= until_ms)
         {
             self.fire_until(at_ms);
@@ -171,10 +215,9 @@ impl Stage {
     #[track_caller]
     fn fire(&mut self, key: Key, timer: Timer) {
         let Timer { name, args, caller, .. } = &timer;
-        let failure = self.run_unheard(Order { name, args, caller, origin: Origin::Timer });
-        if let Some(later) = failure.and_then(|why| timer.put_off(&why, self.state.now_ms)) {
-            self.state.shelf.write(key.clone(), Some(later.to_value()));
-            return self.state.set_alarm(key, later.due_ms);
+        let outcome = self.run(Order { name, args, caller, origin: Origin::Timer });
+        if !self.conclude(Pending::Timer(key.clone()), name, outcome) {
+            return;
         }
         let cancelled_itself = self.state.shelf.objects.remove(&key).is_none();
         let due_ms = timer.period_ms.and_then(|period_ms| timer.due_ms.checked_add(period_ms));

@@ -75,7 +75,8 @@ impl World {
         }
     }
 
-    /// As [`player`](World::player), but returns the rejection of `on_login`.
+    /// As [`player`](World::player), but returns the rejection of `on_login`, or `unavailable` if the runtime
+    /// has refused to run that.
     #[track_caller]
     pub fn try_player(&self, account: impl Display) -> Result<Player, Rejection> {
         Player::log_in(self, account.to_string(), false)
@@ -106,7 +107,8 @@ impl World {
 
     /// Moves the clock on, by whole milliseconds. Each timer that comes due fires in its turn, and sees the
     /// time for which it was set. That includes timers that are set on the way. Disconnected players leave
-    /// when their grace period ends.
+    /// when their grace period ends. Timers and hooks that the runtime has refused are tried again, at the start
+    /// and at the end.
     #[track_caller]
     pub fn advance(&self, by: Duration) {
         let until_ms = self.now_ms().saturating_add(by.as_millis().try_into().unwrap_or(u64::MAX));
@@ -120,6 +122,7 @@ impl World {
     }
 
     /// The rejections that nobody was told of, since this was last called. A panic in a scheduled task is one.
+    /// A timer or a hook that is stuck is here once, however often it has been tried.
     pub fn take_unheard(&self) -> Vec<Unheard> {
         std::mem::take(&mut self.stage().state.unheard)
     }

@@ -6,4 +6,5 @@ mod messages;
 mod objects;
 mod players;
 mod rehearsal;
+mod stuck;
 mod watching;

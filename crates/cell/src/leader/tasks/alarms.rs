@@ -5,12 +5,12 @@
 
 use bytes::Bytes;
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Origin, Timer, Value};
+use unzoned_api::host::{Access, Origin, Rejection, Timer, Value};
 
 use super::presence;
 use super::ringer::{SHEET_KIND, open_sheet};
 use super::runner::{self, Assignment};
-use super::serving::Serving;
+use super::serving::{Halt, Serving};
 use crate::leader::Context;
 use crate::leader::objects::Objects;
 use crate::query::Step;
@@ -27,7 +27,7 @@ pub(crate) const WORLD: &str = "$world";
 const NO_ARGS: &[u8] = &[0x80];
 
 /// Does what an alarm is for, if that has not been done, and has the alarm cleared.
-pub(super) fn answer(serving: &mut Serving, alarm: &Alarm, set_by: CellId) -> Result<(), Needs> {
+pub(super) fn answer(serving: &mut Serving, alarm: &Alarm, set_by: CellId) -> Result<(), Halt> {
     // The clock of the cell that set the alarm may be ahead of ours.
     let now_ms = serving.cx.now.wall_ms().max(alarm.due_ms);
     if let Some(value) = serving.require(&alarm.key, Access::Write)? {
@@ -37,11 +37,8 @@ pub(super) fn answer(serving: &mut Serving, alarm: &Alarm, set_by: CellId) -> Re
         } else if alarm.key.kind() == SHEET_KIND {
             open_sheet(&mut serving.objects.draft, &value);
             rewind(serving, &alarm.key, None);
-        } else if let Some(timer) = Timer::from_value(&value).filter(|timer| timer.due_ms == alarm.due_ms)
-            && let Err(why) = fire(serving, &alarm.key, timer, now_ms)?
-        {
-            note_stuck(serving.cx, serving.objects, alarm, why);
-            return Ok(());
+        } else if let Some(timer) = Timer::from_value(&value).filter(|timer| timer.due_ms == alarm.due_ms) {
+            fire(serving, alarm, timer, now_ms)?;
         }
     }
     serving.cx.stuck.forget(&alarm.key);
@@ -65,23 +62,22 @@ pub(super) fn note_stuck(cx: &mut Context, objects: &Objects, Alarm { due_ms, ke
     cx.stuck.note(Stuck { anchor: key.clone(), task, caller, due_ms: *due_ms, cell, tried_ms, why });
 }
 
-/// Leaves the timer as it is, and says why, if its task never settles on its objects.
-fn fire(serving: &mut Serving, key: &Key, timer: Timer, now_ms: u64) -> Result<Result<(), String>, Needs> {
-    let (Timer { name, args, caller, .. }, origin) = (&timer, Origin::Timer);
+/// Leaves the timer as it is, unless its handler commits or gives a verdict.
+fn fire(serving: &mut Serving, alarm: &Alarm, timer: Timer, now_ms: u64) -> Result<(), Halt> {
+    let (Timer { name, args, caller, .. }, origin, key) = (&timer, Origin::Timer, &alarm.key);
     let assignment =
         Assignment { name, args, caller, origin, now_ms, anchor: key, id: None, timer: Some(&timer) };
     if let Err(rejection) = runner::run(serving, assignment)?.answer {
-        if serving.turn.is_unsettled() {
-            return Ok(Err(rejection.message));
+        if !rejection.is_verdict() {
+            note_stuck(serving.cx, serving.objects, alarm, rejection.to_string());
+            return Err(Halt::PutOff);
         }
-        if let Some(later) = timer.put_off(&rejection, now_ms) {
-            if timer.first_try_ms.is_none() {
-                tracing::warn!(task = %name, "a scheduled task is put off: {}", rejection.message);
-            }
-            rewind(serving, key, Some((later.due_ms, later.to_value())));
-            return Ok(Ok(()));
+        serving.cx.counters.count(Event::TimersRejected);
+        let count = serving.cx.counters.get(Event::TimersRejected);
+        if count < 16 || count.is_power_of_two() {
+            let Rejection { code, message } = &rejection;
+            tracing::warn!(task = %name, %code, count, reason = ?message, "a scheduled task was rejected");
         }
-        tracing::warn!(task = %name, code = %rejection.code, "a scheduled task was rejected: {}", rejection.message);
     }
     serving.cx.counters.count(Event::TimersFired);
     let cancelled_itself = !matches!(serving.objects.get(key, Access::Write), Some(Some(_)));
@@ -89,7 +85,7 @@ fn fire(serving: &mut Serving, key: &Key, timer: Timer, now_ms: u64) -> Result<R
     let next =
         due_ms.filter(|_| !cancelled_itself).map(|due_ms| (due_ms, Timer { due_ms, ..timer }.to_value()));
     rewind(serving, key, next);
-    Ok(Ok(()))
+    Ok(())
 }
 
 /// Writes an object with its next alarm, or deletes it.

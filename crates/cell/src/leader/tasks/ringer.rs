@@ -59,7 +59,7 @@ impl Ringer {
         None
     }
 
-    /// The alarm needs a cell that is silent. It makes way for others at once.
+    /// The alarm needs a cell that is silent, or the runtime has refused its task. It makes way for others at once.
     pub fn handle_stuck(&mut self, cx: &mut Context, draft: &mut Draft, alarm: Alarm) {
         if let Some(place) = self.unanswered.iter().rposition(|(_, other)| *other == alarm) {
             self.unanswered.remove(place);

@@ -1,7 +1,7 @@
 //! Serves a gateway's request: opens, resumes or ends a session, or runs its tasks in order.
 
+use unzoned_api::Key;
 use unzoned_api::host::{Access, Origin, Rejection, Value};
-use unzoned_api::{Key, Leaving};
 
 use super::job::{Phase, Remote, Turn};
 use super::runner::{self, Assignment, Finished, Runner};
@@ -22,6 +22,20 @@ use crate::{CellId, Event, Path};
 /// After this many of one request's tasks, the others get a turn.
 const TASKS_AT_A_TIME: usize = 64;
 
+/// Why a job has not finished.
+pub(super) enum Halt {
+    /// It needs these first, which is nothing if it has only had its turn.
+    Needs(Needs),
+    /// The runtime has refused its timer or its hook, which stays pending. The job ends, and another tries again.
+    PutOff,
+}
+
+impl From<Needs> for Halt {
+    fn from(needs: Needs) -> Halt {
+        Halt::Needs(needs)
+    }
+}
+
 /// One go at a request.
 pub(super) struct Serving<'a> {
     pub cx: &'a mut Context,
@@ -36,9 +50,8 @@ pub(super) struct Serving<'a> {
 }
 
 impl Serving<'_> {
-    /// Takes the tasks that it finishes off the request. Fails with what the rest needs, which is
-    /// nothing if it has only had its turn.
-    pub fn serve(&mut self, request: &mut Request) -> Result<(), Needs> {
+    /// Takes the tasks that it finishes off the request.
+    pub fn serve(&mut self, request: &mut Request) -> Result<(), Halt> {
         let key = match &request.work {
             Work::Open { identity } => {
                 self.open(request, identity.clone());
@@ -59,14 +72,15 @@ impl Serving<'_> {
             _ => self.objects.here(),
         };
         let outcome = match (session, &request.work) {
+            (Some(session), _) if session.presence == Presence::Leaving => request.busy(),
             (Some(session), Work::Resume { identity, .. }) if session.identity == *identity => {
                 self.resume(request, key, session)?
             }
             (Some(session), Work::Tasks { epoch, .. }) if session.epoch == *epoch => {
-                return self.run_tasks(request, key, session, owner);
+                return Ok(self.run_tasks(request, key, session, owner)?);
             }
             (Some(session), Work::Logout { epoch, .. }) if session.epoch == *epoch => {
-                presence::leave(self, &key, &session, Leaving::LoggedOut)?;
+                presence::log_out(self, &key, session)?;
                 Outcome::LoggedOut
             }
             (Some(session), Work::Tasks { .. } | Work::Logout { .. }) => {
@@ -110,7 +124,7 @@ impl Serving<'_> {
     }
 
     /// A resume is a write, so that a deposed leader cannot answer it with an old `next`.
-    fn resume(&mut self, request: &Request, key: Key, mut session: Session) -> Result<Outcome, Needs> {
+    fn resume(&mut self, request: &Request, key: Key, mut session: Session) -> Result<Outcome, Halt> {
         if session.has_overtaken(request.born_us) {
             return Ok(request.busy());
         }

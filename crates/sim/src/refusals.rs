@@ -1,0 +1,59 @@
+//! Has the runtime refuse timers and hooks, as an older build or a ban does. They must all run in the end.
+
+use std::hash::BuildHasher;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use rustc_hash::FxBuildHasher;
+use unzoned_api::host::{Call, Effects, HookSet, Host, Logic, Origin, Patience, Rejection};
+use unzoned_api::{Handlers, Key, code};
+
+use crate::dice::Dice;
+use crate::{FIRST_SEED_WITH_HOOKS, Setup};
+
+/// Each of the hundred thousand million seeds from here is some older seed with hooks, and with refusals.
+pub const FIRST_SEED_WITH_REFUSALS: u64 = 400_000_000_000;
+
+const CODES: [&str; 6] =
+    [code::OUTDATED, code::WRONG_TYPE, code::UNSETTLED, code::RUNAWAY, code::UNKNOWN_TASK, code::TOO_LARGE];
+
+pub(crate) fn draw(seed: u64) -> Setup {
+    let dice = &mut Dice::new(seed.rotate_left(20));
+    let mut setup = Setup::draw(FIRST_SEED_WITH_HOOKS + seed % FIRST_SEED_WITH_HOOKS);
+    setup.cell.advances = dice.chance(0.15);
+    Setup { refusal_percent: dice.pick(&[5, 20, 60]), ..setup }
+}
+
+pub(crate) struct Refusing {
+    pub game: Handlers,
+    /// Of the tries at timers and hooks.
+    pub percent: AtomicU64,
+}
+
+impl Logic for Refusing {
+    fn run(&self, call: &Call<'_>, host: &mut dyn Host) -> Result<Effects, Rejection> {
+        let (outcome, lot) = (self.game.run(call, host), FxBuildHasher.hash_one(call.seed));
+        if matches!(call.origin, Origin::Timer | Origin::Hook(_)) && lot % 100 < self.percent.load(Relaxed) {
+            return Err(Rejection::new(
+                CODES[(lot / 100) as usize % CODES.len()],
+                "the simulator refuses it",
+            ));
+        }
+        outcome
+    }
+
+    fn references(&self, name: &str, args: &[u8]) -> Vec<Key> {
+        self.game.references(name, args)
+    }
+
+    fn patience(&self) -> Option<Patience> {
+        self.game.patience()
+    }
+
+    fn hooks(&self) -> HookSet {
+        self.game.hooks()
+    }
+
+    fn game(&self) -> &str {
+        self.game.game()
+    }
+}
