@@ -43,6 +43,8 @@ pub struct Config {
     pub account_timers: u64,
     /// How many new ids for tasks it may use in a day. Each KiB of a reply counts as one more.
     pub account_ids_per_day: u64,
+    /// How many alarms of cancelled timers it may leave behind in a day, before it can set no more timers.
+    pub account_dead_alarms_per_day: u64,
     /// An object that is not used for this long goes home.
     pub drift_after: Duration,
     /// Read copies are recalled after this long, so that the owner's list of holders stays short.
@@ -78,6 +80,7 @@ impl Default for Config {
             alarms_in_memory: 16_384,
             account_timers: 100_000,
             account_ids_per_day: 100_000,
+            account_dead_alarms_per_day: 100_000,
             drift_after: Duration::from_secs(300),
             copy_ttl: Duration::from_secs(60),
             linger: Duration::from_millis(20),

@@ -86,7 +86,8 @@ pub struct Timeouts {
     /// up to four times this, while no node does better.
     pub silence: Duration,
     /// The same for a node that shows signs of life, and so is probably no slower than the next would be.
-    /// Each session waits between one and two of these, so that a crowd does not leave at once.
+    /// Each session waits between one and two of these, so that a crowd does not leave at once. It doubles
+    /// each time that it runs out, until an answer comes.
     pub patience: Duration,
     /// The pause after a failed connection. It doubles with each further failure.
     pub min_backoff: Duration,

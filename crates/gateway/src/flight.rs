@@ -15,7 +15,7 @@ const TRAVEL_TIME: Duration = Duration::from_millis(20);
 
 pub(crate) struct Flight {
     pub born_us: u64,
-    /// When it began, or a task of it last finished.
+    /// When it began, or a task of it last finished or was said to be getting on.
     pub progressed_at: Time,
     pub resend_at: Time,
     /// Since the last progress.

@@ -21,9 +21,6 @@ use crate::{World, game, unruly};
 /// Seeds from here on play a game with hooks.
 pub const FIRST_SEED_WITH_HOOKS: u64 = 1_000_000_000;
 
-/// The only reason for which a player may hear that its login is refused.
-pub const NOT_NOW: &str = "not now";
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Line {
     /// With the hook's own time, in milliseconds.
@@ -63,7 +60,7 @@ pub fn add_to(game: Handlers, patience: Patience, sets_timers: bool) -> Handlers
     game.grace_period(patience.grace_period.expect("the simulator sets one"))
         .on_login(move |tx, session| {
             note(tx, session, Event::Login)?;
-            if tx.rng().random_bool(0.1) { Err(reject!("{NOT_NOW}")) } else { Ok(()) }
+            if tx.rng().random_bool(0.1) { Err(reject!("not now")) } else { Ok(()) }
         })
         .on_drop(move |tx, session| note(tx, session, Event::Drop))
         .on_resume(move |tx, session| note(tx, session, Event::Resume))
@@ -156,9 +153,9 @@ impl Visits {
 }
 
 impl World {
-    /// The player logs out, and opens no other session.
-    pub fn retire(&mut self, player: usize) {
-        self.with_player(player, Player::retire);
+    /// The player logs out, and then opens another session.
+    pub fn log_out(&mut self, player: usize) {
+        self.with_player(player, Player::log_out);
     }
 
     /// The account's diary, as a reader finds it now. Tasks are put down to the sessions that sent them.
@@ -213,7 +210,7 @@ impl World {
             self.add_player(None);
         }
         let players = self.players.len();
-        (0..players).for_each(|player| self.retire(player));
+        (0..players).for_each(|player| self.with_player(player, Player::retire));
         self.run_while(10 * MS, |world| {
             world.players.iter().any(|player| !player.is_gone()).then(|| "a player cannot log out".into())
         });

@@ -8,7 +8,7 @@ use unzoned_api::{Handlers, code};
 use unzoned_check::{Mark, Reply};
 
 use crate::World;
-use crate::game::{Witness, named, require};
+use crate::game::{Witness, chase, named, require};
 use crate::workload::Order;
 
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +26,10 @@ pub enum Unruly {
     },
     /// Commits only if that many of the account's timers have run.
     Count(u64),
+    /// Finds this many lists one after another, and the same ones in every attempt.
+    Chase(u8),
+    /// Cancels the timers that the account's last such task set, and sets this many for next year.
+    Renew(usize),
 }
 
 #[derive(Object, Serialize, Deserialize, Clone)]
@@ -34,13 +38,17 @@ struct Token;
 #[derive(Object, Serialize, Deserialize, Clone)]
 struct Tally(u64);
 
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Leases(Vec<TimerHandle>);
+
 pub(crate) fn add_to(handlers: Handlers) -> Handlers {
+    let handlers = handlers.task(renew);
     handlers.task(christen).task(wander).task(wander_later).task(flood).task(count).scheduled(tick)
 }
 
 /// Whether a correct runtime may reject this task so.
 pub(crate) fn may_be_rejected(task: &str, why: &str) -> bool {
-    matches!((task, why), ("wander", code::UNSETTLED) | ("flood", code::OVER_QUOTA))
+    matches!((task, why), ("wander", code::UNSETTLED) | ("flood" | "renew", code::OVER_QUOTA))
 }
 
 pub(crate) fn order(mark: Mark, task: Unruly) -> Order {
@@ -52,6 +60,8 @@ pub(crate) fn order(mark: Mark, task: Unruly) -> Order {
             Order::new(mark, flood(mark, timers, after_ms, spread_ms), &[])
         }
         Unruly::Count(expected) => Order::new(mark, count(mark, expected), &[]),
+        Unruly::Chase(hops) => Order::new(mark, chase(mark, 0, 1000, hops), &[]),
+        Unruly::Renew(timers) => Order::new(mark, renew(mark, timers), &[]),
     }
 }
 
@@ -97,6 +107,18 @@ fn flood(tx: &mut Tx, mark: Mark, timers: u64, after_ms: u64, spread_ms: u64) ->
         let delay = Duration::from_millis(after_ms + tx.rng().random_range(0..=spread_ms));
         tx.schedule_after(delay, tick())?;
     }
+    Ok(Witness::new(tx, mark).notes)
+}
+
+#[task]
+fn renew(tx: &mut Tx, mark: Mark, timers: usize) -> Result<Reply> {
+    let (mine, year) = (Ref::<Leases>::named(tx.caller()), Duration::from_secs(365 * 24 * 3600));
+    if tx.try_write(&mine)?.is_none() {
+        tx.create(&mine, Leases(Vec::new()))?;
+    }
+    let new = (0..timers).map(|_| tx.schedule_after(year, tick())).collect::<Result<_>>()?;
+    let old = std::mem::replace(&mut tx.write(mine)?.0, new);
+    old.iter().try_for_each(|timer| tx.cancel(timer).map(drop))?;
     Ok(Witness::new(tx, mark).notes)
 }
 

@@ -75,6 +75,13 @@ fn the_first_seeds_with_plots_against_the_muster_pass() {
 }
 
 #[test]
+fn the_first_seeds_with_refusals_pass() {
+    // Alone, with talk and with watchers.
+    let first = unzoned_sim::FIRST_SEED_WITH_REFUSALS;
+    all_pass((0..3).flat_map(|stretch| (first + stretch * FIRST_SEED_WITH_TALK + 100..).take(15)));
+}
+
+#[test]
 fn the_first_seeds_with_advances_pass() {
     // Alone, with watchers, talk and hooks, while the world grows and shrinks, and with backups.
     let stretches = [

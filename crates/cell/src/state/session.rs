@@ -9,12 +9,15 @@ use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 use unzoned_api::host::{HookSet, Value};
 
+use super::delta::Delta;
 use crate::finding::SessionRecord;
 use crate::planted::{self, Bug};
 use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, Seq, answer_size};
 
 /// A session with this many bytes of answers unacknowledged runs no more tasks.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
+/// Above this size, a search for a session's delta could be led astray at some cost.
+const SMALL_BYTES: usize = 2048;
 /// A resume that was born up to this long before the present connection is taken to have been overtaken.
 /// Beyond that, the gateways' clocks are more likely to disagree.
 const OVERTAKEN_WITHIN_US: u64 = 30_000_000;
@@ -88,6 +91,17 @@ impl Session {
         Value::new(bytes.into())
     }
 
+    /// From the bytes that it was read from, to its own. Players choose what is in their answers, and could hide from a
+    /// search that those which remain have only shifted.
+    pub fn delta(&self, old: &[u8], new: &[u8]) -> Delta {
+        let oldest = self.next - self.answers.len() as u64;
+        let places = || Some((place_of_answer(old, oldest)?, place_of_answer(new, oldest)?));
+        match (old.len() > SMALL_BYTES).then(places).flatten() {
+            Some((from, at)) => Delta::lined_up(old, from, new, at),
+            None => Delta::between(old, new),
+        }
+    }
+
     pub fn into_record(self) -> SessionRecord {
         let Session { identity, connection, epoch, used_ms, next, answers, presence, .. } = self;
         let (node, presence, answers) = (connection.gateway.node, presence.into(), answers.into());
@@ -142,6 +156,20 @@ impl Session {
     }
 }
 
+/// Where this task's answer starts in a session's bytes, if it is there.
+fn place_of_answer(session: &[u8], seq: Seq) -> Option<usize> {
+    type FieldsBeforeNext = (Identity, Connection, [u64; 4]);
+    let ((_, next, answers), mut rest) =
+        postcard::take_from_bytes::<(FieldsBeforeNext, Seq, u64)>(session).ok()?;
+    if !(next.checked_sub(answers)?..next).contains(&seq) {
+        return None;
+    }
+    for _ in next - answers..seq {
+        rest = postcard::take_from_bytes::<Answer>(rest).ok()?.1;
+    }
+    Some(session.len() - rest.len())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -167,6 +195,25 @@ mod tests {
         assert_eq!(session.to_value().bytes()[..], stored);
         session.hooks = HookSet(5);
         assert_eq!(Session::from_value(&session.to_value()).unwrap().hooks, HookSet(5));
+    }
+
+    #[test]
+    fn a_large_sessions_delta_has_only_the_new_answer_whatever_is_in_the_others() {
+        let answer = |seq: u64| {
+            let byte = |at: u64| if at % 32 < 16 { 0 } else { (seq * 31 + at * seq / 7) as u8 };
+            Ok(Vec::from_iter((0..1024).map(byte)).into())
+        };
+        let mut session = after_tasks(0);
+        (1..=500).for_each(|seq| session.finish(answer(seq)));
+        for acknowledged in [0, 1, 2, 400, 503] {
+            let old = session.to_value();
+            session.acknowledge(acknowledged);
+            session.finish(answer(session.next));
+            let new = session.to_value();
+            let delta = session.delta(old.bytes(), new.bytes());
+            assert_eq!(delta.apply(old.bytes()).unwrap(), new.bytes()[..]);
+            assert!(delta.len() < 1100, "{} bytes", delta.len());
+        }
     }
 
     #[test]

@@ -55,7 +55,7 @@ pub enum Work {
     Resume { identity: Identity, session: Key },
     /// Tasks in rising order, and the client's `ack`. Each is answered by `Finished` or `Forgotten`, until a
     /// `Busy`, `Superseded`, `Dropped` or `UnknownSession` ends the request. With no tasks, it keeps the session
-    /// from expiring, and is answered by `Alive`.
+    /// from expiring, and is answered by `Alive`. A task that takes long to find its objects is too, meanwhile.
     Tasks { session: Key, epoch: u64, ack: Seq, tasks: VecDeque<Task> },
     /// The connection has ended. Answered by `Dropped`, `UnknownSession` or `Busy`.
     Drop { session: Key },

@@ -334,6 +334,8 @@ impl Session {
     fn gives_up_at(&self) -> Option<Duration> {
         let Timeouts { silence, patience, .. } = self.timeouts;
         let doubled = silence * (1 << self.silences.min(2));
+        // A resume starts a long task afresh, so it must get longer each time.
+        let patience = patience * (1 << self.silences.min(4));
         let (since, silence) = match &self.state {
             // A node that is up accepts a connection at once, however slow its cells are.
             State::Connecting { since } => (*since, silence),

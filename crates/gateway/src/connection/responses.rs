@@ -71,6 +71,9 @@ impl Connection {
             }
             Outcome::Forgotten { seq } => self.settled(now, seq, Fate::Forgotten, context),
             Outcome::Busy { seq } if asked.is_some() => self.refused(now.time, ticket, seq, context),
+            Outcome::Alive if asked.is_some() => {
+                self.flight.iter_mut().for_each(|flight| flight.progressed_at = now.time)
+            }
             Outcome::Busy { .. } | Outcome::Alive | Outcome::Verdict(_) | Outcome::Push(_) => {}
             Outcome::Superseded => {
                 self.close(code::SUPERSEDED, "the session has been resumed on another connection", context);

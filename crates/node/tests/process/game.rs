@@ -81,6 +81,54 @@ fn tick(tx: &mut Tx) -> Result<()> {
     count().run(tx).map(drop)
 }
 
+#[task]
+fn count_later(tx: &mut Tx) -> Result<TimerHandle> {
+    tx.schedule(count_unless_cursed())
+}
+
+#[task]
+fn count_unless_cursed(tx: &mut Tx) -> Result<()> {
+    abort_if_cursed(tx);
+    count().run(tx).map(drop)
+}
+
+fn abort_if_cursed(tx: &Tx) {
+    if tx.caller().starts_with("cursed") {
+        std::process::abort();
+    }
+}
+
+#[task]
+fn grumble_later(tx: &mut Tx, text: String) -> Result<()> {
+    tx.schedule(grumble(text)).map(drop)
+}
+
+#[task]
+fn grumble(_tx: &mut Tx, text: String) -> Result<()> {
+    Err(reject!("{text}"))
+}
+
+#[task]
+fn refuse_all(_tx: &mut Tx, counters: Vec<Ref<Counter>>) -> Result<()> {
+    Err(reject!("{} are too many", counters.len()))
+}
+
+/// Stands for arguments that take too long to decode.
+#[derive(Serialize, Deserialize)]
+#[serde(from = "u8")]
+struct Fuse;
+
+impl From<u8> for Fuse {
+    fn from(_: u8) -> Fuse {
+        std::process::abort()
+    }
+}
+
+#[task]
+fn light(_tx: &mut Tx, fuse: Fuse) -> Result<Fuse> {
+    Ok(fuse)
+}
+
 #[derive(Object, Serialize, Deserialize, Clone)]
 struct Diary(Vec<String>);
 
@@ -111,7 +159,10 @@ fn with_hooks(game: Handlers) -> Handlers {
             Ok(())
         })
         .on_resume(|tx, _| note("resume".into()).run(tx))
-        .on_leave(|tx, _, why| note(format!("{why:?}")).run(tx))
+        .on_leave(|tx, _, why| {
+            abort_if_cursed(tx);
+            note(format!("{why:?}")).run(tx)
+        })
 }
 
 /// Does nothing unless [`SETTINGS`] is set.
@@ -125,6 +176,8 @@ fn node() {
     let game = game.on_new_world(|tx| tx.create(counter(), Counter(0)).map(drop));
     let config: unzoned_node::NodeConfig = serde_json::from_str(&settings).unwrap();
     let game = game.task(echo).task(greet).operator(reset).scheduled(tick);
+    let game = game.task(count_later).scheduled(count_unless_cursed).task(grumble_later).scheduled(grumble);
+    let game = game.task(refuse_all).scheduled(light);
     let game = if config.cluster_name == WITH_HOOKS { with_hooks(game) } else { game };
     if let Err(error) = unzoned_node::run(config, Arc::new(game)) {
         eprintln!("{error:#}");

@@ -7,4 +7,6 @@ mod hooks;
 mod login;
 mod proof;
 mod runaways;
+mod sessions;
+mod stuck;
 mod world;

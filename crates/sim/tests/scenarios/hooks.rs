@@ -101,12 +101,15 @@ fn a_drop_and_an_expiry_that_the_runtime_refuses_are_listed_and_run_later() {
     play(|world, _, life| {
         world.cluster.apply(Fault::PowerCut(NodeId(1)));
         for (hook, before, event) in [("on_drop", 1, Event::Drop), ("on_leave", 2, Event::Expiry)] {
+            let step = if event == Event::Drop { "sessions_dropped" } else { "sessions_expired" };
+            let steps = |world: &World| world.coverage().times(step);
+            let taken = steps(world);
             world.cluster.refuse(100);
             world.run_for(GRACE + 5 * SECOND);
             assert!(is_listed(world, hook), "{hook}");
             assert_eq!(life(world).len(), before);
             world.cluster.refuse(0);
-            world.run_while(100 * MS, |world| is_listed(world, hook).then(|| "it is still listed".into()));
+            world.run_while(100 * MS, |world| (steps(world) == taken).then(|| "it has not run".into()));
             assert_eq!(life(world)[before..], [event]);
         }
     });
@@ -116,7 +119,7 @@ fn a_drop_and_an_expiry_that_the_runtime_refuses_are_listed_and_run_later() {
 fn a_logout_whose_hook_the_runtime_refuses_takes_effect_later_though_the_player_has_gone() {
     play(|world, player, life| {
         world.cluster.refuse(100);
-        world.retire(player);
+        world.log_out(player);
         world.run_for(SECOND);
         world.cluster.apply(Fault::PowerCut(NodeId(1)));
         world.run_for(3 * GRACE);

@@ -1,11 +1,14 @@
 //! Tasks that make up their objects' names, never settle, or set timers by the thousand.
 
+use std::time::Duration;
+
 use unzoned_api::Key;
+use unzoned_api::host::Patience;
 use unzoned_cell::{CellId, Config};
 use unzoned_check::Answer;
-use unzoned_sim::{Fault, MS, SECOND, Unruly};
+use unzoned_sim::{Fault, Latency, MS, SECOND, Setup, Unruly};
 
-use crate::stage::{A, B, Stage, play, play_with};
+use crate::stage::{A, B, D, Stage, play, play_with};
 
 fn answer(stage: &mut Stage, player: usize, task: Unruly) -> String {
     let mark = stage.send_unruly(player, task);
@@ -150,5 +153,61 @@ fn timers_that_the_runtime_refuses_are_listed_keep_their_place_in_the_quota_and_
         stage.run_for(32 * SECOND);
         assert_eq!(answer(stage, player, Unruly::Count(50)), "committed");
         assert_eq!(answer(stage, player, flood(50)), "committed");
+    });
+}
+
+#[test]
+fn a_long_task_is_not_unsettled_because_another_cell_elected_a_leader() {
+    play(6, 3, |stage| {
+        let player = stage.player_in(A);
+        let before = stage.coverage().times("attempts_abandoned");
+        let mark = stage.send_unruly(player, Unruly::Chase(255));
+        stage.until("it to get far", |world| world.coverage().times("attempts_abandoned") > before + 200);
+        let leader = stage.leader(D);
+        stage.apply(Fault::Crash(leader));
+        let answer = stage.await_answer(mark);
+        assert!(matches!(answer, Answer::Committed(_)), "{answer:?}");
+    });
+}
+
+#[test]
+fn a_task_that_keeps_getting_further_outlasts_the_gateways_the_sessions_and_the_clients_patience() {
+    let patience =
+        Patience { drop_after: Duration::from_secs(6), grace_period: Some(Duration::from_secs(10)) };
+    // A client gives up a connection after 10 to 20 s, at first.
+    for (hooks, disk_ms, takes_s, resumes) in
+        [(None, 30, 8, 0), (Some(patience), 30, 8, 0), (None, 90, 20, 2)]
+    {
+        let mut stage = Stage::new(Setup { hooks, ..Setup::quiet(0, 6, 3) });
+        let player = stage.player_in(A);
+        for node in stage.cluster.node_ids() {
+            stage.apply(Fault::DiskLatency(node, Latency(disk_ms * MS)));
+        }
+        let began = stage.now();
+        assert_eq!(answer(&mut stage, player, Unruly::Chase(255)), "committed");
+        let (took, resumed) = (stage.now() - began, stage.coverage().times("sessions_resumed"));
+        println!("TOOK {took} {resumed}");
+        assert!(took > takes_s * SECOND && resumed <= resumes, "{took} µs, {resumed} resumes");
+        stage.finish();
+    }
+}
+
+#[test]
+fn a_timer_that_is_renewed_again_and_again_leaves_no_alarms_behind() {
+    let cell = Config { alarms_in_memory: 64, account_dead_alarms_per_day: 20, ..Config::default() };
+    play_with(cell, 3, 3, |stage| {
+        let player = stage.player_in(A);
+        (0..200).for_each(|_| assert_eq!(answer(stage, player, Unruly::Renew(1)), "committed"));
+        assert_eq!(stage.coverage().times("alarm_sheets_filled"), 0);
+    });
+}
+
+#[test]
+fn an_account_that_has_left_too_many_alarms_on_disk_may_cancel_timers_but_set_none() {
+    let cell = Config { alarms_in_memory: 16, account_dead_alarms_per_day: 250, ..Config::default() };
+    play_with(cell, 3, 3, |stage| {
+        let player = stage.player_in(A);
+        let answers = [100, 100, 100, 100, 0, 1].map(|timers| answer(stage, player, Unruly::Renew(timers)));
+        assert_eq!(answers, ["committed", "committed", "committed", "over_quota", "committed", "over_quota"]);
     });
 }

@@ -105,15 +105,13 @@ impl Prefetch {
         }
     }
 
-    /// Adds what the task will probably need: the caller's own objects, those in its arguments, its regulars,
-    /// and the count of its account's `usage`.
-    pub fn guess(&mut self, call: &Call, references: Vec<Key>, usage: Option<Key>, needs: &mut Needs) {
+    /// Adds what the task will probably need: the caller's own objects, those in its arguments, and its regulars.
+    pub fn guess(&mut self, call: &Call, references: Vec<Key>, needs: &mut Needs) {
         let habits = self.by_task.get(call.name).map_or(&[][..], Vec::as_slice);
         let own = habits
             .iter()
             .filter(|habit| habit.own)
-            .map(|habit| (Key::new(&habit.kind, call.caller), habit.access))
-            .chain(usage.map(|key| (key, Access::Write)));
+            .map(|habit| (Key::new(&habit.kind, call.caller), habit.access));
         let referred = references.into_iter().map(|key| {
             let habit = habits.iter().find(|habit| !habit.own && habit.kind == key.kind());
             (key, habit.map_or(Access::Read, |habit| habit.access))
@@ -145,7 +143,7 @@ mod tests {
         let (mut prefetch, root, mut needs) = (Prefetch::default(), Key::from("root"), Needs::new());
         prefetch.learn(&call, &[Need::sure(&root, Access::Write)], true);
         (0..REGULAR).for_each(|_| prefetch.learn(&call, &[Need::sure(&root, Access::Read)], true));
-        prefetch.guess(&call, Vec::new(), None, &mut needs);
+        prefetch.guess(&call, Vec::new(), &mut needs);
         assert_eq!(needs, [Need { sure: false, ..Need::sure(&root, Access::Read) }]);
     }
 }

@@ -1,7 +1,9 @@
-//! What one account may leave behind in the runtime's own objects: pending timers, and its ids for tasks.
+//! What one account may leave behind in the runtime's own objects: pending timers, its ids for tasks, and *dead
+//! alarms*, which are those of cancelled timers. One that is on disk or in another cell stays there until it is due.
 //!
 //! The counts are in an object named after the account, which the task that changes them writes too. So they are
-//! exact, wherever the task runs. A task that only puts one timer in another's place does not need that object.
+//! exact, wherever the task runs. A task that only puts one timer in another's place does not need that object,
+//! unless it leaves a dead alarm.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -10,9 +12,12 @@ use unzoned_api::host::{Access, Effects, Host, Missing, Rejection, TIMER_KIND, T
 use unzoned_api::{Key, code};
 
 use crate::Config;
+use crate::state::books::{Alarm, Books};
 
 const USAGE_KIND: &str = "$usage";
 const DAY_MS: u64 = 24 * 3600 * 1000;
+/// A dead alarm that is due within this time is not counted, since it is soon gone.
+const SOON_MS: u64 = 600 * 1000;
 
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Usage {
@@ -20,17 +25,39 @@ struct Usage {
     /// Since the Unix epoch.
     day: u64,
     ids_that_day: u64,
+    /// Format 5 lacked it, so it is stored after the rest, unless it is 0.
+    #[serde(skip)]
+    dead_alarms_that_day: u64,
+}
+
+impl Usage {
+    fn from_value(value: &Value) -> Option<Usage> {
+        let (usage, rest) = postcard::take_from_bytes(value.bytes()).ok()?;
+        Some(Usage { dead_alarms_that_day: postcard::from_bytes(rest).unwrap_or(0), ..usage })
+    }
+
+    /// `None` if it counts nothing.
+    fn to_value(&self) -> Option<Value> {
+        let bytes = match (self.timers, self.ids_that_day, self.dead_alarms_that_day) {
+            (0, 0, 0) => return None,
+            (_, _, 0) => postcard::to_stdvec(self),
+            (_, _, dead_alarms) => postcard::to_stdvec(&(self, dead_alarms)),
+        };
+        Some(Value::new(bytes.expect("it is plain data").into()))
+    }
 }
 
 /// What one task adds to each account's usage.
 #[derive(Debug, Default)]
 pub(super) struct Bill(SmallVec<[Line; 1]>);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Line {
     account: SmolStr,
     timers: i64,
+    sets_timers: bool,
     ids: u64,
+    dead_alarms: u64,
 }
 
 /// The objects to write.
@@ -40,6 +67,10 @@ pub(super) fn key_of(account: &str) -> Option<Key> {
     is_player(account).then(|| Key::new(USAGE_KIND, account))
 }
 
+pub(super) fn is_timer(key: &Key) -> bool {
+    key.is_internal() && key.kind() == TIMER_KIND
+}
+
 /// Large arguments and replies count as several.
 fn units(bytes: usize) -> u64 {
     1 + bytes as u64 / 1024
@@ -47,13 +78,23 @@ fn units(bytes: usize) -> u64 {
 
 impl Bill {
     /// For the timers that a task has set and cancelled. `host` must be the attempt that made the effects.
-    pub fn add_timers(&mut self, effects: &Effects, host: &mut dyn Host) -> Result<(), Missing> {
-        for (key, after) in
-            effects.writes.iter().filter(|(key, _)| key.is_internal() && key.kind() == TIMER_KIND)
-        {
-            let before = host.get(key, Access::Write)?;
-            for (value, sign) in [(&before, -1), (after, 1)] {
-                value.iter().filter_map(Timer::from_value).for_each(|timer| self.add_timer(&timer, sign));
+    pub fn add_timers(
+        &mut self,
+        effects: &Effects,
+        books: &Books,
+        now_ms: u64,
+        host: &mut dyn Host,
+    ) -> Result<(), Missing> {
+        for (key, after) in effects.writes.iter().filter(|(key, _)| is_timer(key)) {
+            if let Some(cancelled) = host.get(key, Access::Write)?.as_ref().and_then(Timer::from_value) {
+                self.add_timer(&cancelled, -1);
+                let alarm = Alarm { due_ms: cancelled.due_ms, key: key.clone() };
+                let stays = alarm.due_ms > now_ms + SOON_MS && !books.alarms().contains_key(&alarm);
+                self.line(&cancelled.caller).dead_alarms += u64::from(stays);
+            }
+            if let Some(set) = after.as_ref().and_then(Timer::from_value) {
+                self.add_timer(&set, 1);
+                self.line(&set.caller).sets_timers = true;
             }
         }
         Ok(())
@@ -69,7 +110,7 @@ impl Bill {
 
     fn line(&mut self, account: &str) -> &mut Line {
         let at = self.0.iter().position(|line| line.account == account).unwrap_or_else(|| {
-            self.0.push(Line { account: account.into(), timers: 0, ids: 0 });
+            self.0.push(Line { account: account.into(), ..Line::default() });
             self.0.len() - 1
         });
         &mut self.0[at]
@@ -83,15 +124,14 @@ impl Bill {
         host: &mut dyn Host,
     ) -> Result<Result<Receipts, Rejection>, Missing> {
         let mut receipts = Receipts::new();
-        for line in self.0.iter().filter(|line| line.timers != 0 || line.ids != 0) {
+        for line in self.0.iter().filter(|line| line.timers != 0 || line.ids != 0 || line.dead_alarms != 0) {
             let Some(key) = key_of(&line.account) else { continue };
-            let usage = host.get(&key, Access::Write)?.and_then(|it| postcard::from_bytes(it.bytes()).ok());
+            let usage = host.get(&key, Access::Write)?.as_ref().and_then(Usage::from_value);
             let usage = match line.charge(usage.unwrap_or_default(), limits, now_ms / DAY_MS) {
                 Ok(usage) => usage,
                 Err(message) => return Ok(Err(Rejection::new(code::OVER_QUOTA, message))),
             };
-            let value = || Value::new(postcard::to_stdvec(&usage).expect("it is plain data").into());
-            receipts.push((key, (usage.timers > 0 || usage.ids_that_day > 0).then(value)));
+            receipts.push((key, usage.to_value()));
         }
         Ok(Ok(receipts))
     }
@@ -101,12 +141,20 @@ impl Line {
     fn charge(&self, before: Usage, limits: Option<&Config>, day: u64) -> Result<Usage, String> {
         let (account, timers) = (&self.account, before.timers.saturating_add_signed(self.timers));
         let ids_that_day = self.ids + if before.day == day { before.ids_that_day } else { 0 };
-        let usage = Usage { timers, day, ids_that_day };
+        let dead_alarms_that_day =
+            self.dead_alarms + if before.day == day { before.dead_alarms_that_day } else { 0 };
+        let usage = Usage { timers, day, ids_that_day, dead_alarms_that_day };
         let Some(config) = limits else { return Ok(usage) };
         if self.timers > 0 && timers > config.account_timers {
             return Err(format!(
                 "account {account} may have at most {} scheduled tasks pending: wait for some to run, or cancel some",
                 config.account_timers
+            ));
+        }
+        if self.sets_timers && dead_alarms_that_day > config.account_dead_alarms_per_day {
+            return Err(format!(
+                "account {account} has cancelled over {} distant scheduled tasks today: schedule more after midnight UTC",
+                config.account_dead_alarms_per_day
             ));
         }
         if self.ids > 0 && ids_that_day > config.account_ids_per_day {
@@ -126,8 +174,8 @@ mod tests {
 
     fn charge(before: (u64, u64), timers: i64, ids: u64, day: u64) -> Option<(u64, u64)> {
         let config = Config { account_timers: 3, account_ids_per_day: 5, ..Config::default() };
-        let before = Usage { timers: before.0, day: 0, ids_that_day: before.1 };
-        let after = Line { account: "7".into(), timers, ids }.charge(before, Some(&config), day).ok()?;
+        let before = Usage { timers: before.0, day: 0, ids_that_day: before.1, ..Usage::default() };
+        let after = Line { timers, ids, ..Line::default() }.charge(before, Some(&config), day).ok()?;
         Some((after.timers, after.ids_that_day))
     }
 
@@ -136,6 +184,14 @@ mod tests {
         assert_eq!(charge((3, 0), 1, 0, 0), None);
         assert_eq!(charge((9, 0), -1, 1, 0), Some((8, 1)));
         assert_eq!(charge((0, 9), 1, 0, 0), Some((1, 9)));
+    }
+
+    #[test]
+    fn a_usage_is_read_as_format_5_stored_it_and_with_dead_alarms() {
+        let mut usage = Usage::from_value(&Value::new(vec![3, 9, 5].into())).unwrap();
+        assert_eq!(usage, Usage { timers: 3, day: 9, ids_that_day: 5, dead_alarms_that_day: 0 });
+        usage.dead_alarms_that_day = 300;
+        assert_eq!(Usage::from_value(&usage.to_value().unwrap()), Some(usage));
     }
 
     #[test]

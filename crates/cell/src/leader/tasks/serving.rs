@@ -1,5 +1,7 @@
 //! Serves a gateway's request: opens, resumes or ends a session, or runs its tasks in order.
 
+use std::time::Duration;
+
 use unzoned_api::Key;
 use unzoned_api::host::{Access, Origin, Rejection, Value};
 
@@ -21,6 +23,8 @@ use crate::{CellId, Event, Path};
 
 /// After this many of one request's tasks, the others get a turn.
 const TASKS_AT_A_TIME: usize = 64;
+/// While a task is still finding its objects, its gateway hears of it this often.
+const WORD_EVERY: Duration = Duration::from_secs(1);
 
 /// Why a job has not finished.
 pub(super) enum Halt {
@@ -157,10 +161,7 @@ impl Serving<'_> {
         session.acknowledge(*ack);
         let mut tasks = std::mem::take(tasks);
         let (first, mut blocked) = (session.next, None);
-        let keeps_alive = tasks.is_empty();
-        if keeps_alive {
-            self.respond(request, owner, Outcome::Alive);
-        }
+        let mut keeps_alive = tasks.is_empty();
         while let Some(task) = tasks.front() {
             if let Some(outcome) = session.outcome_without_running(task.seq) {
                 if task.seq > session.next && self.turn.phase != Phase::Expired {
@@ -195,10 +196,13 @@ impl Serving<'_> {
                     tasks.pop_front();
                 }
                 Err(needs) => {
-                    blocked = Some(needs);
+                    (blocked, keeps_alive) = (Some(needs), self.has_long_been_quiet(&session));
                     break;
                 }
             }
+        }
+        if keeps_alive {
+            self.respond(request, owner, Outcome::Alive);
         }
         if session.next > first || keeps_alive {
             self.save(key, &mut session);
@@ -207,6 +211,13 @@ impl Serving<'_> {
             *rest = tasks;
         }
         blocked.map_or(Ok(()), Err)
+    }
+
+    /// If so, the gateway or the session's alarm might give the connection up, and the task would start from nothing.
+    fn has_long_been_quiet(&self, session: &Session) -> bool {
+        let interval = presence::heartbeat(self, session).map_or(WORD_EVERY, |it| it.min(WORD_EVERY));
+        let since_ms = session.used_ms.max(self.age.born_us / 1000);
+        u128::from(self.cx.now.wall_ms().abs_diff(since_ms)) >= interval.as_millis()
     }
 
     fn run_task(&mut self, key: &Key, session: &Session, task: &Task) -> Result<Finished, Needs> {
@@ -257,7 +268,8 @@ impl Serving<'_> {
     pub fn save(&mut self, key: Key, session: &mut Session) {
         session.used_ms = self.cx.now.wall_ms();
         self.objects.note_use(self.cx.now.time, &key, Access::Write);
-        self.objects.write(self.cx.now.time, key, Some(session.to_value()));
+        self.objects
+            .write_with(self.cx.now.time, key, Some(session.to_value()), |old, new| session.delta(old, new));
     }
 
     /// Tells a connection something that it has not asked.

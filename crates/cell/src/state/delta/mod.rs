@@ -64,6 +64,15 @@ impl Delta {
         }
     }
 
+    /// With no search, for a caller that knows where the versions line up: at `from` in `old`, and `at` in `new`.
+    /// All before that, and all after they part again, is logged as new.
+    pub(crate) fn lined_up(old: &[u8], from: usize, new: &[u8], at: usize) -> Delta {
+        let len = common_prefix(&old[from..], &new[at..]);
+        let pieces =
+            (Piece { fresh: &new[..at], from, len }, Piece { fresh: &new[at + len..], from: 0, len: 0 });
+        Delta(postcard::to_stdvec(&pieces).expect("a piece is plain data").into())
+    }
+
     /// The delta that leaves a version of this length as it is.
     pub fn unchanged(len: usize) -> Delta {
         Delta(postcard::to_stdvec(&Piece { fresh: &[], from: 0, len }).expect("a piece is plain data").into())
