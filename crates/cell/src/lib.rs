@@ -30,7 +30,7 @@ pub use observe::stuck::Stuck;
 pub use observe::{finding, page};
 pub use replica::{Output, Replica};
 pub use replication::Position;
-pub use roll::{Petition, Roll};
+pub use roll::{Objection, Petition, Roll};
 pub use state::format::FORMAT;
 pub use state::slots::{Run, SlotMap};
 pub use state::{disk, flatten};

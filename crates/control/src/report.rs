@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use unzoned_cell::{CellId, Estate, NodeId, Petition, Role, Roll, Status};
+use unzoned_cell::{CellId, Estate, NodeId, Objection, Petition, Role, Roll, Status};
 
 /// The latest report of each node that is alive. A node that is missing here is away.
 pub type Health = BTreeMap<NodeId, Report>;
@@ -15,8 +15,13 @@ pub struct Report {
     pub led: Vec<LedCell>,
     /// The cells in which this node's replica has caught up, and votes.
     pub voting: Vec<CellId>,
+    /// The other cells of which it has data.
+    #[serde(default)]
+    pub learning: Vec<CellId>,
     /// For the musters that this node has called.
     pub petitions: Vec<(CellId, Petition)>,
+    #[serde(default)]
+    pub objections: Vec<(CellId, Objection)>,
 }
 
 /// A cell, as its leader sees it.
@@ -39,6 +44,12 @@ impl Report {
         let votes = |status: &&&Status| matches!(status.role, Role::Follower | Role::Leader);
         let mut voting: Vec<CellId> = replicas.iter().filter(votes).map(|status| status.cell).collect();
         voting.sort();
+        let learns = |status: &&&Status| status.role == Role::Recovering && status.has_data;
+        let mut learning: Vec<CellId> = replicas.iter().filter(learns).map(|status| status.cell).collect();
+        learning.sort();
+        let mut objections =
+            Vec::from_iter(replicas.iter().filter_map(|it| Some((it.cell, it.objection.clone()?))));
+        objections.sort_by_key(|&(cell, _)| cell);
         let mut petitions = Vec::from_iter(replicas.iter().filter_map(|it| Some((it.cell, it.petition?))));
         petitions.sort();
         let mut led: Vec<LedCell> = replicas
@@ -54,7 +65,7 @@ impl Report {
             .collect();
         led.sort_by_key(|led| led.cell);
         led.iter_mut().for_each(|led| led.voters.sort());
-        Report { led, voting, petitions }
+        Report { led, voting, learning, petitions, objections }
     }
 }
 

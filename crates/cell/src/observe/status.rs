@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
 use crate::state::books::Books;
-use crate::{CellId, Census, Layout, NodeId, Petition, Roll, Run, Stage};
+use crate::{CellId, Census, Layout, NodeId, Objection, Petition, Roll, Run, Stage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -28,7 +28,7 @@ pub struct Status {
     pub term: u64,
     /// The nodes whose replicas vote.
     pub voters: Vec<NodeId>,
-    /// Those of them that a muster did without. Nobody casts their votes until they have caught up.
+    /// Those of them that cast no vote for now: they are off the roll, or a muster found their disks empty.
     #[serde(skip)]
     pub vacant: Vec<NodeId>,
     /// From a leader: the roll that the cell has committed.
@@ -37,6 +37,12 @@ pub struct Status {
     /// For a muster that this replica has called.
     #[serde(skip)]
     pub petition: Option<Petition>,
+    /// To the roll that a muster would be called on.
+    #[serde(skip)]
+    pub objection: Option<Objection>,
+    /// Whether any of the cell's log is on this node's disk.
+    #[serde(skip)]
+    pub has_data: bool,
     pub applied: u64,
     /// Whether the cell knows that the world's first handler has run. Until then it opens no sessions.
     pub begun: bool,

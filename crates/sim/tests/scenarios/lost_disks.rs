@@ -1,0 +1,81 @@
+//! A muster must tell a disk that has been emptied from one that never had the cell's data.
+
+use unzoned_sim::{Cut, Damage, ETCD, Fault, SECOND};
+
+use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, status, with_a_spare};
+use crate::stage::{A, Stage, play_on};
+
+#[test]
+fn one_empty_disk_is_not_taken_for_two_if_its_process_restarts_in_the_muster() {
+    play_on(with_a_spare, |stage| {
+        let (player, x) = (stage.add_player(Some(N1)), &stage.list_in(A, "x"));
+        stage.commit(player, &[], &[x]);
+        let slow = keep_blank(stage, N4, A);
+        all(stage, [Fault::Start(N4), Fault::Pause(N3)]);
+        stage.await_new_layout(N3);
+        stage.run_for(2 * SECOND);
+
+        // The only disk that is ever harmed.
+        all(stage, [Fault::Damage(N2, Damage::Empty), Fault::Start(N2)]);
+        let only = Some(format!("cell: {A:?}, message: CellMessage(Replication(Found {{"));
+        let found = stage.cut(Cut { holds: true, only, ..Cut::one_way(&[N1], &[N2]) });
+        stage.until("a founding", |world| world.held(found) > 0);
+        all(stage, [Fault::Crash(N2), Fault::Start(N2), Fault::Heal(found)]);
+        stage.run_for(5 * SECOND);
+        all(stage, [Fault::Heal(slow), Fault::Resume(N3)]);
+        must_go_on(stage, A, N1);
+    });
+}
+
+/// The third node's seat is given to the fourth while the second hears nothing. `moving` ends with the loss of the
+/// first's disk and the fourth's. The cell is left waiting for an operator, so the usual end of a scenario cannot follow.
+fn lose_two_disks_in_a_move(moving: impl Fn(&mut Stage, usize, &str)) {
+    for seed in 0..4 {
+        let stage = &mut Stage::new(with_a_spare(seed));
+        let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+        stage.commit(player, &[], &[x]);
+        stage.apply(Fault::Start(N4));
+        stage.run_for(SECOND);
+        let cut = stage.isolate(N2);
+        moving(stage, player, x);
+        all(stage, [N1, N4].map(|node| Fault::Damage(node, Damage::Empty)));
+        all(stage, [Fault::Start(N1), Fault::Start(N4), Fault::Heal(cut)]);
+        stage.run_for(10 * SECOND);
+        let leader = stage.cluster.leader(A).map(|(node, _)| node);
+        assert_eq!(leader, None, "the cell goes on without a commit that was on both empty disks");
+        let trouble = status(stage, N2, A).and_then(|it| it.trouble);
+        assert!(trouble.as_ref().is_some_and(|it| it.contains("empty disks")), "{trouble:?}");
+    }
+}
+
+#[test]
+fn two_empty_disks_are_noticed_though_the_third_has_missed_a_move() {
+    lose_two_disks_in_a_move(|stage, player, x| {
+        all(stage, [Fault::Resize(N4, 1), Fault::Drain(N3, true)]);
+        stage.until("the move", |world| !world.cluster.map().cells[&A].needs(N3));
+        stage.run_for(SECOND);
+        stage.commit(player, &[], &[x]);
+    });
+}
+
+#[test]
+fn a_newcomer_gets_no_vote_until_etcd_knows_that_it_has_data() {
+    play_on(with_a_spare, |stage| {
+        stage.apply(Fault::Start(N4));
+        stage.run_for(SECOND);
+        let slow = keep_blank(stage, N4, A);
+        all(stage, [Fault::Resize(N4, 1), Fault::Drain(N3, true)]);
+        stage.until("a new seat", |world| world.cluster.layout().replicas(A).contains(&N4));
+        stage.run_for(SECOND);
+        let cut = stage.cut(Cut::between(&stage.cluster.node_ids(), &[ETCD]));
+        stage.apply(Fault::Heal(slow));
+        stage.run_for(5 * SECOND);
+        let votes = |world: &unzoned_sim::World| {
+            world.cluster.leader(A).is_some_and(|(_, it)| it.voters.contains(&N4))
+        };
+        assert!(status(stage, N4, A).is_some_and(|it| it.applied > 0));
+        assert!(!votes(stage), "it votes, and a muster would not know if its disk were emptied");
+        stage.apply(Fault::Heal(cut));
+        stage.until("its vote", votes);
+    });
+}

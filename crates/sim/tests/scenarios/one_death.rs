@@ -1,0 +1,283 @@
+//! One node dies for good at an awkward moment, and the cell must go on without an operator.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use unzoned_cell::{CellId, NodeId, Status};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, SECOND, Setup, World};
+
+use crate::restarts::{await_strike, seats};
+use crate::stage::{A, Stage, play, play_on};
+
+pub const N1: NodeId = NodeId(1);
+pub const N2: NodeId = NodeId(2);
+pub const N3: NodeId = NodeId(3);
+pub const N4: NodeId = NodeId(4);
+
+/// Three founders, and a fourth node that has nothing until it is needed.
+pub fn with_a_spare(seed: u64) -> Setup {
+    let mut setup = Setup { nodes: 4, ..Setup::quiet(seed, 3, 3) };
+    setup.policy.reshape_after = Duration::from_millis(100);
+    setup.policy.replace_after = Duration::from_secs(10);
+    setup
+}
+
+pub fn status(world: &World, node: NodeId, cell: CellId) -> Option<Status> {
+    world.cluster.statuses().find(|(at, it)| *at == node && it.cell == cell).map(|(_, it)| it)
+}
+
+pub fn all(stage: &mut Stage, faults: impl IntoIterator<Item = Fault>) {
+    faults.into_iter().for_each(|fault| stage.apply(fault));
+}
+
+pub fn reboot(stage: &mut Stage, node: NodeId) {
+    all(stage, [Fault::PowerCut(node), Fault::Start(node)]);
+}
+
+/// Stands for the minutes that a large cell takes to reach a newcomer, whose disk is empty until then.
+pub fn keep_blank(stage: &mut Stage, newcomer: NodeId, cell: CellId) -> u64 {
+    let only = Some(format!("cell: {cell:?}, message: CellMessage(Replication(Raft(msg_type: MsgAppend "));
+    stage.cut(Cut { only, ..Cut::one_way(&stage.others(newcomer), &[newcomer]) })
+}
+
+/// The cell must come to have a leader that runs, and commit.
+#[track_caller]
+pub fn must_go_on(stage: &mut Stage, cell: CellId, through: NodeId) {
+    stage.run_for(20 * SECOND);
+    let replicas = stage.cluster.statuses().filter(|(_, it)| it.cell == cell).map(|(node, it)| {
+        let Status { role, applied, voters, vacant, trouble, .. } = it;
+        format!("\n  n{node}: {role:?}, applied {applied}, voters {voters:?}, vacant {vacant:?}, {trouble:?}")
+    });
+    let replicas: String = replicas.collect();
+    assert!(stage.cluster.leader(cell).is_some(), "cell {cell} finds no leader:{replicas}");
+    let (player, x) = (stage.add_player(Some(through)), &stage.list_in(cell, "x"));
+    stage.commit(player, &[x], &[x]);
+}
+
+/// Whatever the answer, the history must be sound.
+pub fn read(stage: &mut Stage, through: NodeId, list: &str) {
+    let reader = stage.add_player(Some(through));
+    stage.send(reader, &[list], &[], None);
+    stage.run_for(10 * SECOND);
+}
+
+#[test]
+fn a_muster_during_a_drain_keeps_the_old_voter_until_the_newcomer_has_data() {
+    play_on(with_a_spare, |stage| {
+        let (player, x) = (stage.add_player(Some(N1)), &stage.list_in(A, "x"));
+        stage.commit(player, &[], &[x]);
+        stage.apply(Fault::Start(N4));
+        stage.run_for(SECOND);
+        let slow = keep_blank(stage, N4, A);
+        all(stage, [Fault::Resize(N4, 1), Fault::Drain(N3, true)]);
+        stage.until("a new seat", |world| world.cluster.layout().replicas(A).contains(&N4));
+        stage.run_for(SECOND);
+        [N1, N2, N3, N4].into_iter().for_each(|node| reboot(stage, node));
+        stage.run_for(30 * SECOND);
+        stage.commit(player, &[], &[x]);
+
+        all(stage, [Fault::PowerCut(N2), Fault::Heal(slow)]);
+        must_go_on(stage, A, N1);
+    });
+}
+
+/// The simulator's seed 80482 found this.
+#[test]
+fn a_node_that_a_muster_did_without_can_stand_in_for_one_that_dies() {
+    play(3, 3, |stage| {
+        let ([first, away, third], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.add_player(Some(third));
+        stage.apply(Fault::Pause(away));
+        await_strike(stage, away);
+        reboot(stage, first);
+        stage.run_for(30 * SECOND);
+        stage.commit(player, &[], &[x]);
+        all(stage, [Fault::PowerCut(first), Fault::Resume(away)]);
+        must_go_on(stage, A, third);
+    });
+}
+
+/// A muster's membership is in no log, so entries alone do not tell it who the voters are now.
+#[test]
+fn a_node_that_a_muster_did_without_can_lead_if_it_has_the_best_log() {
+    play(3, 3, |stage| {
+        let [first, away, third] = seats(stage, A);
+        stage.apply(Fault::Pause(away));
+        await_strike(stage, away);
+        let text = |kind| Some(format!("cell: {A:?}, message: CellMessage(Replication({kind}"));
+        let nodes = stage.cluster.node_ids();
+        let found = stage.cut(Cut { holds: true, only: text("Found {"), ..Cut::one_way(&nodes, &nodes) });
+        let appends = text("Raft(msg_type: MsgAppend ");
+        let cut = stage.cut(Cut { only: appends, ..Cut::between(&[first], &[third]) });
+        reboot(stage, first);
+        stage.until("a founding", |world| world.held(found) > 0);
+        stage.apply(Fault::Resume(away));
+        stage.until("its return", |world| world.cluster.map().cells[&A].roll.nodes.contains(&away));
+        stage.run_for(SECOND / 2);
+        // The leader's first entry commits with its help. No change of the membership reaches it.
+        stage.cut(Cut { only: Some("EntryConfChange".into()), ..Cut::one_way(&nodes, &[away]) });
+        stage.apply(Fault::Heal(found));
+        stage.until("a commit", |world| world.cluster.leader(A).is_some_and(|(_, it)| it.roll.is_some()));
+        let dead = stage.leader(A);
+        all(stage, [Fault::PowerCut(dead), Fault::Heal(cut)]);
+        stage.until("another leader", |world| world.cluster.leader(A).is_some());
+    });
+}
+
+#[test]
+fn a_node_whose_seat_has_gone_to_a_newcomer_with_no_data_can_stand_in_after_a_muster() {
+    play_on(with_a_spare, |stage| {
+        let (player, x) = (stage.add_player(Some(N1)), &stage.list_in(A, "x"));
+        let slow = keep_blank(stage, N4, A);
+        all(stage, [Fault::Start(N4), Fault::Pause(N3)]);
+        stage.await_new_layout(N3);
+        reboot(stage, N2);
+        stage.run_for(30 * SECOND);
+        stage.commit(player, &[], &[x]);
+        all(stage, [Fault::PowerCut(N2), Fault::Resume(N3), Fault::Heal(slow)]);
+        must_go_on(stage, A, N1);
+    });
+}
+
+/// The simulator's seed 2007402439 found this.
+#[test]
+fn a_cell_outlives_a_death_at_each_step_of_the_replacement_of_a_voter() {
+    for steps in 0..3 {
+        play_on(with_a_spare, |stage| {
+            let (player, x) = (stage.add_player(Some(N2)), &stage.list_in(A, "x"));
+            stage.commit(player, &[], &[x]);
+            all(stage, [Fault::Start(N4), Fault::Pause(N3)]);
+            stage.until("a new seat", |world| world.cluster.layout().replicas(A).contains(&N4));
+            let voters = |world: &World| status(world, N1, A).map(|it| it.voters);
+            for _ in 0..steps {
+                let (before, end) = (voters(stage), stage.now() + 2 * SECOND);
+                stage.until("a change", |world| voters(world) != before || world.now() >= end);
+            }
+            all(stage, [Fault::PowerCut(N1), Fault::Resume(N3)]);
+            must_go_on(stage, A, N2);
+        });
+    }
+}
+
+/// See journal/bugs/death-and-reboot.md. All that has committed since the strike is on the third node, which never stops.
+#[test]
+#[should_panic(expected = "it has lost its majority, and waits for the nodes")]
+fn a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies() {
+    play(3, 3, |stage| {
+        let ([first, away, third], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.add_player(Some(third));
+        stage.apply(Fault::PowerCut(away));
+        await_strike(stage, away);
+        stage.run_for(30 * SECOND);
+        stage.commit(player, &[], &[x]);
+        all(stage, [Fault::PowerCut(first), Fault::Start(away)]);
+        must_go_on(stage, A, third);
+    });
+}
+
+/// The two executions that the second and third nodes cannot tell apart.
+fn a_death_and_a_reboot(hides_a_commit: bool, then: impl Fn(&mut Stage, NodeId, &str)) {
+    play(3, 3, |stage| {
+        let ([first, second, third], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.player_in(A);
+        stage.commit(player, &[], &[x]);
+        stage.apply(Fault::BackUp(second));
+        let cut = stage.isolate(third);
+        if hides_a_commit {
+            stage.commit(player, &[], &[x]);
+        }
+        let fault =
+            if hides_a_commit { Fault::Damage(second, Damage::OldCopy) } else { Fault::PowerCut(second) };
+        all(stage, [Fault::PowerCut(first), fault, Fault::Start(second), Fault::Heal(cut)]);
+        then(stage, third, x);
+    });
+}
+
+/// See journal/bugs/death-and-reboot.md. It cannot pass together with the next test.
+#[test]
+#[should_panic(expected = "it has lost its majority, and waits for the nodes")]
+fn a_cell_outlives_a_death_and_a_reboot_at_once() {
+    a_death_and_a_reboot(false, |stage, third, _| must_go_on(stage, A, third));
+}
+
+#[test]
+fn a_death_and_an_old_disk_at_once_lose_nothing() {
+    a_death_and_a_reboot(true, |stage, third, x| {
+        stage.run_for(20 * SECOND);
+        read(stage, third, x)
+    });
+}
+
+/// Pauses, crashes, cuts and drains, aimed at changes of cell A's voters. Then one node dies for good and all else is
+/// mended. No disk is harmed, and every node that has rebooted has had its votes back before.
+fn die_at_random(seed: u64) {
+    let dice = &mut SmallRng::seed_from_u64(seed);
+    let replicas = *[3, 3, 3, 3, 3, 5, 4].choose(dice).unwrap();
+    let mut setup =
+        Setup { nodes: replicas + dice.random_range(0..=2), ..Setup::quiet(seed, replicas, replicas) };
+    setup.policy.reshape_after = Duration::from_millis(100);
+    setup.policy.replace_after = Duration::from_millis(dice.random_range(500..6000));
+    setup.notices_deaths = dice.random_bool(0.5);
+    let stage = &mut Stage::new(setup);
+    let (nodes, x) = (stage.cluster.node_ids(), &stage.list_in(A, "x"));
+    all(stage, nodes.iter().copied().map(Fault::Start));
+    let players = Vec::from_iter(nodes.iter().map(|&node| stage.add_player(Some(node))));
+    stage.run_for(SECOND);
+    if dice.random_bool(0.3) {
+        let away = *nodes[..replicas].choose(dice).unwrap();
+        stage.apply(Fault::Pause(away));
+        await_strike(stage, away);
+        stage.others(away).into_iter().for_each(|node| reboot(stage, node));
+        stage.run_for(10 * SECOND);
+    }
+
+    let mut cuts = Vec::new();
+    let words = ["MsgAppend ", "MsgAppendResponse", "Hello", "MsgRequestVote", "MsgHeartbeat ", "Raft"];
+    for _ in 0..dice.random_range(1..14) {
+        let [node, other] = [(); 2].map(|()| *nodes.choose(dice).unwrap());
+        match dice.random_range(0..14) {
+            0 => all(stage, [Fault::Crash(node), Fault::Start(node)]),
+            1 | 2 => stage.apply(Fault::Pause(node)),
+            3 => stage.apply(Fault::Crash(node)),
+            4 | 5 => all(stage, [Fault::Resume(node), Fault::Start(node)]),
+            6 | 7 => all(stage, [Fault::Resize(node, 1), Fault::Drain(other, true)]),
+            8 => stage.apply(Fault::Drain(node, false)),
+            9 => {
+                let (only, holds) = (words.choose(dice).map(|&it| it.into()), dice.random_bool(0.5));
+                cuts.push(stage.cut(Cut { only, holds, ..Cut::one_way(&nodes, &[node]) }));
+            }
+            10 if dice.random_bool(0.5) => cuts.push(stage.cut(Cut::between(&[node], &[ETCD]))),
+            10 => cuts.push(stage.isolate(node)),
+            _ => all(stage, cuts.pop().map(Fault::Heal)),
+        }
+        stage.send(*players.choose(dice).unwrap(), &[x], &[x], None);
+        let view = |world: &World| {
+            let replicas = world.cluster.statuses().filter(|(_, it)| it.cell == A);
+            Vec::from_iter(replicas.map(|(node, it)| (node, it.voters, it.roll, it.term)))
+        };
+        for _ in 0..dice.random_range(1..8) {
+            let (before, end) = (view(stage), stage.now() + 2 * SECOND);
+            stage.until("a change", |world| view(world) != before || world.now() >= end);
+        }
+    }
+
+    let dead = *nodes.choose(dice).unwrap();
+    stage.apply(Fault::PowerCut(dead));
+    all(stage, cuts.into_iter().map(Fault::Heal));
+    stage.others(dead).into_iter().for_each(|node| all(stage, [Fault::Resume(node), Fault::Start(node)]));
+    stage.run_for(10 * SECOND);
+    stage.until("a leader for each cell", |world| {
+        let is_new = |cell| world.cluster.map().cells[&cell].stage == unzoned_cell::Stage::Founding;
+        world.cluster.layout().cell_ids().all(|cell| is_new(cell) || world.cluster.leader(cell).is_some())
+    });
+}
+
+#[test]
+fn no_cell_needs_an_operator_after_one_death() {
+    let stuck =
+        (0..100).filter_map(|seed| Some((seed, unzoned_sim::trace::catch(|| die_at_random(seed)).err()?)));
+    let (seeds, words): (Vec<u64>, Vec<String>) = stuck.unzip();
+    assert!(seeds.is_empty(), "seeds {seeds:?} fail. The first: {}", words[0]);
+}

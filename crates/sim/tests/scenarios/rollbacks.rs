@@ -1,0 +1,146 @@
+//! A machine goes back to an earlier disk with the note that proves it, or etcd goes back.
+
+use unzoned_cell::{Role, Status};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND};
+
+use crate::one_death::{N1, N2, N3, N4, all, must_go_on, read, status, with_a_spare};
+use crate::restarts::{await_strike, seats};
+use crate::stage::{A, play, play_on};
+
+#[test]
+fn a_machine_that_goes_back_with_its_memory_is_set_right_by_its_leader() {
+    play(3, 3, |stage| {
+        let ([leader, second, _], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.player_in(A);
+        let copy = stage.cluster.copy_machine(second);
+        (0..5).for_each(|_| stage.commit(player, &[], &[x]));
+        stage.run_for(SECOND);
+        stage.cluster.go_back_to(second, copy);
+        stage.apply(Fault::Start(second));
+        must_go_on(stage, A, leader);
+        assert_eq!(status(stage, second, A).map(|it| it.role), Some(Role::Follower));
+    });
+}
+
+/// Any two majorities of four share two nodes, so one that has forgotten does no harm.
+#[test]
+fn with_four_replicas_a_machine_that_goes_back_loses_no_commit() {
+    play(4, 4, |stage| {
+        let ([leader, second, _, fourth], x) =
+            (stage.cluster.layout().replicas(A).try_into().unwrap(), &stage.list_in(A, "x"));
+        let player = stage.player_in(A);
+        stage.commit(player, &[], &[x]);
+        let (copy, cut) = (stage.cluster.copy_machine(second), stage.isolate(fourth));
+        stage.commit(player, &[], &[x]);
+        stage.cluster.go_back_to(second, copy);
+        stage.cluster.node_ids().into_iter().for_each(|node| stage.apply(Fault::Crash(node)));
+        stage.others(leader).into_iter().for_each(|node| stage.apply(Fault::Start(node)));
+        stage.apply(Fault::Heal(cut));
+        must_go_on(stage, A, fourth);
+    });
+}
+
+/// A node is moved to another machine with an empty folder, and later goes back to the first.
+#[test]
+fn identities_from_before_a_muster_do_not_elect_a_leader_after_it() {
+    play(3, 3, |stage| {
+        let ([first, moved, away], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.add_player(Some(first));
+        stage.commit(player, &[], &[x]);
+        stage.apply(Fault::Crash(away));
+        await_strike(stage, away);
+
+        stage.apply(Fault::Crash(moved));
+        let old_machine = stage.cluster.copy_machine(moved);
+        all(stage, [Fault::Damage(moved, Damage::Empty), Fault::Start(moved)]);
+        stage.run_for(10 * SECOND);
+        stage.commit(player, &[], &[x]);
+
+        // The first node, whose disk has everything, runs all along, and reaches everybody.
+        stage.cluster.go_back_to(moved, old_machine);
+        all(stage, [Fault::Start(moved), Fault::Start(away)]);
+        stage.run_for(10 * SECOND);
+        read(stage, away, x);
+    });
+}
+
+#[test]
+fn one_empty_disk_and_a_wiped_etcd_lose_no_commit() {
+    play(3, 3, |stage| {
+        let ([leader, behind, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.player_in(A);
+        stage.apply(Fault::Crash(struck));
+        await_strike(stage, struck);
+        stage.commit(player, &[], &[x]);
+        stage.run_for(SECOND);
+
+        all(stage, [Fault::Crash(behind), Fault::Start(struck)]);
+        stage.run_for(1500 * MS);
+        let player = stage.add_player(Some(leader));
+        stage.commit(player, &[], &[x]);
+
+        all(stage, [Fault::Crash(struck), Fault::Damage(leader, Damage::Empty), Fault::Start(behind)]);
+        stage.cluster.wipe_etcd();
+        stage.apply(Fault::Start(leader));
+        stage.run_for(10 * SECOND);
+        read(stage, behind, x);
+        stage.apply(Fault::Start(struck));
+        stage.cluster.offer_maps();
+    });
+}
+
+/// The map that is put back has never heard of the seat that holds the last commit.
+#[test]
+fn a_muster_on_a_map_that_was_put_back_hears_the_voters_that_the_logs_name() {
+    play_on(with_a_spare, |stage| {
+        let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+        stage.apply(Fault::Start(N4));
+        stage.run_for(SECOND);
+        let from_etcd = stage.cut(Cut::between(&[N2], &[ETCD]));
+        all(stage, [Fault::Resize(N4, 1), Fault::Drain(N3, true)]);
+        stage.until("the move", |world| {
+            status(world, N2, A).is_some_and(|it| it.voters.contains(&N4) && !it.voters.contains(&N3))
+        });
+        let cut = stage.isolate(N2);
+        stage.commit(player, &[], &[x]);
+
+        stage.cut(Cut::between(&[N3], &[ETCD]));
+        all(
+            stage,
+            [Fault::Crash(N3), Fault::Crash(N4), Fault::Damage(N1, Damage::Empty), Fault::Heal(from_etcd)],
+        );
+        stage.cluster.wipe_etcd();
+        all(stage, [Fault::Start(N1), Fault::Start(N3), Fault::Heal(cut)]);
+        stage.run_for(10 * SECOND);
+        read(stage, N2, x);
+        stage.apply(Fault::Start(N4));
+        stage.cluster.offer_maps();
+    });
+}
+
+#[test]
+fn a_cell_elects_or_musters_though_etcd_has_gone_back_behind_its_log() {
+    for is_noticed in [true, false] {
+        play(3, 3, |stage| {
+            let ([leader, second, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
+            let player = stage.player_in(A);
+            stage.commit(player, &[], &[x]);
+            // The second node loses etcd just before the third is missed, so only the leader gets the newer maps.
+            let saved = stage.cluster.map().clone();
+            stage.apply(Fault::Crash(struck));
+            stage.run_for(1700 * MS);
+            let cut = stage.cut(Cut::between(&[second], &[ETCD]));
+            let is_struck = |it: Status| it.roll.is_some_and(|roll| !roll.nodes.contains(&struck));
+            stage.until("a strike", |world| status(world, leader, A).is_some_and(is_struck));
+
+            all(stage, [Fault::Damage(leader, Damage::Empty), Fault::Start(struck), Fault::Heal(cut)]);
+            if is_noticed {
+                stage.cluster.wipe_etcd()
+            } else {
+                stage.cluster.restore_etcd(saved)
+            }
+            stage.apply(Fault::Start(leader));
+            must_go_on(stage, A, second);
+        });
+    }
+}
