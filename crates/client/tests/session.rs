@@ -140,6 +140,15 @@ transcripts! {
         wait 9999, alive    =>
         wait 1000, alive    => disconnect"
 
+    check_open a_long_task_is_given_twice_as_long_after_each_resume "
+        submit 1            => task 1 ack 0
+        wait 11000, alive   => disconnect
+        wait 20             => connect
+        connected           => resume
+        opened 1            => opened, task 1 ack 0
+        wait 19999, alive   =>
+        wait 2000, alive    => disconnect"
+
     check_open signs_of_life_count_only_while_they_last "
         submit 1            => task 1 ack 0
         wait 1000, alive    =>

@@ -153,11 +153,6 @@ impl Visits {
 }
 
 impl World {
-    /// The player logs out, and then opens another session.
-    pub fn log_out(&mut self, player: usize) {
-        self.with_player(player, Player::log_out);
-    }
-
     /// The account's diary, as a reader finds it now. Tasks are put down to the sessions that sent them.
     pub fn diary(&mut self, reader: usize, account: usize) -> Vec<(Key, Event)> {
         let end = self.now() + PATIENCE;

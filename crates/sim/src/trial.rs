@@ -71,7 +71,8 @@ impl World {
         self.await_answers();
         // What follows gives players tasks, which must not come after a logout.
         self.run_while(10 * MS, |world| {
-            world.players.iter().any(Player::is_logging_out).then(|| "a player cannot log out".into())
+            let is_leaving = |player: &Player| player.is_logging_out() && !player.is_gone();
+            world.players.iter().any(is_leaving).then(|| "a player cannot log out".into())
         });
         self.await_watchers();
         self.check_talk();

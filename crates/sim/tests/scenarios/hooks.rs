@@ -97,22 +97,21 @@ fn is_listed(world: &World, hook: &str) -> bool {
 }
 
 #[test]
-fn a_drop_and_an_expiry_that_the_runtime_refuses_are_listed_and_run_later() {
-    play(|world, _, life| {
-        world.cluster.apply(Fault::PowerCut(NodeId(1)));
-        for (hook, before, event) in [("on_drop", 1, Event::Drop), ("on_leave", 2, Event::Expiry)] {
-            let step = if event == Event::Drop { "sessions_dropped" } else { "sessions_expired" };
-            let steps = |world: &World| world.coverage().times(step);
-            let taken = steps(world);
+fn a_drop_or_an_expiry_that_the_runtime_refuses_is_listed_and_runs_later() {
+    for (hook, from, steps) in [("on_drop", 0, 1), ("on_leave", DROP_AFTER + SECOND, 2)] {
+        play(|world, _, life| {
+            let whole = [Event::Login, Event::Drop, Event::Expiry];
+            world.cluster.apply(Fault::PowerCut(NodeId(1)));
+            world.run_for(from);
             world.cluster.refuse(100);
-            world.run_for(GRACE + 5 * SECOND);
-            assert!(is_listed(world, hook), "{hook}");
-            assert_eq!(life(world).len(), before);
+            world.run_for(2 * GRACE);
+            assert!(is_listed(world, hook));
+            assert_eq!(life(world), whole[..steps]);
             world.cluster.refuse(0);
-            world.run_while(100 * MS, |world| (steps(world) == taken).then(|| "it has not run".into()));
-            assert_eq!(life(world)[before..], [event]);
-        }
-    });
+            world.run_for(32 * SECOND + GRACE);
+            assert_eq!(life(world), whole);
+        });
+    }
 }
 
 #[test]
