@@ -83,6 +83,10 @@ pub enum Rule {
     FenceFirst,
     /// A leader believes only the answer to its own Fence.
     AnswerNamesTerm,
+    /// Each leader has a term of its own. The runtime breaks this rule when a handover fails, so it must be safe without it.
+    NewTerms,
+    /// An answer also says which of its term's Fences it answers.
+    AnswerNamesFence,
     /// No task reads or writes an object that an earlier leader may have advanced, until its lines have answered.
     FrozenIsNotUsed,
     /// Nor is it lent.

@@ -1,6 +1,6 @@
 //! Advances: a loan that is sent before its entry commits, and what a new leader must do about its predecessors'.
 //!
-//! The runtime does not use them yet. `journal/101-advances.md` has the design.
+//! `journal/101-advances.md` has the design.
 //!
 //! A *line* says that x may be advanced to one cell. A real line covers many objects, but no rule here depends on
 //! which others, so to open or close one also stands for a change in what it covers.
@@ -30,6 +30,8 @@ pub enum Step {
     /// Takes the place of a plain loan whenever it may, since to send no advance is the same as to lose it.
     Advance(CellId),
     Fence(Term),
+    /// A handover fails. The leader had waited for all its entries to commit, and has dropped its memory.
+    StartAgain,
     Open(CellId),
     Close(CellId),
     Cut,
@@ -55,6 +57,11 @@ impl Advances {
         {
             steps.push(Step::Fence(last_term + 1));
         }
+        let has_committed_all = view.leader.logged == view.world.cell(view.me).committed;
+        let may_start_again = !view.rules.has(Rule::NewTerms) && !books.has_started_again;
+        if may_start_again && has_committed_all && memory.term.is_some() {
+            steps.push(Step::StartAgain);
+        }
         for to in homes::addressees(view).filter(|_| may_change) {
             let has_answered = memory.answered[to.index()];
             if !books.lines[to.index()] {
@@ -73,7 +80,9 @@ pub(super) fn may_advance(view: &View<'_, Objects>, to: CellId) -> bool {
     let (books, memory) = (&view.leader.logged.books, &view.leader.memory);
     let has_line = books.lines[to.index()] || !view.rules.has(Rule::AdvanceOnLine);
     let exists = books.stored > 0 || !view.rules.has(Rule::AdvanceWhatExists);
-    has_line && exists && memory.term.is_some() && memory.settles_in == 0
+    // The borrower cannot tell from its term whether this leader's Fence is still to come.
+    let is_fenced = !memory.is_second || memory.answered[to.index()];
+    has_line && exists && is_fenced && memory.term.is_some() && memory.settles_in == 0
 }
 
 /// Whether a loan to this cell would come before the leader's Fence.
@@ -127,18 +136,28 @@ pub(super) fn run(size: Advances, turn: &mut Turn<'_, Objects>, step: Step) {
         Step::Fence(term) => {
             turn.memory.term = Some(term);
             turn.at_once(Fact::TermBegun(term));
-            for to in turn.others() {
-                let is_wanted = turn.books.lines[to.index()] || size.line_changes > 0;
-                if is_wanted && homes::may_address(turn.books, turn.rules, to) {
-                    turn.post(to, Letter::Fence(term));
-                }
-            }
+            fence(size, turn);
+        }
+        Step::StartAgain => {
+            *turn.memory = Memory { term: turn.memory.term, is_second: true, ..Memory::default() };
+            turn.books.has_started_again = true;
+            fence(size, turn);
         }
         Step::Open(to) | Step::Close(to) => {
             turn.books.lines[to.index()] = step == Step::Open(to);
             turn.books.line_changes += 1;
         }
         Step::Cut => backups::cut(turn),
+    }
+}
+
+fn fence(size: Advances, turn: &mut Turn<'_, Objects>) {
+    let letter = Letter::Fence(turn.memory.term.expect("it has just got one"), turn.memory.is_second);
+    for to in turn.others() {
+        let is_wanted = turn.books.lines[to.index()] || size.line_changes > 0;
+        if is_wanted && homes::may_address(turn.books, turn.rules, to) {
+            turn.post(to, letter);
+        }
     }
 }
 
@@ -183,7 +202,7 @@ pub(super) fn confirms(turn: &mut Turn<'_, Objects>, terms: Borrowed) -> bool {
 }
 
 /// Every loan that outlived the earlier leaders came before this letter. So what is still unconfirmed was lost with them.
-pub(super) fn take_fence(turn: &mut Turn<'_, Objects>, from: CellId, term: Term) {
+pub(super) fn take_fence(turn: &mut Turn<'_, Objects>, from: CellId, term: Term, is_second: bool) {
     let is_lost = |it: Borrowed| it.loan.peer == from && turn.books.is_unconfirmed(it.loan);
     if turn.books.borrowed.is_some_and(is_lost) && turn.rules.has(Rule::ReturnBeforeAnswer) {
         give_back(turn);
@@ -192,11 +211,13 @@ pub(super) fn take_fence(turn: &mut Turn<'_, Objects>, from: CellId, term: Term)
         turn.books.unconfirmed[from.index()] = 0;
     }
     turn.books.fences[from.index()] = term;
-    turn.post(from, Letter::Fenced(term));
+    turn.post(from, Letter::Fenced(term, is_second));
 }
 
-pub(super) fn take_answer(turn: &mut Turn<'_, Objects>, from: CellId, term: Term) {
-    if turn.memory.term == Some(term) || !turn.rules.has(Rule::AnswerNamesTerm) {
+pub(super) fn take_answer(turn: &mut Turn<'_, Objects>, from: CellId, term: Term, is_second: bool) {
+    let is_ours = turn.memory.term == Some(term)
+        && (turn.memory.is_second == is_second || !turn.rules.has(Rule::AnswerNamesFence));
+    if is_ours || !turn.rules.has(Rule::AnswerNamesTerm) {
         turn.memory.answered[from.index()] = true;
     }
 }
@@ -222,6 +243,7 @@ impl fmt::Display for Step {
         match self {
             Step::Advance(to) => write!(f, "advances x to {to}"),
             Step::Fence(term) => write!(f, "fences, in term {term}"),
+            Step::StartAgain => write!(f, "fails to hand over, starts leading afresh, and fences again"),
             Step::Open(to) => write!(f, "opens its line to {to}"),
             Step::Close(to) => write!(f, "closes its line to {to}"),
             Step::Cut => write!(f, "cuts its log for a backup"),

@@ -100,7 +100,8 @@ pub struct Books {
     pub cut: Option<Arc<Logged<Objects>>>,
     /// A bit for each value that a task in this cell has replaced. It is kept only for a backup.
     pub written: u8,
-    /// These three only keep the model finite.
+    /// These four only keep the model finite.
+    pub has_started_again: bool,
     pub line_changes: u8,
     pub loans_made: u8,
     pub copies_made: u8,
@@ -147,6 +148,8 @@ pub struct Memory {
     pub contradicted: bool,
     /// It is given one when it fences, since it matters no sooner.
     pub term: Option<Term>,
+    /// It is the second leader of that term.
+    pub is_second: bool,
     /// The cells that have answered this leader's Fence.
     pub answered: [bool; MAX_CELLS],
     /// How many more entries must commit before the committed books agree with this leader's about x.
@@ -180,8 +183,9 @@ pub enum Letter {
         title: Option<Title>,
     },
     Farewell,
-    Fence(Term),
-    Fenced(Term),
+    /// With whether it is its term's second, which stands for its number.
+    Fence(Term, bool),
+    Fenced(Term, bool),
     /// The only one that is no letter: it is sent early, once, and under its Loan's number.
     Advance {
         term: Term,
@@ -204,8 +208,10 @@ impl fmt::Display for Letter {
             Letter::Copy { value: Some(value) } => write!(f, "Copy of x = {value}"),
             Letter::Copy { value: None } => write!(f, "Copy without a value"),
             Letter::Revoke => write!(f, "Revoke"),
-            Letter::Fence(term) => write!(f, "Fence of term {term}"),
-            Letter::Fenced(term) => write!(f, "answer to term {term}"),
+            Letter::Fence(term, false) => write!(f, "Fence of term {term}"),
+            Letter::Fence(term, true) => write!(f, "second Fence of term {term}"),
+            Letter::Fenced(term, false) => write!(f, "answer to term {term}"),
+            Letter::Fenced(term, true) => write!(f, "second answer to term {term}"),
             Letter::Advance { value, .. } => write!(f, "advance of x = {value}"),
         }
     }

@@ -222,8 +222,8 @@ fn take_letter(turn: &mut Turn<'_, Objects>, Envelope { from, seq, letter, .. }:
         }
         Letter::Revoke => turn.memory.copy = None,
         Letter::Advance { value, .. } => advances::take(turn, Loan { peer: from, seq }, value),
-        Letter::Fence(term) => advances::take_fence(turn, from, term),
-        Letter::Fenced(term) => advances::take_answer(turn, from, term),
+        Letter::Fence(term, is_second) => advances::take_fence(turn, from, term, is_second),
+        Letter::Fenced(term, is_second) => advances::take_answer(turn, from, term, is_second),
     }
 }
 

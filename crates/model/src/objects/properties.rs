@@ -221,7 +221,7 @@ fn under_way(world: &World) -> impl Iterator<Item = &Envelope<Letter>> {
 
 /// The answer to a Fence carries no right, and a cell that has nothing need not wait for it.
 fn owes_nothing_to_the_gone(world: &World) -> bool {
-    under_way(world).all(|it| !world.committed(it.to).is_gone || matches!(it.letter, Letter::Fenced(_)))
+    under_way(world).all(|it| !world.committed(it.to).is_gone || matches!(it.letter, Letter::Fenced(..)))
 }
 
 /// They are in the borrower's books, or in its Return. If the owner has no loan on record, they are an advance's.

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use unzoned_api::Key;
 
 use crate::planted::{self, Bug};
+use crate::state::books::LetterNo;
 use crate::{CellId, Time};
 
 /// A line that has carried nothing for this long is closed.
@@ -31,7 +32,7 @@ pub(super) struct Lines {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Line {
-    Hailed { is_inherited: bool },
+    Hailed { hail: LetterNo, is_inherited: bool },
     Closed,
     Open { since_index: u64, used_at: Time },
 }
@@ -42,7 +43,7 @@ impl Lines {
     }
 
     pub fn set(&mut self, to: CellId, line: Line) {
-        let is_awaited = |line| usize::from(line == Some(Line::Hailed { is_inherited: true }));
+        let is_awaited = |line| usize::from(matches!(line, Some(Line::Hailed { is_inherited: true, .. })));
         self.awaited = self.awaited + is_awaited(Some(line)) - is_awaited(self.lines.insert(to, line));
     }
 

@@ -339,7 +339,7 @@ impl Books {
             }
             Letter::Hail { term } => {
                 (channel.hailed_in, channel.ahead) = (term, BTreeMap::new());
-                post(&mut self.channels, from, Letter::Hailed { term }, effects);
+                post(&mut self.channels, from, Letter::Hailed { term, hail: number }, effects);
             }
             Letter::Hailed { .. } => {}
             Letter::Loan { key, keepable, stamp } => self.edit(&key, |claim| {

@@ -153,6 +153,8 @@ pub(crate) enum Letter {
     /// Comes after the return of every advance of the terms before that one.
     Hailed {
         term: u64,
+        /// The letter that it answers. After a handover that failed, a term has had two leaders, and each hails.
+        hail: LetterNo,
     },
 }
 

@@ -6,8 +6,8 @@ use unzoned_model::objects::properties::{LOAN_ARRIVES, NOT_LOST, NOT_STALE};
 use unzoned_model::objects::{Advances, Objects};
 use unzoned_model::rules::Rule;
 
-use super::{HURRIED, ONE_ELECTION, ONE_LOAN, without};
-use crate::finds;
+use super::{HURRIED, ONE_ELECTION, ONE_LOAN, TWO_LOANS, without};
+use crate::{finds, holds};
 
 #[test]
 fn a_frozen_object_that_is_used_is_read_after_the_borrower_has_written_it() {
@@ -123,6 +123,40 @@ fn the_answer_to_an_earlier_leader_says_nothing_of_its_own_advances() {
         B takes A's Fence of term 1
         A takes B's answer to term 1
         A writes x = 2
+        B takes A's advance of x = 1
+        B reads x = 1
+    "#]],
+    );
+}
+
+#[test]
+fn a_leader_may_start_again_in_its_term() {
+    holds(without(Rule::NewTerms, HURRIED, TWO_LOANS, ONE_ELECTION), expect!["13857 states"]);
+    holds(
+        without(Rule::NewTerms, Size { ahead: 1, ..HURRIED }, ONE_LOAN, ONE_ELECTION),
+        expect!["183139 states"],
+    );
+}
+
+#[test]
+fn the_answer_to_the_first_leader_of_a_term_lets_the_second_lend_twice() {
+    let mut model = without(Rule::NewTerms, HURRIED, ONE_LOAN, ONE_ELECTION);
+    model.rules = model.rules.without(Rule::AnswerNamesFence);
+    finds(
+        model,
+        NOT_STALE,
+        &[],
+        expect![[r#"
+        A writes x = 1
+        A advances x to B, and its leader crashes before that commits
+        A fences, in term 1
+        A fails to hand over, starts leading afresh, and fences again
+        B takes A's Fence of term 1
+        A takes B's answer to term 1
+        A advances x to B, and its leader crashes before that commits
+        B takes A's advance of x = 1
+        B writes x = 2
+        B takes A's second Fence of term 1
         B takes A's advance of x = 1
         B reads x = 1
     "#]],
