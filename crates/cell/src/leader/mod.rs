@@ -57,7 +57,7 @@ use crate::query::{Order, Reply};
 use crate::request::Work;
 use crate::wire::errand::Errand;
 use crate::wire::mail::{Dateline, Forward, Hint, Load, Unnumbered};
-use crate::{Event, Now, Time};
+use crate::{CellId, Event, Now, Time};
 
 /// How often timeouts are looked for, and ops that nobody waits for are committed.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
@@ -173,6 +173,10 @@ impl Leader {
         Inbox(self.dispatch(cx)).handle_news(news);
     }
 
+    pub fn handle_leaderless(&mut self, cx: &Context, cell: CellId, lasted: Duration) {
+        self.peers.suspect(cx, cell, lasted);
+    }
+
     pub fn handle_loaded(
         &mut self,
         now: Time,
@@ -192,7 +196,7 @@ impl Leader {
     }
 
     pub fn handle_layout(&mut self, cx: &Context) {
-        self.peers.set_layout(cx.layout.clone());
+        self.peers.handle_layout(cx);
         self.objects.draft.set_layout(cx.layout.clone());
         self.partings_due = true;
     }

@@ -1,5 +1,7 @@
 //! What travels between nodes. Packets may be lost, late, repeated or reordered.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::request::{Request, Response};
@@ -46,6 +48,11 @@ pub(crate) enum Message {
     },
     TakeCensus {
         number: u64,
+    },
+    /// For the leader: a replica of another cell has had no leader for about this long.
+    Leaderless {
+        cell: CellId,
+        lasted: Duration,
     },
 }
 

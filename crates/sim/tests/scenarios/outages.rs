@@ -2,9 +2,9 @@
 
 use unzoned_cell::{CellId, Config, Status};
 use unzoned_check::Answer;
-use unzoned_sim::{Damage, Fault, Latency, MS, SECOND};
+use unzoned_sim::{Cut, Damage, Fault, Latency, MS, Micros, SECOND};
 
-use crate::stage::{A, B, C, play, play_with};
+use crate::stage::{A, B, C, Stage, play, play_with};
 
 #[test]
 fn only_tasks_that_need_a_cell_without_a_majority_fail() {
@@ -37,6 +37,78 @@ fn a_lost_cell_stops_little_more_than_its_share_and_keeps_nobody_waiting() {
     let blast = unzoned_sim::blast::measure(unzoned_sim::scale::Plan::of(12));
     assert_eq!((blast.cells_lost, blast.cells), (2, 12));
     assert!(blast.committed_within_tick > 0.6 && blast.answered_late < 0.02, "{blast:?}");
+}
+
+/// So many of A's nodes lose power. Later a cell that has never dealt with A needs it, under a leader that
+/// `is_new` or not.
+fn first_need_of_a_lost_cell(stage: &mut Stage, deaths: usize, later: Micros, is_new: bool) {
+    let layout = stage.cluster.layout();
+    let is_apart = |&cell: &CellId| layout.replicas(cell).iter().all(|it| !layout.replicas(A).contains(it));
+    let home = layout.cell_ids().find(is_apart).expect("some cell shares no node with A");
+    let (asker, lost, leader) = (stage.player_in(home), stage.list_in(A, "lost"), stage.leader(home));
+    let follower = *layout.replicas(home).iter().find(|&&node| node != leader).expect("it has one");
+    stage.move_player(asker, follower);
+    stage.commit(asker, &[], &[]);
+
+    layout.replicas(A)[..deaths].iter().for_each(|&node| stage.apply(Fault::PowerCut(node)));
+    stage.run_for(later);
+    if is_new {
+        stage.apply(Fault::Crash(leader));
+        stage.until("a successor", |world| world.cluster.leader(home).is_some());
+        stage.run_for(500 * MS);
+    }
+    let doomed = stage.send(asker, &[], &[&lost], None);
+    stage.run_for(50 * MS);
+    let answer = stage.answer(doomed);
+    assert!(
+        matches!(answer, Some(Answer::Rejected { code, .. }) if code == "unavailable"),
+        "the first task to need a lost cell is not rejected at once: {answer:?}"
+    );
+}
+
+#[test]
+fn the_first_task_to_need_a_cell_that_has_lost_its_majority_is_rejected_at_once() {
+    for (later, is_new) in [(1500 * MS, false), (4 * SECOND, true)] {
+        play(9, 3, |stage| {
+            stage.apply(Fault::EtcdDown(true));
+            first_need_of_a_lost_cell(stage, 2, later, is_new);
+        });
+    }
+}
+
+#[test]
+fn the_first_task_to_need_a_cell_with_no_replica_left_is_rejected_at_once_when_the_map_says_so() {
+    for is_new in [false, true] {
+        play(9, 3, |stage| first_need_of_a_lost_cell(stage, 3, 8 * SECOND, is_new));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
+fn the_first_task_to_need_a_cell_with_no_replica_left_is_rejected_at_once_without_etcd() {
+    play(9, 3, |stage| {
+        stage.apply(Fault::EtcdDown(true));
+        first_need_of_a_lost_cell(stage, 3, 8 * SECOND, false);
+    });
+}
+
+#[test]
+fn a_replica_that_is_cut_from_its_own_cell_gets_no_task_rejected() {
+    play(9, 3, |stage| {
+        let (seats, leader) = (stage.cluster.layout().replicas(A).to_vec(), stage.leader(A));
+        let (lonely, rest): (Vec<_>, Vec<_>) = seats.iter().partition(|&&node| node == seats[2]);
+        assert_ne!(lonely, [leader]);
+        let players = Vec::from_iter((4..7).map(|cell| stage.player_in(CellId(cell))));
+        let cut = stage.cut(Cut::between(&lonely, &rest));
+        for round in 0..30 {
+            stage.run_for(150 * MS);
+            let list = stage.list_in(A, &format!("sound{round}"));
+            stage.commit(players[round % 3], &[], &[&list]);
+        }
+        // The cut has also parted some leaders from each other.
+        stage.apply(Fault::Heal(cut));
+        stage.run_for(600 * MS);
+    });
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! The leader's dealings with other nodes: it packs mail, resends letters, and knows who is answering.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use super::Context;
@@ -11,7 +10,7 @@ use crate::packet::{Body, CellMessage, Input, LeaderNews, Packet};
 use crate::request::{Request, Response};
 use crate::state::books::LetterNo;
 use crate::wire::mail::{Dateline, Hint, Load, Mail, Parcel, Unnumbered};
-use crate::{CellId, Event, GatewayId, Layout, Routes, Time};
+use crate::{CellId, Event, GatewayId, Layout, Routes, Stage, Time, Wish};
 
 const FIRST_RESEND: Duration = Duration::from_millis(150);
 const LAST_RESEND: Duration = Duration::from_millis(1200);
@@ -22,6 +21,8 @@ const DEAF_AFTER: Duration = Duration::from_secs(2);
 /// A cell that we doubt is probed three times in each election timeout. It is silent once it has missed this many,
 /// which is ample for a failover.
 const PROBES_TO_SILENCE: u32 = 15;
+/// Whatever others say of a cell, it must miss this many of our own probes.
+const OWN_PROBES: u32 = 4;
 /// Busy cells write to each other many times in this long.
 const MISSED_AFTER: Duration = Duration::from_millis(50);
 /// How long a cell's word that it is congested counts.
@@ -89,13 +90,25 @@ impl Peers {
         let (routes, peers) = (cx.routes.fork(seed), BTreeMap::from_iter(peers));
         let unsettled = peers.keys().copied().collect();
         let (doubted, bags, responses) = Default::default();
-        Peers { here, routes, peers, unsettled, doubted, bags, responses }
+        let mut peers = Peers { here, routes, peers, unsettled, doubted, bags, responses };
+        peers.suspect_the_lost(cx, None);
+        peers
     }
 
-    pub fn set_layout(&mut self, layout: Arc<Layout>) {
+    pub fn handle_layout(&mut self, cx: &Context) {
+        let (layout, before) = (cx.layout.clone(), self.routes.layout().clone());
         self.peers.retain(|&cell, _| !layout.is_gone(cell));
         self.doubted.retain(|&cell, _| !layout.is_gone(cell));
         self.routes.set_layout(layout);
+        self.suspect_the_lost(cx, Some(&before));
+    }
+
+    /// A cell that has no replica left cannot say that it has no leader, but the layout shows it.
+    fn suspect_the_lost(&mut self, cx: &Context, before: Option<&Layout>) {
+        let was_lost = |cell| before.and_then(|it| it.cells.get(cell)).is_some_and(Wish::seems_lost);
+        for (&cell, _) in cx.layout.cells.iter().filter(|(cell, wish)| wish.seems_lost() && !was_lost(cell)) {
+            self.suspect(cx, cell, Duration::MAX);
+        }
     }
 
     pub fn news(&self) -> LeaderNews {
@@ -214,6 +227,20 @@ impl Peers {
     pub fn doubt(&mut self, now: Time, cell: CellId) {
         if !self.is_awake(now, cell) && cell != self.here.cell && !self.routes.layout().is_gone(cell) {
             self.doubted.entry(cell).or_insert((0, now));
+        }
+    }
+
+    /// The cell is said to have been out of service for this long. Probes it, as if we had been doing so all along.
+    pub fn suspect(&mut self, cx: &Context, cell: CellId, lasted: Duration) {
+        if [cell, self.here.cell].iter().any(|&it| cx.layout.stage(it) <= Some(Stage::Founding)) {
+            return;
+        }
+        self.doubt(cx.now.time, cell);
+        if let Some((probes, _)) = self.doubted.get_mut(&cell) {
+            let missed = lasted.div_duration_f32(cx.config.election_timeout / 3) as u32;
+            *probes = missed.min(PROBES_TO_SILENCE + 1 - OWN_PROBES).max(*probes);
+            // If it is well it answers this, and no other replica need be tried.
+            self.hint(cell, Hint::HowBusy);
         }
     }
 

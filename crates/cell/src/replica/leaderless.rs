@@ -1,0 +1,43 @@
+//! A replica whose cell has no leader tells the other cells, so that they need not each find out at a task's expense.
+//!
+//! It is only a hint: they probe the cell themselves. Nothing is sent while all is well, or in a quick failover.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::packet::{Body, CellMessage, Message};
+use crate::{CellId, Time};
+
+/// In election timeouts: a replica may go on believing in a lost leader for this long.
+const NOTICED_WITHIN: u32 = 2;
+
+pub(super) struct Leaderless {
+    since: Time,
+    /// The word may be lost, so it is repeated, less and less often.
+    tells_after: Duration,
+}
+
+impl Replica {
+    pub(super) fn tell_all_if_leaderless(&mut self) {
+        // A newcomer has no leader until one takes it in.
+        if self.replication.leader().is_some() || !self.replication.voters().contains(&self.node) {
+            return self.leaderless = None;
+        }
+        let (now, tells_after) = (self.cx.now.time, self.cx.config.election_timeout);
+        let leaderless = self.leaderless.get_or_insert(Leaderless { since: now, tells_after });
+        if now - leaderless.since >= leaderless.tells_after {
+            leaderless.tells_after = 2 * (now - leaderless.since);
+            self.cx.layout.clone().cell_ids().for_each(|cell| self.tell_if_leaderless(cell));
+        }
+    }
+
+    /// Tells one cell's leader, as far as that is known.
+    pub(super) fn tell_if_leaderless(&mut self, cell: CellId) {
+        let Some(Leaderless { since, .. }) = self.leaderless else { return };
+        let (lasted, timeout) = (self.cx.now.time - since, self.cx.config.election_timeout);
+        if let Some(leader) = self.cx.routes.leader(cell).filter(|_| cell != self.cell && lasted >= timeout) {
+            let message = Message::Leaderless { cell: self.cell, lasted: lasted + NOTICED_WITHIN * timeout };
+            self.send(leader, Body::Cell { cell, message: CellMessage(message) });
+        }
+    }
+}
