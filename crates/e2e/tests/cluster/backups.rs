@@ -1,10 +1,11 @@
 //! Backups of a world under load, restores of them, and an operator's mistakes with both.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use serde_json::json;
 use unzoned_client::{Call, Client};
-use unzoned_e2e::{Cluster, Socket, until, within};
+use unzoned_e2e::{Cluster, Program, Socket, until, within};
 
 use crate::load::{Load, PLAYERS};
 use crate::{ARCHIVE, TESTBED, append, call, cluster, entries};
@@ -155,5 +156,18 @@ async fn a_backup_that_is_damaged_partial_newer_or_of_another_game_is_refused() 
         new.up_command(&["--restore", &backup]).fails_saying(&["refused", complaint]).await;
         assert!(!new.dir().join("cluster.json").exists());
         fs::write(&path, whole).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_backup_into_a_folder_that_others_can_read_is_private_all_the_same() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    let script = "umask 022 && mkdir \"$1/monday\" && \"$0\" backup --cluster \"$1\" --to \"$1/monday\"";
+    Program::new(["sh", "-c", script, TESTBED, cluster.dir().to_str().unwrap()]).succeeds().await;
+    let files = Vec::from_iter(fs::read_dir(cluster.dir().join("monday")).unwrap().map(Result::unwrap));
+    assert!(!files.is_empty());
+    for file in files {
+        let mode = file.metadata().unwrap().permissions().mode() & 0o777;
+        assert_eq!(mode, 0o600, "{:?} has the mode {mode:o}", file.path());
     }
 }

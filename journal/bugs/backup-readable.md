@@ -1,0 +1,21 @@
+# A backup into an existing folder could be read by every user
+
+## How it showed
+
+After `mkdir monday` and `backup --to monday`, the files had the mode 644 in a folder of 755. The documents say that only a backup's owner can read it.
+
+## Cause
+
+The command made a folder private only if it had created it, and the files got the usual mode.
+
+## Fix
+
+Every file of a backup is created with the mode 600. The operator's folder is left as it is.
+
+## What it cost
+
+Nothing. Whoever copies backups away as another user must now be given access.
+
+## Tests
+
+`a_backup_into_a_folder_that_others_can_read_is_private_all_the_same`, in `crates/e2e/tests/cluster/backups.rs`, which fails on fc20509.
