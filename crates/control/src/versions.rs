@@ -18,7 +18,7 @@ use unzoned_cell::{FORMAT, NodeId};
 use crate::ClusterMap;
 
 /// Raise `newest` with every change to how packets are encoded, and `oldest` only a release later.
-pub const WIRE: Span = Span { oldest: 6, newest: 6 };
+pub const WIRE: Span = Span { oldest: 7, newest: 7 };
 pub const FORMATS: Span = Span { oldest: FORMAT as u32, newest: FORMAT as u32 };
 
 /// The fields that a newer build has added to a part of the map. They are written back as they were read.
@@ -119,7 +119,7 @@ impl Build {
         }
         self.wire.highest_in_common(other.wire).ok_or_else(|| {
             format!(
-                "one speaks wire version {}, and the other {}: upgrade one release at a time",
+                "one speaks wire version {}, and the other {}: see docs/upgrading.md for the way between them",
                 self.wire, other.wire
             )
         })
@@ -139,7 +139,7 @@ impl Terms {
             let cure = if *format > build.formats.newest {
                 "Run the newer build: a world cannot go back to an older format"
             } else {
-                "Run the build that wrote it, and upgrade one release at a time"
+                "Run the build that wrote it, take a `backup` with that, and `restore` it with this one: see docs/upgrading.md"
             };
             return Err(format!("its format is {format}, and this build reads {}. {cure}", build.formats));
         }

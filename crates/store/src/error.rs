@@ -29,7 +29,8 @@ pub enum OpenError {
     OtherNode { dir: PathBuf, found: String, wanted: String },
     #[error(
         "the data folder {dir} is in format {found}, and this program reads format {supported}: \
-         run the version that wrote it, or choose an empty folder for a new world"
+         run the version that wrote it. To bring an older world forward, take a `backup` with that version, and \
+         `restore` it with this one: see docs/upgrading.md"
     )]
     OtherFormat { dir: PathBuf, found: u32, supported: u32 },
     #[error(

@@ -4,7 +4,7 @@ use crate::disk::Damaged;
 
 /// Of all that is stored: a cell's entries, books and sessions, the store, and the cluster map. Any change to
 /// those needs a new one, by the steps in `docs/upgrading.md`.
-pub const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 6;
 
 /// Another format can only be damage: a node is refused long before, if its world has moved on to one.
 pub(crate) fn strip<'a>(what: &str, bytes: &'a [u8]) -> Result<&'a [u8], Damaged> {

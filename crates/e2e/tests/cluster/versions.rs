@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
-use unzoned_client::Error;
-use unzoned_e2e::{Cluster, Program, Running, until};
+use unzoned_client::{Call, Error};
+use unzoned_e2e::{Cluster, Program, Running, Socket, until, within};
 
-use crate::{ARCHIVE, append, call, cluster, entries};
+use crate::{ARCHIVE, TESTBED, append, call, cluster, entries};
 
 /// Changes the map in etcd, as a newer build might.
 async fn edit_map(cluster: &Cluster, edit: impl FnOnce(&mut Value)) {
@@ -71,6 +71,56 @@ async fn a_newer_builds_fields_are_kept_and_its_format_is_refused() {
     let before = contents(&cluster.node(2).data);
     Program::new(cluster.node(2).command).fails_saying(&["its format is 99", "newer build"]).await;
     assert!(contents(&cluster.node(2).data) == before);
+}
+
+/// A node's folder `n1`, a `backup` of its world, and the name of a `session`, all made by the `testbed` of fc20509.
+/// Ann sent five tasks: two appends, of which the second had an id, and three that set timers.
+async fn world_of_format_5() -> Cluster {
+    let (old, packed) =
+        (Cluster::new(TESTBED), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-5.tar.gz"));
+    Program::new(["tar", "-xzf", packed, "-C", old.dir().to_str().unwrap()]).succeeds().await;
+    old
+}
+
+#[tokio::test]
+async fn a_folder_of_the_last_format_is_refused_untouched_and_is_told_the_way_forward() {
+    let old = world_of_format_5().await;
+    let folder = old.dir().join("n1");
+    let ports = ["--listen", "--admin-listen", "--peer-listen"].map(|flag| [flag, "127.0.0.1:0"]);
+    let node = || {
+        old.command(&["node", "--name", "n1", "--data", "DIR/n1", "--insecure"]).args(ports.as_flattened())
+    };
+    // Either of the store and the map must be enough, or the rest would be taken for damaged.
+    for lost in [&[][..], &["store/identity", "store/identity.copy"]] {
+        lost.iter().for_each(|file| fs::write(folder.join(file), "noise").unwrap());
+        let before = contents(&folder);
+        node().args(&["--etcd", "http://127.0.0.1:1"]).fails_saying(&["5", "`backup`", "`restore`"]).await;
+        assert!(contents(&folder) == before);
+    }
+}
+
+#[tokio::test]
+async fn a_backup_of_the_last_format_is_restored_with_its_ids_timers_and_sessions() {
+    let old = world_of_format_5().await;
+    let backup = old.dir().join("backup");
+    // Its session must not have expired, whenever this runs.
+    let new =
+        cluster(&["--restore", backup.to_str().unwrap(), "--", "--session-ttl-ms", "3153600000000"]).await;
+    let client = new.client(0, "ann").await;
+    assert_eq!(entries(&client, "l").await, [7]);
+    let once = Call::new("append", &json!({"list": "once", "entry": 2})).unwrap().with_id("mine");
+    assert_eq!(within("an answer", client.send(once)).await.unwrap().decode(), Ok(1));
+    assert_eq!(entries(&client, "once").await, [1]);
+    for list in ["far", "ticks"] {
+        assert!(call::<(bool, Vec<u64>)>(&client, "cancel", json!({"list": list})).await.0, "{list}");
+    }
+    until("the timer that was due", async || entries(&client, "soon").await == [9]).await;
+
+    let session = json!(fs::read_to_string(old.dir().join("session")).unwrap());
+    let (mut socket, opened) = Socket::resume(&new.node(1).url, "dev:ann", &session).await;
+    assert_eq!(opened["next"], 6);
+    assert_eq!(socket.task(1, "append", json!({"list": "l", "entry": 7})).await["reply"], 1);
+    assert_eq!(socket.task(6, "append", json!({"list": "l", "entry": 8})).await["reply"], 2);
 }
 
 /// A program that really differs, as a new build does.
