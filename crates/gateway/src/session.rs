@@ -71,7 +71,8 @@ impl Session {
         if self.pace.is_some() {
             let Task { seq, name, args, id } = task.clone();
             let (session, account) = (self.key.name().into(), account.clone());
-            tape.note(&Sent { at_us: now.0, session, seq, account, name, args, id });
+            let had_run = seq < self.line.next();
+            tape.note(&Sent { at_us: now.0, session, seq, had_run, account, name, args, id });
         }
     }
 

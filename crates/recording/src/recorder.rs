@@ -21,6 +21,15 @@ pub struct Losses {
     /// Tasks that the trace is known to lack, by the numbers of their sessions' other tasks. Those that were
     /// dropped or lay in a hole may be among them.
     pub missing: u64,
+    /// Those of the `missing` that may be from before the recording, since only a resend hints at them.
+    pub maybe_earlier: u64,
+}
+
+impl Losses {
+    /// How many tasks of the recorded time the trace lacks for certain.
+    pub fn least_missing(&self) -> u64 {
+        self.missing - self.maybe_earlier
+    }
 }
 
 /// Times count from the start of the trace.
@@ -64,6 +73,16 @@ impl Recorder {
         self.sources.values().all(Source::has_begun)
     }
 
+    /// Leaves out what came before, when some nodes were not recording yet. Call it before the first poll.
+    pub fn begin_at(&mut self, from_us: u64) {
+        self.splicer.from_us = from_us;
+    }
+
+    /// Leaves out what comes later, which not all nodes will be asked for.
+    pub fn end_at(&mut self, until_us: u64) {
+        self.splicer.until_us = Some(until_us);
+    }
+
     /// Whether the node has nothing more to give from before that time.
     pub fn has_heard(&self, node: &str, until_us: u64) -> bool {
         self.sources.get(node).is_some_and(|source| source.until_us >= until_us)
@@ -89,7 +108,8 @@ impl Recorder {
 
     /// What is lacking of the time that was to be recorded. Ask once all has been drained.
     pub fn losses(&self, wanted_us: Range<u64>) -> Losses {
-        let mut losses = Losses { missing: self.splicer.missing, ..Losses::default() };
+        let Splicer { missing, maybe_earlier, .. } = self.splicer;
+        let mut losses = Losses { missing, maybe_earlier, ..Losses::default() };
         for (node, source) in &self.sources {
             let unheard = source.until_us..wanted_us.end;
             let holes = source.holes.iter().chain([&unheard]);

@@ -21,7 +21,11 @@ pub(crate) struct Splicer {
     pub bytes: usize,
     /// The time of the last task that was written.
     pub written_until_us: u64,
+    /// Tasks outside this time are left out.
+    pub from_us: u64,
+    pub until_us: Option<u64>,
     pub missing: u64,
+    pub maybe_earlier: u64,
 }
 
 /// One session.
@@ -31,6 +35,8 @@ struct Track {
     waiting: VecDeque<Sent>,
     /// The tasks that have been written, or counted as missing.
     passed: Option<RangeInclusive<Seq>>,
+    /// One that had not run yet has passed. Those after it cannot be from before the recording.
+    has_had_new: bool,
     written_at_us: u64,
 }
 
@@ -41,7 +47,11 @@ impl Splicer {
         }
         let track = self.tracks.entry(sent.session.clone()).or_default();
         if let Some(passed) = track.passed.as_mut().filter(|passed| sent.seq <= *passed.end()) {
-            self.missing = self.missing.saturating_add(passed.start().saturating_sub(sent.seq));
+            let skipped = passed.start().saturating_sub(sent.seq);
+            self.missing = self.missing.saturating_add(skipped);
+            if sent.had_run || sent.at_us < self.from_us {
+                self.maybe_earlier = self.maybe_earlier.saturating_add(skipped);
+            }
             return *passed = sent.seq.min(*passed.start())..=*passed.end();
         }
         let due = Reverse((sent.at_us, sent.session.clone(), sent.seq));
@@ -66,7 +76,15 @@ impl Splicer {
             {
                 self.bytes -= sent.weight();
                 self.written_until_us = self.written_until_us.max(*at_us);
-                self.missing = self.missing.saturating_add(track.pass(sent.seq, self.written_until_us));
+                if !(self.from_us..self.until_us.unwrap_or(u64::MAX)).contains(&self.written_until_us) {
+                    continue;
+                }
+                let skipped = track.pass(sent.seq, self.written_until_us);
+                self.missing = self.missing.saturating_add(skipped);
+                if !track.has_had_new {
+                    self.maybe_earlier = self.maybe_earlier.saturating_add(skipped);
+                }
+                track.has_had_new |= !sent.had_run;
                 return Some(Sent { at_us: self.written_until_us, ..sent });
             }
             self.due.pop();

@@ -17,6 +17,8 @@ pub struct Sent {
     /// With `seq`, this tells copies of a task from new ones. Neither goes into the trace.
     pub session: SmolStr,
     pub seq: Seq,
+    /// It had run already, perhaps before the recording began, and was sent again for its answer.
+    pub had_run: bool,
     pub account: SmolStr,
     pub name: SmolStr,
     /// A MessagePack map.

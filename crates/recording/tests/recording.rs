@@ -25,7 +25,16 @@ struct Rig {
 }
 
 fn sent(at_us: u64, session: &str, seq: u64, args: Bytes) -> Sent {
-    Sent { at_us, session: session.into(), seq, account: "7".into(), name: "hit".into(), args, id: None }
+    Sent {
+        at_us,
+        session: session.into(),
+        seq,
+        had_run: false,
+        account: "7".into(),
+        name: "hit".into(),
+        args,
+        id: None,
+    }
 }
 
 impl Rig {
@@ -130,7 +139,7 @@ fn a_node_that_restarts_takes_part_again_and_what_it_lost_is_reported() {
     let during_us = heard_until_us..rig.now_us;
     rig.admit(1, "x", 3);
     let holes = vec![Hole { node: "b".into(), during_us }];
-    assert_eq!(rig.finish(), ("x1 x3".into(), Losses { holes, dropped: vec![], missing: 1 }));
+    assert_eq!(rig.finish(), ("x1 x3".into(), Losses { holes, missing: 1, ..Losses::default() }));
 }
 
 #[test]

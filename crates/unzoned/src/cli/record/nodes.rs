@@ -40,7 +40,7 @@ impl Nodes {
         let mut failure = None;
         for (address, roster) in nodes.given.clone().into_iter().zip(rosters) {
             match roster {
-                Ok(roster) => nodes.learn(Some((address, roster))),
+                Ok(roster) => nodes.learn(address, roster),
                 Err(why) => failure = Some(anyhow!("no node can be recorded. At {address}: {why}")),
             }
         }
@@ -55,8 +55,8 @@ impl Nodes {
         std::mem::take(&mut self.newcomers)
     }
 
-    /// After a while, asks one node who else there is. The nodes take turns.
-    pub fn search(&mut self) -> impl Future<Output = Option<(String, Roster)>> + use<> {
+    /// After a while, asks one node who else there is, and says when it asked. The nodes take turns.
+    pub fn search(&mut self) -> impl Future<Output = Option<(Instant, String, Roster)>> + use<> {
         self.searches += 1;
         let answering = self.addresses.iter().filter(|(name, _)| !self.failing.contains(*name));
         let choices = Vec::from_iter(self.given.iter().chain(answering.map(|(_, address)| address)));
@@ -64,12 +64,11 @@ impl Nodes {
         let roster = self.roster(&address);
         async move {
             tokio::time::sleep(SEARCH_INTERVAL).await;
-            Some((address, roster.await.ok()?))
+            Some((Instant::now(), address, roster.await.ok()?))
         }
     }
 
-    pub fn learn(&mut self, found: Option<(String, Roster)>) {
-        let Some((address, Roster { name, nodes })) = found else { return };
+    pub fn learn(&mut self, address: String, Roster { name, nodes }: Roster) {
         let scheme = address.split_once("://").map_or("http", |(scheme, _)| scheme);
         let announced = nodes.into_iter().map(|(name, admin)| (name, format!("{scheme}://{admin}")));
         for (name, address) in announced.chain([(name, address.clone())]) {
