@@ -21,7 +21,7 @@ spec:
       labels:
         app.kubernetes.io/name: unzoned-node
     spec:
-      # The pause before the stop, the node's 20 s for handing over its cells, and some to spare.
+      # The node's 20 s for handing over its cells, and some to spare.
       terminationGracePeriodSeconds: 35
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -102,11 +102,6 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
-          lifecycle:
-            # Until the load balancer has stopped sending players here.
-            preStop:
-              exec:
-                command: [sleep, "5"]
           resources:
             # No limit on CPU. A throttled leader stalls its cell, and may lose an election.
             requests: {cpu: "8", memory: 16Gi}

@@ -80,7 +80,7 @@ async fn serve(
     board: Arc<Board>,
     fatal: Fatal,
 ) -> anyhow::Result<()> {
-    let max_files = process::raise_open_file_limit();
+    let files = process::raise_open_file_limit();
     let login = Arc::new(Login::new(&config)?);
     let play_port = process::listen(config.listen, "--listen")?;
     let admin_port = process::listen(config.admin_listen, "--admin-listen")?;
@@ -112,7 +112,6 @@ async fn serve(
     let admin = Arc::new(Admin {
         name: config.name.clone(),
         board,
-        first_cells: OnceLock::new(),
         joined: OnceLock::new(),
         router: OnceLock::new(),
         client: AdminClient::of_node(&config)?,
@@ -122,7 +121,7 @@ async fn serve(
     });
     observe::keep_history(&admin);
     let guarded = AdminPort::new(&config, certificate.clone(), admin.board.clone())?;
-    hand_over(admin_port, "admin", |port| guarded.serve(port, admin::routes(admin.clone())))?;
+    hand_over(admin_port, "admin", |port| guarded.serve(port, files.lobby, admin::routes(admin.clone())))?;
 
     let contents = Contents::of(&config)?;
     let credentials = security::credentials::follow(&config, certificate.clone())?;
@@ -171,11 +170,20 @@ async fn serve(
     let receiver =
         peers::Receiver { router: router.clone(), arrivals, bans: bans.clone(), rollout: rollout.clone() };
     let greeter = process::reactor("peers-greeter")?;
-    hand_over(peer_port, "peers-in", |port| peers::serve(port, receiver, greeter, election_timeout))?;
+    hand_over(peer_port, "peers-in", |port| {
+        peers::serve(port, files.lobby, receiver, greeter, election_timeout)
+    })?;
     let (gateways, board) = (router.gateways.clone(), router.board.clone());
     let drop_after = logic.patience().map(|patience| patience.drop_after);
-    let door =
-        Door { gateways, greeters, login, board, max_files, max_strangers: config.max_strangers, drop_after };
+    let door = Door {
+        gateways,
+        greeters,
+        login,
+        board,
+        max_files: files.players,
+        max_strangers: config.max_strangers,
+        drop_after,
+    };
     hand_over(play_port, "door", |port| players::serve(port, door))?;
     let shared = replicas::Shared { config, logic, store, router, bans, rollout, fatal: fatal.clone() };
     let supervised = control.clone();

@@ -18,7 +18,7 @@ use tracing_subscriber::EnvFilter;
 use crate::clock::Throttle;
 use crate::runaway;
 
-const RESERVED_FILES: u64 = 2048;
+const RESERVED_FILES: u64 = 4096;
 
 /// Lets any thread stop the node, with a reason. The first reason is the one that is shown.
 #[derive(Clone)]
@@ -77,13 +77,23 @@ pub fn stop_on_panic() {
     }));
 }
 
-/// Returns how many of those files players' sockets may take. The rest are for the store and the other nodes.
-pub fn raise_open_file_limit() -> u64 {
+/// How the limit on open files is shared out. A store that cannot open a file stops its node, so whatever
+/// strangers can make a node open has a share, and some files are left over for the log and the other nodes.
+#[derive(Clone, Copy)]
+pub struct Files {
+    /// A player is turned away once this many are open, of any kind.
+    pub players: u64,
+    /// The callers that the admin port holds, and the handshakes that the peers' port does.
+    pub lobby: usize,
+}
+
+pub fn raise_open_file_limit() -> Files {
     let limit = rlimit::increase_nofile_limit(u64::MAX).unwrap_or_else(|error| {
         warn!("cannot raise the limit on open files, so few players can connect: {error}");
         rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX)
     });
-    limit - (limit / 4).min(RESERVED_FILES)
+    let reserved = (limit / 4).min(RESERVED_FILES);
+    Files { players: limit - reserved, lobby: (reserved as usize / 8).max(1) }
 }
 
 /// The folder is ours for as long as the file stays open.

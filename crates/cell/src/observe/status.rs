@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
 use crate::state::books::Books;
-use crate::{CellId, Census, Layout, NodeId, Petition, Roll, Run, Stage};
+use crate::{CellId, Census, Layout, NodeId, Petition, Roll, Run, Stage, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -24,6 +24,13 @@ pub enum Role {
 pub struct Status {
     pub cell: CellId,
     pub role: Role,
+    /// The cell's leader has lately said that this replica has caught up, and that its vote counts.
+    #[serde(default)]
+    pub is_counted: bool,
+    /// When that lapses, for whoever reads a status that is no longer fresh.
+    #[serde(skip)]
+    pub counted_until: Option<Time>,
+    /// `None` unless it has been heard within an election timeout.
     pub leader: Option<NodeId>,
     pub term: u64,
     /// The nodes whose replicas vote.

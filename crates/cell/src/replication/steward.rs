@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::group::Group;
 use super::membership::{Health, Membership, ReplicaId};
+use super::standing::Counted;
 use crate::{NodeId, Time, Wish};
 
 /// A replica this many entries behind the commit counts as caught up.
@@ -37,6 +38,15 @@ pub(super) struct Survey<'a> {
     pub election_timeout: Duration,
 }
 
+impl Survey<'_> {
+    /// Whether a majority has answered the last few heartbeats.
+    pub fn has_quorum(&self) -> bool {
+        let (group, lately) = (self.group, self.election_timeout / 2);
+        let answers = |id: ReplicaId| id == group.id || group.silent_for(self.now, id) <= lately;
+        group.membership().voters.iter().filter(|&&id| answers(id)).count() >= group.membership().quorum()
+    }
+}
+
 impl Steward {
     pub fn next_membership(&mut self, survey: &Survey, applicants: &[ReplicaId]) -> Option<Membership> {
         let membership = survey.group.membership();
@@ -50,6 +60,17 @@ impl Steward {
             let is_quiet = id != group.id && group.silent_for(survey.now, id) > lately;
             self.health(survey, id).max(if is_quiet { Health::Silent } else { Health::CaughtUp })
         })
+    }
+
+    /// `None` unless it casts its node's vote. While its old self has one too, the cell is a vote short.
+    pub fn counts(&self, survey: &Survey, id: ReplicaId) -> Option<Counted> {
+        let of_its_node = survey.group.membership().voters.iter().filter(|voter| voter.node() == id.node());
+        match self.health(survey, id) {
+            _ if !of_its_node.eq([&id]) => None,
+            Health::CaughtUp => Some(Counted::CaughtUp),
+            Health::Behind if survey.group.progress(id)?.snapshot.is_none() => Some(Counted::Behind),
+            _ => None,
+        }
     }
 
     pub fn note_stopping(&mut self, now: Time, node: NodeId) {

@@ -27,8 +27,7 @@ impl Replication {
             .collect();
         seats.sort();
         seats.dedup();
-        let leader = group.leader().filter(|_| !is_leaderless(setting, group));
-        Looks { leader, term: log.state.term, last: log.last(), seats }
+        Looks { leader: self.leader_heard(setting), term: log.state.term, last: log.last(), seats }
     }
 
     pub fn handle_decree(&mut self, setting: &Setting, decree: Decree) {

@@ -16,6 +16,8 @@ mod names;
 mod observing;
 mod overload;
 mod quotas;
+mod readiness;
+mod recording;
 mod recovery;
 mod reshaping;
 mod security;

@@ -30,7 +30,6 @@ use crate::security::{self, Known, Lobby};
 
 /// One receipt covers all that arrives in this long.
 pub const RECEIPT_DELAY: Duration = Duration::from_millis(100);
-const MAX_HANDSHAKES: usize = 512;
 
 static COMPLAINTS: Throttle = Throttle::new();
 
@@ -51,15 +50,21 @@ struct Inbound {
 }
 
 /// Takes connections from other nodes, for ever. Handshakes run on `greeter`, since a stranger can ask for them.
-pub async fn serve(listener: TcpListener, receiver: Receiver, greeter: Handle, election_timeout: Duration) {
+pub async fn serve(
+    listener: TcpListener,
+    max_handshakes: usize,
+    receiver: Receiver,
+    greeter: Handle,
+    election_timeout: Duration,
+) {
     let (router, receiver) = (receiver.router.clone(), Arc::new(receiver));
     let (id, inbound) = (router.id, Arc::<Inbound>::default());
     tokio::spawn(isolation::watch(router.clone(), inbound.heard.clone(), election_timeout));
-    let (mut handshakes, mut lobby) = (JoinSet::new(), Lobby::new(MAX_HANDSHAKES));
+    let (mut handshakes, mut lobby) = (JoinSet::new(), Lobby::new(max_handshakes));
     let mut relayed: FxHashMap<Call, AbortHandle> = FxHashMap::default();
     loop {
         tokio::select! {
-            (socket, address) = process::accept(&listener), if handshakes.len() < 2 * MAX_HANDSHAKES => {
+            (socket, address) = process::accept(&listener), if handshakes.len() < 2 * max_handshakes => {
                 let us = router.links.caller.clone();
                 let handshake = async move {
                     let heard = timeout(hello::TIMEOUT, us.answer(socket)).await;

@@ -29,7 +29,6 @@ use crate::board::Board;
 use crate::clock::Throttle;
 use crate::{NodeConfig, process};
 
-const MAX_CONNECTIONS: usize = 512;
 const MAX_HEAD_BYTES: usize = 64 << 10;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// For the head of each request, and so also for an idle connection.
@@ -61,9 +60,9 @@ impl AdminPort {
     }
 
     /// Takes connections for ever.
-    pub async fn serve(self, listener: TcpListener, routes: Router) {
+    pub async fn serve(self, listener: TcpListener, max_connections: usize, routes: Router) {
         let (port, routes) = (Arc::new(self), TowerToHyperService::new(routes));
-        let mut lobby = Lobby::new(MAX_CONNECTIONS);
+        let mut lobby = Lobby::new(max_connections);
         loop {
             let (stream, address) = process::accept(&listener).await;
             let known = Known::default();

@@ -172,3 +172,23 @@ async fn more_players_than_the_node_has_files_for_are_turned_away_and_leave_it_s
     assert_eq!(count(&player).await, 1);
     assert!(world.status(0).await.ready);
 }
+
+#[tokio::test]
+async fn strangers_at_every_port_leave_the_node_files_of_its_own() {
+    let world = World::start(1).await;
+    let (player, config) = (world.player().await, &world.configs[0]);
+    let (mut players, mut strangers) = (Vec::new(), Vec::new());
+    while let Ok((socket, _)) = within(connect_async(world.url(0))).await {
+        players.push(socket);
+    }
+    for _ in 0..OPEN_FILES / 4 {
+        for port in [config.admin_listen, config.peer_listen] {
+            strangers.push(tokio::net::TcpStream::connect(port).await.unwrap());
+        }
+    }
+    // This is answered only once all before it have been accepted.
+    assert!(within(world.get(0, "healthz")).await.is_some());
+    let open = world.nodes[0].open_files();
+    assert!(open < OPEN_FILES as usize * 7 / 8, "strangers have brought it to {open} files");
+    assert_eq!(count(&player).await, 1);
+}

@@ -165,7 +165,7 @@ fn cells(nodes: &[Node]) -> Vec<Cell> {
         let unseen = best.voters.iter().filter(|&&id| statuses().all(|node| node.id != id));
         troubles.extend(unseen.map(|&id| format!("no word from {}", label(id))));
         for (node, replica) in &replicas {
-            let recovering = (replica.role == Role::Recovering).then_some("catching up");
+            let recovering = (!replica.is_counted).then_some("catching up");
             troubles.extend(replica.trouble.as_deref().or(recovering).map(|text| format!("{node}: {text}")));
         }
         let mut voters: Vec<String> = best.voters.iter().copied().map(label).collect();

@@ -17,6 +17,7 @@ use crate::cli::ports::Ports;
 const TIMEOUT_S: u32 = 180;
 /// A restart goes on to the next node after this long, even if some cells are not led where they should be.
 const LEADS_RETURN_WITHIN: Duration = Duration::from_secs(20);
+const READY_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub(in crate::cli) struct Add {
@@ -57,7 +58,7 @@ impl Add {
         let (before, mut ports) = (file.clone(), Ports::default());
         let admin = Admin::of_folder(&folder.path)?;
         ensure!(
-            admin.readiness(file.nodes.iter().map(|node| &node.admin)).contains(&true),
+            admin.serving("world", file.nodes.iter().map(|node| &node.admin)).contains(&true),
             "the cluster in {} is not serving: start it with `cluster up`",
             folder.path.display()
         );
@@ -67,7 +68,9 @@ impl Add {
         super::secure::lock_up(&mut file)?;
         let names: Vec<_> = file.nodes[before.nodes.len()..].iter().map(|node| node.name.clone()).collect();
         // If this fails they stay in the file, since they may have joined, and be given replicas.
-        up::launch(&mut file, &folder, |name| names.iter().any(|it| it == name), TIMEOUT_S, &mut Vec::new())?;
+        // They are ready only once those have caught up, which in a large world takes far longer.
+        let is_new = |name: &str| names.iter().any(|it| it == name);
+        up::launch_until("world", &mut file, &folder, is_new, TIMEOUT_S, &mut Vec::new())?;
         file.nodes[before.nodes.len()..].iter().for_each(up::print);
         println!("Serving. They take their shares over the next minutes: see `status`");
         Ok(())
@@ -97,13 +100,9 @@ impl Restart {
         commands::set_programs(&mut upgraded, &self.node_flags)?;
         for (at, node) in upgraded.nodes.into_iter().enumerate() {
             let name = node.name.clone();
-            let ready = admin.readiness(file.nodes.iter().map(|node| &node.admin));
-            if let Some((other, _)) =
-                file.nodes.iter().zip(ready).find(|(it, ready)| !ready && it.name != name)
-            {
+            if let Some(other) = not_ready(&admin, &file, &name) {
                 bail!(
-                    "{} is not ready, so stopping {name} could cost a cell its majority. Run `cluster up` first",
-                    other.name
+                    "{other} is not ready, so stopping {name} could cost a cell its majority. Run `cluster up` first"
                 );
             }
             process::stop(&Service::all(&file)[1 + at..=1 + at])?;
@@ -125,6 +124,19 @@ impl Restart {
         }
         println!("Every node has been restarted");
         Ok(())
+    }
+}
+
+/// Another node than `name`, if one stays not ready for longer than an election explains.
+fn not_ready<'a>(admin: &Admin, file: &'a ClusterFile, name: &str) -> Option<&'a str> {
+    let (others, began) = (|| file.nodes.iter().filter(|node| node.name != name), Instant::now());
+    loop {
+        let ready = admin.readiness(others().map(|node| &node.admin));
+        let (late, _) = others().zip(ready).find(|(_, ready)| !ready)?;
+        if began.elapsed() > READY_WITHIN {
+            return Some(&late.name);
+        }
+        std::thread::sleep(Duration::from_millis(100));
     }
 }
 

@@ -170,7 +170,7 @@ pub(super) fn launch(
 }
 
 /// The same, but it is enough that they serve this page.
-fn launch_until(
+pub(super) fn launch_until(
     page: &str,
     file: &mut ClusterFile,
     folder: &Folder,

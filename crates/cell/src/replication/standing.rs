@@ -1,0 +1,82 @@
+//! Whether the cell can rely on this replica, so that another may be stopped.
+//!
+//! A replica cannot tell by itself: it may have been paused or cut off while the cell went on. So each heartbeat says
+//! how the leader counts its receiver, and that word lapses. Only operators go by it, and no commit depends on it.
+
+use std::time::Duration;
+
+use super::membership::ReplicaId;
+use crate::Time;
+
+/// In election timeouts: how long a word lasts. That outlasts an election, and ends before a silent node leaves the roll.
+const LASTS: u32 = 5;
+
+/// What a leader says of a voter that answers it, and that needs no snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Counted {
+    Behind = 1,
+    CaughtUp = 2,
+}
+
+impl Counted {
+    pub fn decode(number: u64) -> Option<Counted> {
+        [Counted::Behind, Counted::CaughtUp].into_iter().find(|&it| it as u64 == number)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Standing(Option<Streak>);
+
+/// Words about one identity, each of which came before the last had lapsed.
+#[derive(Debug)]
+struct Streak {
+    of: ReplicaId,
+    since: Time,
+    until: Time,
+    has_caught_up: bool,
+}
+
+impl Standing {
+    pub fn note(&mut self, now: Time, election_timeout: Duration, id: ReplicaId, counted: Counted) {
+        self.0.take_if(|streak| streak.of != id || now >= streak.until);
+        let streak = self.0.get_or_insert(Streak { of: id, since: now, until: now, has_caught_up: false });
+        streak.until = now + LASTS * election_timeout;
+        // After a pause or a cut, the first words to arrive are those that were sent as it began.
+        streak.has_caught_up |= counted == Counted::CaughtUp && now - streak.since >= election_timeout;
+    }
+
+    pub fn counted_until(&self, id: ReplicaId) -> Option<Time> {
+        self.0.as_ref().filter(|streak| streak.of == id && streak.has_caught_up).map(|streak| streak.until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Counted::{Behind, CaughtUp};
+    use super::*;
+
+    const ID: ReplicaId = ReplicaId(7);
+
+    /// Times are in milliseconds, and an election timeout has 100.
+    fn hear(words: &[(u64, Counted)]) -> Standing {
+        let mut standing = Standing::default();
+        for &(at_ms, counted) in words {
+            standing.note(Time(at_ms * 1000), Duration::from_millis(100), ID, counted);
+        }
+        standing
+    }
+
+    #[test]
+    fn a_replica_that_has_caught_up_may_lag_for_as_long_as_it_is_counted() {
+        assert_eq!(hear(&[(0, Behind), (200, Behind)]).counted_until(ID), None);
+        let standing = hear(&[(0, Behind), (200, CaughtUp), (600, Behind)]);
+        assert_eq!(standing.counted_until(ID), Some(Time(1_100_000)));
+        assert_eq!(standing.counted_until(ReplicaId(8)), None);
+    }
+
+    #[test]
+    fn words_that_waited_through_a_pause_count_for_nothing() {
+        let words = [(0, CaughtUp), (100, CaughtUp), (9000, CaughtUp), (9001, CaughtUp), (9200, Behind)];
+        assert_eq!(hear(&words).counted_until(ID), None);
+    }
+}

@@ -1,0 +1,57 @@
+//! When a node's replicas are ready. Once those of all nodes are, any one node may be stopped, or lose its disk.
+
+use std::collections::BTreeMap;
+
+use unzoned_cell::{CellId, Layout, NodeId, Stage, Status};
+
+/// `None` if every cell that the map has counting on this node does count its replica.
+///
+/// It goes by the map, since an empty disk does not know which votes its node had.
+pub fn waiting_for(layout: &Layout, node: NodeId, replicas: &BTreeMap<CellId, Status>) -> Option<String> {
+    // A new cell begins when its first slots come, which may be much later.
+    let serves = |it: &Status| it.is_counted && (it.begun || layout.stage(it.cell) < Some(Stage::Open));
+    let cell = layout.cells_that_need(node).find(|cell| !replicas.get(cell).is_some_and(serves))?;
+    if layout.restored && replicas.values().all(|status| !status.begun) {
+        return Some("`restore` to fill the world".into());
+    }
+    let what = match layout.replicas(cell).contains(&node) {
+        true => format!("the replica of cell {cell} to catch up"),
+        false => format!("cell {cell} to dismiss the replica that it had here"),
+    };
+    let trouble = replicas.get(&cell).and_then(|status| status.trouble.as_ref());
+    Some(trouble.map_or(what.clone(), |trouble| format!("{what} ({trouble})")))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    const HERE: NodeId = NodeId(1);
+
+    /// Of a node whose one cell is at this stage.
+    fn is_ready(stage: Stage, is_counted: bool, begun: bool) -> bool {
+        let mut layout = Layout::founded(vec![HERE], vec![vec![HERE]], true);
+        layout.cells.values_mut().for_each(|wish| wish.stage = stage);
+        let status = json!({
+            "cell": 0, "role": "follower", "is_counted": is_counted, "term": 1, "voters": [HERE], "applied": 1,
+            "begun": begun, "is_handing_over": false, "tasks_per_s": 0, "waiting": 0, "cached_bytes": 0,
+        });
+        waiting_for(&layout, HERE, &[(CellId(0), serde_json::from_value(status).unwrap())].into()).is_none()
+    }
+
+    #[test]
+    fn a_node_waits_for_its_replica_at_every_stage_of_the_cells_life() {
+        for stage in [Stage::Founding, Stage::Filling, Stage::Open, Stage::Retiring, Stage::Closing] {
+            assert!(!is_ready(stage, false, true), "ready with no vote in a cell that is {stage:?}");
+            assert!(is_ready(stage, true, true));
+        }
+    }
+
+    #[test]
+    fn a_node_does_not_wait_for_a_new_cells_first_slots() {
+        assert!(is_ready(Stage::Filling, true, false));
+        assert!(!is_ready(Stage::Open, true, false));
+    }
+}

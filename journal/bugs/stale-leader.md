@@ -1,0 +1,22 @@
+# `status` said that a dead cell had a leader
+
+## How it showed
+
+Thirty seconds after three cells had lost every disk, `status` ended with `6 of 6 cells seen have a leader`. The metric `unzoned_cell_has_leader` is the same
+field, so the alert for cells without a leader stayed silent too.
+
+## Cause
+
+A replica reported the leader that Raft remembered. Raft forgets one only when it stands for election, and a replica without a vote never does.
+
+## Fix
+
+A replica names a leader only if it has heard one within an election timeout. `recover` already went by that.
+
+## What it cost
+
+Nothing. A leader that stalls for longer than an election timeout is now shown as missing for that moment.
+
+## Tests
+
+`a_replica_without_a_vote_does_not_go_on_naming_a_leader_that_has_died`, in `crates/e2e/tests/cluster/readiness.rs`. On fc20509 it waits in vain for two minutes.

@@ -1,0 +1,24 @@
+# Strangers could take the files that a node keeps for its store
+
+## How it showed
+
+A node had a hard limit of 4,096 open files. Strangers, with no token or certificate, held connections at all three ports. After 4 s the store could not open
+its next log file, and the node stopped.
+
+## Cause
+
+Players are turned away when a quarter of the limit is left. But the admin port and the peers' port each held 512 strangers whatever the limit, and so took
+all of that quarter.
+
+## Fix
+
+One place shares the limit out (`Files`, in `node/src/process.rs`). A quarter is reserved, and at most 4,096, where it was 2,048. Each of the two ports may
+have an eighth of the reserve.
+
+## What it cost
+
+With a limit under 16,384, those ports hold fewer than 512 callers at once. With one over 8,192, up to 2,048 fewer players fit.
+
+## Tests
+
+`strangers_at_every_port_leave_the_node_files_of_its_own`, in `crates/node/tests/process/bad_input.rs`.
