@@ -42,8 +42,7 @@ impl Survey<'_> {
     /// Whether a majority has answered the last few heartbeats.
     pub fn has_quorum(&self) -> bool {
         let (group, lately) = (self.group, self.election_timeout / 2);
-        let answers = |id: ReplicaId| id == group.id || group.silent_for(self.now, id) <= lately;
-        group.membership().voters.iter().filter(|&&id| answers(id)).count() >= group.membership().quorum()
+        group.membership().is_quorum(|id| id == group.id || group.silent_for(self.now, id) <= lately)
     }
 }
 
