@@ -18,13 +18,12 @@ pub enum ControlError {
 
     #[error(
         "the data folder {dir} belongs to another cluster ({ours}) than the one in etcd ({theirs}). \
-         Point the node at its own cluster's etcd, or give it an empty folder"
+         Keep the folder: it may be the last copy of its world. Point the node at its own cluster's etcd. \
+         If this is that etcd, a second world was made in it: see \"When etcd has lost its data\" in docs/operations.md"
     )]
     OtherCluster { dir: PathBuf, ours: ClusterId, theirs: ClusterId },
 
-    #[error(
-        "the data folder {dir} belongs to node {owner}. Start it under that name, or use an empty folder"
-    )]
+    #[error("the data folder {dir} belongs to node {owner}. Start it under that name, or use another folder")]
     OtherNode { dir: PathBuf, owner: String },
 
     #[error(
@@ -36,10 +35,16 @@ pub enum ControlError {
     NameTaken { name: String, peer: String },
 
     #[error(
-        "the cluster map knows this node by another id than its data folder {dir} does. \
-         Empty the folder, and the node will catch up from the others"
+        "the cluster map now knows this node by another id than its data folder {dir} does. Start it again. If it \
+         says the same, keep the folder, and see \"When etcd has lost its data\" in docs/operations.md"
     )]
     OtherId { dir: PathBuf },
+
+    #[error(
+        "etcd has gone back in time, and its map has since parted ways with the one in {dir}: {why}. Keep the \
+         folder: it may be the last copy of a cell. See \"When etcd has lost its data\" in docs/operations.md"
+    )]
+    Forked { dir: PathBuf, why: String },
 
     #[error("this build cannot run {what}: {why}")]
     Incompatible { what: String, why: String },

@@ -6,6 +6,7 @@
 
 mod admission;
 mod control;
+mod descent;
 mod embedded;
 mod error;
 mod etcd;
@@ -22,6 +23,7 @@ mod versions;
 
 pub use admission::{Credentials, Trust};
 pub use control::{Backend, Control, Owner, Settings};
+pub use descent::Ancestry;
 pub use error::{ControlError, DrainError};
 pub use map::{ClusterId, ClusterMap, Member, Profile};
 pub use memory::has_joined;

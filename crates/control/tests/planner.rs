@@ -202,6 +202,12 @@ fn the_world_is_founded_only_when_enough_nodes_are_alive() {
 }
 
 #[test]
+fn a_planner_that_was_not_told_how_many_nodes_to_wait_for_founds_no_world() {
+    let mut world = World::registered("abc", Policy { nodes: 0, ..Policy::default() });
+    assert_eq!(world.pass(AGES_S), 0);
+}
+
+#[test]
 fn the_world_opens_only_when_every_replica_of_every_cell_votes() {
     let mut world = World::registered("aaa", Policy::default());
     world.pass(1);

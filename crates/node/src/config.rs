@@ -173,7 +173,7 @@ pub struct NodeConfig {
     #[arg(long, env = "UNZONED_INSECURE_PORTS", value_delimiter = ',', value_name = "PORTS", help_heading = SECURITY)]
     pub insecure_ports: Vec<Port>,
 
-    /// The world is made once this many nodes have joined [default: 3, or 1 without etcd]
+    /// Make a new world, if etcd has none, once this many nodes have joined. Give it only at the first start
     #[arg(long, env = "UNZONED_INITIAL_NODES", value_name = "N", help_heading = WORLD)]
     pub initial_nodes: Option<usize>,
     /// How many replicas each cell has, if there are that many nodes

@@ -204,7 +204,7 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
     } else {
         let backend =
             Backend::Etcd { endpoints: config.etcd.clone(), prefix: format!("/{}/", config.cluster_name) };
-        (backend, config.initial_nodes.unwrap_or(3))
+        (backend, config.initial_nodes.unwrap_or(0))
     };
     let policy = Policy {
         nodes,

@@ -19,12 +19,12 @@ pub enum OpenError {
     NotOurs { dir: PathBuf, example: String },
     #[error(
         "the data folder {dir} belongs to the cluster {found:?}, and this node is joining {wanted:?}: \
-         check the cluster's address, or choose an empty folder"
+         keep that folder, and check the cluster's address"
     )]
     OtherCluster { dir: PathBuf, found: String, wanted: String },
     #[error(
         "the data folder {dir} belongs to the node {found:?}, and this one is {wanted:?}: \
-         start it under that name, or choose an empty folder"
+         start it under that name, or choose another folder"
     )]
     OtherNode { dir: PathBuf, found: String, wanted: String },
     #[error(

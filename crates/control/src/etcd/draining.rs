@@ -28,7 +28,7 @@ async fn carry_out(etcd: &Etcd, names: &[String], draining: bool) -> Result<Resu
         let mut map = stored.value.clone();
         let result = map.set_draining(names, draining, &health);
         let unchanged = Guard::LastChanged(&etcd.map_key, stored.changed);
-        if map == stored.value || etcd.client.put_if(&[unchanged], &etcd.map_key, &map, None).await? {
+        if map == stored.value || etcd.put_map(&[unchanged], &map, map.births).await? {
             return Ok(result);
         }
     }

@@ -20,13 +20,13 @@ mod registry;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tracing::{error, info, warn};
 
 use crate::control::{Link, Order};
 use crate::memory::Memory;
-use crate::{ControlError, Settings};
-use client::{Client, Hiccup};
+use crate::{ClusterMap, ControlError, Settings};
+use client::{Client, Guard, Hiccup};
 use presence::Presence;
 use registry::Registry;
 
@@ -35,6 +35,10 @@ const RETRY_PAUSE_MS: std::ops::Range<u64> = 100..500;
 const LONGEST_SPREAD: u64 = 6;
 /// While a trouble lasts, it is logged once in this many attempts: about every half minute.
 const ATTEMPTS_PER_COMPLAINT: u64 = 100;
+/// After etcd has been out of reach, the nodes that have a world get time to put it back before another is founded:
+/// this long for each attempt that failed, up to a limit.
+const HEAD_START: Duration = Duration::from_millis(300);
+const LONGEST_HEAD_START: u64 = 20;
 
 /// One cluster's corner of an etcd.
 struct Etcd {
@@ -42,6 +46,15 @@ struct Etcd {
     map_key: String,
     live_prefix: String,
     planner_key: String,
+}
+
+impl Etcd {
+    /// False if a guard did not hold. The cells from number `first_new` on are born by this write.
+    async fn put_map(&self, guards: &[Guard<'_>], map: &ClusterMap, first_new: u32) -> Result<bool, Hiccup> {
+        let mut map = map.clone();
+        map.mark(first_new, rand::random());
+        self.client.put_if(guards, &self.map_key, &map, None).await
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -76,9 +89,13 @@ pub(crate) async fn run(
         let complain = failures % ATTEMPTS_PER_COMPLAINT == 0;
         failures += 1;
         match setback {
-            Setback::Refused(error @ (ControlError::NameTaken { .. } | ControlError::Drained { .. })) => {
-                return Err(error);
-            }
+            // Others could take this node, or its replicas, for what they are not.
+            Setback::Refused(
+                error @ (ControlError::NameTaken { .. }
+                | ControlError::Drained { .. }
+                | ControlError::OtherId { .. }
+                | ControlError::Forked { .. }),
+            ) => return Err(error),
             Setback::Refused(error) if !link.is_admitted() => return Err(error),
             Setback::Refused(error) if complain => error!("ignoring etcd: {error}"),
             Setback::Hiccup(hiccup) if complain => {
@@ -110,21 +127,32 @@ async fn attend(
     failures: &mut u64,
 ) -> Result<Infallible, Setback> {
     // A node from another cluster must leave no trace here, so this comes before any write.
-    registry.check().await?;
+    registry.check(link).await?;
     let presence = Presence::claim(etcd, &settings.profile).await?;
-    let reports = link.reports.clone();
-    let follow = async {
-        let id = registry.register().await?;
+    let work = async {
+        // No report and no plan may meet a map that this node knows to be old.
+        let id = registry.register(link).await?;
         info!(%id, "registered in etcd");
-        *failures = 0;
+        let wait = HEAD_START * std::mem::take(failures).min(LONGEST_HEAD_START) as u32;
         link.in_touch.send_replace(true);
-        registry.follow(id, link).await
+        let (reports, founded) = (link.reports.clone(), Notify::new());
+        let plan = async {
+            // A planner that will not found a world must not keep out one that will.
+            tokio::select! {
+                () = founded.notified() => {}
+                () = tokio::time::sleep(wait), if settings.policy.nodes > 0 => {}
+            }
+            planning::run(etcd, settings, presence.lease).await
+        };
+        tokio::select! {
+            ended = registry.follow(id, link, &founded) => ended,
+            ended = draining::run(etcd, orders) => Ok(ended?),
+            ended = presence.report(reports) => Ok(ended?),
+            ended = plan => Ok(ended?),
+        }
     };
     tokio::select! {
-        ended = follow => ended,
-        ended = draining::run(etcd, orders) => Ok(ended?),
+        ended = work => ended,
         ended = presence.keep() => Ok(ended?),
-        ended = presence.report(reports) => Ok(ended?),
-        ended = planning::run(etcd, settings, presence.lease) => Ok(ended?),
     }
 }

@@ -28,7 +28,7 @@ pub(super) async fn run(etcd: &Etcd, settings: &Settings, lease: Lease) -> Resul
         if let Some(next) = planner.plan(now, &map.value, &health) {
             let guards =
                 [Guard::LastChanged(&etcd.map_key, map.changed), Guard::HeldBy(&etcd.planner_key, lease)];
-            if etcd.client.put_if(&guards, &etcd.map_key, &next, None).await? {
+            if etcd.put_map(&guards, &next, map.value.births).await? {
                 log_change(&map.value, &next);
             }
             continue;

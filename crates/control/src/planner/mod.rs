@@ -34,7 +34,7 @@ const LONGEST_BLINK: Duration = Duration::from_secs(5);
 /// What the planner aims for. The first three matter only until the world is founded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Policy {
-    /// The world is founded once this many nodes are alive.
+    /// The world is founded once this many nodes are alive. With 0, this node never founds one.
     pub nodes: usize,
     /// Replicas of each cell, if there are that many nodes.
     pub replicas: usize,
@@ -164,7 +164,8 @@ impl Planner {
         let founders: Vec<&Member> =
             survey.takers().into_iter().filter(|member| member.share() > 0).collect();
         let share = founders.iter().map(|member| member.share()).min();
-        let Some(share) = share.filter(|_| founders.len() >= self.policy.nodes) else { return };
+        let is_due = (1..=founders.len()).contains(&self.policy.nodes);
+        let Some(share) = share.filter(|_| is_due) else { return };
         next.replicas = self.policy.replicas.clamp(1, founders.len());
         let seats = placement::found(&founders, next.replicas, share.min(MAX_CELLS / founders.len()).max(1));
         let Layout { cells, founders, births, homes, .. } = Layout::founded(Vec::new(), seats, false);
@@ -183,9 +184,10 @@ impl Planner {
         let lost = next.nodes.iter().filter(|it| it.lost && self.away_since.contains_key(&it.id));
         let lost: BTreeSet<NodeId> = lost.map(|member| member.id).collect();
         // It has nothing yet, and may never have a leader.
-        next.cells.retain(|_, wish| {
-            wish.stage != Stage::Founding || !wish.seats.iter().any(|id| lost.contains(id))
+        let abandoned = next.cells.extract_if(.., |_, wish| {
+            wish.stage == Stage::Founding && wish.seats.iter().any(|id| lost.contains(id))
         });
+        next.ancestry.abandoned.extend(abandoned.map(|(cell, _)| cell));
         if !lost.is_empty() && next.cells == survey.map.cells {
             rebuilds::start(survey, &lost, self.policy.rebuilds_per_node, next);
         }

@@ -2,20 +2,158 @@
 
 use std::fs;
 
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use serde_json::{Value, json};
 use unzoned_client::{Client, Options};
-use unzoned_e2e::{Cluster, Crash, Program, until};
+use unzoned_e2e::{Cluster, Crash, Program, Running, until};
 
 use crate::load::Load;
 use crate::{append, cluster, entries};
 
 /// One more node for the cluster, on ports of the kernel's choice.
 fn another_node(cluster: &Cluster, name: &str) -> Program {
-    let etcd = cluster.etcd().url;
-    let mut node = cluster.command(&["node", "--name", name, "--data", "DIR/another", "--etcd", &etcd]);
+    let (etcd, data) = (cluster.etcd().url, format!("DIR/another-{name}"));
+    let mut node = cluster.command(&["node", "--name", name, "--data", &data, "--etcd", &etcd]);
     for flag in ["--listen", "--admin-listen", "--peer-listen"] {
         node = node.args(&[flag, "127.0.0.1:0"]);
     }
     node.args(&["--insecure"])
+}
+
+/// `None` if etcd does not answer, or refuses.
+async fn ask_etcd(cluster: &Cluster, method: &str, request: Value) -> Option<Value> {
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let answer = http.post(format!("{}/v3/{method}", cluster.etcd().url)).json(&request).send().await.ok()?;
+    answer.error_for_status().ok()?.json().await.ok()
+}
+
+fn map_key() -> Value {
+    json!({"key": BASE64_STANDARD.encode("/unzoned/map")})
+}
+
+async fn map_in_etcd(cluster: &Cluster) -> Value {
+    let answer = ask_etcd(cluster, "kv/range", map_key()).await.unwrap();
+    let bytes = BASE64_STANDARD.decode(answer["kvs"][0]["value"].as_str().unwrap_or_default()).unwrap();
+    serde_json::from_slice(&bytes).unwrap_or_default()
+}
+
+async fn start_etcd(cluster: &Cluster, flags: &[&str]) -> Running {
+    let etcd = Program::new(cluster.etcd().command).args(flags).start(&cluster.log("etcd"));
+    until("etcd", async || ask_etcd(cluster, "kv/range", map_key()).await.is_some()).await;
+    etcd
+}
+
+/// Stops the cluster, copies etcd, and goes on until a fourth node has a cell of its own. Then everything stops, and
+/// etcd is put back as it was. Returns the last map that the world had.
+async fn grow_and_restore_etcd(cluster: &Cluster) -> Value {
+    let (data, copy) = (cluster.etcd().data, cluster.dir().join("etcd-copy"));
+    cluster.down().await;
+    Program::new(["cp".as_ref(), "-a".as_ref(), data.as_os_str(), copy.as_os_str()]).succeeds().await;
+    cluster.up(&[]).await;
+    cluster.command(&["cluster", "add", "--dir", "DIR", "--cells-per-node", "1"]).succeeds().await;
+    until("a new cell", async || cluster.saved_map(0)["cells"]["6"]["stage"] == "open").await;
+    let client = cluster.client(0, 1).await;
+    for list in 0..LISTS {
+        append(&client, &list.to_string(), list).await;
+    }
+    cluster.down().await;
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(copy, data).unwrap();
+    cluster.saved_map(0)
+}
+
+const LISTS: u64 = 40;
+
+async fn assert_lists_are_whole(cluster: &Cluster) {
+    let client = cluster.client(0, 2).await;
+    for list in 0..LISTS {
+        assert_eq!(entries(&client, &list.to_string()).await, [list]);
+    }
+}
+
+fn first_edition(map: &Value) -> u64 {
+    map["cells"]["0"]["roll"]["edition"].as_u64().unwrap()
+}
+
+#[tokio::test]
+async fn a_restored_etcd_whose_map_has_been_edited_past_the_real_one_loses_no_cell() {
+    let cluster = cluster(&[]).await;
+    let real = grow_and_restore_etcd(&cluster).await;
+    let _etcd = start_etcd(&cluster, &[]).await;
+    // As new nodes would by registering, again and again.
+    let mut fork = map_in_etcd(&cluster).await;
+    fork["version"] = json!(real["version"].as_u64().unwrap() + 25);
+    let put = json!({"key": map_key()["key"], "value": BASE64_STANDARD.encode(fork.to_string())});
+    ask_etcd(&cluster, "kv/put", put).await.unwrap();
+    // This one is given the id that n4 has.
+    let newcomer =
+        || another_node(&cluster, "new").args(&["--cells-per-node", "0"]).start(&cluster.log("new"));
+    let mut impostor = newcomer();
+    cluster.until_logged("new", "registered in etcd").await;
+
+    let _n1 = cluster.start_by_hand(0);
+    until("n1 to take a new map", async || {
+        cluster.saved_map(0)["version"].as_u64() > fork["version"].as_u64()
+    })
+    .await;
+    assert_eq!(cluster.saved_map(0)["cells"]["6"]["seats"], real["cells"]["6"]["seats"]);
+    until("the newcomer to give up its id", async || impostor.try_wait().unwrap().is_some()).await;
+    let _newcomer = newcomer();
+    until("it to take another", async || cluster.saved_map(0)["nodes"][4]["profile"]["name"] == "new").await;
+    cluster.up(&[]).await;
+    assert_lists_are_whole(&cluster).await;
+}
+
+/// As docs/operations.md has it. Here the nodes are no newer than the backup, so nothing else could tell them.
+#[tokio::test]
+async fn nodes_notice_a_restored_etcd_from_which_the_map_was_deleted() {
+    let cluster = cluster(&[]).await;
+    append(&cluster.client(0, 1).await, "l", 7).await;
+    cluster.down().await;
+    let _etcd = start_etcd(&cluster, &[]).await;
+    let restored = map_in_etcd(&cluster).await;
+    ask_etcd(&cluster, "kv/deleterange", map_key()).await.unwrap();
+
+    cluster.up(&[]).await;
+    assert!(first_edition(&map_in_etcd(&cluster).await) > first_edition(&restored) + 1000);
+    let logs = ["n1", "n2", "n3"].map(|name| fs::read_to_string(cluster.log(name)).unwrap());
+    assert!(logs.concat().contains("has put its own map back"));
+    assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
+}
+
+#[tokio::test]
+async fn new_nodes_that_reach_a_wiped_etcd_first_found_no_world_and_join_the_real_one() {
+    survives_a_wiped_etcd(async |cluster| {
+        let etcd = start_etcd(cluster, &[]).await;
+        let start =
+            |name| another_node(cluster, name).args(&["--cells-per-node", "1"]).start(&cluster.log(name));
+        let new = ["n4", "n5", "n6"].map(start);
+        for name in ["n4", "n5", "n6"] {
+            cluster.until_logged(name, "registered in etcd").await;
+        }
+        let mut old = cluster.start_by_hand(0);
+        until("the new nodes to join the real world", async || {
+            assert_eq!(old.try_wait().unwrap(), None, "n1 is locked out");
+            cluster.saved_map(0)["nodes"].as_array().unwrap().len() == 6
+        })
+        .await;
+        (etcd, new, old)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_of_cluster_up_makes_no_new_world_when_both_etcd_and_its_folder_are_empty() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    cluster.down().await;
+    [cluster.etcd().data, cluster.node(0).data].iter().for_each(|data| fs::remove_dir_all(data).unwrap());
+    let _etcd = start_etcd(&cluster, &[]).await;
+    cluster
+        .command(&["cluster", "up", "--dir", "DIR", "--timeout-s", "3"])
+        .fails_saying(&["does not serve"])
+        .await;
+    assert_eq!(map_in_etcd(&cluster).await["births"].as_u64().unwrap_or(0), 0);
 }
 
 /// Plays a little, stops the cluster and wipes etcd. Then `meanwhile` starts what is to be there first, and

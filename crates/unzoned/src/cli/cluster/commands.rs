@@ -78,6 +78,15 @@ pub(super) fn await_restore(file: &mut ClusterFile) {
     file.nodes.iter_mut().for_each(|node| node.command.insert(2, "--await-restore".into()));
 }
 
+/// The world has been made, so no node may make another, even if etcd and its own folder are emptied.
+pub(super) fn end_founding(file: &mut ClusterFile) {
+    for NodeEntry { command, .. } in &mut file.nodes {
+        if let Some(at) = command.iter().position(|word| word == "--initial-nodes") {
+            command.drain(at..command.len().min(at + 2));
+        }
+    }
+}
+
 /// Points every process at its data in `dir`. True if any pointed elsewhere: the folder was moved or copied.
 pub(super) fn relocate(file: &mut ClusterFile, dir: &Path) -> bool {
     let before = file.clone();

@@ -85,6 +85,8 @@ impl Up {
             undo(&folder, started, is_new);
             return Err(error);
         }
+        commands::end_founding(&mut file);
+        file.save(&folder.path)?;
         file.nodes.iter().for_each(print);
         if let Some(delays) = config.and_then(|config| config.simulated_delays()) {
             println!("Simulated delays: {delays}");
