@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use unzoned_cell::{CellId, Stage};
 
-use crate::{ClusterMap, Member};
+use crate::{ClusterMap, Member, Unknown};
 
 /// So many of the latest writes are remembered, and so many of the latest births.
 const KEPT: usize = 256;
@@ -23,6 +23,8 @@ pub struct Ancestry {
     births: BTreeSet<(u32, u32)>,
     /// The cells that were given up while they were being founded. In another history they may have lived.
     pub(crate) abandoned: BTreeSet<CellId>,
+    #[serde(flatten)]
+    unknown: Unknown,
 }
 
 /// How far a cell has come. It only rises, but for a cell that is abandoned in one history and lives in another.
