@@ -453,6 +453,20 @@ fn a_node_that_returns_after_it_was_replaced_gets_its_share_back() {
 }
 
 #[test]
+fn cells_are_spread_over_the_zones_again_when_a_lost_zone_is_back() {
+    for zones in ["abcabc", "abcabcabc", "aabbc"] {
+        let mut world = World::opened(zones, 3);
+        let lost = Vec::from_iter((1..).zip(zones.chars()).filter(|it| it.1 == 'c').map(|it| it.0));
+        world.lose(&lost);
+        world.heal();
+        assert_eq!(world.most_in_one_zone(), 2);
+        world.live.extend(lost.into_iter().map(NodeId));
+        world.reshape();
+        assert_eq!(world.most_in_one_zone(), 1, "{zones}");
+    }
+}
+
+#[test]
 fn nothing_is_reshaped_while_a_node_with_a_seat_is_away() {
     let mut world = World::opened("aaaa", 3);
     world.lose(&[1]);

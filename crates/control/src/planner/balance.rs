@@ -1,6 +1,6 @@
 //! Moves replicas and leaders that are well where they are, so that each node has its share and no more.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use unzoned_cell::{CellId, NodeId, Stage, Wish};
 
@@ -8,7 +8,8 @@ use super::Survey;
 use crate::placement::{Burdens, zone_mates};
 use crate::{ClusterMap, Member};
 
-/// Moves replicas off draining nodes, and then from the fullest nodes to the emptiest. A node takes one at a time.
+/// Moves replicas off draining nodes, out of crowded zones, and then from the fullest nodes to the emptiest. A node
+/// takes one at a time.
 pub(super) fn move_replicas(survey: &Survey, next: &mut ClusterMap) {
     let map = survey.map;
     let votes = |cell, id| survey.led.get(cell).is_some_and(|led| led.voters.contains(id));
@@ -25,6 +26,9 @@ pub(super) fn move_replicas(survey: &Survey, next: &mut ClusterMap) {
         takers.iter().copied().filter(|it| burdens.held(it.id) < it.share() * map.replicas).collect()
     };
     let mut short = short_of_share(&burdens);
+    let sharers = Vec::from_iter(takers.iter().copied().filter(|member| member.share() > 0));
+    let mut zones: BTreeMap<&str, usize> = BTreeMap::new();
+    sharers.iter().for_each(|member| *zones.entry(&member.profile.zone).or_default() += 1);
     for (cell, wish) in &map.cells {
         if wish.stage != Stage::Open || surplus.contains(cell) || !survey.is_whole(*cell) {
             continue;
@@ -34,15 +38,25 @@ pub(super) fn move_replicas(survey: &Survey, next: &mut ClusterMap) {
         // A leader stays where it is, unless it must go.
         let fullest =
             (1..seated.len()).max_by_key(|&seat| burdens.fullness(seated[seat], 0)).filter(|_| is_steady);
-        let Some(seat) = draining.or(fullest) else { continue };
+        let crowded = (1..seated.len())
+            .filter(|&seat| has_roomier_zone(&seated, seat, &zones))
+            .max_by_key(|&seat| burdens.fullness(seated[seat], 0));
+        let Some(seat) = draining.or(crowded).or(fullest) else { continue };
         let mut staying = seated.clone();
         let leaving = staying.remove(seat);
         let is_better = |taker: &&Member| {
-            leaving.draining
-                || burdens.fullness(taker, 1) < burdens.fullness(leaving, 0)
-                    && zone_mates(&staying, taker) <= zone_mates(&staying, leaving)
+            let (mates, mates_now) = (zone_mates(&staying, taker), zone_mates(&staying, leaving));
+            match crowded {
+                _ if leaving.draining => true,
+                Some(_) => mates < mates_now,
+                None => mates <= mates_now && burdens.fullness(taker, 1) < burdens.fullness(leaving, 0),
+            }
         };
-        let candidates = if leaving.draining { &takers } else { &short };
+        let candidates = match crowded {
+            _ if leaving.draining => &takers,
+            Some(_) => &sharers,
+            None => &short,
+        };
         let others: Vec<&Member> =
             candidates.iter().copied().filter(|it| it.id != leaving.id).filter(is_better).collect();
         let Some(newcomer) = burdens.newcomer(&staying, &others) else { continue };
@@ -52,6 +66,13 @@ pub(super) fn move_replicas(survey: &Survey, next: &mut ClusterMap) {
             short = short_of_share(&burdens);
         }
     }
+}
+
+/// Whether some zone has a free node, and fewer of the cell's other replicas than this seat's. `zones` counts nodes.
+fn has_roomier_zone(seated: &[&Member], seat: usize, zones: &BTreeMap<&str, usize>) -> bool {
+    let held = |zone: &str| seated.iter().filter(|member| member.profile.zone == zone).count();
+    let mates = held(&seated[seat].profile.zone) - 1;
+    mates > 0 && zones.iter().any(|(zone, &nodes)| held(zone) < mates.min(nodes))
 }
 
 /// Has a follower lead one cell, if that evens out the nodes' leads. Returns whether it did.
