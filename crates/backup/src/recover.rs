@@ -64,7 +64,16 @@ pub async fn survey(reach: &impl Reach, lost: &[NodeId], patience: Duration) -> 
     let judge = async |&cell: &CellId| {
         let began = reach.now();
         loop {
-            let looked = look(&cluster, cell, &layout.nodes).await;
+            let (looked, busy) = look(&cluster, cell, &layout.nodes).await;
+            if let Some(node) = busy.filter(|_| !has_leader(&looked)) {
+                ensure!(
+                    reach.now() < began + LEADERLESS_FOR,
+                    "{} answers, but cannot say yet what it has of cell {cell}. Try again",
+                    reach.name(node)
+                );
+                reach.sleep(RETRY).await;
+                continue;
+            }
             match looked.values().flatten().find_map(|looks| looks.leader).filter(|_| !has_leader(&looked)) {
                 None => return judge(reach, cell, &looked, lost, layout.cells.get(&cell)),
                 Some(_) if reach.now() < began + LEADERLESS_FOR => reach.sleep(RETRY).await,
@@ -82,7 +91,7 @@ async fn leaderless<R: Reach>(cluster: &Cluster<'_, R>, mut cells: Vec<CellId>) 
     let until = cluster.reach.now() + LEADERLESS_FOR;
     while !cells.is_empty() && cluster.reach.now() < until {
         let look = async |&cell: &CellId| {
-            let looks = look(cluster, cell, &cluster.replicas(cell)).await;
+            let (looks, _) = look(cluster, cell, &cluster.replicas(cell)).await;
             (!has_leader(&looks)).then_some(cell)
         };
         cells = stream::iter(&cells).map(look).buffered(AT_ONCE).filter_map(future::ready).collect().await;
@@ -94,12 +103,23 @@ async fn leaderless<R: Reach>(cluster: &Cluster<'_, R>, mut cells: Vec<CellId>) 
 /// What each node that answers has of the cell.
 type Looked = BTreeMap<NodeId, Option<Looks>>;
 
-async fn look<R: Reach>(cluster: &Cluster<'_, R>, cell: CellId, nodes: &[NodeId]) -> Looked {
-    let one = async |&node: &NodeId| match cluster.ask(node, cell, &Query::Look).await? {
-        Reply::Looks(looks) => Some((node, Some(looks))),
-        _ => Some((node, None)),
-    };
-    future::join_all(nodes.iter().map(one)).await.into_iter().flatten().collect()
+/// Also names a node that is there, and may have data, but cannot say.
+async fn look<R: Reach>(
+    cluster: &Cluster<'_, R>,
+    cell: CellId,
+    nodes: &[NodeId],
+) -> (Looked, Option<NodeId>) {
+    let replies = future::join_all(nodes.iter().map(|&node| cluster.ask(node, cell, &Query::Look))).await;
+    let (mut looked, mut busy) = (Looked::new(), None);
+    for (&node, reply) in nodes.iter().zip(replies) {
+        match reply {
+            Some(Reply::Looks(looks)) => _ = looked.insert(node, Some(looks)),
+            Some(Reply::Gone) => _ = looked.insert(node, None),
+            Some(_) => busy = Some(node),
+            None => {}
+        }
+    }
+    (looked, busy)
 }
 
 /// Only a leader's own word counts. A follower may have heard a packet that outlived its sender.
@@ -201,9 +221,66 @@ async fn refound<R: Reach>(cluster: &Cluster<'_, R>, wreck: &Wreck) -> Result<()
     loop {
         future::join_all(wreck.survivors.iter().map(|&node| cluster.ask(node, wreck.cell, &query))).await;
         let nodes = [wreck.survivors.clone(), cluster.replicas(wreck.cell)].concat();
-        if has_leader(&look(cluster, wreck.cell, &nodes).await) {
+        if has_leader(&look(cluster, wreck.cell, &nodes).await.0) {
             return Ok(());
         }
         cluster.wait_for(wreck.cell, began).await?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures_util::FutureExt;
+    use unzoned_cell::{Layout, Position};
+
+    use super::*;
+
+    /// One cell. n1 has its data, and so has n2, which says `Later` until this time. n3 is dead.
+    struct Busy {
+        until: Duration,
+        now: Cell<Duration>,
+    }
+
+    impl Reach for Busy {
+        async fn layout(&self) -> Option<Layout> {
+            let nodes = Vec::from([1, 2, 3].map(NodeId));
+            Some(Layout::founded(nodes.clone(), vec![nodes], true))
+        }
+
+        async fn ask(&self, node: NodeId, _: CellId, _: &Query) -> Option<Reply> {
+            let (last, seats) = (Position { term: 1, index: 9 }, [1, 2, 3].map(NodeId).into());
+            match node.0 {
+                2 if self.now() < self.until => Some(Reply::Later { leader: None }),
+                1 | 2 => Some(Reply::Looks(Looks { leader: None, term: 1, last, seats })),
+                _ => None,
+            }
+        }
+
+        async fn sleep(&self, time: Duration) {
+            self.now.set(self.now() + time);
+        }
+
+        fn now(&self) -> Duration {
+            self.now.get()
+        }
+
+        fn name(&self, node: NodeId) -> String {
+            format!("n{node}")
+        }
+
+        fn tell(&self, _: &str) {}
+    }
+
+    #[test]
+    fn a_node_that_says_later_is_not_taken_for_an_empty_disk() {
+        let survivors = |until| {
+            let reach = Busy { until, now: Cell::default() };
+            let wrecks = survey(&reach, &[NodeId(3)], LEADERLESS_FOR).now_or_never().unwrap();
+            wrecks.map(|wrecks| wrecks[0].survivors.clone()).map_err(|error| error.to_string())
+        };
+        assert_eq!(survivors(2 * STEP_DOWN + LEADERLESS_FOR), Ok(vec![NodeId(1), NodeId(2)]));
+        assert!(survivors(Duration::MAX).unwrap_err().contains("n2 answers, but cannot say"));
     }
 }
