@@ -26,11 +26,15 @@ pub(crate) const AT_ONCE: usize = 32;
 pub trait Reach {
     /// The newest layout that any node has, if any answers.
     async fn layout(&self) -> Option<Layout>;
-    /// `None` if the node is down or silent. One that has no such replica says `Later`.
+    /// `None` if the node is down or silent. One that has no such replica says `Later`, or to a `Look`, `Gone`.
     async fn ask(&self, node: NodeId, cell: CellId, query: &Query) -> Option<Reply>;
     async fn sleep(&self, time: Duration);
     /// Since any fixed moment.
     fn now(&self) -> Duration;
+    /// Seconds since 1970, or 0 if there is no such clock.
+    fn unix_s(&self) -> u64 {
+        0
+    }
     /// What an operator calls the node.
     fn name(&self, node: NodeId) -> String;
     /// Reports progress.

@@ -25,6 +25,8 @@ use crate::tears::tears;
 const STEP_DOWN: Duration = Duration::from_secs(2);
 /// How long a cell must have had no leader. That is ample for an election, or for a muster that has all its seats.
 const LEADERLESS_FOR: Duration = Duration::from_secs(6);
+/// How long the map gets to show a new era. If etcd is down, it never will.
+const MAP_FOLLOWS_IN: Duration = Duration::from_secs(3);
 
 /// A cell that cannot go on by itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -169,8 +171,10 @@ fn judge(
         !(is_whole && waits_for_none) || is_half_done,
         "cell {cell} has all the nodes that it needs, and should recover by itself. Can they reach each other, and etcd?"
     );
-    let newest = survivors.values().map(|looks| Era::of(looks.term)).fold(era, Era::max);
-    Ok(Some(Wreck { cell, survivors: survivors.into_keys().collect(), is_whole, era: newest.next() }))
+    let newest =
+        survivors.values().map(|looks| Era::of(looks.term)).chain(wish.map(|it| it.era)).fold(era, Era::max);
+    let era = newest.next().max(Era::at(reach.unix_s()));
+    Ok(Some(Wreck { cell, survivors: survivors.into_keys().collect(), is_whole, era }))
 }
 
 /// Gives up the other replicas of these cells for good. It also finishes what an earlier run began.
@@ -209,6 +213,14 @@ pub async fn recover(reach: &impl Reach, wrecks: &[Wreck], patience: Duration) -
         if held.is_empty() {
             break;
         }
+    }
+    // The survivors may die too, and whoever goes on from others must outrank what these have done meanwhile.
+    let give_up = reach.now() + MAP_FOLLOWS_IN;
+    let is_in_map =
+        |(cell, era): &(CellId, Era)| cluster.layout().cells.get(cell).is_none_or(|it| it.era >= *era);
+    while !held.iter().all(is_in_map) && reach.now() < give_up {
+        reach.sleep(RETRY).await;
+        cluster.refresh().await;
     }
     future::try_join_all(held.iter().map(|&(cell, era)| cluster.order(cell, Order::Release(era)))).await?;
     Ok(Verdict::InPlace(held.into_iter().map(|(cell, _)| cell).collect()))

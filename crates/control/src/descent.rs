@@ -61,7 +61,9 @@ impl ClusterMap {
     fn lacks_nothing_of(&self, other: &ClusterMap) -> bool {
         let has_roll = |cell| {
             let wishes = self.cells.get(&cell).zip(other.cells.get(&cell));
-            wishes.is_none_or(|(ours, theirs)| ours.roll.edition >= theirs.roll.edition)
+            wishes.is_none_or(|(ours, theirs)| {
+                ours.roll.edition >= theirs.roll.edition && ours.era >= theirs.era
+            })
         };
         self.opened >= other.opened
             && (0..other.births).map(CellId).all(|cell| self.age(cell) >= other.age(cell) && has_roll(cell))
@@ -144,6 +146,7 @@ impl ClusterMap {
                 let known = older.seats.iter().chain(&older.leaving).chain(&older.roll.nodes).copied();
                 wish.leaving
                     .extend(known.filter(|id| self.member(*id).is_some() && !wish.seats.contains(id)));
+                wish.era = wish.era.max(older.era);
                 wish.roll.edition = wish.roll.edition.max(older.roll.edition);
             }
             self.cells.insert(cell, wish);

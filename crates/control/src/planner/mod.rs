@@ -21,7 +21,7 @@ mod survey;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use unzoned_cell::{CellId, Layout, NodeId, Stage, Time, Wish};
+use unzoned_cell::{CellId, Era, Layout, NodeId, Stage, Time, Wish};
 
 use self::survey::Survey;
 use crate::map::MAX_CELLS;
@@ -100,6 +100,9 @@ impl Planner {
             self.tend(now, &survey, &mut next);
         }
         rolls::keep(&survey, |node| map.opened && self.away_since.contains_key(&node), &mut next);
+        for (cell, wish) in &mut next.cells {
+            wish.era = survey.led.get(cell).map_or(wish.era, |led| wish.era.max(Era::of(led.term)));
+        }
         if next == *map {
             return None;
         }

@@ -56,6 +56,29 @@ async fn one_survivor_goes_on_and_the_old_majority_that_returns_is_erased() {
     assert_eq!(entries(&cluster.client(1, 4).await, "l").await, [1, 3]);
 }
 
+/// Only the clock can say which recovery is the later. The simulator has the case in which only etcd can.
+#[tokio::test]
+async fn the_survivor_of_an_earlier_recovery_is_erased_after_a_second_even_without_etcd() {
+    let cluster = cluster(&[]).await;
+    append(&cluster.client(0, 1).await, "l", 1).await;
+    // Once it has caught up again, n2 has the append.
+    cluster.kill(1).await;
+    cluster.up(&[]).await;
+    tokio::join!(cluster.kill_etcd(), cluster.crash(&[1, 2], Crash::PowerCut));
+    recover(&cluster, "n2,n3").args(&["--accept-data-loss"]).succeeds().await;
+    append(&cluster.client(0, 2).await, "l", 2).await;
+
+    cluster.kill(0).await;
+    let _survivor = cluster.start_by_hand(1);
+    await_trouble(&cluster, 1).await;
+    recover(&cluster, "n1,n3").args(&["--accept-data-loss"]).succeeds().await;
+    append(&cluster.client(1, 3).await, "l", 3).await;
+    cluster.up(&[]).await;
+    cluster.until_logged("n1", "an operator has let the cell go on without this replica").await;
+    cluster.kill(2).await;
+    assert_eq!(entries(&cluster.client(0, 4).await, "l").await, [1, 3]);
+}
+
 #[tokio::test]
 async fn a_world_whose_survivors_are_behind_the_other_cells_is_salvaged() {
     let cluster = cluster(&["--nodes", "5", "--", "--replace-after-ms", "3600000"]).await;

@@ -1,6 +1,6 @@
 //! Backups by a tool whose layout lacks a cell.
 
-use unzoned_cell::{CellId, NodeId, Stage::Closing, Stage::Open};
+use unzoned_cell::{CellId, Era, NodeId, Stage::Closing, Stage::Open};
 use unzoned_sim::{Cut, Fault, MS, Setup};
 
 use crate::stage::{A, D, Stage, play};
@@ -74,4 +74,22 @@ fn survivors_that_lack_what_another_cell_has_read_remotely_do_not_go_on_in_place
         stage.apply(Fault::Heal(lag));
         assert_eq!(stage.recovers_in_place(lost), !is_read);
     }
+}
+
+#[test]
+fn a_second_recovery_outranks_a_first_of_which_its_survivor_knows_nothing() {
+    let mut stage = Stage::new(Setup::quiet(0, 3, 3));
+    let [n1, n2, n3] = [1, 2, 3].map(NodeId);
+    let era = |stage: &Stage| Era::of(stage.cluster.statuses().map(|(_, it)| it.term).max().unwrap());
+    stage.run_for(500 * MS);
+    [n2, n3].into_iter().for_each(|node| stage.apply(Fault::PowerCut(node)));
+    assert!(stage.recovers_in_place(vec![n2, n3]));
+    let first = era(&stage);
+
+    stage.apply(Fault::PowerCut(n1));
+    stage.apply(Fault::Start(n2));
+    assert!(stage.recovers_in_place(vec![n1, n3]));
+    assert!(era(&stage) > first, "both recoveries chose {first:?}");
+    stage.apply(Fault::Start(n1));
+    stage.until("n1 to be erased", |world| world.coverage().times("sim_replicas_dismissed") >= 3);
 }
