@@ -54,7 +54,10 @@ spec:
             - --advertise-client-urls=https://$(NAME).etcd:2379
             - --initial-advertise-peer-urls=https://$(NAME).etcd:2380
             - --initial-cluster=etcd-0=https://etcd-0.etcd:2380,etcd-1=https://etcd-1.etcd:2380,etcd-2=https://etcd-2.etcd:2380
-            - --auto-compaction-retention=1h
+            # Every change writes the whole map. By default etcd keeps 100,000 writes in memory, and all on disk.
+            - --snapshot-count=100
+            - --auto-compaction-retention=10m
+            - --quota-backend-bytes=4294967296
             - --client-cert-auth
             - --trusted-ca-file=/etc/etcd/ca.pem
             - --cert-file=/etc/etcd/etcd.pem
@@ -77,8 +80,8 @@ spec:
             httpGet: {path: /health, port: metrics}
             timeoutSeconds: 5
           resources:
-            requests: {cpu: 250m, memory: 1Gi}
-            limits: {memory: 1Gi}
+            requests: {cpu: 250m, memory: 2Gi}
+            limits: {memory: 2Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

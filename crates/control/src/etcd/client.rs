@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::sync::watch;
 
+use super::packing;
 use crate::{ControlError, Credentials};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -135,8 +136,8 @@ impl Client {
             Guard::LastChanged(key, at) => json!({"key": encode(key), "target": "MOD", "mod_revision": at.0}),
             Guard::HeldBy(key, lease) => json!({"key": encode(key), "target": "LEASE", "lease": lease.0}),
         });
-        let value = serde_json::to_string(value).expect("the control plane's values are plain data");
-        let put = json!({"key": encode(key), "value": encode(&value), "lease": lease.map_or(0, |it| it.0)});
+        let value = BASE64_STANDARD.encode(packing::pack(value));
+        let put = json!({"key": encode(key), "value": value, "lease": lease.map_or(0, |it| it.0)});
         let txn = json!({"compare": compare.collect::<Vec<_>>(), "success": [{"request_put": put}]});
         Ok(self.call("kv/txn", txn).await?["succeeded"] == true)
     }
@@ -205,7 +206,7 @@ pub(crate) fn listing<T: DeserializeOwned>(reply: &Value) -> Result<(Vec<Entry<T
 
 fn entry<T: DeserializeOwned>(kv: &Value) -> Result<Entry<T>, Hiccup> {
     let key = String::from_utf8_lossy(&decode(&kv["key"])).into_owned();
-    let value = serde_json::from_slice(&decode(&kv["value"])).map_err(|error| {
+    let value = packing::unpack(&decode(&kv["value"])).map_err(|error| {
         Hiccup(format!("etcd's {key} was not written by this version of Unzoned: {error}"))
     })?;
     let (changed, lease) = (Revision(number(&kv["mod_revision"])), Lease(number(&kv["lease"])));

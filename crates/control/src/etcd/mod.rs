@@ -13,6 +13,7 @@ pub(crate) mod client;
 mod doorstep;
 mod draining;
 mod mirror;
+mod packing;
 mod planning;
 pub(crate) mod presence;
 mod registry;

@@ -1,0 +1,84 @@
+//! A value in etcd is JSON, and gzipped if it is large.
+//!
+//! etcd takes values of up to 1.5 MiB, and keeps thousands of the latest in memory. A map is very repetitive.
+
+use std::io::{self, Read, Write};
+
+use flate2::Compression;
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// A small cluster's map stays readable with `etcdctl`.
+const LONGEST_PLAIN: usize = 32 << 10;
+const LONGEST_UNPACKED: u64 = 64 << 20;
+const GZIP: [u8; 2] = [0x1f, 0x8b];
+
+pub(super) fn pack(value: &impl Serialize) -> Vec<u8> {
+    let json = serde_json::to_vec(value).expect("the control plane's values are plain data");
+    if json.len() <= LONGEST_PLAIN {
+        return json;
+    }
+    let mut packer = GzEncoder::new(Vec::new(), Compression::default());
+    packer.write_all(&json).and_then(|()| packer.finish()).expect("it is written to memory")
+}
+
+pub(super) fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    if !bytes.starts_with(&GZIP) {
+        return Ok(serde_json::from_slice(bytes)?);
+    }
+    let mut json = Vec::new();
+    GzDecoder::new(bytes).take(LONGEST_UNPACKED).read_to_end(&mut json)?;
+    Ok(serde_json::from_slice(&json)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+    use unzoned_cell::{Layout, NodeId};
+
+    use super::*;
+    use crate::map::MAX_CELLS;
+    use crate::{ClusterId, ClusterMap, Profile};
+
+    /// Of a world that has seen much: its seats are anywhere, and every cell has held a muster.
+    fn packed_bytes(nodes: u16, cells: usize) -> usize {
+        let (mut map, mut rng) = (ClusterMap::new(ClusterId(1)), SmallRng::seed_from_u64(0));
+        for number in 1..=nodes {
+            let [play, admin, peer] =
+                [7001, 7002, 7003].map(|port| format!("node-{number}.nodes.unzoned.svc:{port}"));
+            let (name, zone) = (format!("node-{number}"), format!("zone-{}", number % 3));
+            map.register(Profile { name, zone, play, admin, peer, share: 8, ..Profile::default() });
+        }
+        let seats = (0..cells).map(|_| Vec::from([(); 3].map(|()| NodeId(rng.random_range(1..=nodes)))));
+        Layout { cells: map.cells, homes: map.homes, births: map.births, .. } =
+            Layout::founded(Vec::new(), seats.collect(), true);
+        for wish in map.cells.values_mut() {
+            (wish.granted, wish.roll.edition) = (Some(rng.random()), rng.random_range(0..1000));
+        }
+        for _ in 0..1000 {
+            map.version += 1;
+            map.mark(rng.random_range(0..map.births), rng.random());
+        }
+        let packed = pack(&map);
+        assert_eq!(unpack::<ClusterMap>(&packed).unwrap(), map);
+        println!("{nodes} nodes, {cells} cells: {} KiB", packed.len() >> 10);
+        packed.len()
+    }
+
+    #[test]
+    fn the_map_of_the_largest_world_takes_half_of_what_etcd_allows() {
+        assert!(packed_bytes(1024, MAX_CELLS) < 768 << 10);
+        assert!(packed_bytes(MAX_CELLS as u16, MAX_CELLS) < 768 << 10);
+    }
+
+    /// With the flags of `deploy/kubernetes/etcd.yaml`, etcd needs about 11,000 times the map.
+    #[test]
+    fn the_maps_of_four_hundred_nodes_fit_in_the_memory_that_etcd_is_given() {
+        let manifest = include_str!("../../../../deploy/kubernetes/etcd.yaml");
+        assert!(manifest.contains("--snapshot-count=100\n") && manifest.contains("limits: {memory: 2Gi}"));
+        assert!(11_000 * packed_bytes(400, 1600) < 1 << 30);
+    }
+}
