@@ -152,6 +152,19 @@ impl Client {
         renewed.then_some(()).ok_or_else(|| Hiccup("this node's lease ran out".into()))
     }
 
+    /// Fails if etcd has raised an alarm. It then takes no writes, though it still answers reads and renews leases.
+    pub async fn check_alarms(&self) -> Result<(), Hiccup> {
+        // Not every user is allowed to ask.
+        let status = self.call("maintenance/status", json!({})).await.unwrap_or_default();
+        let mut errors = status["errors"].as_array().into_iter().flatten().filter_map(Value::as_str);
+        match errors.find(|error| error.contains("alarm:")) {
+            Some(alarm) => {
+                Err(Hiccup(format!("etcd takes no writes ({}): see `etcdctl alarm list`", alarm.trim())))
+            }
+            None => Ok(()),
+        }
+    }
+
     pub async fn revoke(&self, lease: Lease) -> Result<(), Hiccup> {
         self.call("lease/revoke", json!({"ID": lease.0})).await.map(drop)
     }

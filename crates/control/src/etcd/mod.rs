@@ -155,5 +155,6 @@ async fn attend(
     tokio::select! {
         ended = work => ended,
         ended = presence.keep() => Ok(ended?),
+        ended = presence.watch_alarms() => Ok(ended?),
     }
 }

@@ -16,6 +16,7 @@ use crate::{ClusterMap, ControlError, Health, Profile, Report};
 /// Cells fail over by themselves, long before this. It only starts the planner's much longer wait.
 const LEASE_TTL: Duration = Duration::from_secs(5);
 const RENEW_INTERVAL: Duration = Duration::from_millis(1500);
+const ALARM_INTERVAL: Duration = Duration::from_secs(5);
 /// By now a dead holder's lease has run out, even if etcd has just restarted and extended it.
 const PATIENCE: Duration = Duration::from_secs(8);
 
@@ -61,6 +62,14 @@ impl<'a> Presence<'a> {
         loop {
             sleep(RENEW_INTERVAL).await;
             self.etcd.client.renew(self.lease).await?;
+        }
+    }
+
+    /// A quiet node writes nothing, and would otherwise learn that etcd is full only when it needs a muster.
+    pub async fn watch_alarms(&self) -> Result<Infallible, Hiccup> {
+        loop {
+            sleep(ALARM_INTERVAL).await;
+            self.etcd.client.check_alarms().await?;
         }
     }
 

@@ -247,3 +247,22 @@ async fn a_second_node_with_a_live_ones_name_is_refused() {
     assert_eq!(cluster.status().await["nodes"][1]["ready"], true);
     assert_eq!(append(&cluster.client(1, 1).await, "l", 7).await, 1);
 }
+
+#[tokio::test]
+async fn a_full_etcd_counts_as_unreachable_until_its_alarm_is_cleared() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    let is_reachable = async || {
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let metrics =
+            http.get(cluster.node(0).admin + "/metrics").send().await.unwrap().text().await.unwrap();
+        metrics.lines().find(|line| line.starts_with("unzoned_etcd_reachable")).unwrap().ends_with(" 1")
+    };
+    // So that the node has nothing left to write.
+    append(&cluster.client(0, 1).await, "l", 7).await;
+    let member = ask_etcd(&cluster, "kv/range", map_key()).await.unwrap()["header"]["member_id"].take();
+    let alarm = |action| json!({"action": action, "memberID": member, "alarm": "NOSPACE"});
+    ask_etcd(&cluster, "maintenance/alarm", alarm("ACTIVATE")).await.unwrap();
+    until("the node to notice", async || !is_reachable().await).await;
+    ask_etcd(&cluster, "maintenance/alarm", alarm("DEACTIVATE")).await.unwrap();
+    until("the node to be in touch", is_reachable).await;
+}
