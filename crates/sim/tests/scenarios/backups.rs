@@ -1,6 +1,6 @@
 //! Backups by a tool whose layout lacks a cell.
 
-use unzoned_cell::{CellId, Era, NodeId, Stage::Closing, Stage::Open};
+use unzoned_cell::{CellId, Era, NodeId, Role, Stage::Closing, Stage::Open, Status};
 use unzoned_sim::{Cut, Fault, MS, Setup};
 
 use crate::stage::{A, D, Stage, play};
@@ -91,5 +91,9 @@ fn a_second_recovery_outranks_a_first_of_which_its_survivor_knows_nothing() {
     assert!(stage.recovers_in_place(vec![n1, n3]));
     assert!(era(&stage) > first, "both recoveries chose {first:?}");
     stage.apply(Fault::Start(n1));
-    stage.until("n1 to be erased", |world| world.coverage().times("sim_replicas_dismissed") >= 3);
+    stage.until("n1 to catch up", |world| {
+        let is_current = |it: &Status| Era::of(it.term) > first && it.role != Role::Recovering;
+        world.cluster.statuses().filter(|(node, it)| *node == n1 && is_current(it)).count() == 3
+    });
+    assert_eq!(stage.coverage().times("sim_replicas_dismissed"), 3);
 }
