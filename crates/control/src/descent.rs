@@ -146,6 +146,7 @@ impl ClusterMap {
                 let known = older.seats.iter().chain(&older.leaving).chain(&older.roll.nodes).copied();
                 wish.leaving
                     .extend(known.filter(|id| self.member(*id).is_some() && !wish.seats.contains(id)));
+                wish.holders.extend(older.holders);
                 wish.era = wish.era.max(older.era);
                 wish.roll.edition = wish.roll.edition.max(older.roll.edition);
             }
