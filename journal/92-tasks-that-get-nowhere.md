@@ -15,7 +15,7 @@ The seed travels with the task, which also ends a bias: a random choice used to 
 that made it. A task travels only a few times, so it still settles. We first meant to stop the clock at the first attempt too. That would give every task that waits an old time, for the sake of a few. It stops only once an attempt has been in vain.
 
 **A thousand creates** took a round of waiting for each, 15 s in a debug build. Nearly always the name is free. So after a `create` that misses, the handler runs on as if it were, to show what else it needs,
-and its work is thrown away. The same task now takes one retry, and 15 ms on three nodes.
+and its work is thrown away. The same task now takes one retry, and 15 ms on three nodes. (That was unsound, and [has been removed](bugs/zombie-create.md). `prefetch` does the same.)
 
 **What still never settles,** such as a name from a counter outside `tx`, is rejected as `unsettled` after 100 attempts in a row that got no further. A scheduled task has nobody to tell, and dropping it would
 break "exactly once". So its alarm is put off, for twice as long each time and at most 30 s. (At first the pause was as long as the alarm was late. Then a timer that was overdue after an outage, and was refused twice by a busy cell, lost 30 s more, and alarms that were refused together came back together. Six seeds of 60,000 showed it.) Operators can list and cancel it.

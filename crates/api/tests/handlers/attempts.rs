@@ -1,6 +1,7 @@
 //! How an attempt ends early, and what it knows of its caller, the time and chance.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use serde_json::json;
 use unzoned_api::host::{Access, Call, Host, Logic, Missing, Origin, Value};
@@ -23,6 +24,41 @@ fn an_attempt_is_over_once_an_object_is_missing_even_if_the_handler_carries_on()
     });
     assert_rejected(outcome, "missing", "");
     assert_eq!(world.asked, [("player/1".into(), Access::Write), ("player/2".into(), Access::Read)]);
+}
+
+#[test]
+fn a_handler_is_never_told_that_a_name_is_free_before_that_is_known() {
+    static WAS_TOLD: AtomicBool = AtomicBool::new(false);
+    let create = |tx: &mut Tx| {
+        tx.create(player(2), Player { gold: 0 })?;
+        WAS_TOLD.store(true, Relaxed);
+        Ok(())
+    };
+    let mut world = World::new();
+    world.elsewhere.insert("player/2".into());
+    assert_rejected(world.run(create), "missing", "");
+    world.elsewhere.clear();
+    assert_rejected(world.run(create), "already_exists", "player/2");
+    assert!(!WAS_TOLD.load(Relaxed), "the handler ran on in a world without player/2");
+}
+
+#[test]
+fn a_handler_that_keeps_trying_after_an_object_is_missing_is_stopped() {
+    static TRIES: AtomicU64 = AtomicU64::new(0);
+    let take_a_free_name = |tx: &mut Tx| {
+        let is_free = |&name: &u64| {
+            TRIES.fetch_add(1, Relaxed);
+            tx.exists(player(name)).is_ok_and(|exists| !exists)
+        };
+        tx.create(player((1..1_000_000).find(is_free).unwrap_or(0)), Player { gold: 7 })
+    };
+    let mut world = World::new();
+    world.elsewhere.insert("player/2".into());
+    assert_rejected(world.run(take_a_free_name), "missing", "");
+    assert!(TRIES.load(Relaxed) < 5000, "it would have gone on for ever");
+    world.elsewhere.clear();
+    world.run(take_a_free_name).unwrap();
+    assert_eq!(world.gold(3), Some(7));
 }
 
 #[test]

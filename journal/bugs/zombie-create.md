@@ -1,0 +1,39 @@
+# `zombie-create`: after a `create` that missed, a handler saw a world that cannot exist
+
+## How it showed
+
+`found_clan(name, liege)` creates a clan and walks up its lieges. No serial order of tasks makes a circle. A player founded "elder" a second
+time, under its own vassal. If "elder" was on disk or in another cell, the answer was `runaway` and not `already_exists`. Each call cost a
+failover, and three barred the task for everybody. It needed no fault. A review of fc20509 found it.
+
+## Cause
+
+When `create` found that its key was elsewhere, it returned `Ok` and let the handler run on, to learn which other names it needed
+([journal 92](../92-tasks-that-get-nowhere.md)). The work was thrown away, but the handler had been told something false, and a correct handler
+may loop or abort on that.
+
+## Fix
+
+A `create` that misses fails like every other method, and the attempt is over. Nothing is pretended any more.
+
+That makes one more kind of handler matter: one that catches errors and tries the next name, as in `while tx.create(..).is_err()`. After a miss
+every method fails, so it would never end. The same was already true of loops over `read` or `exists`. An attempt that has been refused more than
+1,024 times is now unwound, and the task starts again as after any miss.
+
+## What it cost
+
+A task that creates many named objects waits once for each name that is elsewhere, unless it calls `prefetch` first. Journal 92 measured
+15 s for a thousand in a debug build, against 15 ms. With `prefetch` it waits once, as before. The two handlers with which the tests create a thousand
+objects now call it. Their tests and limits are unchanged, and so are the tasks of the simulator's seeds. No encoding changed.
+
+## Tests
+
+In `crates/api/tests/handlers/attempts.rs`, both of which failed before the fix:
+
+- `a_handler_is_never_told_that_a_name_is_free_before_that_is_known`
+- `a_handler_that_keeps_trying_after_an_object_is_missing_is_stopped`
+
+## Wrong guesses
+
+Ending the attempt at the next read, and pretending only for runs of `create`, keeps the speed. But a handler can loop over guards that it holds
+already, or rely on a name that is always taken. No pretence is safe for every correct handler.
