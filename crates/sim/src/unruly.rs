@@ -65,14 +65,17 @@ impl World {
 #[task]
 fn christen(tx: &mut Tx, mark: Mark, names: usize) -> Result<Reply> {
     let minted = tx.insert(Token)?;
-    for n in 0..names {
-        let name = match n % 3 {
-            0 => format!("{n}-{}", minted.name()),
-            1 => format!("{mark}-{}", tx.rng().random::<u64>()),
-            _ => format!("{mark}-{n}-{}", tx.now_ms()),
-        };
-        tx.create(Ref::named(name), Token)?;
+    let name = |n| match n % 3 {
+        0 => format!("{n}-{}", minted.name()),
+        1 => format!("{mark}-{}", tx.rng().random::<u64>()),
+        _ => format!("{mark}-{n}-{}", tx.now_ms()),
+    };
+    let tokens = Vec::from_iter((0..names).map(name).map(Ref::<Token>::named));
+    // A few are found one by one, which is harder on the runtime.
+    if names > 10 {
+        tx.prefetch(tokens.iter().map(Ref::for_write))?;
     }
+    tokens.iter().try_for_each(|token| tx.create(token, Token))?;
     let mut witness = Witness::new(tx, mark);
     witness.append(&named("font", 0), |_| ())?;
     Ok(witness.notes)

@@ -29,7 +29,9 @@ fn found_club_later(tx: &mut Tx, after: String) -> Result<()> {
 
 #[task]
 fn found_clubs(tx: &mut Tx, from: u64, to: u64) -> Result<()> {
-    (from..to).try_for_each(|number| tx.create(Ref::<Club>::named(number), Club))
+    let clubs = Vec::from_iter((from..to).map(Ref::<Club>::named));
+    tx.prefetch(clubs.iter().map(Ref::for_write))?;
+    clubs.iter().try_for_each(|club| tx.create(club, Club))
 }
 
 /// Has a bug: every attempt asks for another object, whichever process makes it.
