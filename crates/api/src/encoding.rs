@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::Serialize;
 
 use crate::depth::Shallow;
-use crate::host::{Decoded, MAX_OBJECT_BYTES, Value};
+use crate::host::{CACHING_AS_WRITTEN, Decoded, MAX_OBJECT_BYTES, Value};
 use crate::schema::{self, Unknown};
 use crate::{Key, Object, Result, Task, code, reference, reject};
 
@@ -63,7 +63,7 @@ pub(crate) trait AnyObject: Any + Send + Sync {
         self: Arc<Self>,
         key: &Key,
         unknown: Option<Arc<Unknown>>,
-        expected_bytes: usize,
+        before: Option<&[u8]>,
     ) -> Result<Value>;
 }
 
@@ -82,23 +82,14 @@ impl<T: Object> AnyObject for T {
         self: Arc<Self>,
         key: &Key,
         unknown: Option<Arc<Unknown>>,
-        expected_bytes: usize,
+        before: Option<&[u8]>,
     ) -> Result<Value> {
-        let bytes = schema::write(&*self, unknown.as_deref(), key, expected_bytes, MAX_OBJECT_BYTES)?;
-        if !cfg!(debug_assertions) {
-            return Ok(Value::with_decoded(bytes, to_cache(self, unknown)));
-        }
-        // Cache what another replica would see, so that a lossy `Serialize` shows before a failover does.
-        let (decoded, still_unknown) = schema::read_own::<T>(&bytes, key).map_err(|error| {
-            reject!(
-                code = code::BAD_VALUE,
-                "{key} could not be read back: {error}; check its serde attributes"
-            )
-        })?;
-        if crate::host::CACHING_AS_WRITTEN.get() {
-            return Ok(Value::with_decoded(bytes, to_cache(self, unknown)));
-        }
-        Ok(Value::with_decoded(bytes, to_cache(Arc::new(decoded), still_unknown.map(Arc::from))))
+        let bytes = schema::write(&*self, unknown.as_deref(), key, before, MAX_OBJECT_BYTES)?;
+        let as_written = CACHING_AS_WRITTEN.get().then(|| to_cache(self, unknown));
+        // Cache what any other replica would see, so that a failover changes no answer.
+        let (decoded, unknown) = schema::read_back::<T>(&bytes, key)?;
+        let decoded = to_cache(Arc::new(decoded), unknown.map(Arc::from));
+        Ok(Value::with_decoded(bytes, as_written.unwrap_or(decoded)))
     }
 }
 

@@ -34,6 +34,7 @@ mod handlers;
 mod hooks;
 pub mod host;
 mod key;
+mod nesting;
 mod object;
 mod panics;
 mod random;

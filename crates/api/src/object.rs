@@ -27,8 +27,8 @@ use crate::touched::{Place, Touched};
 /// ```
 ///
 /// A cell caches the value beside its bytes, and only the bytes are replicated. So a value must survive a
-/// trip through serde unchanged, and hold nothing that changes behind `&`, such as a `Mutex`. Debug builds
-/// make that trip on every write, so that whatever it loses is lost at once, on your own machine.
+/// trip through serde unchanged, and hold nothing that changes behind `&`, such as a `Mutex`. Every write
+/// makes that trip, so whatever it loses is lost at once, and what cannot come back is not stored.
 ///
 /// # Changing a type
 ///

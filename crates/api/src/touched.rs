@@ -97,8 +97,8 @@ impl Touched {
                 State::Deleted => None,
                 State::Held => return Err(in_use(&key)),
                 State::Written(object) => {
-                    let expected_bytes = before.map_or(0, |value| value.bytes().len());
-                    Some(object.into_value(&key, unknown.into_inner(), expected_bytes)?)
+                    let before = before.as_ref().map(|value| &value.bytes()[..]);
+                    Some(object.into_value(&key, unknown.into_inner(), before)?)
                 }
                 State::Scheduled { timer, due_ms } => {
                     effects.alarms.push((key.clone(), due_ms));

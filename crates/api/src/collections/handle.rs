@@ -3,9 +3,10 @@
 use std::fmt;
 
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use super::MAX_VALUE_BYTES;
+use super::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use crate::schema::{self, Unknown};
 use crate::{Key, Object, ReadGuard, Ref, Result, Storable, Tx, code, encoding, reject};
 
@@ -53,9 +54,30 @@ impl Handle {
         encoding::encode(key, format_args!("a key of {}", self.key), 0, max_bytes)
     }
 
+    /// Fails unless a new key is small enough, and is read back as one that `is_same`.
+    pub fn check_key<K: Serialize + DeserializeOwned>(
+        &self,
+        key: &K,
+        is_same: impl FnOnce(&K) -> bool,
+    ) -> Result<()> {
+        let what = format_args!("a key of {}", self.key);
+        match rmp_serde::from_slice(&self.encode_key(key, MAX_KEY_BYTES)?) {
+            Ok(again) if is_same(&again) => Ok(()),
+            Ok(_) => Err(schema::unreadable(&what, &"it comes back as another key")),
+            Err(error) => Err(schema::unreadable(&what, &error)),
+        }
+    }
+
     /// Values are encoded one by one. So a task pays only for those that it uses, and never rewrites others.
-    pub fn encode<V: Storable>(&self, value: &V, unknown: Option<&Unknown>) -> Result<Bytes> {
-        schema::write(value, unknown, self, 0, MAX_VALUE_BYTES)
+    pub fn encode<V: Storable>(
+        &self,
+        value: &V,
+        unknown: Option<&Unknown>,
+        before: Option<&Bytes>,
+    ) -> Result<Bytes> {
+        let bytes = schema::write(value, unknown, self, before.map(|bytes| &bytes[..]), MAX_VALUE_BYTES)?;
+        drop(schema::read_back::<V>(&bytes, self)?);
+        Ok(bytes)
     }
 
     pub fn decode<V: Storable>(&self, bytes: &[u8]) -> Result<V> {
@@ -79,7 +101,7 @@ impl Handle {
         let (mut slot, unknown) = stored.map(|bytes| schema::read(bytes, self)).transpose()?.unzip();
         let outcome = change(&mut slot);
         match (slot, unknown.flatten()) {
-            (Some(value), unknown) => Ok((outcome, Some(self.encode(&value, unknown.as_deref())?))),
+            (Some(value), unknown) => Ok((outcome, Some(self.encode(&value, unknown.as_deref(), stored)?))),
             (None, Some(unknown)) => Err(unknown.refuse_removal(self)),
             (None, None) => Ok((outcome, None)),
         }

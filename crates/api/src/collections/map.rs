@@ -83,7 +83,9 @@ impl<K: Serialize + DeserializeOwned, V: Storable> Map<K, V> {
     /// Has `change` set, alter or remove the key's value, and returns what it returns. This waits less
     /// than a `get` followed by an `insert`.
     pub fn update<R>(&self, tx: &Tx, key: &K, change: impl FnOnce(&mut Option<V>) -> R) -> Result<R> {
-        self.by_hash().update_as(tx, &self.hash(key)?, key, change)
+        let hashed = self.hash(key)?;
+        let is_same = |again: &K| self.hash(again).is_ok_and(|again| again == hashed);
+        self.by_hash().update_as(tx, &hashed, || self.handle.check_key(key, is_same), change)
     }
 
     /// Removes the key without reading its value, which need not fit `V`. Says whether it was there.

@@ -82,7 +82,7 @@ impl<V: Storable> Queue<V> {
 
     /// Adds a value at the back.
     pub fn push(&self, tx: &Tx, value: V) -> Result<()> {
-        let (value, [_, back]) = (self.handle.encode(&value, None)?, self.ends());
+        let (value, [_, back]) = (self.handle.encode(&value, None, None)?, self.ends());
         tx.check_room(MOST_OBJECTS)?;
         let mut back = write_or_create(tx, &back)?;
         if back.values.iter().map(weight).sum::<usize>() >= self.handle.capacity.weight {

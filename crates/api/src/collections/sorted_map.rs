@@ -6,10 +6,10 @@ use std::ops::{Bound, RangeBounds};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::Page;
 use super::handle::{Handle, impl_handle};
 use super::scan::{self, Span};
 use super::tree::Tree;
-use super::{MAX_KEY_BYTES, Page};
 use crate::{Result, Storable, Tx};
 
 const KIND: &str = "@sorted";
@@ -78,7 +78,7 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
     /// Has `change` set, alter or remove the key's value, and returns what it returns. This waits less
     /// than a `get` followed by an `insert`.
     pub fn update<R>(&self, tx: &Tx, key: &K, change: impl FnOnce(&mut Option<V>) -> R) -> Result<R> {
-        self.update_as(tx, key, key, change)
+        self.update_as(tx, key, || self.handle.check_key(key, |again| again.cmp(key).is_eq()), change)
     }
 
     /// Removes the key without reading its value, which need not fit `V`. Says whether it was there.
@@ -111,19 +111,19 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
         self.tree(tx).delete()
     }
 
-    /// As `update`, for a key that the game knows as `given`.
+    /// As `update`, with the check that a key must pass if it is new.
     pub(super) fn update_as<R>(
         &self,
         tx: &Tx,
         key: &K,
-        given: &impl Serialize,
+        check_key: impl FnOnce() -> Result<()>,
         change: impl FnOnce(&mut Option<V>) -> R,
     ) -> Result<R> {
         let tree = self.tree(tx);
         let before = tree.get_to_change(key)?;
         let (outcome, after) = self.handle.change(before.as_ref(), change)?;
         if before.is_none() && after.is_some() {
-            self.handle.encode_key(given, MAX_KEY_BYTES)?;
+            check_key()?;
         }
         if after != before {
             tree.put(key, after)?;

@@ -24,7 +24,7 @@ use rmp_serde::decode::Error as Misfit;
 use self::reader::{Notes, Reader};
 pub use self::storable::Storable;
 pub(crate) use self::unknown::Unknown;
-use crate::{Result, code, encoding, reject};
+use crate::{Error, Result, code, encoding, nesting, reject};
 
 /// Version 1 is stored bare. A later one is an array of two: the version, as the MessagePack extension `v`,
 /// and the value. Serde writes no extensions, so nothing that a player can put in an object looks like this.
@@ -57,10 +57,18 @@ pub(crate) fn read<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result<Read
 }
 
 /// Decodes what this build has just written. A field that is missing from that is lost, and not new.
-pub(crate) fn read_own<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result<Read<T>> {
+pub(crate) fn read_back<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result<Read<T>> {
     let notes = Notes::default();
-    let value = decode::<T, false>(unstamp(bytes).1, &notes)?;
-    if notes.has_doubts() { read(bytes, what) } else { Ok((value, None)) }
+    let body = unstamp(bytes).1;
+    let outcome = match decode::<T, false>(body, &notes) {
+        Ok(value) if notes.has_doubts() => read_carefully(body, Some(value), what),
+        first_try => first_try.map(|value| (value, None)).map_err(Into::into),
+    };
+    outcome.map_err(|error| unreadable(what, &error))
+}
+
+pub(crate) fn unreadable(what: &dyn Display, why: &dyn Display) -> Error {
+    reject!(code = code::BAD_VALUE, "{what} could not be read back: {why}; check its serde attributes")
 }
 
 #[inline]
@@ -77,7 +85,10 @@ fn decode<T: Storable, const CAREFUL: bool>(body: &[u8], notes: &Notes) -> Resul
 
 #[cold]
 fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Display) -> Result<Read<T>> {
-    let rewrite = |value: &T| encoding::encode(value, what, body.len(), usize::MAX);
+    let rewrite = |value: &T| {
+        let mut buffer = encoding::buffer(body.len());
+        encoding::append(&mut buffer, value, what).map(|()| buffer)
+    };
     if let Some(value) = first_try
         && rewrite(&value)? == body
     {
@@ -108,21 +119,22 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
     Ok((value, unknown.map(Box::new)))
 }
 
-/// Encodes a value for storing, with what was `unknown` in the one that it replaces.
+/// Encodes a value for storing, with what was `unknown` in the one that was there `before`.
 #[inline]
 pub(crate) fn write<T: Storable>(
     value: &T,
     unknown: Option<&Unknown>,
     what: &dyn Display,
-    expected_bytes: usize,
+    before: Option<&[u8]>,
     max_bytes: usize,
 ) -> Result<Bytes> {
-    let mut buffer = encoding::buffer(expected_bytes);
+    let mut buffer = encoding::buffer(before.map_or(0, <[u8]>::len));
     if T::STORED_VERSION > 1 {
         buffer.extend(STAMP.into_iter().chain(T::STORED_VERSION.to_be_bytes()));
     }
     let body_at = buffer.len();
     encoding::append(&mut buffer, value, what)?;
+    nesting::check(&buffer[body_at..], before.map(|bytes| unstamp(bytes).1), what)?;
     if let Some(unknown) = unknown {
         let body = buffer.split_off(body_at);
         unknown.restore(&body, &mut buffer, what)?;

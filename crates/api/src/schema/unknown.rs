@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use rmpv::Value;
-use rmpv::decode::{Error as Unreadable, read_value};
+use rmpv::decode::{Error as Unreadable, read_value_with_max_depth};
 
 use super::reader::{Notes, Part};
 use crate::{Error, Result, code, reject};
@@ -32,11 +32,11 @@ struct Frozen {
 impl Unknown {
     /// Compares what is `stored` with what the type `understood` of it, wherever the notes have doubts.
     pub(super) fn find(
-        mut stored: &[u8],
-        mut understood: &[u8],
+        stored: &[u8],
+        understood: &[u8],
         notes: Notes,
     ) -> Result<Option<Unknown>, Unreadable> {
-        let (stored, understood) = (read_value(&mut stored)?, read_value(&mut understood)?);
+        let (stored, understood) = (parse(stored)?, parse(understood)?);
         let unknown = Unknown::by_field(&stored, &understood, notes).unwrap_or_else(|| Unknown {
             fields: Vec::new(),
             frozen: Frozen::if_lossy(None, &stored, &understood).into_iter().collect(),
@@ -63,8 +63,8 @@ impl Unknown {
 
     /// Appends `written` to `buffer`, with all that is unknown back in its place.
     #[cold]
-    pub(super) fn restore(&self, mut written: &[u8], buffer: &mut Vec<u8>, what: &dyn Display) -> Result<()> {
-        let mut value = read_value(&mut written)?;
+    pub(super) fn restore(&self, written: &[u8], buffer: &mut Vec<u8>, what: &dyn Display) -> Result<()> {
+        let mut value = parse(written)?;
         for Frozen { field, stored, understood, loss } in &self.frozen {
             let part = match (field, &mut value) {
                 (None, whole) => Some(whole),
@@ -113,6 +113,11 @@ impl Frozen {
         let (field, loss) = (field.cloned(), loss.to_owned());
         Some(Frozen { field, stored: stored.clone(), understood: understood.clone(), loss })
     }
+}
+
+/// Goes as deep as the typed decoder, which stops at 1,024 levels. This one counts each level twice.
+fn parse(mut bytes: &[u8]) -> Result<Value, Unreadable> {
+    read_value_with_max_depth(&mut bytes, 2 * 1024 + 4)
 }
 
 fn count_names<'a>(value: &'a Value, step: i64, balance: &mut BTreeMap<&'a str, i64>) {

@@ -8,6 +8,7 @@ mod collections;
 mod limits;
 mod models;
 mod objects;
+mod reading_back;
 mod references;
 mod registry;
 mod timers;

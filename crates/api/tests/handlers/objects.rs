@@ -184,8 +184,7 @@ fn objects_are_stored_with_named_fields_and_bytes_as_bin() {
 }
 
 #[test]
-#[cfg(debug_assertions)]
-fn a_debug_build_loses_at_once_what_a_failover_would_lose() {
+fn what_a_failover_would_lose_is_lost_at_once() {
     #[derive(Serialize, Deserialize, Clone)]
     struct Scratch {
         #[serde(skip)]
