@@ -11,7 +11,7 @@ use serde::Serialize;
 use crate::depth::Shallow;
 use crate::host::{CACHING_AS_WRITTEN, Decoded, MAX_OBJECT_BYTES, Value};
 use crate::schema::{self, Unknown};
-use crate::{Key, Object, Result, Task, code, reference, reject};
+use crate::{Key, Object, Result, Task, code, nesting, reference, reject};
 
 /// Room for a few numbers to grow, so that a rewritten object seldom outgrows its buffer.
 const SPARE_BYTES: usize = 64;
@@ -27,6 +27,7 @@ pub(crate) fn encode(
 ) -> Result<Bytes> {
     let mut buffer = buffer(expected_bytes);
     append(&mut buffer, value, &what)?;
+    nesting::check(&buffer, None, &what)?;
     finish(buffer, &what, max_bytes)
 }
 
