@@ -81,7 +81,7 @@ impl<K: Serialize + DeserializeOwned, V: Storable> Map<K, V> {
     }
 
     /// Has `change` set, alter or remove the key's value, and returns what it returns. This waits less
-    /// than a `get` followed by an `insert`.
+    /// than a `get` followed by an `insert`. Within `change`, any other use of that entry fails with `in_use`.
     pub fn update<R>(&self, tx: &Tx, key: &K, change: impl FnOnce(&mut Option<V>) -> R) -> Result<R> {
         let hashed = self.hash(key)?;
         let is_same = |again: &K| self.hash(again).is_ok_and(|again| again == hashed);

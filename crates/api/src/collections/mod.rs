@@ -14,6 +14,7 @@ mod queue;
 mod scan;
 mod sorted_map;
 mod tree;
+mod updating;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::map::Map;
 pub use self::queue::Queue;
 pub use self::sorted_map::{Range, SortedMap};
+pub(crate) use self::updating::Updating;
 
 /// The largest key, encoded.
 pub const MAX_KEY_BYTES: usize = 512;

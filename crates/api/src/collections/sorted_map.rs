@@ -52,17 +52,17 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
 
     /// The key's value, if it has one.
     pub fn get(&self, tx: &Tx, key: &K) -> Result<Option<V>> {
-        self.tree(tx).get(key)?.map(|bytes| self.handle.decode(&bytes)).transpose()
+        self.tree_at(tx, key)?.get(key)?.map(|bytes| self.handle.decode(&bytes)).transpose()
     }
 
     /// Whether the key has a value.
     pub fn contains_key(&self, tx: &Tx, key: &K) -> Result<bool> {
-        Ok(self.tree(tx).get(key)?.is_some())
+        Ok(self.tree_at(tx, key)?.get(key)?.is_some())
     }
 
     /// Whether it has no entries. Nothing counts them, since every change would have to write the count.
     pub fn is_empty(&self, tx: &Tx) -> Result<bool> {
-        self.tree(tx).is_empty()
+        self.tree(tx, |_| true)?.is_empty()
     }
 
     /// Sets the key's value, and returns the one that it had.
@@ -76,20 +76,20 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
     }
 
     /// Has `change` set, alter or remove the key's value, and returns what it returns. This waits less
-    /// than a `get` followed by an `insert`.
+    /// than a `get` followed by an `insert`. Within `change`, any other use of that entry fails with `in_use`.
     pub fn update<R>(&self, tx: &Tx, key: &K, change: impl FnOnce(&mut Option<V>) -> R) -> Result<R> {
         self.update_as(tx, key, || self.handle.check_key(key, |again| again.cmp(key).is_eq()), change)
     }
 
     /// Removes the key without reading its value, which need not fit `V`. Says whether it was there.
     pub fn discard(&self, tx: &Tx, key: &K) -> Result<bool> {
-        let tree = self.tree(tx);
+        let tree = self.tree_at(tx, key)?;
         tree.get_to_change(key)?.map_or(Ok(false), |_| tree.put(key, None).map(|()| true))
     }
 
     /// Fetches all that a change to these keys needs, so that the task does not wait for each in turn.
     pub fn prefetch<'k>(&self, tx: &Tx, keys: impl IntoIterator<Item = &'k K>) -> Result<()> {
-        self.tree(tx).prefetch(&Vec::from_iter(keys))
+        self.tree(tx, |_| false)?.prefetch(&Vec::from_iter(keys))
     }
 
     /// Describes the entries whose keys are in `keys`, least first. Read them with [`Range::page`].
@@ -102,13 +102,13 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
     /// not, schedule a task that calls this again. It can be used as usual in between.
     #[must_use = "one call may not be enough: until it returns `true`, schedule another"]
     pub fn clear(&self, tx: &Tx) -> Result<bool> {
-        self.tree(tx).clear()
+        self.tree(tx, |_| true)?.clear()
     }
 
     /// As [`clear`](Self::clear), and one that was made by [`new`](Self::new) then ceases to exist.
     #[must_use = "one call may not be enough: until it returns `true`, schedule another"]
     pub fn delete(&self, tx: &Tx) -> Result<bool> {
-        self.tree(tx).delete()
+        self.tree(tx, |_| true)?.delete()
     }
 
     /// As `update`, with the check that a key must pass if it is new.
@@ -119,9 +119,11 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
         check_key: impl FnOnce() -> Result<()>,
         change: impl FnOnce(&mut Option<V>) -> R,
     ) -> Result<R> {
-        let tree = self.tree(tx);
+        let tree = self.tree_at(tx, key)?;
         let before = tree.get_to_change(key)?;
+        let held = tx.updating.hold(&self.handle.key, key.clone());
         let (outcome, after) = self.handle.change(before.as_ref(), change)?;
+        drop(held);
         if before.is_none() && after.is_some() {
             check_key()?;
         }
@@ -135,8 +137,13 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
         Self::at(handle)
     }
 
-    fn tree<'t, 'a>(&self, tx: &'t Tx<'a>) -> Tree<'t, 'a, K> {
-        Tree::new(tx, &self.handle)
+    /// The tree, for work on the entries whose keys are needed. Fails if one of those is being updated.
+    fn tree<'t, 'a>(&self, tx: &'t Tx<'a>, is_needed: impl Fn(&K) -> bool) -> Result<Tree<'t, 'a, K>> {
+        tx.updating.check(&self.handle.key, is_needed).map(|()| Tree::new(tx, &self.handle))
+    }
+
+    fn tree_at<'t, 'a>(&self, tx: &'t Tx<'a>, key: &K) -> Result<Tree<'t, 'a, K>> {
+        self.tree(tx, |other| other.cmp(key).is_eq())
     }
 }
 
@@ -174,7 +181,8 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
             }
             _ => {}
         }
-        let Page { entries, next } = scan::page(&self.map.tree(tx), span, limit)?;
+        let tree = self.map.tree(tx, |key| (span.from, span.to).contains(key))?;
+        let Page { entries, next } = scan::page(&tree, span, limit)?;
         let entries = entries.into_iter().map(|(key, bytes)| Ok((key, self.map.handle.decode(&bytes)?)));
         Ok(Page { entries: entries.collect::<Result<_>>()?, next })
     }

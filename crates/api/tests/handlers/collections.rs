@@ -163,3 +163,57 @@ fn a_change_that_meets_the_limit_on_objects_has_changed_nothing() {
         assert_eq!(world.eval(move |tx| Ok(map().range(..).page(tx, 999)?.entries.len())), Ok(inserted));
     }
 }
+
+/// What `inner` makes of `filled(3)` while its entry 2 is being raised by one.
+fn within_an_update(inner: fn(&Tx) -> Result<()>) -> Result<(), &'static str> {
+    let mut world = filled(3);
+    let outcome = world.eval(move |tx| {
+        sorted().update(tx, &2, |slot| {
+            *slot.as_mut().unwrap() += 1;
+            inner(tx).map_err(|error| error.code())
+        })
+    });
+    assert_eq!(world.eval(|tx| sorted().get(tx, &2)), Ok(Some(2)));
+    outcome.unwrap()
+}
+
+#[test]
+fn an_entry_that_is_being_updated_is_in_use() {
+    let uses: [fn(&Tx) -> Result<()>; 10] = [
+        |tx| sorted().update(tx, &2, |slot| *slot = Some(9)),
+        |tx| sorted().insert(tx, &2, 9).map(drop),
+        |tx| sorted().remove(tx, &2).map(drop),
+        |tx| sorted().discard(tx, &2).map(drop),
+        |tx| sorted().get(tx, &2).map(drop),
+        |tx| sorted().contains_key(tx, &2).map(drop),
+        |tx| sorted().is_empty(tx).map(drop),
+        |tx| sorted().range(..).page(tx, 10).map(drop),
+        |tx| sorted().clear(tx).map(drop),
+        |tx| sorted().delete(tx).map(drop),
+    ];
+    assert_eq!(uses.map(within_an_update), [Err("in_use"); 10]);
+}
+
+#[test]
+fn other_entries_and_other_maps_can_be_used_within_an_update() {
+    let uses: [fn(&Tx) -> Result<()>; 3] = [
+        |tx| (3..500).try_for_each(|key| sorted().insert(tx, &key, 0).map(drop)),
+        |tx| sorted().range(3..).page(tx, 10).map(|page| assert_eq!(page.entries, [(4, 2)])),
+        |tx| SortedMap::named("other").insert(tx, &2u32, 0u32).map(drop),
+    ];
+    assert_eq!(uses.map(within_an_update), [Ok(()); 3]);
+}
+
+#[test]
+fn paying_oneself_within_an_update_makes_no_gold() {
+    let (mut world, purses) = (World::default(), || Map::<u8, u64>::named("purses"));
+    world.eval(move |tx| purses().insert(tx, &1, 100)).unwrap();
+    let paid = world.eval(move |tx| {
+        purses().update(tx, &1, |theirs| {
+            *theirs.get_or_insert(0) += 100;
+            purses().update(tx, &1, |mine| *mine.get_or_insert(0) -= 100)
+        })?
+    });
+    assert_eq!(world.eval(move |tx| purses().get(tx, &1)), Ok(Some(100)));
+    assert_rejected(paid, "in_use", "@map/purses");
+}
