@@ -1,12 +1,18 @@
 //! One struct's fields in a careful pass: those that are stored, and then zeros for those that are missing.
 //!
 //! Only a field that serde has complained of is filled in, so `#[serde(default = "...")]` keeps its say.
+//!
+//! A struct that has an unknown field and lacks one of its own looks renamed, and is refused. Serde does not
+//! complain of a missing `Option` or default, and lists aliases as if they were fields. So such a struct is
+//! offered each name that is not stored. If it asks for the value, the field is missing. If it fails, as it does
+//! for a field that it has had already, the name is an [`Alias`], and the next pass leaves it out.
 
 use std::fmt;
 
 use serde::de::value::BorrowedStrDeserializer;
 use serde::de::{DeserializeSeed, Error, Expected, MapAccess, Visitor};
 
+use super::misread::looks_renamed;
 use super::reader::{Notes, Part, Reader};
 use super::zero::Zero;
 
@@ -19,6 +25,15 @@ pub(super) struct Gap {
     field: &'static str,
 }
 
+/// A name that is not stored, but stands for a field that is.
+#[derive(PartialEq)]
+pub(super) struct Alias {
+    owner: String,
+    /// Those of the struct's names that are stored.
+    among: Vec<&'static str>,
+    name: &'static str,
+}
+
 pub(super) fn visit<'de, V: Visitor<'de>, A: MapAccess<'de>>(
     visitor: V,
     names: &'static [&'static str],
@@ -29,7 +44,18 @@ pub(super) fn visit<'de, V: Visitor<'de>, A: MapAccess<'de>>(
     let is_ours = |gap: &&Gap| gap.owner == owner && gap.names == names;
     let owed = notes.gaps.borrow().iter().filter(is_ours).map(|gap| gap.field).collect();
     let is_outermost = notes.at.get().is_none();
-    let fields = Fields { stored, names, notes, owed, is_outermost, count: 0, stranger: None, filling: None };
+    let fields = Fields {
+        stored,
+        owner: &owner,
+        names,
+        notes,
+        known: Vec::new(),
+        owed,
+        is_outermost,
+        count: 0,
+        stranger: None,
+        filling: None,
+    };
     visitor.visit_map(fields).map_err(|failure| match failure {
         Failure::Other(error) => error,
         Failure::Missing(field) => {
@@ -44,8 +70,11 @@ pub(super) fn visit<'de, V: Visitor<'de>, A: MapAccess<'de>>(
 
 struct Fields<'de, 'n, A> {
     stored: A,
+    owner: &'n str,
     names: &'static [&'static str],
     notes: &'n Notes,
+    /// The stored fields that the struct has.
+    known: Vec<&'static str>,
     /// The struct's gaps that have not turned up among the stored fields.
     owed: Vec<&'static str>,
     is_outermost: bool,
@@ -65,23 +94,29 @@ impl<'de, A: MapAccess<'de>> Fields<'de, '_, A> {
             && let Some(name) = self.stored.next_key::<&str>()?
         {
             self.owed.retain(|owed| *owed != name);
-            if !self.names.contains(&name) {
+            if let Some(known) = self.names.iter().find(|known| **known == name) {
+                self.known.push(known);
+            } else {
                 self.stranger = Some(name);
                 self.notes.strangers.borrow_mut().extend(self.is_outermost.then_some(self.count));
             }
             self.count += 1;
             return Ok(Some(name));
         }
-        let Some(field) = self.owed.pop() else { return Ok(None) };
-        // This is what a renamed field looks like, and a zero in its place would be a wrong answer.
-        if let Some(stranger) = self.stranger {
-            return Err(A::Error::custom(format_args!(
-                "missing field `{field}`, and `{stranger}` is stored but unknown (for a rename, \
-                 #[serde(alias = \"{stranger}\")] is enough)"
-            )));
-        }
-        self.filling = Some(field);
-        Ok(Some(field))
+        self.filling = if self.stranger.is_some() { self.next_to_offer() } else { self.owed.pop() };
+        Ok(self.filling)
+    }
+
+    /// A name that is not stored. It is noted as an alias, which stands unless the struct asks for its value.
+    fn next_to_offer(&self) -> Option<&'static str> {
+        let mut aliases = self.notes.aliases.borrow_mut();
+        let absent = self.names.iter().filter(|name| !self.known.contains(name));
+        let alias = absent
+            .map(|name| Alias { owner: self.owner.into(), among: self.known.clone(), name })
+            .find(|alias| !aliases.contains(alias))?;
+        let name = alias.name;
+        aliases.push(alias);
+        Some(name)
     }
 }
 
@@ -98,6 +133,10 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for Fields<'de, '_, A> {
         let Some(field) = self.filling else {
             return self.stored.next_value_seed(seed).map_err(Failure::Other);
         };
+        if let Some(stranger) = self.stranger {
+            self.notes.aliases.borrow_mut().pop();
+            return Err(Failure::custom(looks_renamed(field, stranger)));
+        }
         seed.deserialize(Zero).map_err(|_| {
             Failure::custom(format_args!(
                 "missing field `{field}`, whose type has no zero (make it an `Option`, or mark it \

@@ -5,10 +5,12 @@
 //! | just what the type has | one pass, as fast as plain serde | `reader` |
 //! | fewer fields | they are filled in | `fields`, `zero` |
 //! | more fields | they are kept, or the write is refused | `unknown` |
+//! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread` |
 //! | an older version | the game's upgrade function runs | here |
 //! | a newer version | `outdated` | here |
 
 mod fields;
+mod misread;
 mod reader;
 mod storable;
 mod unknown;
@@ -89,11 +91,11 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
         let mut buffer = encoding::buffer(body.len());
         encoding::append(&mut buffer, value, what).map(|()| buffer)
     };
-    if let Some(value) = first_try
-        && rewrite(&value)? == body
-    {
-        return Ok((value, None));
-    }
+    let first_try = match first_try.map(|value| (rewrite(&value), value)) {
+        Some((Ok(understood), value)) if understood == body => return Ok((value, None)),
+        Some((understood, value)) => Some((understood?, value)),
+        None => None,
+    };
     let misfit = |error: &dyn Display| {
         reject!(
             code = code::WRONG_TYPE,
@@ -105,11 +107,18 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
     // Serde names only the first field that is missing, so each pass learns of one more.
     let mut notes = Notes::default();
     let value = loop {
-        let gaps = notes.gaps.borrow().len();
+        let lessons = notes.lessons();
         match decode::<T, true>(body, &notes) {
             Ok(value) => break value,
-            Err(_) if notes.gaps.borrow().len() > gaps => notes = notes.for_next_pass(),
-            Err(error) => return Err(misfit(&error)),
+            Err(_) if notes.lessons() > lessons => notes = notes.for_next_pass(),
+            // A struct's own tag looks like an unknown field, but is written again.
+            Err(error) => match first_try {
+                Some((understood, value)) if Unknown::is_nothing(body, &understood) == Ok(true) => {
+                    Unknown::find(body, &understood, Notes::default()).map_err(|error| misfit(&error))?;
+                    return Ok((value, None));
+                }
+                _ => return Err(misfit(&error)),
+            },
         }
     };
     if !notes.has_doubts() {

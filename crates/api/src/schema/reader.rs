@@ -11,7 +11,7 @@ use serde::de::{
     DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
 };
 
-use super::fields::{self, Gap};
+use super::fields::{self, Alias, Gap};
 use crate::depth::{pass_on, wrap_visitor};
 
 /// What a pass has found.
@@ -26,6 +26,8 @@ pub(super) struct Notes {
     pub strangers: RefCell<Vec<usize>>,
     /// The fields that earlier passes found to be missing.
     pub gaps: RefCell<Vec<Gap>>,
+    /// The names that earlier passes found to be aliases.
+    pub aliases: RefCell<Vec<Alias>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,8 +43,13 @@ impl Notes {
         self.has_doubts.get()
     }
 
+    /// Grows with each pass that fails, for as long as another is worth trying.
+    pub fn lessons(&self) -> usize {
+        self.gaps.borrow().len() + self.aliases.borrow().len()
+    }
+
     pub fn for_next_pass(self) -> Notes {
-        Notes { gaps: self.gaps, ..Notes::default() }
+        Notes { gaps: self.gaps, aliases: self.aliases, ..Notes::default() }
     }
 
     fn doubt<const CAREFUL: bool>(&self) {

@@ -4,12 +4,12 @@
 //! to some part that a handler may move, swap or replace, and nothing could follow it there. So the outer
 //! field around it is *frozen*: kept as stored if the task leaves it alone, and otherwise the task is refused.
 
-use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use rmpv::Value;
 use rmpv::decode::{Error as Unreadable, read_value_with_max_depth};
 
+use super::misread::Balance;
 use super::reader::{Notes, Part};
 use crate::{Error, Result, code, reject};
 
@@ -31,17 +31,19 @@ struct Frozen {
 
 impl Unknown {
     /// Compares what is `stored` with what the type `understood` of it, wherever the notes have doubts.
-    pub(super) fn find(
-        stored: &[u8],
-        understood: &[u8],
-        notes: Notes,
-    ) -> Result<Option<Unknown>, Unreadable> {
+    pub(super) fn find(stored: &[u8], understood: &[u8], notes: Notes) -> Result<Option<Unknown>> {
         let (stored, understood) = (parse(stored)?, parse(understood)?);
+        Balance::of(&stored, &understood).check(&stored, &understood).map_err(|why| reject!("{why}"))?;
         let unknown = Unknown::by_field(&stored, &understood, notes).unwrap_or_else(|| Unknown {
             fields: Vec::new(),
             frozen: Frozen::if_lossy(None, &stored, &understood).into_iter().collect(),
         });
         Ok((!unknown.fields.is_empty() || !unknown.frozen.is_empty()).then_some(unknown))
+    }
+
+    /// Whether every name that is `stored` has been `understood`.
+    pub(super) fn is_nothing(stored: &[u8], understood: &[u8]) -> Result<bool> {
+        Ok(Balance::of(&parse(stored)?, &parse(understood)?).loss().is_none())
     }
 
     /// `None` unless both are structs whose fields can be matched up.
@@ -104,13 +106,8 @@ impl Unknown {
 }
 
 impl Frozen {
-    /// Names are counted, and not matched by place, because a set may come back in another order.
     fn if_lossy(field: Option<&Value>, stored: &Value, understood: &Value) -> Option<Frozen> {
-        let mut balance = BTreeMap::new();
-        count_names(stored, 1, &mut balance);
-        count_names(understood, -1, &mut balance);
-        let (loss, _) = balance.into_iter().find(|&(_, count)| count > 0)?;
-        let (field, loss) = (field.cloned(), loss.to_owned());
+        let (field, loss) = (field.cloned(), Balance::of(stored, understood).loss()?.to_owned());
         Some(Frozen { field, stored: stored.clone(), understood: understood.clone(), loss })
     }
 }
@@ -118,22 +115,6 @@ impl Frozen {
 /// Goes as deep as the typed decoder, which stops at 1,024 levels. This one counts each level twice.
 fn parse(mut bytes: &[u8]) -> Result<Value, Unreadable> {
     read_value_with_max_depth(&mut bytes, 2 * 1024 + 4)
-}
-
-fn count_names<'a>(value: &'a Value, step: i64, balance: &mut BTreeMap<&'a str, i64>) {
-    match value {
-        Value::Array(items) => items.iter().for_each(|item| count_names(item, step, balance)),
-        Value::Map(entries) => {
-            for (key, value) in entries {
-                match key.as_str() {
-                    Some(name) => *balance.entry(name).or_default() += step,
-                    None => count_names(key, step, balance),
-                }
-                count_names(value, step, balance);
-            }
-        }
-        _ => {}
-    }
 }
 
 fn would_lose(deed: &dyn Display, field: &str) -> Error {

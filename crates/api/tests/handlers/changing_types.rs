@@ -137,6 +137,53 @@ fn a_renamed_field_is_not_taken_for_a_new_one() {
 }
 
 #[test]
+fn a_renamed_field_that_may_be_left_out_is_not_read_as_left_out() {
+    parts! {
+        struct Belt { sword: Option<u8> }
+        #[serde(tag = "is")] enum Tagged { Belt { sword: Option<u8> } }
+    }
+    heroes! {
+        struct Optional { sword: Option<u8> }
+        struct Defaulted { #[serde(default)] sword: u8 }
+        struct Sparse { #[serde(skip_serializing_if = "Option::is_none")] sword: Option<u8> }
+        struct Within { belts: Vec<Belt> }
+        struct Hidden { belt: Tagged }
+        struct Flat { #[serde(flatten)] belt: Belt }
+    }
+    #[track_caller]
+    fn check<T: Object>(newer: Json) {
+        assert_rejected(read::<T>(&mut world_with(newer)), "wrong_type", "`weapon` is stored but unknown");
+    }
+    check::<Optional>(json!({"weapon": 7}));
+    check::<Defaulted>(json!({"weapon": 7}));
+    check::<Sparse>(json!({"weapon": 7}));
+    check::<Within>(json!({"belts": [{"sword": 1}, {"weapon": 7}]}));
+    check::<Hidden>(json!({"belt": {"is": "Belt", "weapon": 7}}));
+    check::<Flat>(json!({"weapon": 7}));
+}
+
+#[test]
+fn an_alias_or_a_tag_is_not_taken_for_a_rename() {
+    parts! {
+        #[serde(tag = "is")] enum Tagged { Belt { #[serde(alias = "sword")] weapon: u8, gem: Option<u8> } }
+    }
+    heroes! {
+        struct Aliased { #[serde(alias = "sword", alias = "blade")] weapon: Option<u8> }
+        struct Hidden { belt: Tagged }
+        #[serde(tag = "is")] struct Labelled { gold: u8, added: Option<u8> }
+    }
+    for name in ["weapon", "sword"] {
+        let mut world = world_with(json!({name: 7, "title": "Sir"}));
+        change::<Aliased>(&mut world, |hero| hero.weapon = hero.weapon.map(|edge| edge + 1)).unwrap();
+        assert_eq!(stored(&world), json!({"weapon": 8, "title": "Sir"}));
+    }
+    let hidden = read(&mut world_with(json!({"belt": {"is": "Belt", "sword": 7}})));
+    assert_eq!(hidden, Ok(Hidden { belt: Tagged::Belt { weapon: 7, gem: None } }));
+    let labelled = read(&mut world_with(json!({"is": "Labelled", "gold": 5})));
+    assert_eq!(labelled, Ok(Labelled { gold: 5, added: None }));
+}
+
+#[test]
 fn an_older_build_keeps_a_newer_field_through_any_number_of_writes() {
     let mut world = world_with(json!({"title": {"of": ["Sir"]}, "gold": 5, "swords": []}));
     for _ in 0..3 {

@@ -1,0 +1,97 @@
+//! Compares what is stored with what a type has made of it, for where serde reads out of our sight: in tagged
+//! and untagged enums, and in flattened structs.
+
+use std::collections::BTreeMap;
+
+use rmpv::Value;
+
+/// For each name of a field, how many times more it is stored than understood. Names are counted, and not
+/// matched by place, because a set may come back in another order.
+pub(super) struct Balance<'a>(BTreeMap<&'a str, i64>);
+
+type Field = (Value, Value);
+
+impl<'a> Balance<'a> {
+    pub fn of(stored: &'a Value, understood: &'a Value) -> Balance<'a> {
+        let mut balance = Balance(BTreeMap::new());
+        balance.count(stored, 1);
+        balance.count(understood, -1);
+        balance
+    }
+
+    /// One of the names that the type has dropped.
+    pub fn loss(&self) -> Option<&'a str> {
+        self.0.iter().find(|(_, count)| **count > 0).map(|(name, _)| *name)
+    }
+
+    /// Fails if the type has taken something in `stored` for what it is not.
+    pub fn check(&self, stored: &Value, understood: &Value) -> Result<(), String> {
+        match (stored, understood) {
+            (Value::Array(stored), Value::Array(understood)) => stored
+                .iter()
+                .zip(understood)
+                .try_for_each(|(stored, understood)| self.check(stored, understood)),
+            (Value::Map(stored), Value::Map(understood)) => self.check_fields(stored, understood),
+            _ => Ok(()),
+        }
+    }
+
+    fn check_fields(&self, stored: &[Field], understood: &[Field]) -> Result<(), String> {
+        if stored.iter().map(|(name, _)| name).eq(understood.iter().map(|(name, _)| name)) {
+            return stored.iter().zip(understood).try_for_each(|(stored, it)| self.check(&stored.1, &it.1));
+        }
+        let mut unmatched = BTreeMap::from_iter(understood.iter().map(|field| (field.0.to_string(), field)));
+        let mut lost = Vec::new();
+        for (name, value) in stored {
+            match unmatched.remove(&name.to_string()) {
+                Some((_, understood)) => self.check(value, understood)?,
+                None => lost.extend(self.name_with_sign(name, 1).map(|name| (name, value))),
+            }
+        }
+        // A field that has been read through an alias has only changed its name.
+        let (made_up, aliased): (Vec<_>, Vec<_>) = (unmatched.into_values())
+            .filter_map(|(name, value)| Some((self.name_with_sign(name, -1)?, value)))
+            .partition(|(_, value)| is_zero(value) && lost.iter().all(|(_, lost)| lost != value));
+        match made_up.first().zip(lost.get(aliased.len())) {
+            Some(((field, _), (stranger, _))) => Err(looks_renamed(field, stranger)),
+            None => Ok(()),
+        }
+    }
+
+    fn name_with_sign<'v>(&self, name: &'v Value, sign: i64) -> Option<&'v str> {
+        name.as_str().filter(|name| self.0.get(*name).is_some_and(|count| count.signum() == sign))
+    }
+
+    fn count(&mut self, value: &'a Value, step: i64) {
+        match value {
+            Value::Array(items) => items.iter().for_each(|item| self.count(item, step)),
+            Value::Map(entries) => {
+                for (key, value) in entries {
+                    match key.as_str() {
+                        Some(name) => *self.0.entry(name).or_default() += step,
+                        None => self.count(key, step),
+                    }
+                    self.count(value, step);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn is_zero(value: &Value) -> bool {
+    match value {
+        Value::Nil | Value::Boolean(false) => true,
+        Value::Array(items) => items.is_empty(),
+        Value::Map(entries) => entries.is_empty(),
+        other => other.as_f64() == Some(0.0) || other.as_slice().is_some_and(<[u8]>::is_empty),
+    }
+}
+
+/// A zero in the place of `field` would be a wrong answer.
+pub(super) fn looks_renamed(field: &str, stranger: &str) -> String {
+    format!(
+        "missing field `{field}`, and `{stranger}` is stored but unknown (for a rename, \
+         #[serde(alias = \"{stranger}\")] is enough)"
+    )
+}

@@ -1,0 +1,36 @@
+# `renamed-option`: an alias on an `Option` made objects unreadable in a rolling upgrade
+
+## How it showed
+
+A newer build renamed `sword: Option<String>` to `weapon`, with an alias. The older build read a hero who had a weapon as having no sword. Its next write stored
+`sword: nil` beside `weapon`, and from then on the newer build failed with `duplicate field`. A review of fc20509 found it.
+
+## Cause
+
+A struct that lacks one field and has an unknown one is meant to be refused. But the reader learned of a missing field only when serde complained, and
+serde does not complain of an `Option`, or of a field with a default.
+
+## Fix
+
+A struct that has an unknown field is offered each of its names that is not stored (`schema/fields.rs`). If it asks for the value, the field is
+missing, and the read is `wrong_type`. If it reports a duplicate, the name is only an alias of a field that is there.
+
+In tagged and untagged enums and in flattened structs, serde reads out of our sight. There the stored value is compared with what the type made of it,
+and a map that has lost a name and gained a zero is refused (`schema/misread.rs`).
+
+## What it cost
+
+- An older build refuses an object that has an unknown field, if `skip_serializing_if` has left out one that it knows. The bytes are the same as after a rename.
+- So does a build whose type has dropped a field without a new version, and has gained an `Option`. The documents already said so. Listing the old field
+  again makes such objects readable.
+- Reading an object with an unknown field takes one more pass for each alias, and one more comparison.
+
+No encoding changed. Out of our sight, a renamed field whose default is not zero, or that `skip_serializing_if` leaves out, is still read as its default. The stored
+value is kept there, and a change to it is `outdated`.
+
+## Tests
+
+In `crates/api/tests/handlers/changing_types.rs`:
+
+- `a_renamed_field_that_may_be_left_out_is_not_read_as_left_out`, in six shapes. It failed before the fix.
+- `an_alias_or_a_tag_is_not_taken_for_a_rename` guards against refusing too much.
