@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 
 use rmpv::Value;
 
+use super::numbers::would_be_rounded;
+
 /// For each name of a field, how many times more it is stored than understood. Names are counted, and not
 /// matched by place, because a set may come back in another order.
 pub(super) struct Balance<'a>(BTreeMap<&'a str, i64>);
@@ -32,6 +34,11 @@ impl<'a> Balance<'a> {
                 .zip(understood)
                 .try_for_each(|(stored, understood)| self.check(stored, understood)),
             (Value::Map(stored), Value::Map(understood)) => self.check_fields(stored, understood),
+            (&Value::F64(stored), &Value::F32(read))
+                if stored as f32 == read && stored != f64::from(read) =>
+            {
+                Err(would_be_rounded(stored))
+            }
             _ => Ok(()),
         }
     }

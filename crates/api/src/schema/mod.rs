@@ -6,14 +6,17 @@
 //! | fewer fields | they are filled in | `fields`, `zero` |
 //! | more fields | they are kept, or the write is refused | `unknown` |
 //! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread` |
+//! | a number that does not fit | `wrong_type` | `numbers`, `misread` |
 //! | an older version | the game's upgrade function runs | here |
 //! | a newer version | `outdated` | here |
 
 mod fields;
 mod misread;
+mod numbers;
 mod reader;
 mod storable;
 mod unknown;
+mod writer;
 mod zero;
 
 use std::any::type_name;
@@ -26,6 +29,7 @@ use rmp_serde::decode::Error as Misfit;
 use self::reader::{Notes, Reader};
 pub use self::storable::Storable;
 pub(crate) use self::unknown::Unknown;
+use self::writer::Writer;
 use crate::{Error, Result, code, encoding, nesting, reject};
 
 /// Version 1 is stored bare. A later one is an array of two: the version, as the MessagePack extension `v`,
@@ -89,7 +93,7 @@ fn decode<T: Storable, const CAREFUL: bool>(body: &[u8], notes: &Notes) -> Resul
 fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Display) -> Result<Read<T>> {
     let rewrite = |value: &T| {
         let mut buffer = encoding::buffer(body.len());
-        encoding::append(&mut buffer, value, what).map(|()| buffer)
+        encoding::append(&mut buffer, &Writer(value), what).map(|()| buffer)
     };
     let first_try = match first_try.map(|value| (rewrite(&value), value)) {
         Some((Ok(understood), value)) if understood == body => return Ok((value, None)),
@@ -142,7 +146,7 @@ pub(crate) fn write<T: Storable>(
         buffer.extend(STAMP.into_iter().chain(T::STORED_VERSION.to_be_bytes()));
     }
     let body_at = buffer.len();
-    encoding::append(&mut buffer, value, what)?;
+    encoding::append(&mut buffer, &Writer(value), what)?;
     nesting::check(&buffer[body_at..], before.map(|bytes| unstamp(bytes).1), what)?;
     if let Some(unknown) = unknown {
         let body = buffer.split_off(body_at);

@@ -12,6 +12,7 @@ use serde::de::{
 };
 
 use super::fields::{self, Alias, Gap};
+use super::numbers::{Float, Wide};
 use crate::depth::{pass_on, wrap_visitor};
 
 /// What a pass has found.
@@ -130,9 +131,9 @@ impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reade
     type Error = D::Error;
 
     wrap_visitor! {
-        deserialize_bool() deserialize_f32() deserialize_f64() deserialize_char()
-        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
-        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
+        deserialize_bool() deserialize_char()
+        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64()
+        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64()
         deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
         deserialize_option() deserialize_unit() deserialize_seq() deserialize_map()
         deserialize_tuple(length: usize)
@@ -140,6 +141,25 @@ impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reade
         deserialize_newtype_struct(name: &'static str)
         deserialize_tuple_struct(name: &'static str, length: usize)
         deserialize_enum(name: &'static str, variants: &'static [&'static str])
+    }
+
+    #[inline]
+    fn deserialize_f32<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
+        self.inner.deserialize_f32(Float { inner, is_narrow: true })
+    }
+
+    #[inline]
+    fn deserialize_f64<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
+        self.inner.deserialize_f64(Float { inner, is_narrow: false })
+    }
+
+    // These two ask for whatever is there, in the one way to which `Zero` has an answer too.
+    fn deserialize_i128<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
+        self.inner.deserialize_ignored_any(Wide { inner, is_signed: true })
+    }
+
+    fn deserialize_u128<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
+        self.inner.deserialize_ignored_any(Wide { inner, is_signed: false })
     }
 
     #[inline]
@@ -183,6 +203,13 @@ impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reade
     }
 
     pass_on!();
+
+    fn visit_f64<E: Error>(self, stored: f64) -> Result<V::Value, E> {
+        if S::IS_ANYTHING {
+            self.notes.doubt::<CAREFUL>();
+        }
+        self.inner.visit_f64(stored)
+    }
 
     fn visit_some<D: Deserializer<'de>>(self, inside: D) -> Result<V::Value, D::Error> {
         let inside = self.wrap(inside);

@@ -31,12 +31,13 @@ impl<'de> Deserializer<'de> for Zero {
         Err(Error::custom("it has no zero"))
     }
 
-    serde::forward_to_deserialize_any!(char enum identifier ignored_any);
+    serde::forward_to_deserialize_any!(char enum identifier);
 
     zeros! {
         deserialize_bool => visit_bool(false),
         deserialize_u8 | deserialize_u16 | deserialize_u32 | deserialize_u64 | deserialize_u128 => visit_u8(0),
         deserialize_i8 | deserialize_i16 | deserialize_i32 | deserialize_i64 | deserialize_i128 => visit_i8(0),
+        deserialize_ignored_any => visit_u8(0),
         deserialize_f32 | deserialize_f64 => visit_f32(0.0),
         deserialize_str | deserialize_string => visit_borrowed_str(""),
         deserialize_bytes | deserialize_byte_buf => visit_borrowed_bytes(&[]),

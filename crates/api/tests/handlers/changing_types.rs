@@ -240,6 +240,61 @@ fn a_newer_field_is_noticed_however_serde_hides_it() {
 }
 
 #[test]
+fn a_float_is_never_rounded_to_fit() {
+    #[derive(Serialize, Deserialize, Clone, Debug, PartialEq)]
+    #[serde(untagged)]
+    enum Untagged {
+        Gold(f32),
+    }
+    heroes! {
+        struct Narrow { gold: f32 }
+        struct Wide { gold: f64 }
+        struct Hidden { gold: Untagged }
+    }
+    let with = |gold: Json| world_with(json!({"gold": gold}));
+    for gold in [json!(1_000_000_031.0), json!(1e39), json!(0.1)] {
+        assert_rejected(read::<Narrow>(&mut with(gold.clone())), "wrong_type", "rounded");
+        assert_rejected(read::<Hidden>(&mut with(gold)), "wrong_type", "rounded");
+    }
+    assert_rejected(read::<Narrow>(&mut with(json!(1_000_000_031))), "wrong_type", "rounded");
+    assert_rejected(read::<Wide>(&mut with(json!(u64::MAX))), "wrong_type", "rounded");
+    assert_eq!(read(&mut with(json!(0.5))), Ok(Narrow { gold: 0.5 }));
+    assert_eq!(read(&mut with(json!(-3))), Ok(Narrow { gold: -3.0 }));
+    assert_eq!(read(&mut with(json!(0.5))), Ok(Hidden { gold: Untagged::Gold(0.5) }));
+
+    let mut world = with(json!(0.0));
+    change::<Wide>(&mut world, |hero| hero.gold = f64::NAN).unwrap();
+    assert!(read::<Narrow>(&mut world).unwrap().gold.is_nan());
+}
+
+heroes! {
+    struct Signed(Vec<i128>);
+    struct Unsigned(Vec<u128>);
+}
+
+#[test]
+fn the_widest_integers_keep_their_signs() {
+    let mut world = world_with(json!([-1]));
+    assert_rejected(read::<Unsigned>(&mut world), "wrong_type", "expected u128");
+    change::<Signed>(&mut world, |hero| hero.0 = vec![-1, i128::MIN, i128::MAX]).unwrap();
+    assert_eq!(read(&mut world), Ok(Signed(vec![-1, i128::MIN, i128::MAX])));
+    assert_rejected(read::<Unsigned>(&mut world), "wrong_type", "expected u128");
+
+    change::<Signed>(&mut world, |hero| hero.0 = vec![5]).unwrap();
+    change::<Unsigned>(&mut world, |hero| hero.0.push(u128::MAX)).unwrap();
+    assert_eq!(read(&mut world), Ok(Unsigned(vec![5, u128::MAX])));
+    assert_rejected(read::<Signed>(&mut world), "wrong_type", "expected i128");
+}
+
+#[test]
+fn the_widest_integers_that_were_stored_without_a_sign_are_read_as_before() {
+    let mut world = World::default();
+    world.objects.insert("hero".into(), Value::new([&b"\x91\xc4\x10"[..], &[0xff; 16]].concat().into()));
+    assert_eq!(read(&mut world), Ok(Signed(vec![-1])));
+    assert_eq!(read(&mut world), Ok(Unsigned(vec![u128::MAX])));
+}
+
+#[test]
 fn an_older_build_cannot_move_an_object_that_it_only_partly_knows() {
     let mut world = world_with(json!({"gold": 5, "swords": [], "title": "Sir"}));
     let moved = world.run(|tx| {

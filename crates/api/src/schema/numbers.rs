@@ -1,0 +1,97 @@
+//! Numbers that serde would cast to fit. They are read exactly, or not at all.
+//!
+//! MessagePack has no integers of 128 bits, so they are stored as 16 bytes, in which -1 and `u128::MAX` look the
+//! same. One whose top bit is set gets a 17th byte in front, for its sign. Earlier releases stored none, and
+//! what they stored is taken for the type that is asked for.
+
+use std::fmt;
+
+use serde::de::{Error, Visitor};
+use serde::ser::Serializer;
+
+use crate::depth::pass_on;
+
+/// Acts as the visitor of a float, which is an `f32` if it `is_narrow`.
+pub(super) struct Float<V> {
+    pub inner: V,
+    pub is_narrow: bool,
+}
+
+impl<V> Float<V> {
+    fn check<E: Error>(&self, stored: i128) -> Result<(), E> {
+        let read = if self.is_narrow { stored as f32 as i128 } else { stored as f64 as i128 };
+        if read == stored { Ok(()) } else { Err(E::custom(would_be_rounded(stored))) }
+    }
+}
+
+pub(super) fn would_be_rounded(stored: impl fmt::Debug) -> String {
+    format!("the number {stored:?} would be rounded")
+}
+
+impl<'de, V: Visitor<'de>> Visitor<'de> for Float<V> {
+    type Value = V::Value;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.inner.expecting(f)
+    }
+
+    pass_on! { visit_unit() visit_bool(v: bool) visit_f32(v: f32) }
+
+    fn visit_f64<E: Error>(self, stored: f64) -> Result<V::Value, E> {
+        if self.is_narrow && f64::from(stored as f32) != stored && !stored.is_nan() {
+            return Err(E::custom(would_be_rounded(stored)));
+        }
+        self.inner.visit_f64(stored)
+    }
+
+    fn visit_i64<E: Error>(self, stored: i64) -> Result<V::Value, E> {
+        self.check(stored.into()).and_then(|()| self.inner.visit_i64(stored))
+    }
+
+    fn visit_u64<E: Error>(self, stored: u64) -> Result<V::Value, E> {
+        self.check(stored.into()).and_then(|()| self.inner.visit_u64(stored))
+    }
+}
+
+/// Acts as the visitor of an integer of 128 bits. Serde's own visitors refuse one of the wrong sign.
+pub(super) struct Wide<V> {
+    pub inner: V,
+    pub is_signed: bool,
+}
+
+impl<'de, V: Visitor<'de>> Visitor<'de> for Wide<V> {
+    type Value = V::Value;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.inner.expecting(f)
+    }
+
+    fn visit_i64<E: Error>(self, stored: i64) -> Result<V::Value, E> {
+        match u64::try_from(stored) {
+            Ok(stored) => self.visit_u64(stored),
+            Err(_) => self.inner.visit_i128(stored.into()),
+        }
+    }
+
+    fn visit_u64<E: Error>(self, stored: u64) -> Result<V::Value, E> {
+        self.visit_bytes(&u128::from(stored).to_be_bytes())
+    }
+
+    fn visit_bytes<E: Error>(self, stored: &[u8]) -> Result<V::Value, E> {
+        let (is_signed, bits) = match stored.split_last_chunk() {
+            Some(([], bits)) => (self.is_signed, *bits),
+            Some(([sign @ (0 | 0xff)], bits)) => (*sign != 0, *bits),
+            _ => return Err(E::invalid_length(stored.len(), &self)),
+        };
+        match is_signed {
+            true => self.inner.visit_i128(i128::from_be_bytes(bits)),
+            false => self.inner.visit_u128(u128::from_be_bytes(bits)),
+        }
+    }
+}
+
+pub(super) fn write_wide<S: Serializer>(to: S, bits: [u8; 16], is_signed: bool) -> Result<S::Ok, S::Error> {
+    let mut bytes = [if is_signed { 0xff } else { 0 }; 17];
+    bytes[1..].copy_from_slice(&bits);
+    to.serialize_bytes(if bits[0] < 0x80 { &bits } else { &bytes })
+}

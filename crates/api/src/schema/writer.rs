@@ -1,0 +1,120 @@
+//! Stands between a type and MessagePack, only so that integers of 128 bits keep [their signs](super::numbers).
+
+use serde::ser::{self, Serialize, Serializer};
+
+use super::numbers::write_wide;
+
+/// Acts as any of the pieces that serde passes between a type and a format.
+pub(super) struct Writer<T>(pub T);
+
+impl<T: Serialize + ?Sized> Serialize for Writer<&T> {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.serialize(Writer(serializer))
+    }
+}
+
+type Name = &'static str;
+
+/// Methods for values with nothing inside.
+macro_rules! plain {
+    ($($method:ident($($name:ident: $type:ty),*))*) => {$(
+        #[inline]
+        fn $method(self, $($name: $type),*) -> Result<S::Ok, S::Error> {
+            self.0.$method($($name),*)
+        }
+    )*};
+}
+
+/// Methods for values with one inside.
+macro_rules! wrapping {
+    ($($method:ident($($name:ident: $type:ty),*))*) => {$(
+        #[inline]
+        fn $method<T: Serialize + ?Sized>(self, $($name: $type,)* inside: &T) -> Result<S::Ok, S::Error> {
+            self.0.$method($($name,)* &Writer(inside))
+        }
+    )*};
+}
+
+/// Methods that begin a value with many inside.
+macro_rules! opening {
+    ($($method:ident($($name:ident: $type:ty),*) -> $compound:ident)*) => {$(
+        type $compound = Writer<S::$compound>;
+
+        #[inline]
+        fn $method(self, $($name: $type),*) -> Result<Self::$compound, S::Error> {
+            self.0.$method($($name),*).map(Writer)
+        }
+    )*};
+}
+
+impl<S: Serializer> Serializer for Writer<S> {
+    type Ok = S::Ok;
+    type Error = S::Error;
+
+    plain! {
+        serialize_i8(v: i8) serialize_i16(v: i16) serialize_i32(v: i32) serialize_i64(v: i64)
+        serialize_u8(v: u8) serialize_u16(v: u16) serialize_u32(v: u32) serialize_u64(v: u64)
+        serialize_bool(v: bool) serialize_f32(v: f32) serialize_f64(v: f64) serialize_char(v: char)
+        serialize_str(v: &str) serialize_bytes(v: &[u8]) serialize_none() serialize_unit()
+        serialize_unit_struct(name: Name) serialize_unit_variant(name: Name, index: u32, variant: Name)
+    }
+
+    wrapping! {
+        serialize_some() serialize_newtype_struct(name: Name)
+        serialize_newtype_variant(name: Name, index: u32, variant: Name)
+    }
+
+    opening! {
+        serialize_seq(length: Option<usize>) -> SerializeSeq
+        serialize_map(length: Option<usize>) -> SerializeMap
+        serialize_tuple(length: usize) -> SerializeTuple
+        serialize_struct(name: Name, length: usize) -> SerializeStruct
+        serialize_tuple_struct(name: Name, length: usize) -> SerializeTupleStruct
+        serialize_tuple_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeTupleVariant
+        serialize_struct_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeStructVariant
+    }
+
+    fn serialize_i128(self, number: i128) -> Result<S::Ok, S::Error> {
+        write_wide(self.0, number.to_be_bytes(), true)
+    }
+
+    fn serialize_u128(self, number: u128) -> Result<S::Ok, S::Error> {
+        write_wide(self.0, number.to_be_bytes(), false)
+    }
+
+    fn is_human_readable(&self) -> bool {
+        self.0.is_human_readable()
+    }
+}
+
+macro_rules! compounds {
+    ($($compound:ident { $($method:ident($($name:ident)?))+ })*) => {$(
+        impl<S: ser::$compound> ser::$compound for Writer<S> {
+            type Ok = S::Ok;
+            type Error = S::Error;
+
+            $(
+                #[inline]
+                fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? part: &T) -> Result<(), S::Error> {
+                    self.0.$method($($name,)? &Writer(part))
+                }
+            )+
+
+            #[inline]
+            fn end(self) -> Result<S::Ok, S::Error> {
+                self.0.end()
+            }
+        }
+    )*};
+}
+
+compounds! {
+    SerializeSeq { serialize_element() }
+    SerializeMap { serialize_key() serialize_value() }
+    SerializeTuple { serialize_element() }
+    SerializeStruct { serialize_field(name) }
+    SerializeTupleStruct { serialize_field() }
+    SerializeTupleVariant { serialize_field() }
+    SerializeStructVariant { serialize_field(name) }
+}

@@ -1,0 +1,32 @@
+# `narrowed-float`: an older build rounded a widened float, and stored it so
+
+## How it showed
+
+A newer build widened `gold` from `f32` to `f64`. The older build changed another field, and 1,000,000,031 became 1,000,000,000, and 1e39 infinity.
+Likewise an `i128` of -1 was read as the largest `u128`. A review of fc20509 found both.
+
+## Cause
+
+Serde casts any number to the float that is asked for. And MessagePack has no integers of 128 bits, so the encoder writes 16 bytes with no sign.
+
+## Fix
+
+A float is read only if it holds the stored number exactly, and otherwise the read is `wrong_type` (`schema/numbers.rs`). In tagged and untagged enums and in
+flattened structs, the rounding is found afterwards, by comparing what is stored with what was understood.
+
+A stored integer of 128 bits whose top bit is set now has a 17th byte, for its sign. One of the wrong sign is `wrong_type`.
+
+## What it cost
+
+**The encoding of objects and of collections' values has changed,** for a negative `i128` and for a `u128` from 2^127 up. Those that fc20509 stored are read as before, as
+the type that is asked for. Replies, arguments and the keys of a `Map` are encoded as before.
+
+A game that has narrowed `f64` to `f32` without a new version used to get rounded values, and now gets `wrong_type` until it adds one.
+
+## Tests
+
+In `crates/api/tests/handlers/changing_types.rs`. The first two failed before the fix.
+
+- `a_float_is_never_rounded_to_fit`
+- `the_widest_integers_keep_their_signs`
+- `the_widest_integers_that_were_stored_without_a_sign_are_read_as_before`
