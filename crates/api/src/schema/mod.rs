@@ -3,7 +3,7 @@
 //! | what is stored | what happens | where |
 //! |---|---|---|
 //! | just what the type has | one pass, as fast as plain serde | `reader` |
-//! | fewer fields | they are filled in | `fields`, `zero` |
+//! | fewer fields | they are filled in | `fields`, `variants`, `zero` |
 //! | more fields | they are kept, or the write is refused | `unknown` |
 //! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread` |
 //! | a number that does not fit | `wrong_type` | `numbers`, `misread` |
@@ -16,6 +16,7 @@ mod numbers;
 mod reader;
 mod storable;
 mod unknown;
+mod variants;
 mod writer;
 mod zero;
 
@@ -68,7 +69,12 @@ pub(crate) fn read_back<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result
     let body = unstamp(bytes).1;
     let outcome = match decode::<T, false>(body, &notes) {
         Ok(value) if notes.has_doubts() => read_carefully(body, Some(value), what),
-        first_try => first_try.map(|value| (value, None)).map_err(Into::into),
+        Ok(value) => Ok((value, None)),
+        // A variant's unknown fields, which have been put back, take a careful pass.
+        Err(error) => match read_carefully(body, None, what) {
+            Ok((value, Some(unknown))) => Ok((value, Some(unknown))),
+            _ => Err(error.into()),
+        },
     };
     outcome.map_err(|error| unreadable(what, &error))
 }

@@ -13,6 +13,7 @@ use serde::de::{
 
 use super::fields::{self, Alias, Gap};
 use super::numbers::{Float, Wide};
+use super::variants;
 use crate::depth::{pass_on, wrap_visitor};
 
 /// What a pass has found.
@@ -304,7 +305,13 @@ impl<'de, A: VariantAccess<'de>, const CAREFUL: bool> VariantAccess<'de> for Rea
     type Error = A::Error;
 
     fn unit_variant(self) -> Result<(), A::Error> {
-        self.inner.unit_variant()
+        if !CAREFUL {
+            return self.inner.unit_variant();
+        }
+        if variants::without_fields(self.inner)? {
+            self.notes.doubt::<CAREFUL>();
+        }
+        Ok(())
     }
 
     fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, A::Error> {
@@ -320,6 +327,9 @@ impl<'de, A: VariantAccess<'de>, const CAREFUL: bool> VariantAccess<'de> for Rea
         visitor: V,
     ) -> Result<V::Value, A::Error> {
         let visitor = self.wrap_as(Struct(fields), visitor);
-        self.inner.struct_variant(fields, visitor)
+        match CAREFUL {
+            true => variants::with_fields(self.inner, fields, visitor),
+            false => self.inner.struct_variant(fields, visitor),
+        }
     }
 }

@@ -109,6 +109,29 @@ fn a_field_can_be_added_at_any_depth_and_keeps_a_default_of_its_own() {
 }
 
 #[test]
+fn a_field_can_be_added_to_a_variant_that_had_none() {
+    parts! {
+        enum NewOrder { Rest { hours: u8, inn: Option<u8> } }
+    }
+    heroes! {
+        struct Old { gold: u8, order: Order }
+        struct New { gold: u8, order: NewOrder }
+    }
+    let mut world = world_with(json!({"gold": 5, "order": "Rest"}));
+    assert_eq!(read(&mut world), Ok(New { gold: 5, order: NewOrder::Rest { hours: 0, inn: None } }));
+    change::<New>(&mut world, |hero| hero.order = NewOrder::Rest { hours: 8, inn: None }).unwrap();
+
+    change::<Old>(&mut world, |hero| hero.gold += 1).unwrap();
+    let sailed = change::<Old>(&mut world, |hero| hero.order = Order::Sail { knots: 1 });
+    assert_rejected(sailed, "outdated", "changing `order`");
+    assert_eq!(read(&mut world), Ok(New { gold: 6, order: NewOrder::Rest { hours: 8, inn: None } }));
+
+    let other_contents = json!({"gold": 5, "order": {"Rest": 8}});
+    assert_rejected(read::<New>(&mut world_with(other_contents.clone())), "wrong_type", "");
+    assert_rejected(read::<Old>(&mut world_with(other_contents)), "wrong_type", "");
+}
+
+#[test]
 fn nothing_is_made_up_for_an_added_enum_reference_or_collection() {
     heroes! {
         struct WithEnum { order: Order }
