@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::{Result, code, reject};
 
@@ -45,6 +46,20 @@ pub(crate) fn contain<R>(task: &str, game: impl FnOnce() -> Result<R>) -> Result
         let location = LOCATION.take().unwrap_or_default();
         Err(reject!(code = code::PANICKED, "`{task}` panicked{location}, and changed nothing: {text}"))
     })
+}
+
+/// Drops something of the game's where no task can be blamed if that panics. Logs the 1st, 2nd, 4th... time.
+pub(crate) fn discard<T>(value: T) {
+    static PANICS: AtomicU64 = AtomicU64::new(0);
+    let dropped = contain("drop", || {
+        drop(value);
+        Ok(())
+    });
+    let Err(error) = dropped else { return };
+    let count = PANICS.fetch_add(1, Relaxed) + 1;
+    if count.is_power_of_two() {
+        tracing::error!(count, reason = ?error.into_rejection().message, "an object panicked as it was dropped");
+    }
 }
 
 /// Calls back into the cell. A panic there is a broken invariant, and must not pass for a rejection.

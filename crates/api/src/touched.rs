@@ -21,7 +21,7 @@ use smallvec::SmallVec;
 use crate::encoding::{self, AnyObject};
 use crate::host::{Access, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, Value};
 use crate::schema::Unknown;
-use crate::{Error, Key, Object, Result, code, reject};
+use crate::{Error, Key, Object, Result, code, panics, reject};
 
 /// Up to this many entries need no allocation, and are found by a scan.
 const FEW: usize = 12;
@@ -90,15 +90,15 @@ impl Touched {
     pub fn take_effects(&mut self) -> Result<Effects> {
         let mut effects = Effects::default();
         let mut written_bytes = 0;
-        for Entry { key, before, unknown, state, .. } in self.entries.drain(..) {
-            let after = match state {
+        for Entry { key, before, unknown, state, .. } in &mut self.entries {
+            let after = match std::mem::replace(state, State::Unchanged) {
                 State::Unchanged => continue,
                 State::Deleted if before.is_none() => continue,
                 State::Deleted => None,
-                State::Held => return Err(in_use(&key)),
+                State::Held => return Err(in_use(key)),
                 State::Written(object) => {
                     let before = before.as_ref().map(|value| &value.bytes()[..]);
-                    Some(object.into_value(&key, unknown.into_inner(), before)?)
+                    Some(object.into_value(key, unknown.take(), before)?)
                 }
                 State::Scheduled { timer, due_ms } => {
                     effects.alarms.push((key.clone(), due_ms));
@@ -112,9 +112,20 @@ impl Touched {
                     "a task may write at most {MAX_WRITTEN_BYTES} bytes: schedule another task for the rest"
                 ));
             }
-            effects.writes.push((key, after));
+            effects.writes.push((key.clone(), after));
         }
         Ok(effects)
+    }
+}
+
+/// One at a time, since a second panic while the first unwinds would abort the process.
+impl Drop for Touched {
+    fn drop(&mut self) {
+        for entry in &mut self.entries {
+            if let State::Written(object) = std::mem::replace(&mut entry.state, State::Unchanged) {
+                panics::discard(object);
+            }
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use crate::schema::{self, Unknown};
-use crate::{Key, Object, ReadGuard, Ref, Result, Storable, Tx, code, encoding, reject};
+use crate::{Key, Object, ReadGuard, Ref, Result, Storable, Tx, code, encoding, panics, reject};
 
 /// A value weighs one for each this many bytes, so that an object is full by count or by size.
 const BYTES_PER_WEIGHT: usize = 256;
@@ -76,7 +76,7 @@ impl Handle {
         before: Option<&Bytes>,
     ) -> Result<Bytes> {
         let bytes = schema::write(value, unknown, self, before.map(|bytes| &bytes[..]), MAX_VALUE_BYTES)?;
-        drop(schema::read_back::<V>(&bytes, self)?);
+        panics::discard(schema::read_back::<V>(&bytes, self)?);
         Ok(bytes)
     }
 

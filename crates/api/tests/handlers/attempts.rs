@@ -124,6 +124,33 @@ fn a_panic_rejects_its_task_and_says_where_it_was() {
     assert_eq!(world.send(&game, "pay", json!({"to": 2, "gold": 1})), Ok(json!(99)));
 }
 
+/// Gold must be paid out, and never just dropped.
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Escrow(u64);
+
+impl Drop for Escrow {
+    fn drop(&mut self) {
+        assert!(self.0 == 0, "gold was dropped");
+    }
+}
+
+#[test]
+fn a_panic_while_a_tasks_objects_are_dropped_costs_only_that_task() {
+    let hold = |tx: &Tx| tx.insert(Escrow(5)).and_then(|_| tx.insert(Escrow(6)));
+    let mut world = World::new();
+    assert_rejected(world.eval(move |tx| hold(tx).and(Err::<(), _>(reject!("no")))), "rejected", "no");
+    assert_rejected(world.eval(hold), "panicked", "gold was dropped");
+    assert_rejected(world.run(|tx| Queue::named(1).push(tx, Escrow(5))), "panicked", "gold was dropped");
+}
+
+#[test]
+fn a_panic_while_a_cached_object_is_dropped_goes_no_further() {
+    let mut world = World::new();
+    world.put("escrow", json!(5));
+    assert_eq!(world.eval(|tx| Ok(tx.read(Ref::<Escrow>::singleton())?.0)), Ok(5));
+    world.objects.clear();
+}
+
 #[test]
 fn a_panic_in_the_host_is_not_blamed_on_the_handler() {
     struct Broken;
