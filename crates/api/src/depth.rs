@@ -1,8 +1,10 @@
-//! A limit on how deeply a client's arguments may nest. Decoding recurses, and a stack overflow cannot be caught.
+//! Limits on how deeply a client's arguments may nest, and on how many values they hold. Decoding recurses,
+//! where a stack overflow cannot be caught, and takes a cell's time before a handler can look at a length.
 //!
 //! The MessagePack decoder's own limit misses enums, options and newtypes. This counts the recursion itself,
 //! by wrapping each piece that serde passes between a format and a type.
 
+use std::cell::Cell;
 use std::fmt;
 
 use serde::de::{
@@ -10,27 +12,40 @@ use serde::de::{
 };
 
 const MAX_DEPTH: usize = 64;
+/// Plain numbers do not count. They cost little, and are how JSON spells bytes.
+pub(crate) const MAX_VALUES: usize = 8192;
 
-/// Acts as `inner`, with room for `levels` more of nesting.
-pub(crate) struct Shallow<T> {
+/// Acts as `inner`, with room for `levels` more of nesting, and for so many more `values` in all.
+pub(crate) struct Shallow<'v, T> {
     inner: T,
     levels: usize,
+    values: &'v Cell<usize>,
 }
 
-impl<T> Shallow<T> {
-    pub fn new(deserializer: T) -> Shallow<T> {
-        Shallow { inner: deserializer, levels: MAX_DEPTH }
+impl<'v, T> Shallow<'v, T> {
+    pub fn new(deserializer: T, values: &'v Cell<usize>) -> Self {
+        Shallow { inner: deserializer, levels: MAX_DEPTH, values }
     }
 
-    fn wrap<U>(&self, inner: U) -> Shallow<U> {
-        Shallow { inner, levels: self.levels }
+    fn wrap<U>(&self, inner: U) -> Shallow<'v, U> {
+        Shallow { inner, levels: self.levels, values: self.values }
     }
 
-    fn descend<U, E: Error>(&self, inner: U) -> Result<Shallow<U>, E> {
+    fn descend<U, E: Error>(&self, inner: U) -> Result<Shallow<'v, U>, E> {
         match self.levels.checked_sub(1) {
-            Some(levels) => Ok(Shallow { inner, levels }),
+            Some(levels) => Ok(Shallow { inner, levels, values: self.values }),
             None => Err(E::custom(format_args!("arguments may nest at most {MAX_DEPTH} deep"))),
         }
+    }
+
+    fn count<E: Error>(&self) -> Result<(), E> {
+        let left = self.values.get().checked_sub(1).ok_or_else(|| {
+            E::custom(format_args!(
+                "arguments may hold at most {MAX_VALUES} values besides numbers: split the work into more tasks"
+            ))
+        })?;
+        self.values.set(left);
+        Ok(())
     }
 }
 
@@ -45,18 +60,33 @@ macro_rules! wrap_visitor {
     )*};
 }
 
-impl<'de, D: Deserializer<'de>> Deserializer<'de> for Shallow<D> {
+/// The same, for values that count.
+macro_rules! count {
+    ($($method:ident($($name:ident: $type:ty),*))*) => {$(
+        #[inline]
+        fn $method<V: Visitor<'de>>(self, $($name: $type,)* visitor: V) -> Result<V::Value, Self::Error> {
+            self.count()?;
+            let visitor = self.wrap(visitor);
+            self.inner.$method($($name,)* visitor)
+        }
+    )*};
+}
+
+impl<'de, D: Deserializer<'de>> Deserializer<'de> for Shallow<'_, D> {
     type Error = D::Error;
 
     wrap_visitor! {
-        deserialize_any() deserialize_ignored_any() deserialize_identifier() deserialize_bool()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
-        deserialize_f32() deserialize_f64() deserialize_char() deserialize_str() deserialize_string()
+        deserialize_f32() deserialize_f64() deserialize_bool() deserialize_identifier()
+        deserialize_newtype_struct(name: &'static str)
+    }
+
+    count! {
+        deserialize_any() deserialize_ignored_any() deserialize_char() deserialize_str() deserialize_string()
         deserialize_bytes() deserialize_byte_buf() deserialize_option() deserialize_unit()
         deserialize_seq() deserialize_map() deserialize_tuple(length: usize)
         deserialize_unit_struct(name: &'static str)
-        deserialize_newtype_struct(name: &'static str)
         deserialize_tuple_struct(name: &'static str, length: usize)
         deserialize_struct(name: &'static str, fields: &'static [&'static str])
         deserialize_enum(name: &'static str, variants: &'static [&'static str])
@@ -99,7 +129,7 @@ macro_rules! descend {
     )*};
 }
 
-impl<'de, V: Visitor<'de>> Visitor<'de> for Shallow<V> {
+impl<'de, V: Visitor<'de>> Visitor<'de> for Shallow<'_, V> {
     type Value = V::Value;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -115,7 +145,7 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Shallow<V> {
     }
 }
 
-impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Shallow<S> {
+impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Shallow<'_, S> {
     type Value = S::Value;
 
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<S::Value, D::Error> {
@@ -124,7 +154,7 @@ impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Shallow<S> {
     }
 }
 
-impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Shallow<A> {
+impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Shallow<'_, A> {
     type Error = A::Error;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
@@ -136,7 +166,7 @@ impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Shallow<A> {
     }
 }
 
-impl<'de, A: MapAccess<'de>> MapAccess<'de> for Shallow<A> {
+impl<'de, A: MapAccess<'de>> MapAccess<'de> for Shallow<'_, A> {
     type Error = A::Error;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
@@ -152,18 +182,18 @@ impl<'de, A: MapAccess<'de>> MapAccess<'de> for Shallow<A> {
     }
 }
 
-impl<'de, A: EnumAccess<'de>> EnumAccess<'de> for Shallow<A> {
+impl<'de, 'v, A: EnumAccess<'de>> EnumAccess<'de> for Shallow<'v, A> {
     type Error = A::Error;
-    type Variant = Shallow<A::Variant>;
+    type Variant = Shallow<'v, A::Variant>;
 
     fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self::Variant), A::Error> {
         let seed = self.wrap(seed);
         let (name, inner) = self.inner.variant_seed(seed)?;
-        Ok((name, Shallow { inner, levels: self.levels }))
+        Ok((name, Shallow { inner, levels: self.levels, values: self.values }))
     }
 }
 
-impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Shallow<A> {
+impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Shallow<'_, A> {
     type Error = A::Error;
 
     fn unit_variant(self) -> Result<(), A::Error> {

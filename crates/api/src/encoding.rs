@@ -1,20 +1,22 @@
 //! Objects, arguments and replies to and from MessagePack, within their limits.
 
 use std::any::Any;
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::fmt::Display;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Serialize;
 
-use crate::depth::Shallow;
+use crate::depth::{MAX_VALUES, Shallow};
 use crate::host::{CACHING_AS_WRITTEN, Decoded, MAX_OBJECT_BYTES, Value};
 use crate::schema::{self, Unknown};
 use crate::{Key, Object, Result, Task, code, nesting, reference, reject};
 
 /// Room for a few numbers to grow, so that a rewritten object seldom outgrows its buffer.
 const SPARE_BYTES: usize = 64;
+/// To name the argument at fault takes a slow second decoding, which larger arguments do not get.
+const MAX_EXPLAINED_BYTES: usize = 4096;
 const NIL: u8 = 0xc0;
 const EMPTY_MAP: u8 = 0x80;
 
@@ -121,28 +123,37 @@ pub(crate) fn decode_object<T: Object>(
 
 /// A task from a client's bytes. No bytes, or nil, mean no arguments.
 pub(crate) fn decode_arguments<T: Task>(bytes: &[u8]) -> Result<T> {
+    decode_task(bytes, MAX_VALUES)
+}
+
+/// The same for a task that the game has scheduled, which may hold any number of values.
+pub(crate) fn decode_scheduled<T: Task>(bytes: &[u8]) -> Result<T> {
+    decode_task(bytes, usize::MAX)
+}
+
+fn decode_task<T: Task>(bytes: &[u8], max_values: usize) -> Result<T> {
     let bytes = match bytes {
         [] | [NIL] => &[EMPTY_MAP],
         [0x80..=0x8f | 0xde | 0xdf, ..] => bytes,
         _ => return Err(reject!(code = code::BAD_ARGUMENTS, "send the arguments of `{}` as a map", T::NAME)),
     };
-    T::deserialize(Shallow::new(&mut rmp_serde::Deserializer::from_read_ref(bytes)))
-        .map_err(|error| explain::<T>(bytes, error))
+    let (mut decoder, values) = (rmp_serde::Deserializer::from_read_ref(bytes), Cell::new(max_values));
+    reference::take_wrong_kind();
+    T::deserialize(Shallow::new(&mut decoder, &values)).map_err(|error| explain::<T>(bytes, error))
 }
 
-/// Decodes again, slowly, to say which argument is at fault.
 #[cold]
 fn explain<T: Task>(bytes: &[u8], error: rmp_serde::decode::Error) -> crate::Error {
-    let mut decoder = rmp_serde::Deserializer::from_read_ref(bytes);
-    let (again, seen) =
-        reference::observe(|| serde_path_to_error::deserialize::<_, T>(Shallow::new(&mut decoder)));
-    let code = if seen.wrong_kind { code::WRONG_TYPE } else { code::BAD_ARGUMENTS };
+    let code = if reference::take_wrong_kind() { code::WRONG_TYPE } else { code::BAD_ARGUMENTS };
+    let (mut decoder, values) = (rmp_serde::Deserializer::from_read_ref(bytes), Cell::new(MAX_VALUES));
+    let again = (bytes.len() <= MAX_EXPLAINED_BYTES)
+        .then(|| serde_path_to_error::deserialize::<_, T>(Shallow::new(&mut decoder, &values)));
     let error = match error {
         // The decoder's own words are about MessagePack, which a client that sent JSON has never seen.
         rmp_serde::decode::Error::TypeMismatch(_) => "a value has the wrong type".to_owned(),
         other => other.to_string(),
     };
-    match again.err().filter(|again| again.path().iter().len() > 0) {
+    match again.and_then(Result::err).filter(|again| again.path().iter().len() > 0) {
         Some(again) => reject!(code = code, "bad argument `{}` for `{}`: {error}", again.path(), T::NAME),
         None => reject!(code = code, "bad arguments for `{}`: {error}", T::NAME),
     }

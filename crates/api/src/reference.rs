@@ -1,6 +1,6 @@
 //! Typed names of objects, and how they are written in arguments, replies and other objects.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -192,7 +192,7 @@ impl de::Visitor<'_> for KeyVisitor {
             return Err(E::custom(too_long(self.kind, name)));
         }
         if kind != self.kind {
-            note(|seen| seen.wrong_kind = true);
+            WRONG_KIND.set(true);
             return Err(E::custom(format_args!(
                 "expected the kind `{}`, but `{text}` is of kind `{kind}`",
                 self.kind
@@ -206,12 +206,17 @@ impl de::Visitor<'_> for KeyVisitor {
 #[derive(Default)]
 pub(crate) struct Seen {
     pub keys: Vec<Key>,
-    pub wrong_kind: bool,
 }
 
 thread_local! {
     // Serde passes no context down. This finds references at any depth, with no trait for games to derive.
     static SEEN: RefCell<Option<Seen>> = const { RefCell::new(None) };
+    static WRONG_KIND: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether a reference of the wrong kind has been met since the last call.
+pub(crate) fn take_wrong_kind() -> bool {
+    WRONG_KIND.take()
 }
 
 fn note(update: impl FnOnce(&mut Seen)) {

@@ -38,7 +38,7 @@ pub(crate) fn encode<T: Task>(task: &T, caller: &str, due_ms: u64, period_ms: Op
     let what = format_args!("the scheduled task `{}`", T::NAME);
     let args = encoding::encode(task, what, 0, MAX_OBJECT_BYTES)?;
     // Arguments that cannot be read back are refused now, while there is a caller to tell.
-    drop(encoding::decode_arguments::<T>(&args)?);
+    drop(encoding::decode_scheduled::<T>(&args)?);
     let expected_bytes = T::NAME.len() + args.len() + caller.len();
     let timer = Timer { period_ms, ..once(T::NAME, args, caller, due_ms) };
     encoding::encode(&timer, what, expected_bytes, MAX_OBJECT_BYTES).map(Value::new)
@@ -74,7 +74,7 @@ pub(crate) fn decode<T: Task>(args: &[u8]) -> Result<T> {
     let why = match schema::read::<Pending<T>>(args, &"it") {
         Ok((Pending(task), None)) => return Ok(task),
         Ok((_, Some(unknown))) => format!("it does not know the field `{}`", unknown.example()),
-        Err(_) => match encoding::decode_arguments::<T>(args) {
+        Err(_) => match encoding::decode_scheduled::<T>(args) {
             Ok(task) => return Ok(task),
             Err(error) => error.into_rejection().message,
         },

@@ -1,11 +1,13 @@
 //! What clients send, well formed and hostile.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use serde_json::json;
 use unzoned_api::Handlers;
 use unzoned_api::host::Logic;
 use unzoned_api::prelude::*;
 
-use crate::world::{World, assert_rejected, call, pack, pay};
+use crate::world::{Player, World, assert_rejected, call, pack, pay};
 
 #[test]
 fn bad_arguments_are_rejected_with_the_name_of_the_one_at_fault() {
@@ -71,6 +73,56 @@ fn deep_arguments_are_refused_before_they_can_overflow_the_stack() {
         assert_rejected(World::new().attempt(&game, call("unpack", &args)), "bad_arguments", "64 deep");
         assert!(game.references("unpack", &args).is_empty());
     }
+}
+
+#[test]
+fn decoding_stops_after_some_thousands_of_values() {
+    static DECODED: AtomicUsize = AtomicUsize::new(0);
+    #[derive(Serialize, Deserialize, Clone)]
+    #[serde(from = "Ref<Player>")]
+    struct Target(Ref<Player>);
+    impl From<Ref<Player>> for Target {
+        fn from(player: Ref<Player>) -> Target {
+            DECODED.fetch_add(1, Relaxed);
+            Target(player)
+        }
+    }
+    #[task]
+    fn broadside(_tx: &mut Tx, targets: Vec<Target>) -> Result<usize> {
+        Ok(targets.len())
+    }
+    let (mut world, game) = (World::new(), Handlers::new().task(broadside));
+    assert_eq!(world.send(&game, "broadside", json!({"targets": vec![1; 8000]})), Ok(json!(8000)));
+
+    let flood = json!({"targets": vec![1; 260_000]});
+    DECODED.store(0, Relaxed);
+    assert_rejected(world.send(&game, "broadside", flood.clone()), "bad_arguments", "at most 8192 values");
+    assert!(game.references("broadside", &pack(&flood)).is_empty());
+    assert!(DECODED.load(Relaxed) <= 2 * 8192);
+
+    let last_is_wrong = [vec![json!(1); 8000], vec![json!("ship/1")]].concat();
+    DECODED.store(0, Relaxed);
+    assert_rejected(
+        world.send(&game, "broadside", json!({"targets": last_is_wrong})),
+        "wrong_type",
+        "ship/1",
+    );
+    assert_eq!(DECODED.load(Relaxed), 8000);
+}
+
+#[test]
+fn plain_numbers_and_the_arguments_of_a_scheduled_task_are_not_counted() {
+    #[task]
+    fn chart(_tx: &mut Tx, ink: Bytes, names: Vec<String>) -> Result<usize> {
+        Ok(ink.len() + names.len())
+    }
+    let (mut world, game) = (World::new(), || Handlers::new().task(chart));
+    assert_eq!(
+        world.send(&game(), "chart", json!({"ink": vec![1; 100_000], "names": []})),
+        Ok(json!(100_000))
+    );
+    let many = |tx: &mut Tx| tx.schedule(chart(Bytes::new(), vec![String::new(); 20_000])).map(drop);
+    world.run_in(game(), many).unwrap();
 }
 
 #[test]

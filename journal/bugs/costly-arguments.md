@@ -1,0 +1,27 @@
+# `costly-arguments`: fourteen frames a second stalled Tidefall
+
+## How it showed
+
+One player sent `broadside` with 260,000 targets, the last of the wrong type, on 16 connections. Each took about 100 ms of a cell's thread, and honest players had 305 of
+2,000 tasks answered. He kept to every limit. A review of fc20509 found it.
+
+## Cause
+
+Arguments were bounded in bytes and in depth, but a reference can take one byte. All were decoded before the handler could look at their number. On an error they were decoded
+again, more slowly, to name the argument at fault. And the rate counted tasks, whatever their size.
+
+## Fix
+
+Decoding a client's arguments stops at 8,192 values, with `bad_arguments` (`depth.rs`). Plain numbers do not count, since they cost little and JSON has no other way to send bytes.
+Arguments of over 4 KiB are not decoded a second time. Scheduled tasks have no such limit, so every timer that is stored can still be read.
+
+## What it cost
+
+A client can no longer send more than 8,192 references, strings or structs in one task. The rejection of large arguments does not name the one at fault. No encoding changed.
+
+## Tests
+
+In `crates/api/tests/handlers/arguments.rs`:
+
+- `decoding_stops_after_some_thousands_of_values` counts what is decoded. It failed before the fix.
+- `plain_numbers_and_the_arguments_of_a_scheduled_task_are_not_counted` guards against refusing too much.
