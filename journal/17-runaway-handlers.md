@@ -28,4 +28,4 @@ had banned it. An attempt that outlasts the election timeout deposes its leader 
 
 **What it costs.** Each offence leaks a thread and its replica's memory, so three in ten minutes bar the task for everybody. That hands a player who has found
 such a bug a way to switch one task off, which we prefer to endless failovers. A thread parked while it held one of the allocator's few locks could hang
-the node. A handler that blocks is given 3 s, so it can hold up more than one leader of its cell before it is banned.
+the node, and [did](bugs/runaway-holds-allocator.md). A handler that blocks is given 3 s, so it can hold up more than one leader of its cell before it is banned.

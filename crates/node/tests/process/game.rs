@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,11 @@ fn misbehave(tx: &mut Tx, how: String) -> Result<()> {
         "loop" => loop {
             black_box(vec![0u8; 100]);
         },
+        // These two spend much of their time under the allocator's locks.
+        "churn" => loop {
+            black_box(Vec::<u8>::with_capacity(64 << 10));
+        },
+        "descend" => _ = descend(0),
         "block" => loop {
             std::thread::park();
         },
@@ -59,6 +64,25 @@ fn misbehave(tx: &mut Tx, how: String) -> Result<()> {
 
 fn recurse(depth: u64) -> u64 {
     if black_box(depth) == u64::MAX { 0 } else { black_box([recurse(depth + 1); 100])[0] }
+}
+
+fn descend(depth: usize) -> usize {
+    let note = black_box(Vec::<u8>::with_capacity(256));
+    if depth == usize::MAX { 0 } else { descend(depth + 1) + note.capacity() }
+}
+
+/// Allocates on so many threads at once that each of the allocator's arenas is used.
+#[task]
+fn allocate(_tx: &mut Tx) -> Result<()> {
+    const THREADS: usize = 32;
+    let all_have_begun = Barrier::new(THREADS);
+    let work = || {
+        black_box(Vec::from_iter((0..1000).map(|_| Vec::<u8>::with_capacity(256))));
+        black_box(Vec::<u8>::with_capacity(64 << 10));
+        all_have_begun.wait();
+    };
+    std::thread::scope(|scope| (0..THREADS).for_each(|_| _ = scope.spawn(work)));
+    Ok(())
 }
 
 #[task]
@@ -121,7 +145,7 @@ fn node() {
     let Ok(settings) = std::env::var(SETTINGS) else { return };
     // So that a test can reach it.
     rlimit::Resource::NOFILE.set(OPEN_FILES, OPEN_FILES).unwrap();
-    let game = Handlers::default().task(count).task(shout).task(misbehave);
+    let game = Handlers::default().task(count).task(shout).task(misbehave).task(allocate);
     let game = game.on_new_world(|tx| tx.create(counter(), Counter(0)).map(drop));
     let config: unzoned_node::NodeConfig = serde_json::from_str(&settings).unwrap();
     let game = game.task(echo).task(greet).operator(reset).scheduled(tick);

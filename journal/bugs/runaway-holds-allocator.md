@@ -1,0 +1,27 @@
+# `runaway-holds-allocator`: one looping handler hung its node
+
+## How it showed
+
+A handler looped, and allocated as it went. It was rejected as a runaway, and then the node served nobody, while `/readyz` said that it was ready. A recursion that
+allocates did the same. A review of fc20509 saw it after a quarter of such calls, or more.
+
+## Cause
+
+A runaway's thread is parked for good, wherever the signal finds it. That was often inside jemalloc, with the lock of an arena that other threads share. A stack is
+likeliest to run out there too, because those frames are the deepest.
+
+## Fix
+
+`Allocator` wraps jemalloc (`runaway/allocator.rs`). A signal to stop that arrives inside it takes effect as the call returns. A handler with less than 256 KiB of stack
+left is parked before it goes in. A crash inside the allocator, which now means a damaged heap, ends the process and does not park the thread.
+
+## What it cost
+
+Two reads and two writes of a thread-local for each allocation, which was not measured. A game that installs an allocator of its own, or calls C's `malloc`, is not covered.
+
+## Tests
+
+In `crates/node/tests/process/runaways.rs`. Each stops six runaways, and after each allocates in every arena. Both hung before the fix.
+
+- `a_handler_that_loops_and_allocates_leaves_the_allocator_working`
+- `a_handler_that_recurses_and_allocates_leaves_the_allocator_working`
