@@ -9,7 +9,7 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
-use super::bans::{Cause, Fingerprint, Offence};
+use super::bans::{Cause, Deed, Fingerprint, Offence};
 use super::sys::MappedWords;
 
 // The file's words. A fingerprint of zero means none, and the name is padded with zeros.
@@ -29,7 +29,7 @@ impl Breadcrumb {
         let (running, suspect) = (word(RUNNING), word(SUSPECT));
         let offence = (running != 0 && running == suspect).then(|| Offence {
             name: String::from_utf8_lossy(&last[8 * NAME..]).trim_end_matches('\0').into(),
-            call: Fingerprint(running),
+            deed: Deed { call: Fingerprint(running), account: None },
             cause: Cause::Killed,
         });
 
@@ -43,7 +43,7 @@ impl Breadcrumb {
         Ok((Breadcrumb(note), offence))
     }
 
-    pub fn enter(&self, name: &str, call: Fingerprint) {
+    pub fn enter(&self, name: &str, Deed { call, .. }: Deed) {
         let words = self.0.words();
         // Only a suspect can be banned, so only a suspect needs its name written.
         if words[SUSPECT].load(Relaxed) == call.0 {
@@ -56,7 +56,7 @@ impl Breadcrumb {
     }
 
     /// `whole` is false if the attempt was cut short for want of an object, which clears nobody.
-    pub fn leave(&self, call: Fingerprint, whole: bool) {
+    pub fn leave(&self, Deed { call, .. }: Deed, whole: bool) {
         let words = self.0.words();
         words[RUNNING].store(0, Release);
         if whole && words[SUSPECT].load(Relaxed) == call.0 {
@@ -69,7 +69,7 @@ impl Breadcrumb {
 mod tests {
     use super::*;
 
-    const CALL: Fingerprint = Fingerprint(7);
+    const CALL: Deed = Deed { call: Fingerprint(7), account: None };
 
     /// Dies inside the call twice. In between, the call returns once, whole or not.
     fn die_twice(whole: bool) -> Option<Offence> {
@@ -86,7 +86,7 @@ mod tests {
 
     #[test]
     fn a_call_that_never_outlives_its_process_is_named() {
-        let offence = Offence { name: "hoard_everything".into(), call: CALL, cause: Cause::Killed };
+        let offence = Offence { name: "hoard_everything".into(), deed: CALL, cause: Cause::Killed };
         assert_eq!(die_twice(false), Some(offence));
     }
 

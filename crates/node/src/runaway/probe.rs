@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use parking_lot::Mutex;
 use smol_str::SmolStr;
 
-use super::bans::{Cause, Fingerprint, Offence};
+use super::bans::{Cause, Deed, Offence};
 use super::sys;
 
 const IDLE: u64 = 0;
@@ -37,7 +37,7 @@ pub fn any_parked() -> bool {
 pub struct Probe {
     state: AtomicU64,
     /// Written only between attempts, so a parked thread never holds the lock.
-    call: Mutex<(SmolStr, Fingerprint)>,
+    call: Mutex<(SmolStr, Deed)>,
 }
 
 impl Probe {
@@ -47,8 +47,8 @@ impl Probe {
     }
 
     /// Runs a game's code on this thread. Never returns if the attempt is condemned meanwhile.
-    pub(super) fn watch<T>(&'static self, name: &str, call: Fingerprint, attempt: impl FnOnce() -> T) -> T {
-        *self.call.lock() = (SmolStr::new(name), call);
+    pub(super) fn watch<T>(&'static self, name: &str, deed: Deed, attempt: impl FnOnce() -> T) -> T {
+        *self.call.lock() = (SmolStr::new(name), deed);
         let number = ATTEMPTS.replace(ATTEMPTS.get() + 1);
         PROBE.set(Some(self));
         self.state.store(number, Release);
@@ -81,8 +81,8 @@ impl Probe {
     /// What the thread was condemned for, if it was.
     pub(super) fn offence(&self) -> Option<Offence> {
         let cause = self.cause()?;
-        let (name, call) = self.call.lock().clone();
-        Some(Offence { name, call, cause })
+        let (name, deed) = self.call.lock().clone();
+        Some(Offence { name, deed, cause })
     }
 
     fn cause(&self) -> Option<Cause> {

@@ -127,6 +127,9 @@ fn with_hooks(game: Handlers) -> Handlers {
     game.grace_period(Duration::from_secs(3))
         .on_login(|tx, _| {
             note("login".into()).run(tx)?;
+            if tx.caller() == "wrecker" {
+                std::process::abort();
+            }
             if tx.caller() == "outlaw" { Err(reject!("you are banned")) } else { Ok(()) }
         })
         .on_drop(|tx, _| {
