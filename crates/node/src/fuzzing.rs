@@ -57,9 +57,9 @@ pub async fn player_stream(stream: &[u8]) -> bool {
     upgraded | (messages > 0)
 }
 
-/// Reads, and then replaces, the note of which handler was running.
+/// Reads the note of which handler was running.
 pub fn breadcrumb(path: &Path) -> bool {
-    Breadcrumb::open(path).is_ok_and(|(_, offence)| offence.is_some())
+    Breadcrumb::read(path).is_some()
 }
 
 /// Reads `keys` as a file of public keys, and `token` as a player's. True if it logs in, with `secret` or those.

@@ -27,7 +27,7 @@ use crate::players::{self, Door, Mailbox, Shard};
 use crate::process::{self, Fatal, LogFormat};
 use crate::rollout::{self, Rollout};
 use crate::router::Router;
-use crate::runaway::{self, Bans};
+use crate::runaway::{self, Bans, Deaths};
 use crate::security::{self, AdminClient, AdminPort, Certificate};
 use crate::{NodeConfig, leaving, replicas};
 
@@ -148,6 +148,7 @@ async fn serve(
     let router = Arc::new(Router { id: control.id(), links, gateways, replicas: Default::default(), board });
     admin.router.get_or_init(|| router.clone());
     let bans = Arc::new(Bans::new(cluster));
+    let deaths = Arc::new(Deaths::open(&config.data, &profile.build.id, &bans)?);
     let rollout = Rollout::follow(&profile.build, control.maps());
 
     let greeters = (0..shards).map(|number| process::reactor(&format!("greeter-{number}")));
@@ -177,7 +178,8 @@ async fn serve(
     let door =
         Door { gateways, greeters, login, board, max_files, max_strangers: config.max_strangers, drop_after };
     hand_over(play_port, "door", |port| players::serve(port, door))?;
-    let shared = replicas::Shared { config, logic, store, router, bans, rollout, fatal: fatal.clone() };
+    let shared =
+        replicas::Shared { config, logic, store, router, bans, deaths, rollout, fatal: fatal.clone() };
     let supervised = control.clone();
     spawn("supervisor".into(), &fatal, move || replicas::supervise(shared, &supervised))?;
 

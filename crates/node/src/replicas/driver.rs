@@ -46,9 +46,9 @@ impl Driver {
         let guard = Guard::new(
             shared.logic.clone(),
             shared.bans.clone(),
+            shared.deaths.clone(),
             shared.rollout.clone(),
             probe,
-            &shared.config.data,
             cell,
         )?;
         let (disk, recovered) =

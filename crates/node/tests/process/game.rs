@@ -62,6 +62,11 @@ fn misbehave(tx: &mut Tx, how: String) -> Result<()> {
     panic!("the handler gives up")
 }
 
+#[task]
+fn misbehave_later(tx: &mut Tx, hows: Vec<String>) -> Result<()> {
+    hows.into_iter().try_for_each(|how| tx.schedule_after(Duration::from_secs(1), misbehave(how)).map(drop))
+}
+
 fn recurse(depth: u64) -> u64 {
     if black_box(depth) == u64::MAX { 0 } else { black_box([recurse(depth + 1); 100])[0] }
 }
@@ -148,7 +153,8 @@ fn node() {
     let Ok(settings) = std::env::var(SETTINGS) else { return };
     // So that a test can reach it.
     rlimit::Resource::NOFILE.set(OPEN_FILES, OPEN_FILES).unwrap();
-    let game = Handlers::default().task(count).task(shout).task(misbehave).task(allocate);
+    let game =
+        Handlers::default().task(count).task(shout).task(misbehave).task(misbehave_later).task(allocate);
     let game = game.on_new_world(|tx| tx.create(counter(), Counter(0)).map(drop));
     let config: unzoned_node::NodeConfig = serde_json::from_str(&settings).unwrap();
     let game = game.task(echo).task(greet).operator(reset).scheduled(tick);
