@@ -202,6 +202,12 @@ fn the_world_is_founded_only_when_enough_nodes_are_alive() {
 }
 
 #[test]
+fn a_planner_that_was_not_told_how_many_nodes_to_wait_for_founds_no_world() {
+    let mut world = World::registered("abc", Policy { nodes: 0, ..Policy::default() });
+    assert_eq!(world.pass(AGES_S), 0);
+}
+
+#[test]
 fn the_world_opens_only_when_every_replica_of_every_cell_votes() {
     let mut world = World::registered("aaa", Policy::default());
     world.pass(1);
@@ -444,6 +450,20 @@ fn a_node_that_returns_after_it_was_replaced_gets_its_share_back() {
     world.live.insert(NodeId(1));
     world.reshape();
     assert_eq!(world.burdens(), [(4, 12); 4]);
+}
+
+#[test]
+fn cells_are_spread_over_the_zones_again_when_a_lost_zone_is_back() {
+    for zones in ["abcabc", "abcabcabc", "aabbc"] {
+        let mut world = World::opened(zones, 3);
+        let lost = Vec::from_iter((1..).zip(zones.chars()).filter(|it| it.1 == 'c').map(|it| it.0));
+        world.lose(&lost);
+        world.heal();
+        assert_eq!(world.most_in_one_zone(), 2);
+        world.live.extend(lost.into_iter().map(NodeId));
+        world.reshape();
+        assert_eq!(world.most_in_one_zone(), 1, "{zones}");
+    }
 }
 
 #[test]
