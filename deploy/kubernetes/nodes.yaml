@@ -21,7 +21,7 @@ spec:
       labels:
         app.kubernetes.io/name: unzoned-node
     spec:
-      # The pause before the stop, the node's 20 s for handing over its cells, and some to spare.
+      # The node's 20 s for handing over its cells, and some to spare.
       terminationGracePeriodSeconds: 35
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -72,7 +72,10 @@ spec:
             - {name: UNZONED_PEER_ADVERTISE, value: "$(HOST):7003"}
             - name: UNZONED_ETCD
               value: https://etcd-0.etcd:2379,https://etcd-1.etcd:2379,https://etcd-2.etcd:2379
-            - {name: UNZONED_INITIAL_NODES, value: "3"}
+            # Only while this ConfigMap exists may a new world be made. ../README.md says when that is.
+            - name: UNZONED_INITIAL_NODES
+              valueFrom:
+                configMapKeyRef: {name: new-world, key: nodes, optional: true}
 
             # These three go with the resources below.
             - {name: UNZONED_CELLS_PER_NODE, value: "4"}
@@ -102,11 +105,6 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
-          lifecycle:
-            # Until the load balancer has stopped sending players here.
-            preStop:
-              exec:
-                command: [sleep, "5"]
           resources:
             # No limit on CPU. A throttled leader stalls its cell, and may lose an election.
             requests: {cpu: "8", memory: 16Gi}

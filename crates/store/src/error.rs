@@ -19,17 +19,18 @@ pub enum OpenError {
     NotOurs { dir: PathBuf, example: String },
     #[error(
         "the data folder {dir} belongs to the cluster {found:?}, and this node is joining {wanted:?}: \
-         check the cluster's address, or choose an empty folder"
+         keep that folder, and check the cluster's address"
     )]
     OtherCluster { dir: PathBuf, found: String, wanted: String },
     #[error(
         "the data folder {dir} belongs to the node {found:?}, and this one is {wanted:?}: \
-         start it under that name, or choose an empty folder"
+         start it under that name, or choose another folder"
     )]
     OtherNode { dir: PathBuf, found: String, wanted: String },
     #[error(
         "the data folder {dir} is in format {found}, and this program reads format {supported}: \
-         run the version that wrote it, or choose an empty folder for a new world"
+         run the version that wrote it. To bring an older world forward, take a `backup` with that version, and \
+         `restore` it with this one: see docs/upgrading.md"
     )]
     OtherFormat { dir: PathBuf, found: u32, supported: u32 },
     #[error(

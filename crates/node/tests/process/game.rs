@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,11 @@ fn misbehave(tx: &mut Tx, how: String) -> Result<()> {
         "loop" => loop {
             black_box(vec![0u8; 100]);
         },
+        // These two spend much of their time under the allocator's locks.
+        "churn" => loop {
+            black_box(Vec::<u8>::with_capacity(64 << 10));
+        },
+        "descend" => _ = descend(0),
         "block" => loop {
             std::thread::park();
         },
@@ -57,8 +62,32 @@ fn misbehave(tx: &mut Tx, how: String) -> Result<()> {
     panic!("the handler gives up")
 }
 
+#[task]
+fn misbehave_later(tx: &mut Tx, hows: Vec<String>) -> Result<()> {
+    hows.into_iter().try_for_each(|how| tx.schedule_after(Duration::from_secs(1), misbehave(how)).map(drop))
+}
+
 fn recurse(depth: u64) -> u64 {
     if black_box(depth) == u64::MAX { 0 } else { black_box([recurse(depth + 1); 100])[0] }
+}
+
+fn descend(depth: usize) -> usize {
+    let note = black_box(Vec::<u8>::with_capacity(256));
+    if depth == usize::MAX { 0 } else { descend(depth + 1) + note.capacity() }
+}
+
+/// Allocates on so many threads at once that each of the allocator's arenas is used.
+#[task]
+fn allocate(_tx: &mut Tx) -> Result<()> {
+    const THREADS: usize = 32;
+    let all_have_begun = Barrier::new(THREADS);
+    let work = || {
+        black_box(Vec::from_iter((0..1000).map(|_| Vec::<u8>::with_capacity(256))));
+        black_box(Vec::<u8>::with_capacity(64 << 10));
+        all_have_begun.wait();
+    };
+    std::thread::scope(|scope| (0..THREADS).for_each(|_| _ = scope.spawn(work)));
+    Ok(())
 }
 
 #[task]
@@ -79,6 +108,54 @@ fn reset(tx: &mut Tx) -> Result<()> {
 #[task]
 fn tick(tx: &mut Tx) -> Result<()> {
     count().run(tx).map(drop)
+}
+
+#[task]
+fn count_later(tx: &mut Tx) -> Result<TimerHandle> {
+    tx.schedule(count_unless_cursed())
+}
+
+#[task]
+fn count_unless_cursed(tx: &mut Tx) -> Result<()> {
+    abort_if_cursed(tx);
+    count().run(tx).map(drop)
+}
+
+fn abort_if_cursed(tx: &Tx) {
+    if tx.caller().starts_with("cursed") {
+        std::process::abort();
+    }
+}
+
+#[task]
+fn grumble_later(tx: &mut Tx, text: String) -> Result<()> {
+    tx.schedule(grumble(text)).map(drop)
+}
+
+#[task]
+fn grumble(_tx: &mut Tx, text: String) -> Result<()> {
+    Err(reject!("{text}"))
+}
+
+#[task]
+fn refuse_all(_tx: &mut Tx, counters: Vec<Ref<Counter>>) -> Result<()> {
+    Err(reject!("{} are too many", counters.len()))
+}
+
+/// Stands for arguments that take too long to decode.
+#[derive(Serialize, Deserialize)]
+#[serde(from = "u8")]
+struct Fuse;
+
+impl From<u8> for Fuse {
+    fn from(_: u8) -> Fuse {
+        std::process::abort()
+    }
+}
+
+#[task]
+fn light(_tx: &mut Tx, fuse: Fuse) -> Result<Fuse> {
+    Ok(fuse)
 }
 
 #[derive(Object, Serialize, Deserialize, Clone)]
@@ -103,6 +180,9 @@ fn with_hooks(game: Handlers) -> Handlers {
     game.grace_period(Duration::from_secs(3))
         .on_login(|tx, _| {
             note("login".into()).run(tx)?;
+            if tx.caller() == "wrecker" {
+                std::process::abort();
+            }
             if tx.caller() == "outlaw" { Err(reject!("you are banned")) } else { Ok(()) }
         })
         .on_drop(|tx, _| {
@@ -111,7 +191,10 @@ fn with_hooks(game: Handlers) -> Handlers {
             Ok(())
         })
         .on_resume(|tx, _| note("resume".into()).run(tx))
-        .on_leave(|tx, _, why| note(format!("{why:?}")).run(tx))
+        .on_leave(|tx, _, why| {
+            abort_if_cursed(tx);
+            note(format!("{why:?}")).run(tx)
+        })
 }
 
 /// Does nothing unless [`SETTINGS`] is set.
@@ -121,10 +204,13 @@ fn node() {
     let Ok(settings) = std::env::var(SETTINGS) else { return };
     // So that a test can reach it.
     rlimit::Resource::NOFILE.set(OPEN_FILES, OPEN_FILES).unwrap();
-    let game = Handlers::default().task(count).task(shout).task(misbehave);
+    let game =
+        Handlers::default().task(count).task(shout).task(misbehave).task(misbehave_later).task(allocate);
     let game = game.on_new_world(|tx| tx.create(counter(), Counter(0)).map(drop));
     let config: unzoned_node::NodeConfig = serde_json::from_str(&settings).unwrap();
     let game = game.task(echo).task(greet).operator(reset).scheduled(tick);
+    let game = game.task(count_later).scheduled(count_unless_cursed).task(grumble_later).scheduled(grumble);
+    let game = game.task(refuse_all).scheduled(light);
     let game = if config.cluster_name == WITH_HOOKS { with_hooks(game) } else { game };
     if let Err(error) = unzoned_node::run(config, Arc::new(game)) {
         eprintln!("{error:#}");

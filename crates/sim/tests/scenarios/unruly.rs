@@ -1,11 +1,14 @@
 //! Tasks that make up their objects' names, never settle, or set timers by the thousand.
 
+use std::time::Duration;
+
 use unzoned_api::Key;
+use unzoned_api::host::Patience;
 use unzoned_cell::{CellId, Config};
 use unzoned_check::Answer;
-use unzoned_sim::{Fault, MS, SECOND, Unruly};
+use unzoned_sim::{Fault, Latency, MS, SECOND, Setup, Unruly};
 
-use crate::stage::{A, B, Stage, play, play_with};
+use crate::stage::{A, B, D, Stage, play, play_with};
 
 fn answer(stage: &mut Stage, player: usize, task: Unruly) -> String {
     let mark = stage.send_unruly(player, task);
@@ -130,5 +133,82 @@ fn timers_that_wait_for_a_lost_cell_do_not_hold_up_those_of_other_accounts() {
             (world.coverage().times("timers_fired") == fired).then(|| "waiting for the timer".into())
         });
         assert!(stage.now() - due_at < SECOND, "it ran {} ms late", (stage.now() - due_at) / MS);
+    });
+}
+
+#[test]
+fn timers_that_the_runtime_refuses_are_listed_keep_their_place_in_the_quota_and_run_later() {
+    play_with(Config { account_timers: 50, ..Config::default() }, 3, 3, |stage| {
+        let (player, node) = (stage.player_in(A), stage.leader(A));
+        let flood = |timers| Unruly::Flood { timers, after_ms: 100, spread_ms: 100 };
+        stage.cluster.refuse(100);
+        assert_eq!(answer(stage, player, flood(50)), "committed");
+        stage.run_for(2 * SECOND);
+        [Fault::Crash(node), Fault::Start(node)].into_iter().for_each(|fault| stage.apply(fault));
+        stage.run_for(10 * SECOND);
+        assert!(stage.cluster.diaries().stuck.iter().any(|it| it.task == "tick"));
+        assert_eq!(answer(stage, player, flood(1)), "over_quota");
+
+        stage.cluster.refuse(0);
+        stage.run_for(32 * SECOND);
+        assert_eq!(answer(stage, player, Unruly::Count(50)), "committed");
+        assert_eq!(answer(stage, player, flood(50)), "committed");
+    });
+}
+
+#[test]
+fn a_long_task_is_not_unsettled_because_another_cell_elected_a_leader() {
+    play(6, 3, |stage| {
+        let player = stage.player_in(A);
+        let before = stage.coverage().times("attempts_abandoned");
+        let mark = stage.send_unruly(player, Unruly::Chase(255));
+        stage.until("it to get far", |world| world.coverage().times("attempts_abandoned") > before + 200);
+        let leader = stage.leader(D);
+        stage.apply(Fault::Crash(leader));
+        let answer = stage.await_answer(mark);
+        assert!(matches!(answer, Answer::Committed(_)), "{answer:?}");
+    });
+}
+
+#[test]
+fn a_task_that_keeps_getting_further_outlasts_the_patience_of_its_gateway_and_its_session() {
+    let patience =
+        Patience { drop_after: Duration::from_secs(6), grace_period: Some(Duration::from_secs(10)) };
+    for hooks in [None, Some(patience)] {
+        let mut setup = Setup { hooks, ..Setup::quiet(0, 6, 3) };
+        // A real client would ping its node, and these do not.
+        setup.client.silence = Duration::from_secs(60);
+        let mut stage = Stage::new(setup);
+        let player = stage.player_in(A);
+        for node in stage.cluster.node_ids() {
+            stage.apply(Fault::DiskLatency(node, Latency(20 * MS)));
+        }
+        let began = stage.now();
+        let answer = answer(&mut stage, player, Unruly::Chase(255));
+        // A disk's hiccup may make it let go of more than it can gather again within its deadline.
+        assert!(answer == "committed" || stage.coverage().times("tasks_stalled") > 0, "{answer}");
+        assert_eq!(stage.coverage().times("sessions_resumed"), 0);
+        assert!(stage.now() - began > 9 * SECOND, "the task is no longer a long one");
+        stage.finish();
+    }
+}
+
+#[test]
+fn a_timer_that_is_renewed_again_and_again_leaves_no_alarms_behind() {
+    let cell = Config { alarms_in_memory: 64, account_dead_alarms_per_day: 20, ..Config::default() };
+    play_with(cell, 3, 3, |stage| {
+        let player = stage.player_in(A);
+        (0..200).for_each(|_| assert_eq!(answer(stage, player, Unruly::Renew(1)), "committed"));
+        assert_eq!(stage.coverage().times("alarm_sheets_filled"), 0);
+    });
+}
+
+#[test]
+fn an_account_that_has_left_too_many_alarms_on_disk_may_cancel_timers_but_set_none() {
+    let cell = Config { alarms_in_memory: 16, account_dead_alarms_per_day: 250, ..Config::default() };
+    play_with(cell, 3, 3, |stage| {
+        let player = stage.player_in(A);
+        let answers = [100, 100, 100, 100, 0, 1].map(|timers| answer(stage, player, Unruly::Renew(timers)));
+        assert_eq!(answers, ["committed", "committed", "committed", "over_quota", "committed", "over_quota"]);
     });
 }
