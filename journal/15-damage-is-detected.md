@@ -51,4 +51,5 @@ Random damage seldom finds the few bytes that the receipts guard, so those cases
 sync, and runs out of file descriptors at each step of opening. No acknowledged write may be lost, and nothing may be set aside.
 
 **Not covered.** No test here cuts real power; torn writes are made by hand. A log and objects from two copies of one folder that both went on
-running could pass the pairing. A hole in the middle of the newest log file looks like a torn tail, and gives an earlier state unless objects were written since.
+running could pass the pairing. A hole in the middle of the newest log file looks like a torn tail, and gives an earlier state unless objects were written since
+([fixed later](bugs/damage-cuts-the-log.md)).

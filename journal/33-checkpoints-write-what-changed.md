@@ -41,6 +41,8 @@ We weighed three more, and did not build them:
 - **Loading sorted tables, with no journal.** It would halve what is left, which is already less than the log writes. The
   [receipts](15-damage-is-detected.md) need batches. For the same reason of size, checkpoints are not paced.
 
+*Later:* it does not, once the tree is deep. Bulks are now [in the tables again](bugs/garbage-never-collected.md).
+
 ## A wrong guess
 
 In a real cluster with `--memory 512MiB`, a checkpoint took 100 ms of processor time and a load 111 µs. The example had a cache of 256 MiB,

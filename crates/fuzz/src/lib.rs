@@ -39,8 +39,7 @@ pub const TARGETS: &[Target] = &[
     // A delta may build an object of 64 MiB before it is refused.
     Target { memory_mib: 256, ..target("log", cell::log) },
     target("records", store::records),
-    // `fjall` reserves up to twice 4 GiB for a damaged item in its journal. It touches only what it can read.
-    Target { memory_mib: 9 << 10, mutations: 30, ..target("folder", store::folder) },
+    Target { memory_mib: 256, mutations: 30, ..target("folder", store::folder) },
     target("backup", targets::backup::backup),
     target("map", files::map),
     Target { mutations: 2000, ..target("settings", files::settings) },

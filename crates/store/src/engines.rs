@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use unzoned_cell::CellId;
 
@@ -12,8 +13,8 @@ use crate::error::{Result, Trouble, contain};
 use crate::folder::{Folder, Mark};
 use crate::lineage::{Position, Verdict, Witness};
 use crate::log::{Change, Log};
-use crate::objects::Objects;
-use crate::record::sync_dir;
+use crate::objects::{Objects, journal};
+use crate::record::{self, sync_dir};
 
 /// Goes into every write of each engine, to show later that the two come from the same moment.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -36,6 +37,23 @@ impl Pairing {
     fn position(self) -> Position {
         Position { run: self.run, write: self.own }
     }
+}
+
+/// The numbers of those writes of the pair `id` that can still be made out in `bytes`, which an engine cannot parse.
+///
+/// Each write has a record `T` that begins with its [`Pairing`]. No player knows the id, so no object can pass for one.
+pub(crate) fn writes_in<T: DeserializeOwned>(
+    bytes: &[u8],
+    id: u64,
+    name: impl Fn(u64) -> Vec<u8>,
+) -> BTreeSet<u64> {
+    let mark = postcard::to_stdvec(&id).expect("a number can be encoded");
+    let write_at = |at: usize| {
+        let (Pairing { own, .. }, _) = postcard::take_from_bytes(&bytes[at..]).ok()?;
+        record::begins::<T>(&name(own), &bytes[at..]).then_some(own)
+    };
+    let places = bytes.windows(mark.len()).enumerate().filter(|(_, it)| it[0] == mark[0] && *it == mark);
+    places.filter_map(|(at, _)| write_at(at)).collect()
 }
 
 /// The last write that each engine has synced.
@@ -109,8 +127,11 @@ impl Engines {
     fn start(folder: &Folder, options: &Options, start: Start) -> Result<Engines> {
         let synced = Arc::<Synced>::default();
         let log = Log::open(&folder.data().join("log"), options, start, synced.clone())?;
-        let objects = Objects::open(&folder.data().join("objects"), options, start, synced.clone())?;
+        let dir = folder.data().join("objects");
+        journal::cut_torn_batch(&dir, log.pairing().id)?;
+        let objects = Objects::open(&dir, options, start, synced.clone())?;
         check_pair(log.pairing(), objects.pairing())?;
+        log.finish_recovery()?;
         let verdict =
             synced.witness.begin(options, log.pairing().position(), objects.pairing().position())?;
         // If the last process was killed before its sync, the log's tail is so far only in memory.
@@ -140,5 +161,37 @@ fn check_pair(log: Pairing, objects: Pairing) -> Result<()> {
         Err(Trouble::damaged("the log lacks writes that were synced before the objects' last"))
     } else {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use unzoned_cell::disk::CheckpointJob;
+
+    use super::*;
+    use crate::Identity;
+
+    #[test]
+    fn a_flush_that_the_system_refuses_during_a_start_is_not_taken_for_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        let identity = Identity { cluster: "c".into(), node: "unflushed".into() };
+        let options =
+            Options { proves: false, memtable_bytes: 16 << 10, ..Options::new(dir.path(), identity) };
+        let folder = Folder::claim(dir.path(), &options.identity).unwrap();
+        let engines = Engines::open(&folder, &options).unwrap();
+        let object = vec![("kept".into(), Some("value".into()))];
+        engines.objects.checkpoint(CellId(0), &CheckpointJob::for_tests(1, 1, object)).unwrap();
+        // The next start finishes these, which writes enough for several flushes.
+        (1..1000).for_each(|cell| engines.objects.begin_erasing(CellId(cell)).unwrap());
+        drop(engines);
+
+        // As on a full disk, no new list of tables can be written.
+        let lists = (1..1000).map(|version| folder.data().join(format!("objects/keyspaces/1/v{version}")));
+        let blocked = Vec::from_iter(lists.filter(|list| fs::create_dir(list).is_ok()));
+        assert!(matches!(Engines::open(&folder, &options), Err(Trouble::Io(_))), "sound data was set aside");
+        blocked.into_iter().for_each(|list| fs::remove_dir(list).unwrap());
+        assert_eq!(Engines::open(&folder, &options).unwrap().cells(), [CellId(0)]);
     }
 }

@@ -1,7 +1,8 @@
 //! The data folder: its lock, the marks that one run leaves for the next, and setting damaged data aside.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::record::{if_present, sync_dir};
@@ -28,7 +29,7 @@ impl Folder {
     pub(crate) fn claim(dir: &Path, identity: &Identity) -> Result<Folder, OpenError> {
         let failed = |error| OpenError::io(dir, error);
         let root = std::path::absolute(dir).map_err(failed)?;
-        create_dirs(&root).map_err(failed)?;
+        create_folder(&root).map_err(failed)?;
         // Locking the folder itself leaves no trace in one that turns out to be somebody else's.
         let lock = File::open(&root).map_err(failed)?;
         lock.try_lock().map_err(|error| match error {
@@ -36,6 +37,7 @@ impl Folder {
             TryLockError::Error(error) => failed(error),
         })?;
         identity.claim(&root)?;
+        make_private(&root).map_err(failed)?;
         Ok(Folder { root, _lock: lock })
     }
 
@@ -65,7 +67,7 @@ impl Folder {
     pub(crate) fn start_afresh(&self) -> io::Result<()> {
         self.mark(Mark::Creating)?;
         if_present(fs::remove_dir_all(self.data()))?;
-        create_dirs(&self.data())
+        create_folder(&self.data())
     }
 
     /// Moves `data/` out of the way, in place of any earlier damaged copy, and says where to.
@@ -91,10 +93,30 @@ impl Folder {
     }
 }
 
-/// Creates a folder and those above it so that they outlast a power cut.
-fn create_dirs(dir: &Path) -> io::Result<()> {
-    let Some(parent) = dir.parent().filter(|_| !dir.is_dir()) else { return Ok(()) };
-    create_dirs(parent)?;
-    fs::create_dir_all(dir)?;
-    sync_dir(parent)
+/// Creates a folder that only its owner can enter, if there is none, and sees to it that it outlasts a power cut.
+pub fn create_folder(dir: &Path) -> io::Result<()> {
+    let dir = std::path::absolute(dir)?;
+    let missing = dir.ancestors().take_while(|folder| !folder.is_dir()).count();
+    dir.parent().map_or(Ok(()), fs::create_dir_all)?;
+    DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
+    for (height, parent) in dir.ancestors().skip(1).enumerate() {
+        // Whoever made the others a moment ago may not have synced them. They may be closed to us, or read-only.
+        match sync_dir(parent) {
+            Err(error) if height < missing => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// Shuts other users out of a folder, unless it is another's, as a volume's root may be, or everybody's, as `/tmp` is.
+pub fn make_private(dir: &Path) -> io::Result<()> {
+    const OTHERS: u32 = 0o077;
+    const STICKY: u32 = 0o1000;
+    let found = fs::metadata(dir)?;
+    let is_ours = found.uid() == rustix::process::geteuid().as_raw() && found.mode() & STICKY == 0;
+    if is_ours && found.mode() & OTHERS != 0 {
+        fs::set_permissions(dir, Permissions::from_mode(found.mode() & !OTHERS))?;
+    }
+    Ok(())
 }

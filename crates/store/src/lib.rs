@@ -28,13 +28,17 @@ mod identity;
 mod lineage;
 mod log;
 mod objects;
+mod progress;
 mod record;
+mod scrub;
 mod store;
 mod turns;
 mod workers;
 
 pub use disk::Disk;
 pub use error::{Fault, OpenError, contains_panic};
+pub use folder::{create_folder, make_private};
 pub use identity::Identity;
 pub use lineage::{DEFAULT_PROOF_DIR, Doubt, drop_proof};
+pub use progress::Progress;
 pub use store::{Options, Stats, Store};

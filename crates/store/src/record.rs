@@ -30,6 +30,12 @@ pub(crate) fn decode<'a, T: Deserialize<'a>>(name: &[u8], record: &'a [u8]) -> R
     postcard::from_bytes(body).map_err(|_| damaged("cannot be decoded"))
 }
 
+/// Whether `bytes` begin with a sound record.
+pub(crate) fn begins<'a, T: Deserialize<'a>>(name: &[u8], bytes: &'a [u8]) -> bool {
+    postcard::take_from_bytes::<T>(bytes)
+        .is_ok_and(|(_, rest)| rest.starts_with(&checksum(name, &bytes[..bytes.len() - rest.len()])))
+}
+
 pub(crate) fn checksum(name: &[u8], body: &[u8]) -> [u8; 8] {
     xxh3_64_with_seed(body, xxh3_64(name)).to_le_bytes()
 }

@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,7 +14,7 @@ use crate::alarm::Alarm;
 use crate::disk::Tenant;
 use crate::engines::Engines;
 use crate::folder::Folder;
-use crate::workers::{self, Queues};
+use crate::workers::{self, Queues, Thread};
 use crate::{DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError};
 
 /// Where a store is, and how much it may use. The sizes are for all of its cells together.
@@ -31,6 +30,12 @@ pub struct Options {
     pub cache_bytes: u64,
     /// Memory for recently written objects. Up to three times this is used while the disk lags.
     pub memtable_bytes: u64,
+    /// The size of a file of objects. The engine syncs one when it is complete, and the log's next sync waits behind that.
+    pub table_bytes: u64,
+    /// How many of those files are kept open.
+    pub open_tables: usize,
+    /// The pause before each scrub, which reads every file of objects to find damage that nobody has met yet.
+    pub scrub_pause: Duration,
     /// How far the log grows before its files are reused. Entries that are still needed by then are
     /// written a second time, so it should exceed the log that the cells keep.
     pub log_bytes: u64,
@@ -51,6 +56,9 @@ impl Options {
             proves: true,
             cache_bytes: 32 << 20,
             memtable_bytes: 16 << 20,
+            table_bytes: 8 << 20,
+            open_tables: 1024,
+            scrub_pause: Duration::from_secs(600),
             log_bytes: 1 << 30,
             readers: 3,
             writers: 2,
@@ -75,7 +83,7 @@ pub struct Store {
     // Dropped in this order: the threads end once the queues are gone, and the lock outlasts the engines.
     tenants: Tenants,
     queues: Queues,
-    _threads: Threads,
+    threads: Threads,
     engines: Arc<Engines>,
     alarm: Arc<Alarm>,
     _folder: Arc<Folder>,
@@ -98,7 +106,7 @@ impl Store {
         let (queues, threads) = workers::start(&engines, &alarm, &options)
             .map_err(|error| OpenError::io(folder.root(), error))?;
         let tenants = Tenants::default();
-        Ok(Store { tenants, queues, _threads: Threads(threads), engines, alarm, _folder: folder })
+        Ok(Store { tenants, queues, threads: Threads(threads), engines, alarm, _folder: folder })
     }
 
     /// Why this start could not prove that the disk is current, and so has a new lineage.
@@ -147,6 +155,18 @@ impl Store {
         }
     }
 
+    /// For each thread that requests wait for, always in the same order: what it does, and its [`Progress::read`].
+    /// Never waits for the disk.
+    ///
+    /// [`Progress::read`]: crate::Progress::read
+    pub fn progress(&self) -> impl Iterator<Item = (&'static str, Option<u64>)> {
+        let tables = || self.engines.objects.tables_written();
+        self.threads
+            .0
+            .iter()
+            .filter_map(move |thread| Some((thread.duty?, thread.progress.read_with(tables))))
+    }
+
     pub fn stats(&self) -> Stats {
         self.engines.log.stats()
     }
@@ -161,13 +181,13 @@ impl Drop for Tenants {
     }
 }
 
-struct Threads(Vec<JoinHandle<()>>);
+struct Threads(Vec<Thread>);
 
 impl Drop for Threads {
     fn drop(&mut self) {
         for thread in self.0.drain(..) {
             // A thread that failed has raised the alarm.
-            let _ = thread.join();
+            let _ = thread.handle.join();
         }
     }
 }

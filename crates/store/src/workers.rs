@@ -3,13 +3,14 @@
 //! The queues have no limit of their own: a replica has one write of each kind outstanding at most, and
 //! its loads are bounded by the tasks that it admits.
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, iter};
 
-use crossbeam_channel::{Receiver, Sender, bounded, select_biased, unbounded};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, select_biased, unbounded};
 use unzoned_api::Key;
 use unzoned_cell::CellId;
 use unzoned_cell::disk::{Checkpoint, CheckpointJob, DiskReply, DiskRequest, Garbage, Stored};
@@ -18,6 +19,8 @@ use crate::alarm::Alarm;
 use crate::disk::Caller;
 use crate::engines::Engines;
 use crate::log::Change;
+use crate::progress::{self, Progress};
+use crate::scrub::Scrub;
 use crate::turns::Turns;
 use crate::{Fault, Options};
 
@@ -25,6 +28,8 @@ use crate::{Fault, Options};
 const GATHER: Duration = Duration::from_micros(200);
 /// A group stops growing here, which keeps it far below the most that the engine takes in one write.
 const GROUP_BYTES: usize = 8 << 20;
+/// How often the tree is looked at, while there is nothing to compact.
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(50);
 
 enum Read {
     Load { ticket: u64, key: Key },
@@ -47,6 +52,7 @@ pub(crate) struct Queues {
     writes: Sender<(Caller, Write)>,
     garbage: Sender<Garbage>,
     chores: Chores,
+    _open: Sender<Infallible>,
     pub(crate) turns: Arc<Turns>,
 }
 
@@ -95,6 +101,13 @@ impl Chores {
     }
 }
 
+pub(crate) struct Thread {
+    pub(crate) handle: JoinHandle<()>,
+    /// If requests wait for it: what it does, in an operator's words.
+    pub(crate) duty: Option<&'static str>,
+    pub(crate) progress: Arc<Progress>,
+}
+
 #[derive(Clone)]
 struct Worker {
     engines: Arc<Engines>,
@@ -105,7 +118,7 @@ pub(crate) fn start(
     engines: &Arc<Engines>,
     alarm: &Arc<Alarm>,
     options: &Options,
-) -> io::Result<(Queues, Vec<JoinHandle<()>>)> {
+) -> io::Result<(Queues, Vec<Thread>)> {
     let worker = Worker { engines: engines.clone(), alarm: alarm.clone() };
     let (log, changes) = unbounded();
     let (loads, waiting_loads) = unbounded();
@@ -113,24 +126,36 @@ pub(crate) fn start(
     let (writes, waiting_writes) = unbounded();
     let (chores, woken) = bounded(1);
     let (garbage, to_free) = unbounded();
-    let queues = Queues { log, loads, scans, writes, garbage, chores: Chores(chores), turns: Arc::default() };
+    let (_open, closed) = bounded(0);
+    let scrub = Scrub::new(options.scrub_pause);
+    let queues =
+        Queues { log, loads, scans, writes, garbage, chores: Chores(chores), _open, turns: Arc::default() };
 
     let (after_log, turns) = (queues.chores.clone(), queues.turns.clone());
     let mut threads = vec![
-        worker.spawn("store-log", move |worker| worker.append(&changes, &turns, &after_log))?,
-        worker.spawn("store-tidy", move |worker| worker.tidy(&woken))?,
-        worker.spawn("store-free", move |_| {
+        worker.spawn("store-log", Some("writing the log"), move |worker| {
+            worker.append(&changes, &turns, &after_log)
+        })?,
+        worker.spawn("store-tidy", None, move |worker| worker.tidy(&woken))?,
+        worker.spawn("store-compact", None, move |worker| worker.compact_and_scrub(&closed, scrub))?,
+        worker.spawn("store-free", None, move |_| {
             to_free.into_iter().for_each(drop);
             Ok(())
         })?,
     ];
     for _ in 0..options.writers.max(1) {
         let (writes, chores) = (waiting_writes.clone(), queues.chores.clone());
-        threads.push(worker.spawn("store-write", move |worker| worker.write(&writes, &chores))?);
+        threads.push(
+            worker.spawn("store-write", Some("writing objects"), move |worker| {
+                worker.write(&writes, &chores)
+            })?,
+        );
     }
     for _ in 0..options.readers.max(1) {
         let (loads, scans) = (waiting_loads.clone(), waiting_scans.clone());
-        threads.push(worker.spawn("store-read", move |worker| worker.read(&loads, &scans))?);
+        threads.push(
+            worker.spawn("store-read", Some("reading objects"), move |worker| worker.read(&loads, &scans))?,
+        );
     }
     queues.tidy_up();
     Ok((queues, threads))
@@ -140,13 +165,17 @@ impl Worker {
     fn spawn(
         &self,
         name: &str,
+        duty: Option<&'static str>,
         run: impl FnOnce(&Worker) -> Result<(), Fault> + Send + 'static,
-    ) -> io::Result<JoinHandle<()>> {
-        let worker = self.clone();
-        thread::Builder::new().name(name.into()).spawn(move || {
+    ) -> io::Result<Thread> {
+        let (worker, progress) = (self.clone(), Arc::<Progress>::default());
+        let own = progress.clone();
+        let handle = thread::Builder::new().name(name.into()).spawn(move || {
+            progress::adopt(own);
             // The outer guard is for a panic in a reply's callback. A fault has been reported already.
             let _ = worker.alarm.guard(|| Ok(run(&worker)));
-        })
+        })?;
+        Ok(Thread { handle, duty, progress })
     }
 
     /// Group commit: whatever arrived during the last sync shares the next write and the next sync.
@@ -159,6 +188,7 @@ impl Worker {
         let log = &self.engines.log;
         let (mut group, mut turns_end) = (Vec::new(), Instant::now());
         for first in changes {
+            progress::advance();
             turns.wait(turns_end);
             let mut bytes = 0;
             for (caller, change) in iter::once(first).chain(changes.try_iter()) {
@@ -176,6 +206,7 @@ impl Worker {
             if log.wants_purge() {
                 chores.wake();
             }
+            progress::rest();
         }
         Ok(())
     }
@@ -186,12 +217,14 @@ impl Worker {
         while let Ok(first) = select_biased! { recv(loads) -> load => load, recv(scans) -> scan => scan } {
             let began = Instant::now();
             for (caller, read) in iter::once(first).chain(loads.try_iter()) {
+                progress::advance();
                 answers.push((self.serve(caller.cell(), read)?, caller));
                 if began.elapsed() >= GATHER {
                     break;
                 }
             }
             answers.drain(..).try_for_each(|(reply, caller)| self.reply(caller, reply))?;
+            progress::rest();
         }
         Ok(())
     }
@@ -214,6 +247,7 @@ impl Worker {
     fn write(&self, writes: &Receiver<(Caller, Write)>, chores: &Chores) -> Result<(), Fault> {
         let store = &self.engines.objects;
         for (caller, write) in writes {
+            progress::advance();
             let cell = caller.cell();
             let reply = self.alarm.guard(|| match write {
                 Write::Checkpoint(job) => store.checkpoint(cell, &job).map(DiskReply::Checkpointed),
@@ -224,6 +258,7 @@ impl Worker {
             })?;
             self.reply(caller, reply)?;
             chores.wake();
+            progress::rest();
         }
         Ok(())
     }
@@ -234,6 +269,15 @@ impl Worker {
         let step = || self.alarm.guard(|| log.purge().and_then(|()| objects.sweep()));
         while woken.recv().is_ok() {
             while step()? && !closing() {}
+        }
+        Ok(())
+    }
+
+    fn compact_and_scrub(&self, closed: &Receiver<Infallible>, mut scrub: Scrub) -> Result<(), Fault> {
+        let (objects, mut pause) = (&self.engines.objects, UPKEEP_INTERVAL);
+        while closed.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+            let has_more = self.alarm.guard(|| scrub.step(objects).and_then(|()| objects.compact()))?;
+            pause = if has_more { Duration::ZERO } else { UPKEEP_INTERVAL };
         }
         Ok(())
     }

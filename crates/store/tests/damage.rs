@@ -6,6 +6,7 @@ mod support;
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -15,7 +16,7 @@ use support::workload::Workload;
 use support::{Node, World, append, checkpoint, options};
 use tempfile::tempdir;
 use unzoned_cell::disk::{Append, DiskRequest, Entry};
-use unzoned_store::Options;
+use unzoned_store::{Fault, Options};
 
 const JOURNAL: &str = "data/objects/0.jnl";
 
@@ -239,4 +240,67 @@ fn zeros_ahead_of_the_log_are_no_damage_and_hide_no_torn_write() {
         }
     }
     assert!(padded >= 10, "only {padded} writes had zeros ahead of them");
+}
+
+/// Only the last write can be torn. What follows a bad one in the middle may be the only copy.
+#[test]
+fn damage_before_the_last_write_is_not_taken_for_a_tear_and_destroys_nothing() {
+    let log = "data/log/0000000000000001.raftlog";
+    let appends = images([1, 2, 3].map(|n| append(n..=n, 1)));
+    let checkpoints = images([1, 2, 3].map(|n| checkpoint(n, &["a"], b"value")));
+    for (file, [mut first, mut second, third]) in [(log, appends), (JOURNAL, checkpoints)] {
+        let written = first.file(file).len()..second.file(file).len();
+        // The first byte is in the log's header.
+        for at in written.step_by(7).chain([0]) {
+            let mut image = third.clone();
+            image.file(file)[at] ^= 0x40;
+            let dir = image.restore();
+            if Node::open(dir.path()).store.cells().is_empty() {
+                let aside = std::fs::read(dir.path().join(file.replace("data", "damaged"))).unwrap();
+                assert!(aside == *image.file(file), "{file} was changed, after damage at byte {at}");
+            } else {
+                // The byte had no meaning, or lay in a write of which nothing is needed any more.
+                assert_same(&image, &third);
+            }
+        }
+    }
+}
+
+/// An item in the journal gives the length of its value twice, and a sector may end between the two.
+#[test]
+fn a_tear_inside_the_header_of_a_journals_item_is_no_damage() {
+    let [mut before, after] = images([1, 2].map(|n| checkpoint(n, &["a"], b"value")));
+    let start = before.file(JOURNAL).len();
+    for at in start..start + 40 {
+        let mut torn = after.clone();
+        torn.file(JOURNAL)[at..].fill(0);
+        assert_same(&torn, &before);
+    }
+}
+
+#[test]
+fn damage_to_an_object_that_nobody_reads_is_found() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path());
+    let replica = node.replica(1).unwrap();
+    replica.ask(checkpoint(1, &["a", "b", "c", "d", "e", "f"], &[0xab; 5000])).unwrap();
+    replica.ask(checkpoint(2, &["other"], b"value")).unwrap();
+    let holds_it = |path: &Path, bytes: &[u8]| {
+        path.starts_with("data/objects/keyspaces") && bytes.windows(99).any(|window| window == [0xab; 99])
+    };
+    let current = dir.path().join("data/objects/keyspaces/1/current");
+    // It names the version of the list of tables, which is 0 until the first is written.
+    while std::fs::read(&current).unwrap()[0] == 0 {
+        std::thread::yield_now();
+    }
+    drop((replica, node));
+    let mut image = Image::of(dir.path());
+    let (_, file) = image.0.iter_mut().find(|(path, bytes)| holds_it(path, bytes)).unwrap();
+    file[15_000] ^= 1;
+
+    let dir = image.restore();
+    let node = Node::with(Options { scrub_pause: Duration::ZERO, ..options(dir.path()) }).unwrap();
+    assert!(!dir.path().join("damaged").exists(), "the start has read it");
+    let fault = node.faults.recv_timeout(Duration::from_secs(60)).expect("the damage went unnoticed");
+    assert!(matches!(fault, Fault::Damaged { .. }), "{fault}");
 }

@@ -12,6 +12,8 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use parking_lot::Mutex;
+use support::image::Image;
+use support::power::{self, Folders};
 use support::workload::Workload;
 use support::{Node, append, checkpoint, entries, options};
 use tempfile::tempdir;
@@ -239,4 +241,45 @@ fn child_opens_with_ever_more_descriptors() {
         assert!(matches!(error, OpenError::Io { .. }), "{error}");
         taken.pop().unwrap();
     }
+}
+
+#[test]
+fn a_damaged_length_in_the_journal_reserves_no_memory() {
+    let _turn = TURN.lock();
+    let dir = tempdir().unwrap();
+    drop(Node::open(dir.path()));
+    let mut image = Image::of(dir.path());
+    // The start of a batch, and an item whose value is said to have 4 GB.
+    let journal = image.file("data/objects/0.jnl");
+    journal.extend([&[1, 1][..], &[0; 11], &[2, 0, 0], &1u64.to_le_bytes(), &[0; 2], &[0xf0; 8]].concat());
+    let dir = image.restore();
+    let launcher = ["sh", "-c", r#"ulimit -d 2000000 && exec "$0" "$@""#];
+    assert!(child(&launcher, "child_opens", dir.path()).status().unwrap().success());
+    assert!(!dir.path().join("damaged").exists());
+}
+
+#[test]
+#[ignore = "run as a child"]
+fn child_opens() {
+    childs_dir().iter().for_each(|dir| drop(Node::open(dir)));
+}
+
+/// `UNZONED_POWER_SEEDS=100` tries more.
+#[test]
+fn a_power_cut_loses_nothing_even_where_a_name_is_kept_only_if_its_folder_was_synced() {
+    let _turn = TURN.lock();
+    if !Command::new("strace").args(power::STRACE).arg("true").output().is_ok_and(|it| it.status.success()) {
+        return eprintln!("skipped: this machine cannot run strace");
+    }
+    for seed in 0..env::var("UNZONED_POWER_SEEDS").map_or(1, |seeds| seeds.parse().unwrap()) {
+        for folders in [Folders::Strict, Folders::Journalled] {
+            power::explore(folders, seed, |launcher, dir| child(launcher, "child_writes_for_the_trace", dir));
+        }
+    }
+}
+
+#[test]
+#[ignore = "run as a child"]
+fn child_writes_for_the_trace() {
+    childs_dir().iter().for_each(|dir| power::write(dir));
 }

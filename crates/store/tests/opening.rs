@@ -3,6 +3,7 @@
 mod support;
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use support::image::Image;
 use support::{Node, append, options};
@@ -80,4 +81,16 @@ fn a_first_start_that_was_cut_short_begins_again() {
     fs::remove_dir_all(dir.path().join("data/objects")).unwrap();
     Node::open(dir.path());
     assert!(!dir.path().join("damaged").exists());
+}
+
+#[test]
+fn only_its_owner_can_enter_the_folder_whoever_made_it() {
+    let parent = tempdir().unwrap();
+    let (new, given) = (parent.path().join("new"), parent.path().join("given"));
+    fs::create_dir(&given).unwrap();
+    fs::set_permissions(&given, fs::Permissions::from_mode(0o777)).unwrap();
+    for dir in [new, given] {
+        drop(Node::open(&dir));
+        assert_eq!(fs::metadata(dir).unwrap().permissions().mode() & 0o777, 0o700);
+    }
 }

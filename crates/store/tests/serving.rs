@@ -3,8 +3,12 @@
 mod support;
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::bounded;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use support::growth::Growth;
 use support::image::Image;
 use support::workload::Workload;
 use support::{Node, append, checkpoint, entries, options};
@@ -189,4 +193,49 @@ fn an_idle_cell_does_not_stop_the_log_from_shrinking() {
     assert!(freed);
     drop(node);
     assert_eq!(Node::open(dir.path()).replica(1).unwrap().recovered.entries, entries(1..=100, 1));
+}
+
+#[test]
+fn a_scan_may_begin_after_a_key_that_is_too_long_to_store() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path());
+    let replica = node.replica(1).unwrap();
+    replica.ask(checkpoint(1, &["a/~1.1", "z/~1.1", "a/~2.1"], b"value")).unwrap();
+    let after = Some(format!("{}/~1.1", "m".repeat(70_000)).as_str().into());
+    let reply = replica.ask(DiskRequest::Scan { ticket: 1, after, max_bytes: 4096 }).unwrap();
+    let DiskReply::Scanned { objects, .. } = reply else { panic!("a scan was answered by {reply:?}") };
+    assert_eq!(Vec::from_iter(objects.iter().map(|(key, _)| key.as_str())), ["z/~1.1", "a/~2.1"]);
+}
+
+#[test]
+fn checkpoints_go_on_while_a_world_of_small_objects_grows() {
+    let mut world = Growth::new();
+    let at_a_time = 40_000 / world.shrink;
+    for round in 0..190 {
+        world.write("item", round * at_a_time..(round + 1) * at_a_time, 400);
+    }
+    assert!(world.replica.load("item/0").unwrap().is_some());
+}
+
+#[test]
+fn a_world_that_does_not_grow_does_not_fill_its_disk() {
+    let (mut world, mut random) = (Growth::new(), SmallRng::seed_from_u64(1));
+    // Each kind with its number, its size, and its writes in a round. The small ones make the tree deep.
+    let kinds = [("item", 600_000, 100, 10_000), ("pack", 40_000, 5000, 1000)]
+        .map(|(kind, count, bytes, writes)| (kind, count / world.shrink, bytes, writes / world.shrink));
+    kinds.iter().for_each(|&(kind, count, bytes, _)| world.write(kind, 0..count, bytes));
+    for _ in 0..250 {
+        for (kind, count, bytes, writes) in kinds {
+            world.write(kind, (0..writes).map(|_| random.random_range(0..count)), bytes);
+        }
+    }
+    let live: u64 = kinds.iter().map(|&(_, count, bytes, _)| count * bytes as u64).sum();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while let taken = world.bytes_on_disk()
+        && taken > 2 * live
+    {
+        assert!(Instant::now() < deadline, "{live} bytes of objects take {taken}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    println!("{live} bytes of objects take {}", world.bytes_on_disk());
 }

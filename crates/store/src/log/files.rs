@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use unzoned_cell::Latencies;
 
+use super::cuts::Cuts;
 use crate::Stats;
 use crate::error::{Result, Trouble};
 
@@ -28,6 +29,7 @@ pub(super) struct Meter {
     bytes: AtomicU64,
     syncs: AtomicU64,
     pub(super) latencies: Mutex<Latencies>,
+    pub(super) cuts: Cuts,
     failure: OnceLock<String>,
     sync_delay: Option<RangeInclusive<Duration>>,
 }
@@ -62,8 +64,12 @@ impl Files {
     fn open_with(&self, path: &Path, writable: bool, create: bool) -> io::Result<LogFile> {
         let open = || File::options().read(true).write(writable).create(create).open(path);
         let file = self.0.attempt("opening", open)?;
+        if writable && !create && self.0.cuts.are_held() {
+            // The last process may have been killed before its sync, and there must never be two writes that can tear.
+            self.0.attempt("syncing", || file.sync_data())?;
+        }
         let sync_each_write = path.extension().is_some_and(|ending| ending == "rewrite");
-        Ok(LogFile { file, meter: self.0.clone(), writable, sync_each_write })
+        Ok(LogFile { file, path: path.into(), meter: self.0.clone(), writable, sync_each_write })
     }
 }
 
@@ -99,6 +105,7 @@ impl FileSystem for Files {
 
 pub(super) struct LogFile {
     file: File,
+    path: PathBuf,
     meter: Arc<Meter>,
     writable: bool,
     /// For the files that old entries are copied to. The engine looks for a tear only in a file's last
@@ -112,11 +119,15 @@ impl Handle for LogFile {
             // The engine wants to cut a bad write off a file that was complete and synced: that is no tear.
             return Err(io::Error::new(io::ErrorKind::InvalidData, "an older file has a damaged end"));
         }
+        if self.meter.cuts.hold(&self.path, offset as u64) {
+            return Ok(());
+        }
         self.meter.attempt("truncating", || self.file.set_len(offset as u64))
     }
 
     fn file_size(&self) -> io::Result<usize> {
-        Ok(self.meter.attempt("measuring", || self.file.metadata())?.len() as usize)
+        let size = self.meter.attempt("measuring", || self.file.metadata())?.len();
+        Ok(self.meter.cuts.file_size(&self.path).unwrap_or(size) as usize)
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -163,8 +174,10 @@ impl Read for Cursor {
 
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let LogFile { file, meter, sync_each_write, .. } = &*self.file;
-        meter.attempt("writing", || file.write_all_at(bytes, self.offset))?;
+        let LogFile { file, path, meter, sync_each_write, .. } = &*self.file;
+        if !meter.cuts.hold_write(path, bytes) {
+            meter.attempt("writing", || file.write_all_at(bytes, self.offset))?;
+        }
         meter.bytes.fetch_add(bytes.len() as u64, Relaxed);
         self.offset += bytes.len() as u64;
         if *sync_each_write {

@@ -17,7 +17,7 @@ use unzoned_cell::disk::{Append, Entry};
 
 use super::outline::Outline;
 use super::{Change, Engine};
-use crate::engines::{Pairing, Synced};
+use crate::engines::{Pairing, Synced, writes_in};
 use crate::error::{Result, Trouble};
 use crate::record;
 
@@ -72,6 +72,15 @@ impl Ledger {
             return Err(Trouble::damaged("the log has lost writes from before its last one"));
         }
         Ok(Ledger { seal, outlines })
+    }
+
+    /// Each write is synced before the next, so a tear can cost only the one after the last that was kept.
+    pub(super) fn check_tear(&self, cut_off: &[u8]) -> Result<()> {
+        let Pairing { id, own, .. } = self.seal.pairing;
+        match writes_in::<Seal>(cut_off, id, |_| SEAL.into()).last() {
+            Some(&last) if last > own + 1 => Err(Trouble::damaged("the log has a bad write before its last")),
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn pairing(&self) -> Pairing {

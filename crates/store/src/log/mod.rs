@@ -1,12 +1,13 @@
 //! The write-ahead log that all of a node's cells share, kept by `raft-engine`.
 
+mod cuts;
 mod files;
 pub(crate) mod ledger;
 mod outline;
 
 use std::io::Read;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
@@ -55,6 +56,7 @@ impl Change {
 
 pub(crate) struct Log {
     engine: Engine,
+    dir: PathBuf,
     meter: Arc<Meter>,
     ledger: Mutex<Ledger>,
     synced: Arc<Synced>,
@@ -64,6 +66,7 @@ pub(crate) struct Log {
 }
 
 impl Log {
+    /// Cuts and deletes nothing. Call [`Log::finish_recovery`] before the first write.
     pub(crate) fn open(dir: &Path, options: &Options, start: Start, synced: Arc<Synced>) -> Result<Log> {
         let config = raft_engine::Config {
             dir: dir.to_str().ok_or_else(|| Trouble::Io("its path is not valid UTF-8".into()))?.to_owned(),
@@ -84,11 +87,17 @@ impl Log {
             };
             Ok((engine, ledger))
         })?;
-        delete_forgotten_files(dir, &engine)?;
-        // The engine does not do this for the first files that it creates.
-        sync_dir(dir)?;
+        ledger.check_tear(&meter.cuts.tails()?)?;
         let (purged_at, purging) = Default::default();
-        Ok(Log { engine, meter, ledger: Mutex::new(ledger), synced, purged_at, purging })
+        Ok(Log { engine, dir: dir.into(), meter, ledger: Mutex::new(ledger), synced, purged_at, purging })
+    }
+
+    /// For when it is certain that the data will not be set aside.
+    pub(crate) fn finish_recovery(&self) -> Result<()> {
+        self.meter.cuts.make()?;
+        delete_forgotten_files(&self.dir, &self.engine)?;
+        // The engine does not do this for the first files that it creates.
+        Ok(sync_dir(&self.dir)?)
     }
 
     pub(crate) fn pairing(&self) -> Pairing {

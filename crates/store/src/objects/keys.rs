@@ -1,15 +1,16 @@
 //! The keys in the engine. All cells share one tree, so an idle replica costs no files and no memory.
 
 use serde::{Deserialize, Serialize};
-use unzoned_api::Key;
+use unzoned_api::{Key, SLOTS};
 
 use crate::error::{Result, Trouble};
 
 /// The engine's limit, less what we add.
-pub(super) const MAX_KEY_BYTES: usize = u16::MAX as usize - PREFIX_BYTES - 1;
+pub(super) const MAX_KEY_BYTES: usize = u16::MAX as usize - PREFIX_BYTES;
 const PREFIX_BYTES: usize = 11;
-/// Ends the key of an object's bulk, which so lies near its head. No name has this byte, since UTF-8 does not.
-const BULK: u8 = 0xff;
+/// Added to the slot in the key of an object's bulk. Heads change far more often, and are compacted without them.
+const BULK: u32 = 1 << 15;
+const _: () = assert!(SLOTS <= BULK);
 
 /// One whole set of a cell's objects. A snapshot is staged as a new one. Numbers are never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +31,7 @@ pub(super) enum Section {
     Erasing = 5,
     /// By generation: no cell uses it, because it is still being staged or has been replaced.
     Loose = 6,
-    /// By generation, then slot, then name.
+    /// By generation, then slot, then name: first all heads, and then all bulks.
     Object = 7,
 }
 
@@ -50,10 +51,14 @@ impl Generation {
     }
 
     pub(super) fn bulk(self, key: &Key) -> Vec<u8> {
-        [&self.slot(key.slot().0)[..], key.as_str().as_bytes(), &[BULK]].concat()
+        [&self.slot(BULK + key.slot().0)[..], key.as_str().as_bytes()].concat()
     }
 
-    /// Where the slot's objects begin.
+    pub(super) fn end_of_heads(self) -> Vec<u8> {
+        self.slot(BULK).to_vec()
+    }
+
+    /// Where the slot's heads begin.
     pub(super) fn slot(self, slot: u32) -> [u8; PREFIX_BYTES] {
         let mut prefix = [Section::Object as u8; PREFIX_BYTES];
         prefix[1..9].copy_from_slice(&self.0.to_be_bytes());
@@ -73,10 +78,6 @@ impl Generation {
 pub(crate) fn number<N: TryFrom<u64>>(key: &[u8]) -> Result<N> {
     let bytes = key.get(1..).and_then(|bytes| bytes.try_into().ok());
     bytes.and_then(|bytes| u64::from_be_bytes(bytes).try_into().ok()).ok_or_else(|| malformed(key))
-}
-
-pub(super) fn is_bulk(key: &[u8]) -> bool {
-    key.get(PREFIX_BYTES..).is_some_and(|name| name.contains(&BULK))
 }
 
 pub(crate) fn name(key: &[u8]) -> Result<Key> {

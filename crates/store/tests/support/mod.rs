@@ -1,7 +1,9 @@
 //! A store in a temporary folder, asked one thing at a time.
 #![allow(dead_code, reason = "each test program uses a part of this")]
 
+pub mod growth;
 pub mod image;
+pub mod power;
 pub mod workload;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,71 @@
+//! What the engine wants to cut off the log at a start, held back until the store is known to be sound.
+//!
+//! The engine takes any bad write in its newest files for a torn one, and cuts there. If that was damage, the sound
+//! writes after it may be the only copy, and must still be in the files when those are set aside.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+
+struct Cut {
+    at: u64,
+    /// The engine gives a new header to a file that it has emptied.
+    written: Vec<u8>,
+}
+
+/// By file. `None` once they have been made.
+pub(super) struct Cuts(Mutex<Option<BTreeMap<PathBuf, Cut>>>);
+
+impl Default for Cuts {
+    fn default() -> Cuts {
+        Cuts(Mutex::new(Some(BTreeMap::new())))
+    }
+}
+
+impl Cuts {
+    pub(super) fn are_held(&self) -> bool {
+        self.0.lock().is_some()
+    }
+
+    /// False if the caller is to cut the file itself.
+    pub(super) fn hold(&self, path: &Path, at: u64) -> bool {
+        let mut cuts = self.0.lock();
+        cuts.as_mut().map(|cuts| cuts.entry(path.into()).or_insert(Cut { at, written: Vec::new() })).is_some()
+    }
+
+    /// Takes a write to the end of a file that is to be cut. False for any other file.
+    pub(super) fn hold_write(&self, path: &Path, bytes: &[u8]) -> bool {
+        let mut cuts = self.0.lock();
+        cuts.as_mut().and_then(|cuts| cuts.get_mut(path)).map(|cut| cut.written.extend(bytes)).is_some()
+    }
+
+    /// Of a file that is to be cut, as the engine believes it to be.
+    pub(super) fn file_size(&self, path: &Path) -> Option<u64> {
+        self.0.lock().as_ref()?.get(path).map(|cut| cut.at + cut.written.len() as u64)
+    }
+
+    /// All the bytes that would be lost.
+    pub(super) fn tails(&self) -> io::Result<Vec<u8>> {
+        let mut tails = Vec::new();
+        for (path, cut) in self.0.lock().iter().flatten() {
+            let mut file = File::open(path)?;
+            file.seek(SeekFrom::Start(cut.at))?;
+            file.read_to_end(&mut tails)?;
+        }
+        Ok(tails)
+    }
+
+    pub(super) fn make(&self) -> io::Result<()> {
+        for (path, Cut { at, written }) in self.0.lock().take().into_iter().flatten() {
+            let file = File::options().write(true).open(path)?;
+            file.set_len(at)?;
+            file.write_all_at(&written, at)?;
+            file.sync_all()?;
+        }
+        Ok(())
+    }
+}

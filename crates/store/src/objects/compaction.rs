@@ -1,0 +1,103 @@
+//! Merges the tree's tables, in place of the engine.
+//!
+//! The engine takes one step of compaction after each flush, and at no other time. In a deep tree a step moves less
+//! than a flush brings. So it falls behind until it halts all writes, and without writes it takes no more steps.
+
+use std::sync::Arc;
+
+use fjall::compaction::Leveled;
+use fjall::{AbstractTree, Database, Keyspace};
+use parking_lot::Mutex;
+
+use crate::error::Result;
+
+/// With this many flushes unmerged, writes wait for compaction. The engine slows them at 20, and halts them at 30.
+const MAX_RUNS: usize = 8;
+/// So many flushes are merged at once, into a level of so many tables.
+const FIRST_LEVEL_TABLES: u8 = 4;
+/// The tree gets another level when each is this many times the one above it.
+const MAX_RATIO: f32 = 10.0;
+/// The engine looks for the oldest view that is still open only after this many have been closed.
+const VIEWS_PER_SURVEY: usize = 10_000;
+
+/// A strategy whose limits are never reached, for the steps that the engine takes by itself.
+pub(super) fn never() -> Arc<Leveled> {
+    Arc::new(Leveled::default().with_l0_threshold(u8::MAX).with_table_target_size(1 << 48))
+}
+
+pub(super) struct Compactor {
+    keyspace: Keyspace,
+    database: Database,
+    table_bytes: u64,
+    /// Held for a step.
+    turn: Mutex<()>,
+}
+
+impl Compactor {
+    pub(super) fn new(database: Database, keyspace: Keyspace, table_bytes: u64) -> Compactor {
+        Compactor { keyspace, database, table_bytes, turn: Mutex::new(()) }
+    }
+
+    /// Merges a few tables, if any are due. Returns whether the tree has changed.
+    pub(super) fn step(&self) -> Result<bool> {
+        let (_turn, tree) = (self.turn.lock(), &self.keyspace.tree);
+        let before = tree.current_version().id();
+        tree.compact(self.strategy(), self.oldest_view()).map_err(fjall::Error::from)?;
+        if tree.current_version().id() == before {
+            if !self.is_behind() {
+                return Ok(false);
+            }
+            // The strategy finds no step if each table of its choice spans too many of the level below.
+            tree.major_compact(self.table_bytes, self.oldest_view()).map_err(fjall::Error::from)?;
+        }
+        // The tables that have been merged are deleted only once it is known that no view needs them.
+        (0..VIEWS_PER_SURVEY).for_each(|_| drop(self.database.snapshot()));
+        Ok(true)
+    }
+
+    pub(super) fn is_behind(&self) -> bool {
+        self.keyspace.tree.l0_run_count() >= MAX_RUNS
+    }
+
+    fn oldest_view(&self) -> u64 {
+        self.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc()
+    }
+
+    fn strategy(&self) -> Arc<Leveled> {
+        let version = self.keyspace.tree.current_version();
+        let sizes = version.iter_levels().skip(1).map(|level| level.size());
+        let sizes = Vec::from_iter(sizes.skip_while(|&bytes| bytes == 0));
+        let first_bytes = self.table_bytes * u64::from(FIRST_LEVEL_TABLES);
+        let growth = sizes.last().map_or(1.0, |&last_bytes| last_bytes as f32 / first_bytes as f32);
+        let strategy = Leveled::default().with_l0_threshold(FIRST_LEVEL_TABLES);
+        Arc::new(
+            strategy
+                .with_table_target_size(self.table_bytes)
+                .with_level_ratio_policy(ratios(sizes.len(), growth)),
+        )
+    }
+}
+
+/// How many times each level may be the size of the one above, if the last is `growth` times the first.
+///
+/// The last level has the world, and those above it may be all garbage. So they grow evenly towards its real size:
+/// with a fixed ratio, the one above could be as large as the world.
+fn ratios(levels: usize, growth: f32) -> Vec<f32> {
+    let between = levels.saturating_sub(2);
+    let ratio = growth.powf(1.0 / (between + 1) as f32).clamp(2.0, MAX_RATIO);
+    let mut ratios = vec![ratio; between];
+    ratios.push(MAX_RATIO * (MAX_RATIO / ratio).powi(between as i32));
+    ratios
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_levels_above_the_last_follow_its_size_and_it_may_grow_tenfold_for_each() {
+        assert_eq!(ratios(2, 7.0), [10.0]);
+        assert_eq!(ratios(3, 16.0), [4.0, 25.0]);
+        assert_eq!(ratios(4, 9000.0), [10.0, 10.0, 10.0]);
+    }
+}

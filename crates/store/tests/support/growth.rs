@@ -1,0 +1,63 @@
+//! A store that is written to until it is large or old, with all of its sizes divided by one number.
+//!
+//! `UNZONED_SHRINK=1` gives a node's real sizes. That takes minutes, and some gigabytes in `TMPDIR`.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tempfile::TempDir;
+use unzoned_api::Key;
+use unzoned_cell::disk::{CheckpointJob, DiskRequest};
+use unzoned_store::Options;
+
+use super::{Node, Replica, options};
+
+/// A checkpoint takes a fraction of a second, and one that waits for compactions some seconds.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct Growth {
+    pub shrink: u64,
+    pub replica: Replica,
+    /// Taken away if it hangs, since dropping it would wait.
+    node: Option<Node>,
+    dir: TempDir,
+    index: u64,
+}
+
+impl Growth {
+    pub fn new() -> Growth {
+        let shrink = std::env::var("UNZONED_SHRINK").map_or(64, |shrink| shrink.parse().unwrap());
+        let dir = tempfile::tempdir().unwrap();
+        let real = Options::new(dir.path(), options(dir.path()).identity);
+        let (memtable_bytes, table_bytes) = (real.memtable_bytes / shrink, real.table_bytes / shrink);
+        let node = Node::with(Options { proves: false, memtable_bytes, table_bytes, ..real }).unwrap();
+        Growth { shrink, replica: node.replica(1).unwrap(), node: Some(node), dir, index: 0 }
+    }
+
+    /// One checkpoint.
+    pub fn write(&mut self, kind: &str, names: impl Iterator<Item = u64>, bytes: usize) {
+        self.index += 1;
+        let (names, value) = (BTreeSet::from_iter(names), Bytes::from(vec![self.index as u8; bytes]));
+        let objects = names.iter().map(|n| (Key::new(kind, &n.to_string()), Some(value.clone())));
+        let job = CheckpointJob::for_tests(self.index, 1, objects.collect());
+        self.replica.disk.submit(DiskRequest::Checkpoint(job));
+        if self.replica.replies.recv_timeout(PATIENCE).is_err() {
+            std::mem::forget(self.node.take());
+            panic!("checkpoint {} never ended. Fault: {:?}", self.index, self.replica.faults.try_recv());
+        }
+    }
+
+    /// All files of objects, but for the journals, whose size is fixed.
+    pub fn bytes_on_disk(&self) -> u64 {
+        fn size(path: &Path) -> u64 {
+            match fs::read_dir(path) {
+                Ok(entries) => entries.flatten().map(|entry| size(&entry.path())).sum(),
+                Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
+            }
+        }
+        size(&self.dir.path().join("data/objects/keyspaces"))
+    }
+}
