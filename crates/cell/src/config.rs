@@ -12,7 +12,8 @@ pub struct Config {
     /// A checkpoint is written once the log has grown by this much.
     pub checkpoint_bytes: usize,
     /// If the log grows by this much more while a checkpoint is written, the disk is not keeping up. Until
-    /// it is done, a leader answers `busy` and a follower takes no entries.
+    /// it is done, a leader answers `busy`, starts no timers and lends nothing, and a follower takes no entries.
+    /// A leader does the same while this much waits behind one write to its log.
     pub max_backlog_bytes: usize,
     /// How much log is kept from before the checkpoint, for replicas that are a little behind.
     pub retained_log_bytes: usize,

@@ -14,6 +14,8 @@ use crate::disk::{Append, Checkpoint, DiskRequest};
 pub(crate) struct Writer {
     queued: VecDeque<(Write, Synced)>,
     in_flight: Option<Synced>,
+    /// Of the entries that have been queued since a write last began.
+    queued_bytes: usize,
     /// What had no write to wait for.
     done: Synced,
 }
@@ -37,6 +39,7 @@ pub(crate) struct Synced {
 impl Writer {
     pub fn append(&mut self, entries: Vec<Entry>) {
         let Some(first) = entries.first() else { return };
+        self.queued_bytes += entries.iter().map(super::size_of).sum::<usize>();
         let queued = &mut self.open_append().0.entries;
         queued.truncate(queued.partition_point(|entry| entry.index < first.index));
         queued.extend(entries);
@@ -76,12 +79,17 @@ impl Writer {
         !self.queued.iter().map(|(_, synced)| synced).chain(&self.in_flight).any(|synced| synced.unsettling)
     }
 
+    /// How much has gathered behind the write that is under way.
+    pub fn backlog_bytes(&self) -> usize {
+        if self.in_flight.is_some() { self.queued_bytes } else { 0 }
+    }
+
     pub fn poll_request(&mut self) -> Option<DiskRequest> {
         if self.in_flight.is_some() {
             return None;
         }
         let (write, synced) = self.queued.pop_front()?;
-        self.in_flight = Some(synced);
+        (self.in_flight, self.queued_bytes) = (Some(synced), 0);
         Some(match write {
             Write::Append(append) => DiskRequest::Append(append),
             Write::Install(checkpoint) => DiskRequest::Install(checkpoint),

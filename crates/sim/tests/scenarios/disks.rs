@@ -1,0 +1,69 @@
+//! A leader whose own disk lags, with no follower to hold it back. What it has not written stays in its memory.
+
+use unzoned_cell::{CellId, Config};
+use unzoned_check::Answer;
+use unzoned_sim::{Fault, Hang, MS, SECOND, World};
+
+use crate::stage::{A, B, play_with};
+
+/// Some tens of tasks fill either.
+fn small_backlog() -> Config {
+    Config { checkpoint_bytes: 2000, max_backlog_bytes: 2000, ..Config::default() }
+}
+
+/// A player whose session is in `cell` writes one list of the lagging cell after another.
+fn the_log_stops_growing(hang: Hang, cell: CellId) {
+    play_with(small_backlog(), 3, 3, |stage| {
+        // It is hot, so the tasks stay with it.
+        let (player, own) = (stage.player_in(cell), stage.list_in(cell, "own"));
+        (0..200).for_each(|_| stage.commit(player, &[], &[&own]));
+        let logged = |world: &World| {
+            let replicas = world.cluster.statuses().filter(|(_, status)| status.cell == A);
+            replicas.map(|(_, status)| status.applied).max().unwrap()
+        };
+        let (leader, before, mut last) = (stage.leader(A), logged(stage), None);
+        stage.apply(Fault::DiskHang(leader, hang, 4 * SECOND));
+        let end = stage.now() + 3 * SECOND;
+        while stage.now() < end {
+            if last.is_none_or(|mark| stage.answer(mark).is_some()) {
+                let list = stage.list_in(A, &stage.now().to_string());
+                last = Some(stage.send(player, &[], &[&own, &list], None));
+            }
+            stage.run_for(5 * MS);
+        }
+        let entries = logged(stage) - before;
+        assert!(entries < 100, "the leader logged {entries} entries that it could not write");
+        assert!(matches!(stage.await_answer(last.unwrap()), Answer::Committed(_)));
+    });
+}
+
+#[test]
+fn a_leader_takes_on_no_tasks_while_its_checkpoint_is_far_behind() {
+    the_log_stops_growing(Hang::Store, A);
+}
+
+#[test]
+fn a_leader_takes_on_no_tasks_while_its_own_log_is_far_behind() {
+    the_log_stops_growing(Hang::Log, A);
+}
+
+#[test]
+fn a_leader_lends_nothing_while_its_checkpoint_is_far_behind() {
+    the_log_stops_growing(Hang::Store, B);
+}
+
+#[test]
+fn timers_wait_while_checkpoints_are_far_behind_and_all_run_afterwards() {
+    play_with(small_backlog(), 1, 1, |stage| {
+        let (player, list) = (stage.player_in(A), stage.list_in(A, "x"));
+        for _ in 0..100 {
+            let mark = stage.repeat(player, &list, 3000);
+            stage.await_answer(mark);
+        }
+        let (leader, before) = (stage.leader(A), stage.coverage().times("tasks_committed"));
+        stage.apply(Fault::DiskHang(leader, Hang::Store, 20 * SECOND));
+        stage.run_for(19 * SECOND);
+        let ran = stage.coverage().times("tasks_committed") - before;
+        assert!(ran < 150, "{ran} timers ran");
+    });
+}
