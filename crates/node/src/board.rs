@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 use unzoned_cell::page::Page;
 use unzoned_cell::{CellId, Latencies, Layout, Status};
 
+use crate::stalls::Stalls;
+
 /// How stale a post may get.
 pub const POST_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -16,6 +18,7 @@ pub const POST_INTERVAL: Duration = Duration::from_millis(50);
 pub struct Board {
     /// The node has been told to stop, and is handing over first.
     pub stopping: AtomicBool,
+    pub stalls: Stalls,
     /// Totals since the process started.
     pub counters: Mutex<BTreeMap<&'static str, u64>>,
     /// The last one that the replicas and gateways were given.

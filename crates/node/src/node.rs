@@ -29,7 +29,7 @@ use crate::rollout::{self, Rollout};
 use crate::router::Router;
 use crate::runaway::{self, Bans, Deaths};
 use crate::security::{self, AdminClient, AdminPort, Certificate};
-use crate::{NodeConfig, leaving, replicas};
+use crate::{NodeConfig, leaving, replicas, stalls};
 
 /// Runs a node until SIGTERM or SIGINT, or until it cannot go on. It takes over the process's logging,
 /// signals and panics, and leaves its threads running: call it once, from a plain `main`, and then exit.
@@ -129,7 +129,9 @@ async fn serve(
     let control = Control::join(settings).await?;
     contents.set_aside_if_nameless()?;
     let cluster = control.map().cluster;
-    let store = Arc::new(open_store(&config, &control, fatal.clone()).await?);
+    let store = Arc::new(open_store(&config, &control, files.tables, fatal.clone()).await?);
+    // Only now is it certain that the folder is this node's.
+    unzoned_store::make_private(&config.data).context("cannot close the data folder to other users")?;
     admin.joined.get_or_init(|| (control.clone(), store.clone()));
     process::stop_on_panic();
     runaway::catch_deaths();
@@ -186,6 +188,8 @@ async fn serve(
         drop_after,
     };
     hand_over(play_port, "door", |port| players::serve(port, door))?;
+    let (board, watched) = (router.board.clone(), store.clone());
+    spawn("stalls".into(), &fatal, move || stalls::watch(&board, &watched))?;
     let shared =
         replicas::Shared { config, logic, store, router, bans, deaths, rollout, fatal: fatal.clone() };
     let supervised = control.clone();
@@ -227,11 +231,17 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
 }
 
 /// On another thread, so that signals and etcd are seen to while a long log is read.
-async fn open_store(config: &NodeConfig, control: &Control, fatal: Fatal) -> anyhow::Result<Store> {
+async fn open_store(
+    config: &NodeConfig,
+    control: &Control,
+    open_tables: usize,
+    fatal: Fatal,
+) -> anyhow::Result<Store> {
     let map = control.map();
     let replicas = map.layout().cells_on(control.id()).count();
     let options =
         config.store(Identity { cluster: map.cluster.to_string(), node: config.name.clone() }, replicas);
+    let options = unzoned_store::Options { open_tables, ..options };
     Ok(tokio::task::spawn_blocking(|| Store::open(options, move |fault| fatal.raise(fault))).await??)
 }
 

@@ -85,6 +85,8 @@ pub struct Files {
     pub players: u64,
     /// The callers that the admin port holds, and the handshakes that the peers' port does.
     pub lobby: usize,
+    /// The files of objects that the store keeps open.
+    pub tables: usize,
 }
 
 pub fn raise_open_file_limit() -> Files {
@@ -93,12 +95,12 @@ pub fn raise_open_file_limit() -> Files {
         rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX)
     });
     let reserved = (limit / 4).min(RESERVED_FILES);
-    Files { players: limit - reserved, lobby: (reserved as usize / 8).max(1) }
+    Files { players: limit - reserved, lobby: (reserved as usize / 8).max(1), tables: reserved as usize / 2 }
 }
 
 /// The folder is ours for as long as the file stays open.
 pub fn lock_folder(dir: &Path) -> anyhow::Result<File> {
-    let file = std::fs::create_dir_all(dir).and_then(|()| File::create(dir.join("node.lock")));
+    let file = unzoned_store::create_folder(dir).and_then(|()| File::create(dir.join("node.lock")));
     let dir = dir.display();
     let advice =
         || format!("cannot use the data folder {dir}: check its permissions, or pass another --data");

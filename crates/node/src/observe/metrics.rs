@@ -40,6 +40,7 @@ const RARE: &[(&str, &str)] = &[
     ("peers_refused", "A connection to the peer port was turned away"),
     ("replicas_damaged", "A replica found its data damaged, and erased it to catch up from the others"),
     ("runaways", "A handler ran or blocked for too long, and its replica was restarted"),
+    ("stalls", "A thread stopped moving, as on a disk that hangs, and the node gave up its leads"),
     ("strangers_evicted", "A connection that had not logged in was closed, to make room for another"),
 ];
 

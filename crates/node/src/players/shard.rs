@@ -108,6 +108,7 @@ impl Shard {
         let mut tally = Tally::default();
         let mut post_at = clock::time();
         let mut wake_at = post_at;
+        let progress = self.router.board.stalls.watch(format!("gateway {}", self.number));
         loop {
             let idle =
                 !std::mem::take(&mut self.has_caught_up) && !self.has_input(clock::time()) && mailbox.doze();
@@ -130,6 +131,7 @@ impl Shard {
 
             if now.time >= post_at {
                 post_at = now.time + POST_INTERVAL;
+                progress.advance();
                 self.shed_laggards(now);
                 self.evict_strangers(now);
                 self.to_read.append(&mut self.flooding);

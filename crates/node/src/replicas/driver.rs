@@ -8,7 +8,7 @@ use anyhow::ensure;
 use tracing::{error, info, warn};
 use unzoned_cell::disk::{Damaged, DiskReply};
 use unzoned_cell::{CellId, Layout, Output, Replica, Role, Status, Time};
-use unzoned_store::Disk;
+use unzoned_store::{Disk, Progress};
 
 use super::Shared;
 use super::congestion::Congestion;
@@ -35,6 +35,7 @@ pub struct Driver {
     pub layout: Arc<Layout>,
     pub inbox: Arc<Inbox>,
     pub probe: &'static Probe,
+    pub progress: Arc<Progress>,
 }
 
 impl Driver {
@@ -56,7 +57,9 @@ impl Driver {
         let config = shared.config.cell(self.layout.cells_on(id).count());
         let (seed, layout) = (rand::random(), self.layout.clone());
         let replica = Replica::new(clock::now(), id, cell, seed, config, layout, Arc::new(guard), recovered);
-        match replica.and_then(|replica| self.drive(replica, &disk)) {
+        let ending = replica.and_then(|replica| self.drive(replica, &disk));
+        self.progress.rest();
+        match ending {
             Ok(()) => info!("the cell has moved on without this node, so its data here is erased"),
             Err(damaged) => {
                 let copied = self.layout.replicas(cell).iter().any(|&node| node != id);
@@ -126,6 +129,8 @@ impl Driver {
                 post_at = now.time + POST_INTERVAL;
                 tally.post(&self.shared.router.board, replica.counters().iter());
                 tally.post_latencies(&self.shared.router.board.commit_latencies, replica.commit_latencies());
+                self.progress.advance();
+                replica.set_stalled(self.shared.router.board.stalls.any());
                 replica.set_cache_bytes(self.cache_bytes());
                 if self.shared.router.board.stopping.load(Relaxed) {
                     replica.set_stopping();

@@ -67,7 +67,7 @@ impl Probe {
     }
 
     /// The number of the attempt that is running.
-    pub(super) fn attempt(&self) -> Option<u64> {
+    pub fn attempt(&self) -> Option<u64> {
         Some(self.state.load(Acquire)).filter(|&state| state >= FIRST_ATTEMPT)
     }
 

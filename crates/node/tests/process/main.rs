@@ -1,6 +1,7 @@
 //! Real node processes, given what they should never be given.
 
 mod bad_input;
+mod disks;
 mod game;
 mod hoarders;
 mod hooks;

@@ -118,7 +118,12 @@ impl World {
     }
 
     pub fn spawn(&self, config: &NodeConfig) -> Process {
+        self.spawn_with(config, &[])
+    }
+
+    pub fn spawn_with(&self, config: &NodeConfig, environment: &[(&str, PathBuf)]) -> Process {
         let mut node = Command::new(std::env::current_exe().unwrap());
+        node.envs(environment.iter().cloned());
         node.args(["--exact", "game::node", "--ignored", "--nocapture"]);
         node.env(crate::game::SETTINGS, serde_json::to_string(config).unwrap());
         Process::start(&mut node, self.dir.path().join(format!("{}.log", config.name)))
