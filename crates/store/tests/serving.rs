@@ -3,7 +3,6 @@
 mod support;
 
 use std::fs;
-use std::time::{Duration, Instant};
 
 use crossbeam_channel::bounded;
 use rand::rngs::SmallRng;
@@ -230,12 +229,14 @@ fn a_world_that_does_not_grow_does_not_fill_its_disk() {
         }
     }
     let live: u64 = kinds.iter().map(|&(_, count, bytes, _)| count * bytes as u64).sum();
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while let taken = world.bytes_on_disk()
-        && taken > 2 * live
-    {
-        assert!(Instant::now() < deadline, "{live} bytes of objects take {taken}");
-        std::thread::sleep(Duration::from_millis(20));
-    }
-    println!("{live} bytes of objects take {}", world.bytes_on_disk());
+    world.assert_shrinks_to(2 * live);
+}
+
+#[test]
+fn an_erased_replica_gives_back_its_room_though_nothing_else_is_written() {
+    let mut world = Growth::new();
+    let count = 160_000 / world.shrink;
+    world.write("pack", 0..count, 5000);
+    world.erase();
+    world.assert_shrinks_to(count * 5000 / 4);
 }

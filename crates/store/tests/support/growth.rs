@@ -5,11 +5,12 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tempfile::TempDir;
 use unzoned_api::Key;
+use unzoned_cell::CellId;
 use unzoned_cell::disk::{CheckpointJob, DiskRequest};
 use unzoned_store::Options;
 
@@ -50,8 +51,23 @@ impl Growth {
         }
     }
 
+    pub fn erase(&self) {
+        self.node.as_ref().unwrap().store.erase(CellId(1)).unwrap();
+    }
+
+    /// Waits until the objects take no more room than this.
+    pub fn assert_shrinks_to(&self, bytes: u64) {
+        let deadline = Instant::now() + PATIENCE;
+        while let taken = self.bytes_on_disk()
+            && taken > bytes
+        {
+            assert!(Instant::now() < deadline, "the objects take {taken} bytes, and may take {bytes}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
     /// All files of objects, but for the journals, whose size is fixed.
-    pub fn bytes_on_disk(&self) -> u64 {
+    fn bytes_on_disk(&self) -> u64 {
         fn size(path: &Path) -> u64 {
             match fs::read_dir(path) {
                 Ok(entries) => entries.flatten().map(|entry| size(&entry.path())).sum(),
