@@ -104,6 +104,7 @@ impl World {
             listen: SocketAddr::from((ip, 22_001 + 10 * n)),
             admin_listen: SocketAddr::from((ip, 22_002 + 10 * n)),
             peer_listen: SocketAddr::from((ip, 22_003 + 10 * n)),
+            initial_nodes: (nodes > 1).then_some(nodes.into()),
             insecure: true,
             cells_per_node: Some(1),
             gateways: Some(1),
