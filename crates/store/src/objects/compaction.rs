@@ -3,6 +3,7 @@
 //! The engine takes one step of compaction after each flush, and at no other time. In a deep tree a step moves less
 //! than a flush brings. So it falls behind until it halts all writes, and without writes it takes no more steps.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use fjall::compaction::Leveled;
@@ -50,9 +51,21 @@ impl Compactor {
             // The strategy finds no step if each table of its choice spans too many of the level below.
             tree.major_compact(self.table_bytes, self.oldest_view()).map_err(fjall::Error::from)?;
         }
-        // The tables that have been merged are deleted only once it is known that no view needs them.
-        (0..VIEWS_PER_SURVEY).for_each(|_| drop(self.database.snapshot()));
+        self.delete_unused()?;
         Ok(true)
+    }
+
+    /// Drops the tables that hold nothing but these keys. Older values of the keys may come to light.
+    pub(super) fn drop_tables(&self, keys: Range<Vec<u8>>) -> Result<()> {
+        let _turn = self.turn.lock();
+        Ok(self.keyspace.tree.drop_range(keys).map_err(fjall::Error::from)?)
+    }
+
+    /// Deletes the files of tables that were merged or dropped before the tree's last change, unless a view needs them.
+    pub(super) fn delete_unused(&self) -> Result<()> {
+        (0..VIEWS_PER_SURVEY).for_each(|_| drop(self.database.snapshot()));
+        let mut versions = self.keyspace.tree.get_version_history_lock();
+        Ok(versions.maintenance(self.keyspace.path(), self.oldest_view()).map_err(fjall::Error::from)?)
     }
 
     pub(super) fn is_behind(&self) -> bool {
