@@ -1,0 +1,44 @@
+# Old versions of large objects filled the disk
+
+## How it showed
+
+A review of fc20509 wrote the same 40,000 objects of 5,000 bytes over and over, beside some small ones. Their 190 MiB took 1,645 MiB on a real node, and went on growing.
+
+## Cause
+
+Values of 1 KB and more lay in files apart from the tables. `fjall` rewrites such a file only in a compaction that has every table that points into it. Once
+the tree has two levels, hardly any compaction does. A file then stayed for as long as one value in it was alive.
+
+## Fix
+
+Large values lie in the tables, like all others, so there are no such files to collect. That also cures [blobs-folder-not-synced](blobs-folder-not-synced.md). Three things go with it:
+
+- An object's bulk has a key in a range of its own. Heads change far more often, and are compacted without the bulks.
+- The levels above the last may be all garbage, so their sizes now follow the real size of the last. With the engine's fixed ratio, one of them could be as large as the world.
+- The tables of a replica that has been erased, or replaced by a snapshot, are dropped whole. Its deletions alone freed nothing until later writes had pushed them down the tree.
+
+We considered merging the whole tree whenever garbage had grown, which stalls checkpoints for a time that grows with the world. We also considered writing a stale
+file's live values again, but the old pointers keep the file until they too are compacted.
+
+## What it cost
+
+The layout of a data folder has changed. Backups have not. Compactions now copy large values, so more is written. `examples/peak.rs`, with 10,000 players and 40,000 accounts,
+once each, in a debug build on a busy machine with the files in memory:
+
+| | before | after |
+|---|--:|--:|
+| bytes written for each account seeded | 44,725 | 72,755 |
+| bytes written by checkpoints, for each task | 169 | 252 |
+| µs of the store's threads, for each task | 4.0 | 4.0 |
+| µs for a load of any object | 27 | 35 |
+
+That world has 1 GB. A larger one has a deeper tree, and writes each large value more often. We have not measured one of tens of gigabytes.
+
+## Tests
+
+Both are in `crates/store/tests/serving.rs`, with every size divided by 64.
+
+- `a_world_that_does_not_grow_does_not_fill_its_disk` allows twice the world. The old store, with those sizes, took 3.4 times. At full size, with `UNZONED_SHRINK=1`, 260 MB now take 372.
+- `an_erased_replica_gives_back_its_room_though_nothing_else_is_written` failed until tables were dropped.
+
+The first case was run again on a real node. GARB

@@ -1,0 +1,29 @@
+# With about 2 GB of small objects, every replica stopped writing for good
+
+## How it showed
+
+A review of fc20509 filled three nodes with objects of 900 bytes. At 2.2 million, no task committed any more. Nothing was logged, every node said that it
+was ready, and a restart bought a few hundred tasks. The store alone stopped at 5.4 million objects of 400 bytes.
+
+## Cause
+
+`fjall` takes one step of compaction after each flush, and at no other time. In a deep tree a step moves less than a flush brings, so unmerged flushes pile up.
+At 30 the engine halts writes until there are fewer. Without writes there is no flush, and so no further step.
+
+## Fix
+
+The store drives compaction itself (`store/src/objects/compaction.rs`), and the engine's thread only flushes. One thread takes steps for as long as any are due.
+A writer that finds eight flushes unmerged takes steps too, and waits. If the strategy then finds no step, the whole tree is merged, so the wait always ends.
+
+A compaction that fails now reports its own error. Before, it only poisoned the engine.
+
+## What it cost
+
+One more thread. Checkpoints wait for compaction once it is behind, so a world that is written faster than its disk can merge now gets `busy`.
+
+## Tests
+
+`checkpoints_go_on_while_a_world_of_small_objects_grows`, in `crates/store/tests/serving.rs`, has every size divided by 64. On the old store with those sizes,
+checkpoint 126 never ended. `UNZONED_SHRINK=1` runs it at full size.
+
+The first cases were run again, in a debug build with the data in memory. The store alone took 3,000 MB. GROW
