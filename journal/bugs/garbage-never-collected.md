@@ -41,4 +41,4 @@ Both are in `crates/store/tests/serving.rs`, with every size divided by 64.
 - `a_world_that_does_not_grow_does_not_fill_its_disk` allows twice the world. The old store, with those sizes, took 3.4 times. At full size, with `UNZONED_SHRINK=1`, 260 MB now take 372.
 - `an_erased_replica_gives_back_its_room_though_nothing_else_is_written` failed until tables were dropped.
 
-The first case was run again on a real node. GARB
+The first case was run again on a real node. All of its objects took 517 MiB, the callers' ids included, where they had taken 1,855. We have not run several gigabytes of large objects on three nodes.
