@@ -15,9 +15,11 @@ again, more slowly, to name the argument at fault. And the rate counted tasks, w
 Decoding a client's arguments stops at 8,192 values, with `bad_arguments` (`depth.rs`). Plain numbers do not count, since they cost little and JSON has no other way to send bytes.
 Arguments of over 4 KiB are not decoded a second time. Scheduled tasks have no such limit, so every timer that is stored can still be read.
 
+The gateway counts each full KiB of arguments as one more task against the connection's rate.
+
 ## What it cost
 
-A client can no longer send more than 8,192 references, strings or structs in one task. The rejection of large arguments does not name the one at fault. No encoding changed.
+A client can no longer send more than 8,192 references, strings or structs in one task. The rejection of large arguments does not name the one at fault. At the default rate, a connection can send about two of the largest frames a second. No encoding changed.
 
 ## Tests
 
@@ -25,3 +27,8 @@ In `crates/api/tests/handlers/arguments.rs`:
 
 - `decoding_stops_after_some_thousands_of_values` counts what is decoded. It failed before the fix.
 - `plain_numbers_and_the_arguments_of_a_scheduled_task_are_not_counted` guards against refusing too much.
+
+The gateway's part has `a_large_task_gets_in_and_then_counts_once_more_for_each_kib`.
+
+The first case was run again, in debug builds and with the limit on values alone. Honest players had 1,960 of 2,000 tasks answered, as many as with no attacker, and 99% within 13 ms.
+With fc20509 they had 280.

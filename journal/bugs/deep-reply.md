@@ -24,3 +24,5 @@ In `crates/api/tests/handlers/limits.rs`, both of which failed before the fix:
 
 - `a_reply_a_view_and_a_message_have_a_greatest_depth`
 - `a_list_that_misstates_its_length_is_not_sent`
+
+The first case, with the Rust client and a real node, now passes.

@@ -30,3 +30,5 @@ In `crates/api/tests/handlers/changing_types.rs`. The first two failed before th
 - `a_float_is_never_rounded_to_fit`
 - `the_widest_integers_keep_their_signs`
 - `the_widest_integers_that_were_stored_without_a_sign_are_read_as_before`
+
+The first case, in the test kit, now passes.

@@ -28,6 +28,8 @@ In `crates/api/tests/handlers/collections.rs`. The first two failed before the f
 - `an_entry_that_is_being_updated_is_in_use`, for ten methods
 - `other_entries_and_other_maps_can_be_used_within_an_update`
 
+The first case, in the test kit, now passes.
+
 ## Wrong guesses
 
 Comparing the entry before and after the closure catches the writes, but not the stale reads.

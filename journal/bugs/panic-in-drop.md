@@ -26,3 +26,5 @@ In `crates/api/tests/handlers/attempts.rs`, both of which failed before the fix:
 
 - `a_panic_while_a_tasks_objects_are_dropped_costs_only_that_task`
 - `a_panic_while_a_cached_object_is_dropped_goes_no_further`
+
+The first case, on a real node, now passes.

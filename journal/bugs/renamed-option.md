@@ -16,7 +16,7 @@ A struct that has an unknown field is offered each of its names that is not stor
 missing, and the read is `wrong_type`. If it reports a duplicate, the name is only an alias of a field that is there.
 
 In tagged and untagged enums and in flattened structs, serde reads out of our sight. There the stored value is compared with what the type made of it,
-and a map that has lost a name and gained a zero is refused (`schema/misread.rs`).
+and a map that has lost a name and gained one with another value is refused (`schema/misread.rs`).
 
 ## What it cost
 
@@ -25,12 +25,13 @@ and a map that has lost a name and gained a zero is refused (`schema/misread.rs`
   again makes such objects readable.
 - Reading an object with an unknown field takes one more pass for each alias, and one more comparison.
 
-No encoding changed. Out of our sight, a renamed field whose default is not zero, or that `skip_serializing_if` leaves out, is still read as its default. The stored
-value is kept there, and a change to it is `outdated`.
+No encoding changed. [Some cases out of our sight](renamed-out-of-sight.md) are still open.
 
 ## Tests
 
 In `crates/api/tests/handlers/changing_types.rs`:
 
-- `a_renamed_field_that_may_be_left_out_is_not_read_as_left_out`, in six shapes. It failed before the fix.
+- `a_renamed_field_that_may_be_left_out_is_not_read_as_left_out`, in six shapes, and `a_renamed_field_in_a_tagged_enum_is_not_read_as_its_default`. Both failed before the fix.
 - `an_alias_or_a_tag_is_not_taken_for_a_rename` guards against refusing too much.
+
+The first case, in the test kit, now passes.

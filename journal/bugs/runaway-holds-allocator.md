@@ -25,3 +25,5 @@ In `crates/node/tests/process/runaways.rs`. Each stops six runaways, and after e
 
 - `a_handler_that_loops_and_allocates_leaves_the_allocator_working`
 - `a_handler_that_recurses_and_allocates_leaves_the_allocator_working`
+
+The first cases were run again: 40 worlds with four cells and a loop, 40 with a loop on one node or three, and 20 with a recursion. None hung.

@@ -27,7 +27,8 @@ A timer's arguments were already read back in every build, with a limit of 64 le
 
 ## What it cost
 
-One decoding, and one walk over the bytes, for each object that a task writes. COSTS
+One decoding, and one walk over the bytes, for each object that a task writes. In `examples/attempt_cost`, optimised, in two runs on a crowded machine, a task that writes
+two objects of 2 KB went from 0.7 to 0.9 µs to 1.1 to 1.4 µs. One that writes an object of 256 structs went from 2 to 3 µs to 12 to 21 µs. A whole cluster was not measured.
 
 No encoding changed. An object that an earlier build stored more than 1,024 deep is still unreadable to handlers. Its bytes are kept.
 
@@ -35,3 +36,5 @@ No encoding changed. An object that an earlier build stored more than 1,024 deep
 
 `crates/api/tests/handlers/reading_back.rs`. All seven failed before the fix, with debug assertions off in `unzoned-api`. The crate no longer has
 any code that depends on them.
+
+The first case, on a real node that is restarted, and its two forms in collections now pass.

@@ -24,3 +24,5 @@ The file remembers 256 suspects and 256 killers, and is not synced, so it may no
 
 - `two_timers_that_kill_their_process_do_so_twice_each`, in `crates/node/tests/process/runaways.rs`. It failed before the fix.
 - The unit tests of `runaway/deaths.rs`.
+
+The first case was run again: one node died 4 times and three died 12, and then served players.

@@ -12,7 +12,7 @@ A variant without fields is stored as its bare name, and one with fields as a ma
 ## Fix
 
 In the careful passes, a bare name is read as a variant from which every field is missing. The other way round, the fields are unknown ones: they are kept, and a change to
-the part that holds them is `outdated` (`schema/variants.rs`).
+the part that holds them is `outdated` (`schema/variants.rs`). An older build now reads a unit struct that has gained fields in the same way.
 
 ## What it cost
 
@@ -20,4 +20,9 @@ Nothing for an object that fits its type. No encoding changed. The decoder tells
 
 ## Tests
 
-`a_field_can_be_added_to_a_variant_that_had_none`, in `crates/api/tests/handlers/changing_types.rs`. It failed before the fix.
+In `crates/api/tests/handlers/changing_types.rs`, both of which failed before the fix:
+
+- `a_field_can_be_added_to_a_variant_that_had_none`
+- `an_older_build_keeps_the_fields_of_a_struct_that_had_none`
+
+The first case, in the test kit, now passes.

@@ -22,8 +22,8 @@ every method fails, so it would never end. The same was already true of loops ov
 
 ## What it cost
 
-A task that creates many named objects waits once for each name that is elsewhere, unless it calls `prefetch` first. Journal 92 measured
-15 s for a thousand in a debug build, against 15 ms. With `prefetch` it waits once, as before. The two handlers with which the tests create a thousand
+A task that creates many named objects waits once for each name that is elsewhere, unless it calls `prefetch` first. A thousand took
+6.6 s on three nodes in a debug build, where journal 92 measured 15 ms with the pretence. With `prefetch` it waits once, as before. The two handlers with which the tests create a thousand
 objects now call it. Their tests and limits are unchanged, and so are the tasks of the simulator's seeds. No encoding changed.
 
 ## Tests
@@ -32,6 +32,8 @@ In `crates/api/tests/handlers/attempts.rs`, both of which failed before the fix:
 
 - `a_handler_is_never_told_that_a_name_is_free_before_that_is_known`
 - `a_handler_that_keeps_trying_after_an_object_is_missing_is_stopped`
+
+The first case now gives `already_exists` on real nodes, with the name on disk and with it in another cell.
 
 ## Wrong guesses
 

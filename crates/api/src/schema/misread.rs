@@ -58,7 +58,7 @@ impl<'a> Balance<'a> {
         // A field that has been read through an alias has only changed its name.
         let (made_up, aliased): (Vec<_>, Vec<_>) = (unmatched.into_values())
             .filter_map(|(name, value)| Some((self.name_with_sign(name, -1)?, value)))
-            .partition(|(_, value)| is_zero(value) && lost.iter().all(|(_, lost)| lost != value));
+            .partition(|(_, value)| lost.iter().all(|(_, lost)| !may_come_from(value, lost)));
         match made_up.first().zip(lost.get(aliased.len())) {
             Some(((field, _), (stranger, _))) => Err(looks_renamed(field, stranger)),
             None => Ok(()),
@@ -86,12 +86,14 @@ impl<'a> Balance<'a> {
     }
 }
 
-fn is_zero(value: &Value) -> bool {
-    match value {
-        Value::Nil | Value::Boolean(false) => true,
-        Value::Array(items) => items.is_empty(),
-        Value::Map(entries) => entries.is_empty(),
-        other => other.as_f64() == Some(0.0) || other.as_slice().is_some_and(<[u8]>::is_empty),
+/// Reading may widen a number, follow a variant's alias, fill in fields or reorder a set. It empties nothing.
+fn may_come_from(understood: &Value, stored: &Value) -> bool {
+    match (understood, stored) {
+        _ if understood == stored => true,
+        (Value::String(text), Value::String(_)) => !text.as_bytes().is_empty(),
+        (Value::Array(items), Value::Array(_)) => !items.is_empty(),
+        (Value::Map(entries), Value::Map(_) | Value::Array(_) | Value::String(_)) => !entries.is_empty(),
+        _ => understood.is_number() && understood.as_f64() == stored.as_f64(),
     }
 }
 

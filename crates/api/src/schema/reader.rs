@@ -8,7 +8,8 @@ use std::fmt;
 
 use serde::de::value::MapDeserializer;
 use serde::de::{
-    DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
+    DeserializeSeed, Deserializer, EnumAccess, Error, IgnoredAny, MapAccess, SeqAccess, VariantAccess,
+    Visitor,
 };
 
 use super::fields::{self, Alias, Gap};
@@ -104,6 +105,7 @@ pub(super) trait Shape {
     /// Tagged and untagged enums take in whatever is there, and then drop fields out of our sight.
     const IS_ANYTHING: bool = false;
     const IS_STRUCT: bool = false;
+    const IS_UNIT_STRUCT: bool = false;
 
     fn fields(&self) -> &'static [&'static str] {
         &[]
@@ -112,12 +114,17 @@ pub(super) trait Shape {
 
 pub(super) struct Plain;
 struct Anything;
+struct UnitStruct;
 struct Struct(&'static [&'static str]);
 
 impl Shape for Plain {}
 
 impl Shape for Anything {
     const IS_ANYTHING: bool = true;
+}
+
+impl Shape for UnitStruct {
+    const IS_UNIT_STRUCT: bool = true;
 }
 
 impl Shape for Struct {
@@ -138,7 +145,6 @@ impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reade
         deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
         deserialize_option() deserialize_unit() deserialize_seq() deserialize_map()
         deserialize_tuple(length: usize)
-        deserialize_unit_struct(name: &'static str)
         deserialize_newtype_struct(name: &'static str)
         deserialize_tuple_struct(name: &'static str, length: usize)
         deserialize_enum(name: &'static str, variants: &'static [&'static str])
@@ -178,6 +184,15 @@ impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reade
     ) -> Result<V::Value, D::Error> {
         let visitor = self.wrap_as(Struct(fields), visitor);
         self.inner.deserialize_struct(name, fields, visitor)
+    }
+
+    fn deserialize_unit_struct<V: Visitor<'de>>(
+        self,
+        name: &'static str,
+        visitor: V,
+    ) -> Result<V::Value, D::Error> {
+        let visitor = self.wrap_as(UnitStruct, visitor);
+        self.inner.deserialize_unit_struct(name, visitor)
     }
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
@@ -241,6 +256,10 @@ impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reade
     fn visit_map<A: MapAccess<'de>>(self, inside: A) -> Result<V::Value, A::Error> {
         if CAREFUL && S::IS_STRUCT {
             return fields::visit(self.inner, self.shape.fields(), inside, self.notes);
+        }
+        if CAREFUL && S::IS_UNIT_STRUCT {
+            self.notes.doubt::<CAREFUL>();
+            return IgnoredAny.visit_map(inside).and_then(|_| self.inner.visit_unit());
         }
         if S::IS_ANYTHING {
             self.notes.doubt::<CAREFUL>();

@@ -132,6 +132,19 @@ fn a_field_can_be_added_to_a_variant_that_had_none() {
 }
 
 #[test]
+fn an_older_build_keeps_the_fields_of_a_struct_that_had_none() {
+    parts! {
+        struct Flag;
+    }
+    heroes! {
+        struct Old { gold: u8, flag: Flag }
+    }
+    let mut world = world_with(json!({"gold": 5, "flag": {"colour": 3}}));
+    change::<Old>(&mut world, |hero| hero.gold += 1).unwrap();
+    assert_eq!(stored(&world), json!({"gold": 6, "flag": {"colour": 3}}));
+}
+
+#[test]
 fn nothing_is_made_up_for_an_added_enum_reference_or_collection() {
     heroes! {
         struct WithEnum { order: Order }
@@ -183,6 +196,30 @@ fn a_renamed_field_that_may_be_left_out_is_not_read_as_left_out() {
     check::<Within>(json!({"belts": [{"sword": 1}, {"weapon": 7}]}));
     check::<Hidden>(json!({"belt": {"is": "Belt", "weapon": 7}}));
     check::<Flat>(json!({"weapon": 7}));
+}
+
+#[test]
+fn a_renamed_field_in_a_tagged_enum_is_not_read_as_its_default() {
+    fn one() -> u8 {
+        1
+    }
+    heroes! {
+        #[serde(tag = "is")] enum Tagged { Belt { #[serde(default = "one")] sword: u8 } }
+    }
+    let outcome = read::<Tagged>(&mut world_with(json!({"is": "Belt", "weapon": 7})));
+    assert_rejected(outcome, "wrong_type", "`weapon` is stored but unknown");
+}
+
+/// A known bug: `journal/bugs/renamed-out-of-sight.md`.
+#[test]
+#[should_panic(expected = "a renamed field is read as left out")]
+fn a_renamed_field_in_a_tagged_enum_is_not_read_as_one_that_was_skipped() {
+    heroes! {
+        #[serde(tag = "is")]
+        enum Tagged { Belt { #[serde(skip_serializing_if = "Option::is_none")] sword: Option<u8> } }
+    }
+    let outcome = read::<Tagged>(&mut world_with(json!({"is": "Belt", "weapon": 7})));
+    assert!(outcome != Ok(Tagged::Belt { sword: None }), "a renamed field is read as left out");
 }
 
 #[test]
