@@ -38,8 +38,13 @@ async fn map_in_etcd(cluster: &Cluster) -> Value {
     serde_json::from_slice(&bytes).unwrap_or_default()
 }
 
-async fn start_etcd(cluster: &Cluster, flags: &[&str]) -> Running {
-    let etcd = Program::new(cluster.etcd().command).args(flags).start(&cluster.log("etcd"));
+async fn put_in_etcd(cluster: &Cluster, map: &Value) {
+    let put = json!({"key": map_key()["key"], "value": BASE64_STANDARD.encode(map.to_string())});
+    ask_etcd(cluster, "kv/put", put).await.unwrap();
+}
+
+async fn start_etcd(cluster: &Cluster) -> Running {
+    let etcd = Program::new(cluster.etcd().command).start(&cluster.log("etcd"));
     until("etcd", async || ask_etcd(cluster, "kv/range", map_key()).await.is_some()).await;
     etcd
 }
@@ -80,12 +85,11 @@ fn first_edition(map: &Value) -> u64 {
 async fn a_restored_etcd_whose_map_has_been_edited_past_the_real_one_loses_no_cell() {
     let cluster = cluster(&[]).await;
     let real = grow_and_restore_etcd(&cluster).await;
-    let _etcd = start_etcd(&cluster, &[]).await;
+    let _etcd = start_etcd(&cluster).await;
     // As new nodes would by registering, again and again.
     let mut fork = map_in_etcd(&cluster).await;
     fork["version"] = json!(real["version"].as_u64().unwrap() + 25);
-    let put = json!({"key": map_key()["key"], "value": BASE64_STANDARD.encode(fork.to_string())});
-    ask_etcd(&cluster, "kv/put", put).await.unwrap();
+    put_in_etcd(&cluster, &fork).await;
     // This one is given the id that n4 has.
     let newcomer =
         || another_node(&cluster, "new").args(&["--cells-per-node", "0"]).start(&cluster.log("new"));
@@ -105,13 +109,29 @@ async fn a_restored_etcd_whose_map_has_been_edited_past_the_real_one_loses_no_ce
     assert_lists_are_whole(&cluster).await;
 }
 
+#[tokio::test]
+async fn a_node_stops_and_keeps_its_data_if_etcd_has_other_cells_of_the_same_numbers() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    append(&cluster.client(0, 1).await, "l", 7).await;
+    cluster.down().await;
+    let _etcd = start_etcd(&cluster).await;
+    let mut fork = map_in_etcd(&cluster).await;
+    fork["ancestry"] = json!({"writes": [[fork["version"], 1]], "births": [[0, 1]]});
+    put_in_etcd(&cluster, &fork).await;
+    Program::new(cluster.node(0).command).fails_saying(&["parted ways", "cell 0", "Keep the folder"]).await;
+
+    ask_etcd(&cluster, "kv/deleterange", map_key()).await.unwrap();
+    cluster.up(&[]).await;
+    assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
+}
+
 /// As docs/operations.md has it. Here the nodes are no newer than the backup, so nothing else could tell them.
 #[tokio::test]
 async fn nodes_notice_a_restored_etcd_from_which_the_map_was_deleted() {
     let cluster = cluster(&[]).await;
     append(&cluster.client(0, 1).await, "l", 7).await;
     cluster.down().await;
-    let _etcd = start_etcd(&cluster, &[]).await;
+    let _etcd = start_etcd(&cluster).await;
     let restored = map_in_etcd(&cluster).await;
     ask_etcd(&cluster, "kv/deleterange", map_key()).await.unwrap();
 
@@ -125,7 +145,7 @@ async fn nodes_notice_a_restored_etcd_from_which_the_map_was_deleted() {
 #[tokio::test]
 async fn new_nodes_that_reach_a_wiped_etcd_first_found_no_world_and_join_the_real_one() {
     survives_a_wiped_etcd(async |cluster| {
-        let etcd = start_etcd(cluster, &[]).await;
+        let etcd = start_etcd(cluster).await;
         let start =
             |name| another_node(cluster, name).args(&["--cells-per-node", "1"]).start(&cluster.log(name));
         let new = ["n4", "n5", "n6"].map(start);
@@ -148,7 +168,7 @@ async fn a_node_of_cluster_up_makes_no_new_world_when_both_etcd_and_its_folder_a
     let cluster = cluster(&["--nodes", "1"]).await;
     cluster.down().await;
     [cluster.etcd().data, cluster.node(0).data].iter().for_each(|data| fs::remove_dir_all(data).unwrap());
-    let _etcd = start_etcd(&cluster, &[]).await;
+    let _etcd = start_etcd(&cluster).await;
     cluster
         .command(&["cluster", "up", "--dir", "DIR", "--timeout-s", "3"])
         .fails_saying(&["does not serve"])

@@ -78,10 +78,22 @@ fn survivors_that_lack_what_another_cell_has_read_remotely_do_not_go_on_in_place
 
 #[test]
 fn a_second_recovery_outranks_a_first_of_which_its_survivor_knows_nothing() {
+    recover_twice(false);
+}
+
+/// The simulator's tools have no clock. See `journal/bugs/same-era-twice.md`.
+#[test]
+#[should_panic(expected = "both led in one term")]
+fn a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock() {
+    recover_twice(true);
+}
+
+fn recover_twice(is_etcd_down: bool) {
     let mut stage = Stage::new(Setup::quiet(0, 3, 3));
     let [n1, n2, n3] = [1, 2, 3].map(NodeId);
     let era = |stage: &Stage| Era::of(stage.cluster.statuses().map(|(_, it)| it.term).max().unwrap());
     stage.run_for(500 * MS);
+    stage.apply(Fault::EtcdDown(is_etcd_down));
     [n2, n3].into_iter().for_each(|node| stage.apply(Fault::PowerCut(node)));
     assert!(stage.recovers_in_place(vec![n2, n3]));
     let first = era(&stage);
