@@ -1,0 +1,44 @@
+# forked-map: after etcd was restored, live cells were founded again, and their real replicas erased themselves
+
+## How it showed
+
+A review of fc20509 staged it on real processes (`etcd_goes_back`, seed 32060). etcd was saved at map 7. A fourth node joined, and cells 6 and 7 were born and filled, at map 25.
+All machines rebooted, and etcd was restored. New nodes started first, and edited the old map up to version 34. The old nodes then took that map, the planner bore other cells 6 and 7,
+and all six real replicas were told that their cell had moved on.
+
+## Cause
+
+Maps were compared by `version`, and an etcd that has gone back gives each version out again. So it does with cells' numbers and nodes' ids. Reading found three more cases:
+
+- A map from the time when a cell was being founded could give that cell up. It then counted as gone, and a replica erases itself if its cell is gone.
+- A new node could be given the id of one that the old map lacks. A running node that had lost its id went on under it.
+- A node reported, and could plan, before it had put its own map back.
+
+## Fix
+
+Every write of the map to etcd leaves a random mark in it, and so does every birth of cells (`control/src/descent.rs`). A node takes a map only if that has the mark of its own.
+Otherwise it joins the two. Each cell is as far on as in either, whoever has a seat in either is on its roll, and the result vouches for no roll. A cell that was given up is listed as such,
+and ranks below one that has lived. Of two nodes with one id, the one without replicas stops, and takes another id at its next start.
+
+If both maps have a cell of one number from different births, or a node with replicas under one id, they cannot be joined. The node stops, and changes nothing. A replica is erased only when its own node's
+map no longer needs it, so it is no longer erased for another cell of its number.
+
+A map remembers 256 writes and 256 births. A node that has been away for longer takes a map only if no cell, roll or era in it is behind its own.
+
+A node now registers before it reports or plans. [operations.md](../../docs/operations.md#when-etcd-has-lost-its-data) has a way to restore etcd that the nodes always notice: delete the cluster's keys first.
+
+## What it cost
+
+The map has a new field, `ancestry`, of up to 10 KiB. After two maps are joined, a muster also waits for the nodes that only the older one had seated. Maps that cannot be joined need an operator, even if the cell in question was still empty.
+
+## What is left
+
+- An old map passes for current if no node that reaches etcd has seen a later one. That is `etcd-goes-back-unnoticed`.
+- The marks of births are in `map.json`, and not in a replica's log. A node whose `map.json` is damaged takes etcd's map on trust, and relies on the other nodes to have corrected it.
+
+## Tests
+
+- `a_restored_etcd_whose_map_has_been_edited_past_the_real_one_loses_no_cell`, on real processes. With fc20509's binary it fails: the node's map loses cell 6.
+- `nodes_notice_a_restored_etcd_from_which_the_map_was_deleted` follows the documented way. With fc20509's binary it fails, since the rolls are believed.
+- `a_node_stops_and_keeps_its_data_if_etcd_has_other_cells_of_the_same_numbers`, and six tests in `descent.rs`, for code that is new.
+- Seed 32060 was run again, and passed with 56,575 commits. The old map had been edited to version 34, against the real one's 32, and cells 6 and 7 kept their seats.

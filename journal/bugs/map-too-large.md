@@ -1,0 +1,21 @@
+# map-too-large: the largest world that the documents allow did not fit in etcd
+
+## How it showed
+
+A review of fc20509 measured the map of 1,000 nodes with 8 cells each at 1,619 KiB. etcd takes values of up to 1,536 KiB, so no roll or muster could have been written.
+
+## Cause
+
+The map is one value, in JSON.
+
+## Fix
+
+A value of more than 32 KiB is gzipped (`control/src/etcd/packing.rs`). With random seats and a muster in every cell, 8,192 cells take 319 KiB on 1,024 nodes, and 432 KiB on 8,192.
+
+## What it cost
+
+A large map must go through `gunzip` to be read with `etcdctl`. Each write of one is compressed, and each read unpacked, which was not timed.
+
+## Tests
+
+`the_map_of_the_largest_world_takes_half_of_what_etcd_allows`. No world of that size was run.
