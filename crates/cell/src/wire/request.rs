@@ -12,12 +12,10 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_api::host::Rejection;
+pub use unzoned_api::host::SESSION_KIND;
 
 use crate::feed::{Orders, Push, Update, Verdict};
 use crate::{CellId, GatewayId, Path};
-
-/// The kind of a session's key. Players know a session by the key's name.
-pub const SESSION_KIND: &str = "$s";
 
 /// A session with this many answers unacknowledged runs no more tasks.
 pub const MAX_UNACKNOWLEDGED: usize = 1024;
@@ -57,7 +55,7 @@ pub enum Work {
     Resume { identity: Identity, session: Key },
     /// Tasks in rising order, and the client's `ack`. Each is answered by `Finished` or `Forgotten`, until a
     /// `Busy`, `Superseded`, `Dropped` or `UnknownSession` ends the request. With no tasks, it keeps the session
-    /// from expiring, and is answered by `Alive`.
+    /// from expiring, and is answered by `Alive`. A task that takes long to find its objects is too, meanwhile.
     Tasks { session: Key, epoch: u64, ack: Seq, tasks: VecDeque<Task> },
     /// The connection has ended. Answered by `Dropped`, `UnknownSession` or `Busy`.
     Drop { session: Key },
