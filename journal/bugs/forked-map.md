@@ -35,10 +35,12 @@ The map has a new field, `ancestry`, of up to 10 KiB. After two maps are joined,
 
 - An old map passes for current if no node that reaches etcd has seen a later one. That is `etcd-goes-back-unnoticed`.
 - The marks of births are in `map.json`, and not in a replica's log. A node whose `map.json` is damaged takes etcd's map on trust, and relies on the other nodes to have corrected it.
+  While it runs, and has a cell that the map has never heard of, no cell is born. If it comes after that number has been given out again, its replica can still be erased.
 
 ## Tests
 
 - `a_restored_etcd_whose_map_has_been_edited_past_the_real_one_loses_no_cell`, on real processes. With fc20509's binary it fails: the node's map loses cell 6.
 - `nodes_notice_a_restored_etcd_from_which_the_map_was_deleted` follows the documented way. With fc20509's binary it fails, since the rolls are believed.
 - `a_node_stops_and_keeps_its_data_if_etcd_has_other_cells_of_the_same_numbers`, and six tests in `descent.rs`, for code that is new.
+- `no_cell_is_born_while_a_node_has_data_of_one_that_the_map_has_forgotten`, which failed before its part of the fix.
 - Seed 32060 was run again, and passed with 56,575 commits. The old map had been edited to version 34, against the real one's 32, and cells 6 and 7 kept their seats.

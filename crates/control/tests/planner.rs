@@ -467,6 +467,16 @@ fn cells_are_spread_over_the_zones_again_when_a_lost_zone_is_back() {
 }
 
 #[test]
+fn no_cell_is_born_while_a_node_has_data_of_one_that_the_map_has_forgotten() {
+    let mut world = World::opened("aaa", 3);
+    let forgotten = CellId(world.map.births);
+    world.voters.insert(forgotten, vec![NodeId(1)]);
+    world.join('a', 4);
+    world.pass(AGES_S);
+    assert_eq!(world.map.births, forgotten.0);
+}
+
+#[test]
 fn nothing_is_reshaped_while_a_node_with_a_seat_is_away() {
     let mut world = World::opened("aaaa", 3);
     world.lose(&[1]);

@@ -45,7 +45,9 @@ pub(super) fn bear(survey: &Survey, next: &mut ClusterMap) {
     let (open, young) = (count(&[Stage::Open]), count(&[Stage::Founding, Stage::Filling]));
     let takers: Vec<&Member> = survey.takers().into_iter().filter(|member| member.share() > 0).collect();
     let births = next.wanted_cells().min(2 * open).saturating_sub(open + young);
-    if births == 0 || takers.len() < next.replicas {
+    // Only a map that has gone back in time lacks a cell that a node has. That number must not be given out again.
+    let mut held = survey.health.values().flat_map(|report| report.voting.iter().chain(&report.learning));
+    if births == 0 || takers.len() < next.replicas || held.any(|cell| cell.0 >= next.births) {
         return;
     }
     let mut burdens = Burdens::of(next);
