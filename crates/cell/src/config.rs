@@ -26,6 +26,8 @@ pub struct Config {
     pub move_bytes_per_s: u64,
     /// Slots are handed over with about this many objects at a time, or more by a leader that has many in memory.
     pub handover_keys: usize,
+    /// A handover logs at most this many keys in one entry. The rest go ahead of it, in entries of their own.
+    pub entry_keys: usize,
     /// With this many requests queued or waiting for objects, a leader answers new ones with `busy`.
     pub max_waiting: usize,
     /// At least this many tasks may gather objects from other cells at once, and more while they seldom conflict.
@@ -70,6 +72,7 @@ impl Default for Config {
             snapshot_bytes_per_s: 64 << 20,
             move_bytes_per_s: 4 << 20,
             handover_keys: 2048,
+            entry_keys: 4096,
             max_waiting: 4096,
             gathering: 256,
             portable_bytes: 16 << 10,

@@ -1,5 +1,6 @@
 //! What the replicas of one cell say to each other.
 
+use bytes::Bytes;
 use protobuf::Message as _;
 use raft::eraftpb;
 use serde::{Deserialize, Serialize};
@@ -37,7 +38,19 @@ pub(crate) enum Message {
         nonce: u64,
         founding: Founding,
     },
-    /// Asks for the next piece of a snapshot.
+    /// Asks for the next piece of the books of the checkpoint at `index`.
+    PullBooks {
+        of: ReplicaId,
+        ticket: u64,
+        index: u64,
+        offset: usize,
+    },
+    Books {
+        ticket: u64,
+        piece: Bytes,
+        is_last: bool,
+    },
+    /// Asks for the next of a snapshot's objects.
     Pull {
         of: ReplicaId,
         ticket: u64,
@@ -62,7 +75,6 @@ impl Message {
 }
 
 mod as_protobuf {
-    use bytes::Bytes;
     use serde::{Deserializer, Serializer, de, ser};
 
     use super::*;

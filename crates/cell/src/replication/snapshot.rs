@@ -1,18 +1,20 @@
 //! Bringing a replica up to date when the log that it lacks is gone.
 //!
-//! Raft's snapshot message carries only the checkpoint. The receiver holds it back, pulls the objects one
-//! chunk at a time, and shows it to Raft when all are staged. The sender's store moves on meanwhile, which
-//! does no harm: each object is stamped with the last entry that it reflects.
+//! Raft's snapshot message only names a checkpoint. The receiver holds it back, pulls the books and then the objects
+//! one piece at a time, and shows it to Raft when it has all. The sender keeps those books meanwhile. Its store moves
+//! on, which does no harm: each object is stamped with the last entry that it reflects.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use raft::eraftpb;
 use unzoned_api::Key;
 
 use super::Message;
+use super::log::{decode_snapshot, encode_snapshot};
 use super::membership::ReplicaId;
-use crate::disk::{DiskRequest, Stored};
+use crate::disk::{Checkpoint, DiskRequest, Stored};
 use crate::{NodeId, Time};
 
 /// Generous, since the sender's disk may be slow, and all that was pulled is lost.
@@ -26,9 +28,11 @@ pub(crate) struct Download {
     staging: bool,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Pull {
     offer: eraftpb::Message,
+    books: Vec<u8>,
+    has_books: bool,
     after: Option<Key>,
     /// Names the chunk that is awaited.
     ticket: u64,
@@ -36,6 +40,22 @@ struct Pull {
     /// When the last chunk was staged, or later if the rate limit holds the next one back.
     progress_at: Time,
     complete: bool,
+}
+
+impl Pull {
+    fn note_piece(&mut self, now: Time, bytes: usize, bytes_per_s: u64) {
+        self.progress_at = now + Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64);
+        self.ticket = self.ticket.wrapping_add(1);
+    }
+
+    /// Puts the books in. If the offer makes no sense, that is found again when Raft has taken it.
+    fn into_offer(mut self) -> eraftpb::Message {
+        if let Ok((checkpoint, membership)) = decode_snapshot(&self.offer.get_snapshot().data) {
+            let checkpoint = Checkpoint { books: self.books.into(), ..checkpoint };
+            self.offer.mut_snapshot().data = encode_snapshot(&checkpoint, &membership);
+        }
+        self.offer
+    }
 }
 
 impl Download {
@@ -53,8 +73,7 @@ impl Download {
                 false
             }
             _ => {
-                self.pull =
-                    Some(Pull { offer, after: None, ticket, ask_at: now, progress_at: now, complete: false });
+                self.pull = Some(Pull { offer, ticket, ask_at: now, progress_at: now, ..Pull::default() });
                 true
             }
         }
@@ -72,8 +91,20 @@ impl Download {
         let is_resting = now < pull.progress_at;
         pull.ask_at = if is_resting { pull.progress_at.min(now + retry) } else { now + retry };
         let of = ReplicaId(pull.offer.from);
-        let request = || Message::Pull { of, ticket: pull.ticket, after: pull.after.clone() };
+        let (ticket, index) = (pull.ticket, pull.offer.get_snapshot().get_metadata().index);
+        let request = || match pull.has_books {
+            false => Message::PullBooks { of, ticket, index, offset: pull.books.len() },
+            true => Message::Pull { of, ticket, after: pull.after.clone() },
+        };
         Some((of.node(), if self.staging || is_resting { Message::Staging } else { request() }))
+    }
+
+    pub fn handle_books(&mut self, now: Time, ticket: u64, piece: &[u8], is_last: bool, bytes_per_s: u64) {
+        let Some(pull) = self.pull.as_mut().filter(|pull| pull.ticket == ticket) else { return };
+        pull.note_piece(now, piece.len(), bytes_per_s);
+        pull.ask_at = pull.ask_at.min(pull.progress_at);
+        pull.books.extend_from_slice(piece);
+        pull.has_books = is_last;
     }
 
     pub fn handle_chunk(
@@ -86,8 +117,7 @@ impl Download {
         let pull = self.pull.as_mut().filter(|pull| pull.ticket == ticket)?;
         let first = pull.after.is_none();
         let bytes: usize = objects.iter().map(|(_, stored)| stored.bytes.len()).sum();
-        pull.progress_at = now + Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64);
-        pull.ticket = ticket.wrapping_add(1);
+        pull.note_piece(now, bytes, bytes_per_s);
         pull.after = objects.last().map(|(key, _)| key.clone());
         pull.complete = objects.is_empty();
         self.staging = true;
@@ -101,7 +131,7 @@ impl Download {
             pull.progress_at = pull.progress_at.max(now);
             pull.ask_at = pull.ask_at.min(pull.progress_at);
         }
-        self.pull.take_if(|pull| pull.complete).map(|pull| pull.offer)
+        self.pull.take_if(|pull| pull.complete).map(Pull::into_offer)
     }
 
     pub fn wake_at(&self) -> Option<Time> {
@@ -109,12 +139,14 @@ impl Download {
     }
 }
 
-/// The sending side. It remembers only who is pulling.
+/// The sending side. It remembers who is pulling, and which books.
 #[derive(Debug, Default)]
 pub(crate) struct Uploads {
     last_pulled: BTreeMap<NodeId, Time>,
     /// By ticket, who waits for a scan.
     scanning: BTreeMap<u64, NodeId>,
+    /// Or a puller would have to start over at each new checkpoint.
+    checkpoints: BTreeMap<NodeId, Checkpoint>,
 }
 
 impl Uploads {
@@ -124,6 +156,26 @@ impl Uploads {
 
     pub fn idle_for(&self, now: Time, node: NodeId) -> Duration {
         self.last_pulled.get(&node).map_or(Duration::MAX, |&at| now - at)
+    }
+
+    /// The books at `index`, if we still have them. Otherwise the node counts as idle, and is made a new offer.
+    pub fn books_for(
+        &mut self,
+        now: Time,
+        node: NodeId,
+        index: u64,
+        latest: Option<&Checkpoint>,
+    ) -> Option<Bytes> {
+        let checkpoint =
+            latest.into_iter().chain(self.checkpoints.get(&node)).find(|it| it.index == index)?.clone();
+        self.note_activity(now, node);
+        self.checkpoints.insert(node, checkpoint.clone());
+        Some(checkpoint.books)
+    }
+
+    /// Lets go of the books of those who have stopped pulling.
+    pub fn sweep(&mut self, now: Time, patience: Duration) {
+        self.checkpoints.retain(|node, _| self.last_pulled.get(node).is_some_and(|&at| now - at <= patience));
     }
 
     /// Whether to start a scan. Each node has one at a time.
@@ -145,7 +197,8 @@ mod tests {
     #[test]
     fn a_pull_outlasts_a_disk_that_takes_minutes_over_a_chunk() {
         let (mut download, retry) = (Download::default(), Duration::from_millis(300));
-        download.handle_offer(Time(0), eraftpb::Message::default(), 7);
+        download.handle_offer(Time(0), eraftpb::Message::default(), 6);
+        download.handle_books(Time(0), 6, &[], true, 1 << 20);
         download.poll_pull(Time(0), retry);
         let chunk = vec![(Key::from("x"), Stored { stamp: 1, bytes: "x".into() })];
         download.handle_chunk(Time(0), 7, chunk, 1 << 20);
@@ -158,5 +211,17 @@ mod tests {
             download.poll_pull(second(200), retry),
             Some((_, Message::Pull { after: Some(_), .. }))
         ));
+    }
+
+    #[test]
+    fn books_that_are_being_pulled_outlast_a_newer_checkpoint_until_the_puller_stops() {
+        let checkpoint = |index: u64| Checkpoint { index, term: 1, books: index.to_string().into() };
+        let (mut uploads, node) = (Uploads::default(), NodeId(2));
+        for latest in [7, 9] {
+            assert_eq!(uploads.books_for(Time(0), node, 7, Some(&checkpoint(latest))), Some("7".into()));
+        }
+        uploads.sweep(Time(2_000_000), Duration::from_secs(1));
+        assert_eq!(uploads.books_for(Time(2_000_000), node, 7, Some(&checkpoint(9))), None);
+        assert_eq!(uploads.idle_for(Time(2_000_000), node), Duration::from_secs(2));
     }
 }

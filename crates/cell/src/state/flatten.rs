@@ -83,7 +83,10 @@ impl Rerun {
         self.books.forget_advances(from);
         for (_, letter) in letters.filter(|(number, _)| number.is_none_or(|number| number > taken)) {
             // The other letters change neither a value nor its owner.
-            let matters = matches!(letter, Letter::Return { .. } | Letter::Kept { .. } | Letter::Slots(_));
+            let matters = matches!(
+                letter,
+                Letter::Return { .. } | Letter::Kept { .. } | Letter::Titles(_) | Letter::Slots(_)
+            );
             let is_orphan = letter.key().is_some_and(|key| self.books.is_orphan(from, key));
             if is_orphan && planted::is(Bug::ForgetOrphans) {
                 continue;

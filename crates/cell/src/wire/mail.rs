@@ -9,7 +9,7 @@ use unzoned_api::host::{Access, Origin};
 use super::errand::{Age, Errand, Needs};
 use crate::packet::LeaderNews;
 use crate::request::{Answer, answer_size};
-use crate::state::books::{Alarm, Letter, LetterNo, LoanId};
+use crate::state::books::{Alarm, Letter, LetterNo, LoanId, Titles};
 use crate::{CellId, Path};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -194,9 +194,11 @@ pub(crate) struct Visit {
 
 impl Parcel {
     pub fn size(&self) -> usize {
+        let size_of = |titles: &Titles| titles.iter().map(|(key, ..)| key.as_str().len() + 16).sum();
         let changes = match &self.letter {
             Letter::Return { changes, .. } => changes.iter().map(|change| change.len() + 4).sum(),
-            Letter::Slots(handover) => 64 * handover.titles.len(),
+            Letter::Slots(handover) => size_of(&handover.titles),
+            Letter::Titles(titles) => size_of(titles),
             Letter::Alarms(alarms) => 64 * alarms.len(),
             _ => 0,
         };

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::RwLock;
@@ -22,6 +23,16 @@ pub(super) type Outboxes = RwLock<FxHashMap<NodeId, Arc<Outbox>>>;
 thread_local! {
     /// Each sender encodes on its own thread, outside any lock.
     static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+/// No packet should be too long, and one that is will be sent again in vain, many times a second.
+fn report_too_long(packet: &Packet) {
+    static COUNT: AtomicU64 = AtomicU64::new(0);
+    let count = COUNT.fetch_add(1, Relaxed) + 1;
+    if count.is_power_of_two() {
+        let cell = if let Body::Cell { cell, .. } = packet.body { Some(cell.0) } else { None };
+        tracing::error!(to = %packet.to, cell, count, "dropped a packet that is too long for a frame: this is a bug, so please report it");
+    }
 }
 
 /// This node's links to all the others.
@@ -65,6 +76,9 @@ impl Links {
         };
         SCRATCH.with_borrow_mut(|scratch| {
             let framed = frame::write(scratch, Kind::Packet, |body| packet.encode(body));
+            if !framed {
+                report_too_long(packet);
+            }
             let queued = framed && outbox.push(scratch, is_urgent);
             scratch.clear();
             scratch.shrink_to(1 << 20);

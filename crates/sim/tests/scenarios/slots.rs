@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use unzoned_api::Key;
+use unzoned_api::{Key, SLOTS, Slot};
+use unzoned_cell::CellId;
 use unzoned_check::Answer;
-use unzoned_sim::{Fault, Latency, MS, SECOND, Setup};
+use unzoned_sim::{Damage, Fault, Latency, MS, SECOND, Setup};
 
 use crate::stage::{A, C, D, Stage, play_on};
 
@@ -58,5 +59,105 @@ fn a_deleted_object_does_not_come_back_with_its_slot_while_the_leaders_log_hangs
 
         toggle_all(stage);
         stage.apply(Fault::Crash(leader));
+    });
+}
+
+/// Stands for a frame's 64 MiB. Ordinary packets are closed at 2 MiB.
+const FRAME_BYTES: usize = 3 << 20;
+/// The slot that C gives away last when a fourth cell is born.
+const CROWDED: u32 = SLOTS - 1;
+
+fn with_a_spare(seed: u64) -> Setup {
+    let mut setup = Setup::quiet(seed, 4, 3);
+    (setup.shares, setup.policy.nodes, setup.policy.reshape_after) = (vec![1; 3], 3, Duration::ZERO);
+    // The crowd stays where it is, so that the books of both homes stay large.
+    setup.cell.move_bytes_per_s = 100_000;
+    (setup.cell.checkpoint_bytes, setup.cell.retained_log_bytes) = (1 << 20, 0);
+    setup
+}
+
+/// Fills one slot with more keys than a frame holds, and has a fourth cell born. Some of the keys are lists, which
+/// the audit reads back. The others spell out their slot, and are only looked for.
+fn crowd_and_grow(stage: &mut Stage) {
+    let player = stage.player_in(C);
+    let fits = |name: &String| Key::new("list", name).slot().0 == CROWDED;
+    for list in (0..).map(|n| format!("aimed-{n}")).filter(fits).take(20) {
+        stage.commit(player, &[], &[&list]);
+    }
+    let absent = Vec::from_iter((0..14_000).map(|n| format!("~{CROWDED:x}.{n:x<240}.{n}")));
+    for names in absent.chunks(100) {
+        stage.commit(player, &Vec::from_iter(names.iter().map(String::as_str)), &[]);
+    }
+    let spare = stage.cluster.node_ids()[3];
+    stage.apply(Fault::Resize(spare, 1));
+    stage.apply(Fault::Start(spare));
+}
+
+fn await_move(stage: &mut Stage) {
+    stage.until("the slot to move", |world| world.cluster.layout().homes.holder(Slot(CROWDED)) == D);
+}
+
+fn restart_leader(stage: &mut Stage, cell: CellId) {
+    let node = stage.leader(cell);
+    stage.apply(Fault::Crash(node));
+    stage.apply(Fault::Start(node));
+    stage.run_for(MS);
+    stage.until("a leader", |world| world.cluster.leader(cell).is_some());
+}
+
+fn play_crowded(scenario: impl Fn(&mut Stage)) {
+    let mut stage = Stage::new(with_a_spare(0));
+    crowd_and_grow(&mut stage);
+    scenario(&mut stage);
+    stage.finish();
+}
+
+#[test]
+fn a_slot_with_more_keys_than_a_frame_holds_is_handed_over() {
+    play_crowded(|stage| {
+        stage.limit_packets(FRAME_BYTES);
+        await_move(stage);
+    });
+}
+
+#[test]
+fn a_crowded_slot_arrives_whole_though_both_leaders_are_lost_among_its_pieces() {
+    play_crowded(|stage| {
+        stage.limit_packets(FRAME_BYTES);
+        // Nothing else in this world logs so much.
+        let logged = stage.coverage().times("log_bytes");
+        stage.until("some keys to be logged", |world| {
+            world.coverage().times("log_bytes") > logged + (2 << 20)
+        });
+        restart_leader(stage, C);
+        let last = stage.hold(C, &format!("..{SLOTS}, holder"));
+        stage.until("the last piece", |world| world.held(last) > 0);
+        stage.run_for(100 * MS);
+        [D, C].into_iter().for_each(|cell| restart_leader(stage, cell));
+        stage.apply(Fault::Heal(last));
+        await_move(stage);
+    });
+}
+
+#[test]
+fn a_backup_is_whole_while_a_crowded_slot_has_half_arrived() {
+    play_crowded(|stage| {
+        let last = stage.hold(C, &format!("..{SLOTS}, holder"));
+        stage.until("the last piece", |world| world.held(last) > 0);
+        stage.check_backup();
+    });
+}
+
+#[test]
+fn a_replica_is_rebuilt_though_its_books_are_larger_than_a_frame() {
+    play_crowded(|stage| {
+        await_move(stage);
+        stage.run_for(SECOND);
+        stage.limit_packets(FRAME_BYTES);
+        let follower = stage.cluster.layout().replicas(D)[1];
+        stage.apply(Fault::Damage(follower, Damage::Empty));
+        stage.apply(Fault::Start(follower));
+        stage.settle();
+        assert!(stage.coverage().times("snapshots_installed") > 0);
     });
 }

@@ -29,6 +29,8 @@ const MISSED_AFTER: Duration = Duration::from_millis(50);
 const CONGESTION_LASTS: Duration = Duration::from_millis(20);
 /// A packet is closed once it is this large.
 const FULL_PACKET_BYTES: usize = 2 << 20;
+/// No more than about this is sent again at once. The cell reports the gap that follows it.
+const RESEND_BYTES: usize = 4 * FULL_PACKET_BYTES;
 
 #[derive(Debug)]
 pub(crate) struct Peers {
@@ -334,7 +336,7 @@ impl Peers {
         }
     }
 
-    /// Sends all letters again that the cell has not acknowledged.
+    /// Sends the letters again that the cell has not acknowledged.
     pub fn resend(&mut self, cx: &mut Context, objects: &Objects, to: CellId) {
         if let Some(peer) = self.peers.get_mut(&to).filter(|peer| peer.unanswered.is_some()) {
             peer.ignores_gaps_until = cx.now.time + FIRST_RESEND / 3;
@@ -350,9 +352,15 @@ impl Peers {
         let fresh = std::mem::take(&mut self.bags.entry(to).or_default().parcels);
         let before = fresh.first().map_or(sent.next(), |parcel| parcel.number);
         let letters = channel.unacknowledged().filter(|(number, _)| (first..before).contains(number));
-        let again = letters.map(|(number, letter)| {
-            cx.counters.count(Event::LettersResent);
-            Parcel { number, letter: letter.clone(), cargo: objects.repack(now, to, number, letter) }
+        let mut bytes = 0;
+        let again = letters.map_while(|(number, letter)| {
+            (bytes < RESEND_BYTES).then(|| {
+                cx.counters.count(Event::LettersResent);
+                let parcel =
+                    Parcel { number, letter: letter.clone(), cargo: objects.repack(now, to, number, letter) };
+                bytes += parcel.size();
+                parcel
+            })
         });
         self.bags.entry(to).or_default().parcels = again.chain(fresh).collect();
     }

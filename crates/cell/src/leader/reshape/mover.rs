@@ -6,12 +6,14 @@
 //!              ^──────────────────────────────────────────────────────────────────────────────────────┘
 //! ```
 //!
-//! Only the handover is logged. A new leader starts from the top, and what the last had yet to send drifts home.
+//! Only the handover is logged, in pieces if a slot is crowded. A new leader starts from the top, and what the last had yet to send drifts home.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
+use indexmap::IndexSet;
+use rustc_hash::FxBuildHasher;
 use unzoned_api::Key;
 
 use crate::disk::DiskRequest;
@@ -65,7 +67,43 @@ struct Listing {
     to: CellId,
     /// The slots, until the store has been asked.
     unasked: Option<Range<u32>>,
-    answer: Option<(Range<u32>, Vec<Key>)>,
+    answer: Option<Batch>,
+}
+
+/// Slots that are about to be handed over.
+#[derive(Debug)]
+struct Batch {
+    slots: Range<u32>,
+    /// Those that have yet to be logged, and the others.
+    keys: IndexSet<Key, FxBuildHasher>,
+    logged: Vec<Key>,
+}
+
+impl Batch {
+    /// Its pieces go no faster than they commit.
+    fn is_due(&self, draft: &Draft) -> bool {
+        self.logged.is_empty() || draft.has_room()
+    }
+
+    /// An object is in the store, or in the overlay, or else in the cache. Adds those of the last two, and returns
+    /// how many keys it has looked through.
+    fn add_memory(&mut self, cx: &Context, objects: &Objects) -> usize {
+        let (Batch { slots, keys, .. }, books) = (self, objects.draft.books());
+        let mut seen = books.keys_on_record();
+        let in_memory = cx.overlay.keys().chain(objects.keys_in_memory()).inspect(|_| seen += 1);
+        keys.extend(in_memory.filter(|key| slots.contains(&key.slot().0) && !books.has_title(key)).cloned());
+        seen
+    }
+
+    /// Keeps only as many slots as have `enough` keys.
+    fn shorten(&mut self, enough: usize) {
+        let Batch { slots, keys, .. } = self;
+        keys.sort_by_cached_key(Key::slot);
+        if let Some(last) = keys.get_index(enough) {
+            slots.end = last.slot().0 + 1;
+            keys.retain(|key| slots.contains(&key.slot().0));
+        }
+    }
 }
 
 impl Mover {
@@ -87,7 +125,7 @@ impl Mover {
 
     pub fn handle_listed(&mut self, ticket: u64, slots: Range<u32>, keys: Vec<Key>) {
         if let Some(listing) = self.listing.as_mut().filter(|_| ticket == self.ticket) {
-            listing.answer = Some((slots, keys));
+            listing.answer = Some(Batch { slots, keys: keys.into_iter().collect(), logged: Vec::new() });
         }
     }
 
@@ -135,8 +173,10 @@ impl Mover {
         peers: &Peers,
         placement: &mut Placement,
     ) {
-        if let Some(listing) = self.listing.take_if(|listing| listing.answer.is_some()) {
-            self.hand_over(cx, objects, peers, listing);
+        let is_due =
+            |listing: &mut Listing| listing.answer.as_ref().is_some_and(|it| it.is_due(&objects.draft));
+        if let Some(Listing { to, answer: Some(batch), .. }) = self.listing.take_if(is_due) {
+            self.hand_over(cx, objects, peers, to, batch);
         }
         self.send_home(cx, objects, peers, placement);
         if self.is_due_to_look
@@ -167,33 +207,41 @@ impl Mover {
         }
     }
 
-    /// An object is in the store, or in the overlay, or else in the cache.
+    /// Logs the handover, or the next piece of it if it has too many keys for one entry. Then the listing goes on.
     fn hand_over(
         &mut self,
         cx: &mut Context,
         objects: &mut Objects,
         peers: &Peers,
-        Listing { to, answer, .. }: Listing,
+        to: CellId,
+        mut batch: Batch,
     ) {
-        let Some((mut slots, mut keys)) = answer else { return };
         if !peers.may_lend_to(cx.now.time, &objects.draft, to) {
             return self.rest(cx.now.time, self.seen);
         }
-        let in_memory = cx.overlay.keys().chain(objects.keys_in_memory());
-        let mut seen = objects.draft.books().keys_on_record();
-        keys.extend(in_memory.inspect(|_| seen += 1).filter(|key| slots.contains(&key.slot().0)).cloned());
-        keys.sort_unstable_by(|a, b| (a.slot(), a).cmp(&(b.slot(), b)));
-        keys.dedup();
-        if let Some(last) = keys.get(self.batch_keys(cx)) {
-            slots.end = last.slot().0 + 1;
-            keys.retain(|key| slots.contains(&key.slot().0));
+        // Tasks run between the pieces, so the memory is looked through again right before the handover.
+        let mut seen = 0;
+        if batch.logged.is_empty() {
+            seen = batch.add_memory(cx, objects);
+            batch.shorten(self.batch_keys(cx));
+        } else if batch.keys.len() <= cx.config.entry_keys {
+            seen = batch.add_memory(cx, objects);
         }
-        cx.counters.add(Event::SlotsHandedOver, slots.len() as u64);
-        self.rest(cx.now.time, seen);
-        self.is_due_to_look = true;
-        self.leaving.extend(keys.iter().cloned());
-        objects.draft.record(Op::HandOver { slots, to, keys });
-        objects.draft.seal_if_full();
+        let Batch { slots, keys, logged } = &mut batch;
+        let piece = Vec::from_iter(keys.drain(keys.len().saturating_sub(cx.config.entry_keys)..));
+        logged.extend(piece.iter().cloned());
+        if keys.is_empty() {
+            cx.counters.add(Event::SlotsHandedOver, slots.len() as u64);
+            self.rest(cx.now.time, seen);
+            self.is_due_to_look = true;
+            self.leaving.extend(batch.logged);
+            objects.draft.record(Op::HandOver { slots: batch.slots, to, keys: piece });
+            objects.draft.seal_if_full();
+        } else {
+            objects.draft.record(Op::Entitle(piece));
+            objects.draft.seal();
+            self.listing = Some(Listing { to, unasked: None, answer: Some(batch) });
+        }
     }
 
     /// Goes on through the books, and queues the guests whose homes would take them.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use unzoned_api::Key;
 
-use super::{Letter, LetterNo, LoanId};
+use super::{Letter, LetterNo, LoanId, Titles};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Channel {
@@ -26,6 +26,8 @@ pub(crate) struct Channel {
     pub hailed_in: u64,
     /// The advances that we have taken, and whose letters have not come.
     pub ahead: BTreeMap<LoanId, Key>,
+    /// What has come ahead of their next `Slots`.
+    pub titles: Titles,
 }
 
 impl Channel {

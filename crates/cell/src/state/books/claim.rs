@@ -48,7 +48,7 @@ pub(super) struct Claim {
 /// Who owns an object that is not with its home.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Title {
-    /// We own it, and are not its home.
+    /// We own it, and are not its home, or have begun to hand its slot over.
     Guest,
     /// We are its home, and this cell owns it.
     Away(CellId, Stamp),

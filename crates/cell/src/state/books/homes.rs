@@ -16,6 +16,9 @@ use super::{Books, Letter};
 use crate::planted::{self, Bug};
 use crate::{CellId, Run};
 
+/// Part of the log's format: it decides how many letters a handover posts.
+const TITLES_PER_LETTER: usize = 4096;
+
 /// Rises from each keep of an object to the next. It is a Lamport clock, which loans and slots carry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Stamp(pub u64);
@@ -25,9 +28,12 @@ pub(crate) struct Stamp(pub u64);
 pub(crate) struct Handover {
     pub run: Run,
     pub clock: Stamp,
-    /// Who owns each key that is not simply absent.
-    pub titles: Vec<(Key, CellId, Stamp)>,
+    /// With those that have gone ahead of it, one for each key that is not simply absent.
+    pub titles: Titles,
 }
+
+/// Who owns each key, and since which keep.
+pub(crate) type Titles = Vec<(Key, CellId, Stamp)>;
 
 impl Books {
     pub fn is_home(&self, key: &Key) -> bool {
@@ -38,32 +44,49 @@ impl Books {
         self.homes.within(slots).all(|run| run.holder == self.here)
     }
 
-    /// `keys` must include every object in these slots that the cell has.
-    pub(super) fn hand_over(&mut self, slots: Range<u32>, to: CellId, keys: Vec<Key>) -> Letter {
+    /// Gives the keys that rest here the titles that they will need as guests. While we are their home, these change nothing.
+    pub(super) fn entitle(&mut self, keys: Vec<Key>) {
+        for key in keys.into_iter().filter(|_| !planted::is(Bug::SlotsWithoutRecords)) {
+            self.titles.entry(key).or_insert(Title::Guest);
+        }
+    }
+
+    /// `keys` must include every object in these slots that the cell has, unless it has a title.
+    ///
+    /// A slot may have any number of keys, so this passes over them only once. Their order is the same in every replica.
+    pub(super) fn hand_over(&mut self, slots: Range<u32>, to: CellId, keys: Vec<Key>) -> Vec<Letter> {
         let version = self.homes.within(slots.clone()).map(|run| run.version).max().unwrap_or(0) + 1;
-        let goes = |key: &&Key| slots.contains(&key.slot().0);
-        let mut all: Vec<Key> = self.titles.keys().chain(self.claims.keys()).filter(goes).cloned().collect();
-        all.extend(keys.into_iter().filter(|_| !planted::is(Bug::SlotsWithoutRecords)));
-        all.sort_unstable();
-        all.dedup();
-        let titles = all.into_iter().map(|key| {
-            if let Some(Title::Away(owner, stamp)) = self.titles.swap_remove(&key) {
-                return (key, owner, stamp);
+        let goes = |key: &Key| slots.contains(&key.slot().0);
+        self.entitle(keys);
+        for key in self.claims.keys().filter(|key| goes(key)) {
+            self.titles.entry(key.clone()).or_insert(Title::Guest);
+        }
+        let (mut letters, mut titles) = (Vec::new(), Titles::new());
+        self.titles.retain(|key, title| {
+            if !goes(key) {
+                return true;
             }
-            self.titles.insert(key.clone(), Title::Guest);
-            match self.claims.get_mut(&key).and_then(|claim| claim.loan.as_mut()) {
-                // The borrower may have kept it already.
-                Some(Loan::Out { stamp, owes_news, .. }) => {
-                    *owes_news = true;
-                    (key, self.here, Stamp(stamp.0 - 1))
-                }
-                _ => (key, self.here, self.clock),
+            let (owner, stamp) =
+                match (*title, self.claims.get_mut(key).and_then(|claim| claim.loan.as_mut())) {
+                    (Title::Away(owner, stamp), _) => (owner, stamp),
+                    // The borrower may have kept it already.
+                    (Title::Guest, Some(Loan::Out { stamp, owes_news, .. })) => {
+                        *owes_news = true;
+                        (self.here, Stamp(stamp.0 - 1))
+                    }
+                    (Title::Guest, _) => (self.here, self.clock),
+                };
+            if titles.len() == TITLES_PER_LETTER {
+                letters.push(Letter::Titles(std::mem::take(&mut titles)));
             }
+            titles.push((key.clone(), owner, stamp));
+            *title == Title::Guest
         });
-        let (titles, run) = (titles.collect(), Run { slots, holder: to, version });
+        let run = Run { slots, holder: to, version };
         self.slots -= run.slots.len() as u32;
         self.homes.learn(run.clone());
-        Letter::Slots(Box::new(Handover { run, clock: self.clock, titles }))
+        letters.push(Letter::Slots(Box::new(Handover { run, clock: self.clock, titles })));
+        letters
     }
 
     pub(super) fn take_over(&mut self, Handover { run, clock, titles }: Handover) {
@@ -71,6 +94,7 @@ impl Books {
         self.homes.learn(run);
         // Only a world that has begun moves slots.
         (self.clock, self.begun) = (self.clock.max(clock), true);
+        self.titles.reserve(titles.len());
         for (key, owner, stamp) in titles {
             // If we own it, we know better than the old home.
             if self.titles.swap_remove(&key).is_none() {

@@ -23,7 +23,7 @@ use unzoned_api::Key;
 pub(crate) use self::channel::Channel;
 use self::claim::{Claim, Loan, Title};
 pub(crate) use self::claim::{CopyState, Holder, Tenure};
-pub(crate) use self::homes::{Handover, Stamp};
+pub(crate) use self::homes::{Handover, Stamp, Titles};
 pub(crate) use self::notes::{Note, Notes};
 pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Op, Ring};
 use crate::disk::Damaged;
@@ -113,6 +113,10 @@ impl Books {
         self.claims.contains_key(key) || self.titles.contains_key(key)
     }
 
+    pub fn has_title(&self, key: &Key) -> bool {
+        self.titles.contains_key(key)
+    }
+
     /// The keys on record, by position, for sweeps that take a few at a time. A key may come twice.
     pub fn key_on_record(&self, position: usize) -> Option<&Key> {
         match position.checked_sub(self.titles.len()) {
@@ -183,7 +187,7 @@ impl Books {
         }
         match letter {
             Letter::Return { key, .. } if self.is_orphan(from, key) => true,
-            Letter::Hail { .. } | Letter::Hailed { .. } => true,
+            Letter::Hail { .. } | Letter::Hailed { .. } | Letter::Titles(_) => true,
             Letter::Loan { key, .. } | Letter::Copy { key } => {
                 matches!(self.tenure(key), Tenure::Elsewhere { .. })
             }
@@ -227,6 +231,7 @@ impl Books {
                 assert!(self.expects(*from, letter), "taking {letter:?} from cell {from}")
             }
             Op::HandOver { slots, .. } => assert!(self.holds(slots.clone()), "handing over others' slots"),
+            Op::Entitle(keys) => assert!(keys.iter().all(|key| self.is_home(key)), "entitling others' keys"),
             Op::Farewell(to) => {
                 assert!(!self.has_line(*to), "cell {to} may still have advances");
                 assert!(self.homes.runs_of(*to).next().is_none(), "news of keeps may still go to cell {to}")
@@ -283,9 +288,11 @@ impl Books {
             Op::ClearAlarm(alarm) => drop(self.alarms.remove(&alarm)),
             Op::Begun => self.begun = true,
             Op::HandOver { slots, to, keys } => {
-                let letter = self.hand_over(slots, to, keys);
-                post(&mut self.channels, to, letter, effects);
+                for letter in self.hand_over(slots, to, keys) {
+                    post(&mut self.channels, to, letter, effects);
+                }
             }
+            Op::Entitle(keys) => self.entitle(keys),
             Op::HandOverAlarms { to, alarms } => {
                 alarms.iter().for_each(|alarm| _ = self.alarms.remove(alarm));
                 post(&mut self.channels, to, Letter::Alarms(alarms), effects);
@@ -369,7 +376,11 @@ impl Books {
                 home if home == self.here => self.note_move(&key, owner, stamp),
                 home => _ = post(&mut self.channels, home, Letter::Moved { key, owner, stamp }, effects),
             },
-            Letter::Slots(handover) => self.take_over(*handover),
+            Letter::Titles(titles) => channel.titles.extend(titles),
+            Letter::Slots(mut handover) => {
+                handover.titles.extend(std::mem::take(&mut channel.titles));
+                self.take_over(*handover)
+            }
             Letter::Alarms(alarms) => {
                 self.alarms.extend(alarms.iter().map(|it| (it.clone(), it.first_ring())))
             }

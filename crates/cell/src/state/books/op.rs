@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
-use super::{Handover, Note, Stamp};
+use super::{Handover, Note, Stamp, Titles};
 use crate::disk::Damaged;
 use crate::state::format::{self, FORMAT};
 use crate::state::overlay::Change;
@@ -79,7 +79,7 @@ pub(crate) enum Op {
     ClearAlarm(Alarm),
     /// The world's first handler has run, here or elsewhere.
     Begun,
-    /// `keys` has every object in these slots that the cell owns, and perhaps more.
+    /// `keys` has every object in these slots that the cell owns and has no title for, and perhaps more.
     HandOver {
         slots: Range<u32>,
         to: CellId,
@@ -110,6 +110,8 @@ pub(crate) enum Op {
         to: CellId,
         open: bool,
     },
+    /// Some of the keys of a handover that is to come, and has too many for one entry.
+    Entitle(Vec<Key>),
 }
 
 /// A message that grants, ends or gives back a right. Letters are taken exactly once, in order.
@@ -156,6 +158,8 @@ pub(crate) enum Letter {
         /// The letter that it answers. After a handover that failed, a term has had two leaders, and each hails.
         hail: LetterNo,
     },
+    /// Some of the titles of the next `Slots`, which has too many for one letter. They mean nothing until it comes.
+    Titles(Titles),
 }
 
 impl Letter {
@@ -169,6 +173,7 @@ impl Letter {
             | Letter::Kept { key, .. }
             | Letter::Moved { key, .. } => Some(key),
             Letter::Slots(_)
+            | Letter::Titles(_)
             | Letter::Alarms(_)
             | Letter::Farewell
             | Letter::Hail { .. }
