@@ -3,15 +3,21 @@
 //! | what is stored | what happens | where |
 //! |---|---|---|
 //! | just what the type has | one pass, as fast as plain serde | `reader` |
-//! | fewer fields | they are filled in | `fields`, `zero` |
+//! | fewer fields | they are filled in | `fields`, `variants`, `zero` |
 //! | more fields | they are kept, or the write is refused | `unknown` |
+//! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread` |
+//! | a number that does not fit | `wrong_type` | `numbers`, `misread` |
 //! | an older version | the game's upgrade function runs | here |
 //! | a newer version | `outdated` | here |
 
 mod fields;
+mod misread;
+mod numbers;
 mod reader;
 mod storable;
 mod unknown;
+mod variants;
+mod writer;
 mod zero;
 
 use std::any::type_name;
@@ -24,7 +30,8 @@ use rmp_serde::decode::Error as Misfit;
 use self::reader::{Notes, Reader};
 pub use self::storable::Storable;
 pub(crate) use self::unknown::Unknown;
-use crate::{Result, code, encoding, reject};
+use self::writer::Writer;
+use crate::{Error, Result, code, encoding, nesting, reject};
 
 /// Version 1 is stored bare. A later one is an array of two: the version, as the MessagePack extension `v`,
 /// and the value. Serde writes no extensions, so nothing that a player can put in an object looks like this.
@@ -57,10 +64,23 @@ pub(crate) fn read<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result<Read
 }
 
 /// Decodes what this build has just written. A field that is missing from that is lost, and not new.
-pub(crate) fn read_own<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result<Read<T>> {
+pub(crate) fn read_back<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result<Read<T>> {
     let notes = Notes::default();
-    let value = decode::<T, false>(unstamp(bytes).1, &notes)?;
-    if notes.has_doubts() { read(bytes, what) } else { Ok((value, None)) }
+    let body = unstamp(bytes).1;
+    let outcome = match decode::<T, false>(body, &notes) {
+        Ok(value) if notes.has_doubts() => read_carefully(body, Some(value), what),
+        Ok(value) => Ok((value, None)),
+        // A variant's unknown fields, which have been put back, take a careful pass.
+        Err(error) => match read_carefully(body, None, what) {
+            Ok((value, Some(unknown))) => Ok((value, Some(unknown))),
+            _ => Err(error.into()),
+        },
+    };
+    outcome.map_err(|error| unreadable(what, &error))
+}
+
+pub(crate) fn unreadable(what: &dyn Display, why: &dyn Display) -> Error {
+    reject!(code = code::BAD_VALUE, "{what} could not be read back: {why}; check its serde attributes")
 }
 
 #[inline]
@@ -77,12 +97,15 @@ fn decode<T: Storable, const CAREFUL: bool>(body: &[u8], notes: &Notes) -> Resul
 
 #[cold]
 fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Display) -> Result<Read<T>> {
-    let rewrite = |value: &T| encoding::encode(value, what, body.len(), usize::MAX);
-    if let Some(value) = first_try
-        && rewrite(&value)? == body
-    {
-        return Ok((value, None));
-    }
+    let rewrite = |value: &T| {
+        let mut buffer = encoding::buffer(body.len());
+        encoding::append(&mut buffer, &Writer(value), what).map(|()| buffer)
+    };
+    let first_try = match first_try.map(|value| (rewrite(&value), value)) {
+        Some((Ok(understood), value)) if understood == body => return Ok((value, None)),
+        Some((understood, value)) => Some((understood?, value)),
+        None => None,
+    };
     let misfit = |error: &dyn Display| {
         reject!(
             code = code::WRONG_TYPE,
@@ -94,11 +117,18 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
     // Serde names only the first field that is missing, so each pass learns of one more.
     let mut notes = Notes::default();
     let value = loop {
-        let gaps = notes.gaps.borrow().len();
+        let lessons = notes.lessons();
         match decode::<T, true>(body, &notes) {
             Ok(value) => break value,
-            Err(_) if notes.gaps.borrow().len() > gaps => notes = notes.for_next_pass(),
-            Err(error) => return Err(misfit(&error)),
+            Err(_) if notes.lessons() > lessons => notes = notes.for_next_pass(),
+            // A struct's own tag looks like an unknown field, but is written again.
+            Err(error) => match first_try {
+                Some((understood, value)) if Unknown::is_nothing(body, &understood) == Ok(true) => {
+                    Unknown::find(body, &understood, Notes::default()).map_err(|error| misfit(&error))?;
+                    return Ok((value, None));
+                }
+                _ => return Err(misfit(&error)),
+            },
         }
     };
     if !notes.has_doubts() {
@@ -108,21 +138,22 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
     Ok((value, unknown.map(Box::new)))
 }
 
-/// Encodes a value for storing, with what was `unknown` in the one that it replaces.
+/// Encodes a value for storing, with what was `unknown` in the one that was there `before`.
 #[inline]
 pub(crate) fn write<T: Storable>(
     value: &T,
     unknown: Option<&Unknown>,
     what: &dyn Display,
-    expected_bytes: usize,
+    before: Option<&[u8]>,
     max_bytes: usize,
 ) -> Result<Bytes> {
-    let mut buffer = encoding::buffer(expected_bytes);
+    let mut buffer = encoding::buffer(before.map_or(0, <[u8]>::len));
     if T::STORED_VERSION > 1 {
         buffer.extend(STAMP.into_iter().chain(T::STORED_VERSION.to_be_bytes()));
     }
     let body_at = buffer.len();
-    encoding::append(&mut buffer, value, what)?;
+    encoding::append(&mut buffer, &Writer(value), what)?;
+    nesting::check(&buffer[body_at..], before.map(|bytes| unstamp(bytes).1), what)?;
     if let Some(unknown) = unknown {
         let body = buffer.split_off(body_at);
         unknown.restore(&body, &mut buffer, what)?;

@@ -11,7 +11,9 @@ use serde::de::{
     DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
 };
 
-use super::fields::{self, Gap};
+use super::fields::{self, Alias, Gap};
+use super::numbers::{Float, Wide};
+use super::variants;
 use crate::depth::{pass_on, wrap_visitor};
 
 /// What a pass has found.
@@ -26,6 +28,8 @@ pub(super) struct Notes {
     pub strangers: RefCell<Vec<usize>>,
     /// The fields that earlier passes found to be missing.
     pub gaps: RefCell<Vec<Gap>>,
+    /// The names that earlier passes found to be aliases.
+    pub aliases: RefCell<Vec<Alias>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,8 +45,13 @@ impl Notes {
         self.has_doubts.get()
     }
 
+    /// Grows with each pass that fails, for as long as another is worth trying.
+    pub fn lessons(&self) -> usize {
+        self.gaps.borrow().len() + self.aliases.borrow().len()
+    }
+
     pub fn for_next_pass(self) -> Notes {
-        Notes { gaps: self.gaps, ..Notes::default() }
+        Notes { gaps: self.gaps, aliases: self.aliases, ..Notes::default() }
     }
 
     fn doubt<const CAREFUL: bool>(&self) {
@@ -123,9 +132,9 @@ impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reade
     type Error = D::Error;
 
     wrap_visitor! {
-        deserialize_bool() deserialize_f32() deserialize_f64() deserialize_char()
-        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
-        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
+        deserialize_bool() deserialize_char()
+        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64()
+        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64()
         deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
         deserialize_option() deserialize_unit() deserialize_seq() deserialize_map()
         deserialize_tuple(length: usize)
@@ -133,6 +142,25 @@ impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reade
         deserialize_newtype_struct(name: &'static str)
         deserialize_tuple_struct(name: &'static str, length: usize)
         deserialize_enum(name: &'static str, variants: &'static [&'static str])
+    }
+
+    #[inline]
+    fn deserialize_f32<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
+        self.inner.deserialize_f32(Float { inner, is_narrow: true })
+    }
+
+    #[inline]
+    fn deserialize_f64<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
+        self.inner.deserialize_f64(Float { inner, is_narrow: false })
+    }
+
+    // These two ask for whatever is there, in the one way to which `Zero` has an answer too.
+    fn deserialize_i128<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
+        self.inner.deserialize_ignored_any(Wide { inner, is_signed: true })
+    }
+
+    fn deserialize_u128<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
+        self.inner.deserialize_ignored_any(Wide { inner, is_signed: false })
     }
 
     #[inline]
@@ -176,6 +204,13 @@ impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reade
     }
 
     pass_on!();
+
+    fn visit_f64<E: Error>(self, stored: f64) -> Result<V::Value, E> {
+        if S::IS_ANYTHING {
+            self.notes.doubt::<CAREFUL>();
+        }
+        self.inner.visit_f64(stored)
+    }
 
     fn visit_some<D: Deserializer<'de>>(self, inside: D) -> Result<V::Value, D::Error> {
         let inside = self.wrap(inside);
@@ -270,7 +305,13 @@ impl<'de, A: VariantAccess<'de>, const CAREFUL: bool> VariantAccess<'de> for Rea
     type Error = A::Error;
 
     fn unit_variant(self) -> Result<(), A::Error> {
-        self.inner.unit_variant()
+        if !CAREFUL {
+            return self.inner.unit_variant();
+        }
+        if variants::without_fields(self.inner)? {
+            self.notes.doubt::<CAREFUL>();
+        }
+        Ok(())
     }
 
     fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, A::Error> {
@@ -286,6 +327,9 @@ impl<'de, A: VariantAccess<'de>, const CAREFUL: bool> VariantAccess<'de> for Rea
         visitor: V,
     ) -> Result<V::Value, A::Error> {
         let visitor = self.wrap_as(Struct(fields), visitor);
-        self.inner.struct_variant(fields, visitor)
+        match CAREFUL {
+            true => variants::with_fields(self.inner, fields, visitor),
+            false => self.inner.struct_variant(fields, visitor),
+        }
     }
 }

@@ -109,6 +109,29 @@ fn a_field_can_be_added_at_any_depth_and_keeps_a_default_of_its_own() {
 }
 
 #[test]
+fn a_field_can_be_added_to_a_variant_that_had_none() {
+    parts! {
+        enum NewOrder { Rest { hours: u8, inn: Option<u8> } }
+    }
+    heroes! {
+        struct Old { gold: u8, order: Order }
+        struct New { gold: u8, order: NewOrder }
+    }
+    let mut world = world_with(json!({"gold": 5, "order": "Rest"}));
+    assert_eq!(read(&mut world), Ok(New { gold: 5, order: NewOrder::Rest { hours: 0, inn: None } }));
+    change::<New>(&mut world, |hero| hero.order = NewOrder::Rest { hours: 8, inn: None }).unwrap();
+
+    change::<Old>(&mut world, |hero| hero.gold += 1).unwrap();
+    let sailed = change::<Old>(&mut world, |hero| hero.order = Order::Sail { knots: 1 });
+    assert_rejected(sailed, "outdated", "changing `order`");
+    assert_eq!(read(&mut world), Ok(New { gold: 6, order: NewOrder::Rest { hours: 8, inn: None } }));
+
+    let other_contents = json!({"gold": 5, "order": {"Rest": 8}});
+    assert_rejected(read::<New>(&mut world_with(other_contents.clone())), "wrong_type", "");
+    assert_rejected(read::<Old>(&mut world_with(other_contents)), "wrong_type", "");
+}
+
+#[test]
 fn nothing_is_made_up_for_an_added_enum_reference_or_collection() {
     heroes! {
         struct WithEnum { order: Order }
@@ -134,6 +157,53 @@ fn a_renamed_field_is_not_taken_for_a_new_one() {
     assert_rejected(read::<Renamed>(&mut world), "wrong_type", "#[serde(alias = \"gold\")]");
     change::<Aliased>(&mut world, |hero| hero.coins += 1).unwrap();
     assert_eq!(stored(&world), json!({"coins": 6, "added": 0}));
+}
+
+#[test]
+fn a_renamed_field_that_may_be_left_out_is_not_read_as_left_out() {
+    parts! {
+        struct Belt { sword: Option<u8> }
+        #[serde(tag = "is")] enum Tagged { Belt { sword: Option<u8> } }
+    }
+    heroes! {
+        struct Optional { sword: Option<u8> }
+        struct Defaulted { #[serde(default)] sword: u8 }
+        struct Sparse { #[serde(skip_serializing_if = "Option::is_none")] sword: Option<u8> }
+        struct Within { belts: Vec<Belt> }
+        struct Hidden { belt: Tagged }
+        struct Flat { #[serde(flatten)] belt: Belt }
+    }
+    #[track_caller]
+    fn check<T: Object>(newer: Json) {
+        assert_rejected(read::<T>(&mut world_with(newer)), "wrong_type", "`weapon` is stored but unknown");
+    }
+    check::<Optional>(json!({"weapon": 7}));
+    check::<Defaulted>(json!({"weapon": 7}));
+    check::<Sparse>(json!({"weapon": 7}));
+    check::<Within>(json!({"belts": [{"sword": 1}, {"weapon": 7}]}));
+    check::<Hidden>(json!({"belt": {"is": "Belt", "weapon": 7}}));
+    check::<Flat>(json!({"weapon": 7}));
+}
+
+#[test]
+fn an_alias_or_a_tag_is_not_taken_for_a_rename() {
+    parts! {
+        #[serde(tag = "is")] enum Tagged { Belt { #[serde(alias = "sword")] weapon: u8, gem: Option<u8> } }
+    }
+    heroes! {
+        struct Aliased { #[serde(alias = "sword", alias = "blade")] weapon: Option<u8> }
+        struct Hidden { belt: Tagged }
+        #[serde(tag = "is")] struct Labelled { gold: u8, added: Option<u8> }
+    }
+    for name in ["weapon", "sword"] {
+        let mut world = world_with(json!({name: 7, "title": "Sir"}));
+        change::<Aliased>(&mut world, |hero| hero.weapon = hero.weapon.map(|edge| edge + 1)).unwrap();
+        assert_eq!(stored(&world), json!({"weapon": 8, "title": "Sir"}));
+    }
+    let hidden = read(&mut world_with(json!({"belt": {"is": "Belt", "sword": 7}})));
+    assert_eq!(hidden, Ok(Hidden { belt: Tagged::Belt { weapon: 7, gem: None } }));
+    let labelled = read(&mut world_with(json!({"is": "Labelled", "gold": 5})));
+    assert_eq!(labelled, Ok(Labelled { gold: 5, added: None }));
 }
 
 #[test]
@@ -190,6 +260,61 @@ fn a_newer_field_is_noticed_however_serde_hides_it() {
     check::<E>(json!([{"edge": 2}, {"edge": 1}]), json!([{"edge": 2}, {"edge": 1, "new": 1}]), |e| {
         e.0.clear()
     });
+}
+
+#[test]
+fn a_float_is_never_rounded_to_fit() {
+    #[derive(Serialize, Deserialize, Clone, Debug, PartialEq)]
+    #[serde(untagged)]
+    enum Untagged {
+        Gold(f32),
+    }
+    heroes! {
+        struct Narrow { gold: f32 }
+        struct Wide { gold: f64 }
+        struct Hidden { gold: Untagged }
+    }
+    let with = |gold: Json| world_with(json!({"gold": gold}));
+    for gold in [json!(1_000_000_031.0), json!(1e39), json!(0.1)] {
+        assert_rejected(read::<Narrow>(&mut with(gold.clone())), "wrong_type", "rounded");
+        assert_rejected(read::<Hidden>(&mut with(gold)), "wrong_type", "rounded");
+    }
+    assert_rejected(read::<Narrow>(&mut with(json!(1_000_000_031))), "wrong_type", "rounded");
+    assert_rejected(read::<Wide>(&mut with(json!(u64::MAX))), "wrong_type", "rounded");
+    assert_eq!(read(&mut with(json!(0.5))), Ok(Narrow { gold: 0.5 }));
+    assert_eq!(read(&mut with(json!(-3))), Ok(Narrow { gold: -3.0 }));
+    assert_eq!(read(&mut with(json!(0.5))), Ok(Hidden { gold: Untagged::Gold(0.5) }));
+
+    let mut world = with(json!(0.0));
+    change::<Wide>(&mut world, |hero| hero.gold = f64::NAN).unwrap();
+    assert!(read::<Narrow>(&mut world).unwrap().gold.is_nan());
+}
+
+heroes! {
+    struct Signed(Vec<i128>);
+    struct Unsigned(Vec<u128>);
+}
+
+#[test]
+fn the_widest_integers_keep_their_signs() {
+    let mut world = world_with(json!([-1]));
+    assert_rejected(read::<Unsigned>(&mut world), "wrong_type", "expected u128");
+    change::<Signed>(&mut world, |hero| hero.0 = vec![-1, i128::MIN, i128::MAX]).unwrap();
+    assert_eq!(read(&mut world), Ok(Signed(vec![-1, i128::MIN, i128::MAX])));
+    assert_rejected(read::<Unsigned>(&mut world), "wrong_type", "expected u128");
+
+    change::<Signed>(&mut world, |hero| hero.0 = vec![5]).unwrap();
+    change::<Unsigned>(&mut world, |hero| hero.0.push(u128::MAX)).unwrap();
+    assert_eq!(read(&mut world), Ok(Unsigned(vec![5, u128::MAX])));
+    assert_rejected(read::<Signed>(&mut world), "wrong_type", "expected i128");
+}
+
+#[test]
+fn the_widest_integers_that_were_stored_without_a_sign_are_read_as_before() {
+    let mut world = World::default();
+    world.objects.insert("hero".into(), Value::new([&b"\x91\xc4\x10"[..], &[0xff; 16]].concat().into()));
+    assert_eq!(read(&mut world), Ok(Signed(vec![-1])));
+    assert_eq!(read(&mut world), Ok(Unsigned(vec![u128::MAX])));
 }
 
 #[test]
