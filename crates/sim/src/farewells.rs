@@ -33,8 +33,7 @@ struct Life {
 
 impl Farewells {
     pub fn new(setup: &Setup) -> Farewells {
-        // Without hooks it is counted from the session's last write, which a repeated answer does not show.
-        let grace = setup.hooks.and_then(|patience| patience.grace_period).unwrap_or_default();
+        let grace = setup.hooks.and_then(|patience| patience.grace_period).unwrap_or(setup.cell.session_ttl);
         let (calls, lives) = Default::default();
         Farewells { grace: setup.at_least(grace.as_micros() as Micros), calls, lives }
     }

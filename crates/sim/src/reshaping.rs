@@ -92,18 +92,32 @@ impl Cluster {
         }
     }
 
+    /// As the guide tells an operator to.
+    pub(crate) fn drain_the_dead(&mut self) {
+        for id in self.node_ids() {
+            if self.node(id).retired {
+                self.apply(Fault::Drain(id, true));
+            }
+        }
+    }
+
     pub(crate) fn is_taker(&self, node: &Node) -> bool {
         !node.retired && self.etcd.map.member(node.machine.id).is_some_and(|member| !member.draining)
     }
 
-    /// What the planner has yet to finish. It waits for as long as a node is gone for good and still has a seat.
+    /// What the planner has yet to finish. It waits for as long as a node that is gone for good has a seat or a share,
+    /// or too few others are left.
     pub(crate) fn unshaped(&self) -> Option<String> {
         let map = &self.etcd.map;
         let is_done = map.cells.len() == map.wanted_cells()
             && map.cells.values().all(|wish| wish.stage == Stage::Open)
             && map.moves.is_empty()
             && map.nodes.iter().all(|member| !member.draining);
-        let is_excused = self.nodes.iter().any(|node| node.retired);
+        let has_seat = |id| map.cells.values().any(|wish| wish.seats.contains(&id));
+        let has_share = |id| map.member(id).is_some_and(|it| it.share() > 0);
+        let takers = self.nodes.iter().filter(|it| self.is_taker(it) && has_share(it.machine.id)).count();
+        let is_waited_for = |id| has_seat(id) || has_share(id) || takers < map.replicas;
+        let is_excused = self.nodes.iter().any(|node| node.retired && is_waited_for(node.machine.id));
         let shares = || Vec::from_iter(map.nodes.iter().map(|it| (it.id.0, it.profile.share, it.draining)));
         (!is_done && !is_excused).then(|| format!("not in shape for {:?}: {:?}", shares(), map.layout()))
     }

@@ -63,10 +63,20 @@ impl World {
         for player in &mut self.players {
             (player.habits, player.node) = (None, None);
         }
+        let has_had_faults = !self.cluster.setup.temper.menaces.is_empty();
+        if has_had_faults {
+            self.await_return();
+            // A write would freshen what a watcher or a listener has missed, before that is checked.
+            let setup = &self.cluster.setup;
+            if setup.chatter.is_none() && setup.players.iter().all(|habits| habits.watches == 0.0) {
+                let auditors = self.add_auditors();
+                self.write_all(&auditors, &self.used_lists());
+            }
+        }
         self.settle();
-        if !self.cluster.setup.temper.menaces.is_empty() {
-            self.silence_ends_by =
-                self.now() + 2 * self.cluster.setup.cell.election_timeout.as_micros() as u64;
+        if has_had_faults {
+            self.cluster.drain_the_dead();
+            self.settle();
         }
         self.await_answers();
         // What follows gives players tasks, which must not come after a logout.
@@ -140,10 +150,8 @@ impl World {
         let unavailable = |task: &unzoned_check::Task| matches!(task.outcome().map(|heard| &heard.answer), Some(Answer::Rejected { code, .. }) if code == "unavailable");
         let is_patient = setup.cell.task_deadline >= unzoned_cell::Config::default().task_deadline;
         if let Some(task) = self.record.history.tasks.iter().find(|task| unavailable(task)) {
-            assert!(
-                !(setup.temper.menaces.is_empty() && is_patient),
-                "{task} starved, with no fault to blame"
-            );
+            let is_faultless = setup.temper.menaces.iter().all(|&(menace, _)| menace == Menace::Reshape);
+            assert!(!(is_faultless && is_patient), "{task} starved, with no fault to blame");
         }
     }
 
@@ -161,18 +169,44 @@ impl World {
         });
     }
 
-    pub(crate) fn audit(&mut self) {
+    /// Waits until every cell has had one leader at work for as long as a silence may outlast that.
+    fn await_return(&mut self) {
+        let allowance = 2 * self.cluster.setup.cell.election_timeout.as_micros() as u64;
+        let (mut last, mut since) = (None, self.now());
+        self.run_while(10 * MS, |world| {
+            let layout = world.cluster.layout();
+            let at_work =
+                |cell| world.cluster.leader(cell).filter(|it| it.1.estate.is_some()).map(|it| it.1.term);
+            let terms: Option<Vec<u64>> = layout.cell_ids().map(at_work).collect();
+            if terms.is_none() || !layout.opened || terms != last {
+                (last, since) = (terms, world.now());
+            }
+            (world.now() < since + allowance).then(|| "a cell has no steady leader".into())
+        });
+    }
+
+    fn used_lists(&self) -> BTreeSet<Key> {
         let tasks = self.record.history.tasks.iter();
         let used =
             tasks.flat_map(|task| task.intends.iter().chain(task.reads().iter().map(|read| &read.key)));
-        let lists: BTreeSet<Key> = used.filter(|key| !key.starts_with('~')).cloned().collect();
-        let auditors: Vec<usize> = (0..4).map(|_| self.add_player(None)).collect();
+        used.filter(|key| !key.starts_with('~')).cloned().collect()
+    }
 
+    fn add_auditors(&mut self) -> Vec<usize> {
+        (0..4).map(|_| self.add_player(None)).collect()
+    }
+
+    fn write_all(&mut self, auditors: &[usize], lists: &BTreeSet<Key>) {
         let writable: Vec<&Key> = lists.iter().filter(|key| !key.starts_with("alarm")).collect();
-        self.commit_all(&auditors, &writable, |mark, key| match Ref::named(key) {
+        self.commit_all(auditors, &writable, |mark, key| match Ref::named(key) {
             list if game::has_flag(key) => Order::new(mark, game::toggle(mark, list.clone()), &[list]),
             list => Order::update(mark, vec![], vec![list], Ending::Commit),
         });
+    }
+
+    pub(crate) fn audit(&mut self) {
+        let (lists, auditors) = (self.used_lists(), self.add_auditors());
+        self.write_all(&auditors, &lists);
         self.commit_all(&auditors, &[&Key::default()], |mark, _| {
             Order::new(mark, game::count_gold(mark), &[])
         });
@@ -193,8 +227,7 @@ impl World {
         }
     }
 
-    /// Commits a task for each list. Only a pending timer or an expired session is a reason to try again, or
-    /// that a cell has only just come back, and the others have yet to hear from it.
+    /// Commits a task for each list. Only a pending timer or an expired session is a reason to try again.
     pub(crate) fn commit_all(
         &mut self,
         players: &[usize],
@@ -203,25 +236,13 @@ impl World {
     ) {
         let (mut left, end) = (lists.to_vec(), self.now() + PATIENCE);
         loop {
-            let is_early = self.now() < self.silence_ends_by;
             let turns = left.iter().zip(players.iter().cycle());
             let marks: Vec<Mark> =
                 turns.map(|(key, &player)| self.submit(player, |mark| order(mark, key))).collect();
-            let sent_at = self.now();
             self.await_answers();
-            // A task that has waited out its deadline has no excuse.
-            let is_early =
-                is_early && self.now() - sent_at < self.cluster.setup.cell.task_deadline.as_micros() as u64;
-            let came_early =
-                |mark| self.record.by_mark(mark).outcome().is_some_and(|it| it.at < self.silence_ends_by);
             let mut marks = marks.into_iter();
             left.retain(|key| match marks.next().map(|mark| (mark, self.answer(mark))) {
                 Some((_, Some(Answer::Committed(_)))) => false,
-                Some((mark, Some(Answer::Rejected { code, .. })))
-                    if code == "unavailable" && (is_early || came_early(mark)) =>
-                {
-                    true
-                }
                 Some((mark, Some(Answer::Rejected { code, .. }))) if code != REFUSED => {
                     panic!(
                         "{}, on {key}, was {code} after the faults{}",

@@ -46,6 +46,11 @@ fn the_first_seeds_that_grow_and_shrink_pass() {
 }
 
 #[test]
+fn the_first_seeds_that_grow_and_shrink_with_no_fault_pass() {
+    all_pass((unzoned_sim::FIRST_SEED_WITH_ONLY_RESHAPING..).take(15));
+}
+
+#[test]
 fn the_first_seeds_with_late_listings_pass() {
     all_pass(
         (unzoned_sim::FIRST_SEED_WITH_LATE_LISTINGS + unzoned_sim::FIRST_SEED_WITH_RESHAPING..).take(60),
