@@ -7,14 +7,17 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
-use unzoned_api::host::Value;
+use unzoned_api::host::{HookSet, Value};
 
+use super::delta::Delta;
 use crate::finding::SessionRecord;
 use crate::planted::{self, Bug};
 use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, Seq, answer_size};
 
 /// A session with this many bytes of answers unacknowledged runs no more tasks.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
+/// Above this size, a search for a session's delta could be led astray at some cost.
+const SMALL_BYTES: usize = 2048;
 /// A resume that was born up to this long before the present connection is taken to have been overtaken.
 /// Beyond that, the gateways' clocks are more likely to disagree.
 const OVERTAKEN_WITHIN_US: u64 = 30_000_000;
@@ -34,6 +37,9 @@ pub(crate) struct Session {
     /// Those of the tasks just before `next`.
     answers: VecDeque<Answer>,
     pub presence: Presence,
+    /// Those of the build that logged it in. They are stored in one more byte, if there are any.
+    #[serde(skip)]
+    pub hooks: HookSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -46,6 +52,8 @@ pub(crate) enum Presence {
     Refused(String),
     Present,
     Dropped,
+    /// The player has logged out, and `on_leave` has yet to run.
+    Leaving,
 }
 
 impl Session {
@@ -67,16 +75,31 @@ impl Session {
             next: 1,
             answers: VecDeque::new(),
             presence: Presence::Ignored,
+            hooks: HookSet::default(),
         }
     }
 
     pub fn from_value(value: &Value) -> Option<Session> {
-        postcard::from_bytes(value.bytes()).ok()
+        let (session, rest) = postcard::take_from_bytes(value.bytes()).ok()?;
+        Some(Session { hooks: HookSet(rest.first().copied().unwrap_or(0)), ..session })
     }
 
     pub fn to_value(&self) -> Value {
         let bytes = postcard::to_io(self, Vec::with_capacity(96 + self.unacknowledged_bytes()));
-        Value::new(bytes.expect("a session is plain data").into())
+        let mut bytes = bytes.expect("a session is plain data");
+        bytes.extend(Some(self.hooks.0).filter(|&hooks| hooks != 0));
+        Value::new(bytes.into())
+    }
+
+    /// From the bytes that it was read from, to its own. Players choose what is in their answers, and could hide from a
+    /// search that those which remain have only shifted.
+    pub fn delta(&self, old: &[u8], new: &[u8]) -> Delta {
+        let oldest = self.next - self.answers.len() as u64;
+        let places = || Some((place_of_answer(old, oldest)?, place_of_answer(new, oldest)?));
+        match (old.len() > SMALL_BYTES).then(places).flatten() {
+            Some((from, at)) => Delta::lined_up(old, from, new, at),
+            None => Delta::between(old, new),
+        }
     }
 
     pub fn into_record(self) -> SessionRecord {
@@ -133,6 +156,20 @@ impl Session {
     }
 }
 
+/// Where this task's answer starts in a session's bytes, if it is there.
+fn place_of_answer(session: &[u8], seq: Seq) -> Option<usize> {
+    type FieldsBeforeNext = (Identity, Connection, [u64; 4]);
+    let ((_, next, answers), mut rest) =
+        postcard::take_from_bytes::<(FieldsBeforeNext, Seq, u64)>(session).ok()?;
+    if !(next.checked_sub(answers)?..next).contains(&seq) {
+        return None;
+    }
+    for _ in next - answers..seq {
+        rest = postcard::take_from_bytes::<Answer>(rest).ok()?.1;
+    }
+    Some(session.len() - rest.len())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -147,6 +184,36 @@ mod tests {
             Session::new(Identity { account: "7".into(), operator: false }, connection(1), 0, 0, 1);
         (1..=count).for_each(|n| session.finish(Ok(n.to_string().into())));
         session
+    }
+
+    #[test]
+    fn a_session_is_read_as_format_5_stored_it_and_keeps_its_hooks() {
+        let stored = [1, b'7', 0, 1, 0, 1, 0, 1, 1, 0, 2, 1, 0, 1, b'1', 3];
+        let mut session = Session::from_value(&Value::new(stored.to_vec().into())).unwrap();
+        let first = Some(Outcome::Finished { seq: 1, answer: Ok("1".into()) });
+        assert_eq!((&session.presence, session.outcome_without_running(1)), (&Presence::Present, first));
+        assert_eq!(session.to_value().bytes()[..], stored);
+        session.hooks = HookSet(5);
+        assert_eq!(Session::from_value(&session.to_value()).unwrap().hooks, HookSet(5));
+    }
+
+    #[test]
+    fn a_large_sessions_delta_has_only_the_new_answer_whatever_is_in_the_others() {
+        let answer = |seq: u64| {
+            let byte = |at: u64| if at % 32 < 16 { 0 } else { (seq * 31 + at * seq / 7) as u8 };
+            Ok(Vec::from_iter((0..1024).map(byte)).into())
+        };
+        let mut session = after_tasks(0);
+        (1..=500).for_each(|seq| session.finish(answer(seq)));
+        for acknowledged in [0, 1, 2, 400, 503] {
+            let old = session.to_value();
+            session.acknowledge(acknowledged);
+            session.finish(answer(session.next));
+            let new = session.to_value();
+            let delta = session.delta(old.bytes(), new.bytes());
+            assert_eq!(delta.apply(old.bytes()).unwrap(), new.bytes()[..]);
+            assert!(delta.len() < 1100, "{} bytes", delta.len());
+        }
     }
 
     #[test]
