@@ -27,7 +27,9 @@ tasks, loans and letters, and packets of mail and answers are closed at 2 MiB. T
 
 There is a new op, `Entitle`, and a new letter, `Titles`. The books have one more field for each other cell. Backups hold none of these.
 
-The last step on each side still passes over all of the slot's keys at once, and the leader does nothing else meanwhile. See below.
+The first and the last step still pass over all of the slot's keys at once, and the leader does nothing else meanwhile. With 300,000 keys of 240 bytes, in a debug build,
+they took 470 and 280 ms of processor time at the old home, and 30 ms at the new. So a crowd can still cost its cell an election or two. From reading, one of millions of keys could cost it
+every election, for as long as the move is planned. That was not run. To end it, the books would have to keep their titles by slot.
 
 ## Tests
 

@@ -31,4 +31,5 @@ Nothing. No encoding changed.
 ## Tests
 
 `sim/tests/scenarios/instants.rs` has the drop and the logout, with a gateway's clock that stands still. Both failed before the fix.
+The case on real processes was run again, and all 200 sessions got their `on_drop`.
 The seed is in `failed-seeds.txt`. The seeds from 300,000,000,000 have clocks that move in steps, and players who leave right behind a task.

@@ -101,7 +101,7 @@ impl Batch {
         keys.sort_by_cached_key(Key::slot);
         if let Some(last) = keys.get_index(enough) {
             slots.end = last.slot().0 + 1;
-            keys.retain(|key| slots.contains(&key.slot().0));
+            keys.truncate(keys.partition_point(|key| key.slot().0 < slots.end));
         }
     }
 }
