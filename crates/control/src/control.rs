@@ -7,7 +7,9 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use unzoned_cell::NodeId;
+use unzoned_cell::disk::Milestone;
 
+use crate::etcd::milestones::Milestones;
 use crate::memory::Memory;
 use crate::{
     ClusterId, ClusterMap, ControlError, Credentials, DrainError, Policy, Profile, Report, embedded, etcd,
@@ -53,6 +55,7 @@ pub struct Control {
     orders: mpsc::Sender<Order>,
     expulsion: watch::Receiver<Option<Arc<ControlError>>>,
     in_touch: watch::Receiver<bool>,
+    milestones: Arc<Milestones>,
     _task: Arc<JoinSet<()>>,
 }
 
@@ -69,7 +72,14 @@ impl Control {
         let (expel, expulsion) = watch::channel(None);
         let (touch, in_touch) = watch::channel(settings.backend == Backend::Embedded);
         let (orders, mut ordered) = mpsc::channel(16);
-        let mut link = Link { reports: reported, in_touch: touch, admit: Some(admit), maps: None };
+        let milestones = Arc::<Milestones>::default();
+        let mut link = Link {
+            reports: reported,
+            in_touch: touch,
+            milestones: milestones.clone(),
+            admit: Some(admit),
+            maps: None,
+        };
         let mut task = JoinSet::new();
         task.spawn(async move {
             let Err(error) = match &settings.backend {
@@ -87,7 +97,7 @@ impl Control {
             }
         });
         let (id, maps) = admission.await.expect("the control plane's task does not panic")?;
-        Ok(Control { id, maps, reports, orders, expulsion, in_touch, _task: Arc::new(task) })
+        Ok(Control { id, maps, reports, orders, expulsion, in_touch, milestones, _task: Arc::new(task) })
     }
 
     pub fn id(&self) -> NodeId {
@@ -113,6 +123,16 @@ impl Control {
     /// the report is the same as the last, so call it several times a second.
     pub fn report(&self, report: Report) {
         self.reports.send_if_modified(|last| std::mem::replace(last, report) != *last);
+    }
+
+    /// Lets etcd be a witness of how far the node's disk has got. `node` is given what etcd has of that, if it is news and
+    /// this process does not remember saying it, and returns how far the disk is now. Call it before any replica starts,
+    /// and then several times a second. Never blocks.
+    pub fn exchange_milestones<E>(
+        &self,
+        node: impl FnOnce(Option<Milestone>) -> Result<Option<Milestone>, E>,
+    ) -> Result<(), E> {
+        self.milestones.exchange(node)
     }
 
     /// Has these nodes give up all that they hold and leave the cluster, or calls that off.
@@ -148,6 +168,7 @@ type Admission = Result<(NodeId, watch::Receiver<Arc<ClusterMap>>), ControlError
 pub(crate) struct Link {
     pub reports: watch::Receiver<Report>,
     pub in_touch: watch::Sender<bool>,
+    pub milestones: Arc<Milestones>,
     admit: Option<oneshot::Sender<Admission>>,
     maps: Option<watch::Sender<Arc<ClusterMap>>>,
 }

@@ -25,6 +25,7 @@ impl Cluster {
         self.apply(Fault::Crash(id));
         let node = self.node_mut(id);
         (node.machine.disk, node.machine.lineage, node.forgetful) = (disk, lineage, true);
+        node.machine.has_gone_back = true;
     }
 
     /// etcd loses its data, and the nodes that reach it put back the newest map that they have.

@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use unzoned_cell::disk::{DiskReply, Recovered};
+use unzoned_cell::disk::{DiskReply, Milestone, Recovered};
 use unzoned_cell::{CellId, Latencies};
 
 use crate::alarm::Alarm;
@@ -106,6 +106,27 @@ impl Store {
         self.engines.verdict.doubt.as_ref()
     }
 
+    /// It changes while the store is open only if it is withdrawn.
+    pub fn lineage(&self) -> u64 {
+        self.engines.synced.witness.lineage()
+    }
+
+    /// How far the disk has got, for somebody else to remember. `None` if no note is kept.
+    pub fn milestone(&self) -> Option<Milestone> {
+        self.engines.synced.witness.milestone()
+    }
+
+    /// Withdraws the lineage if this milestone, which the store does not remember giving, is not from its past.
+    pub fn hear_of(&self, witnessed: Milestone) -> Result<(), Fault> {
+        let is_refuted = self.engines.synced.witness.is_refuted_by(witnessed);
+        if is_refuted { self.withdraw(self.lineage()) } else { Ok(()) }
+    }
+
+    /// The disk has lost something that it answered for under this lineage.
+    pub fn withdraw(&self, lineage: u64) -> Result<(), Fault> {
+        self.alarm.guard(|| self.engines.synced.witness.withdraw(lineage))
+    }
+
     /// The cells that have data here, in order.
     pub fn cells(&self) -> Vec<CellId> {
         self.engines.cells()
@@ -123,7 +144,7 @@ impl Store {
         let recovered = self.alarm.guard(|| {
             let (state, entries) = self.engines.log.read(cell)?;
             let checkpoint = self.engines.objects.last_checkpoint(cell)?;
-            Ok(Recovered { lineage: self.engines.verdict.lineage, checkpoint, state, entries })
+            Ok(Recovered { lineage: self.lineage(), checkpoint, state, entries })
         })?;
         let (tenant, disk) = Tenant::admit(cell, self.queues.clone(), reply);
         tenants.insert(cell, tenant);

@@ -14,6 +14,7 @@ use support::image::Image;
 use support::{Node, append, checkpoint, options};
 use tempfile::{TempDir, tempdir, tempdir_in};
 use unzoned_cell::CellId;
+use unzoned_cell::disk::Milestone;
 use unzoned_store::{DEFAULT_PROOF_DIR, Doubt, Options, drop_proof};
 
 const LOG: &str = "data/log/0000000000000001.raftlog";
@@ -80,6 +81,25 @@ fn write_log(node: &Node) {
 
 fn write_objects(node: &Node) {
     node.replica(1).unwrap().ask(checkpoint(3, &["a"], b"value")).unwrap();
+}
+
+#[test]
+fn a_milestone_from_further_on_withdraws_the_lineage_and_the_new_one_outlives_the_process() {
+    let machine = Machine::new();
+    let first = machine.run();
+    let node = machine.start();
+    let reached = node.store.milestone().unwrap();
+    drop(node);
+
+    let node = machine.start();
+    node.store.hear_of(reached).unwrap();
+    assert_eq!(lineage(&node), first);
+    node.store.hear_of(Milestone { write: reached.write + 100, ..reached }).unwrap();
+    let second = lineage(&node);
+    node.store.withdraw(first).unwrap();
+    assert!(second != first && second == lineage(&node));
+    drop(node);
+    assert_eq!(machine.run(), second);
 }
 
 #[test]

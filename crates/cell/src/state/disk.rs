@@ -121,6 +121,18 @@ pub struct Recovered {
     pub entries: Vec<Entry>,
 }
 
+/// How far a node's disk had got. etcd keeps the latest, as a witness against a machine that goes back in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Milestone {
+    pub lineage: u64,
+    /// Names the process.
+    pub run: u64,
+    /// The number of the log's last write. It orders the milestones of one lineage.
+    pub write: u64,
+    /// By the machine's clock. Nothing else orders those of different lineages.
+    pub at_ms: i64,
+}
+
 /// The disk holds something that no replica wrote. Start again with an empty one.
 #[derive(Debug, thiserror::Error)]
 #[error("the replica's data is damaged: {0}")]

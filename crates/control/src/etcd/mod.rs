@@ -4,6 +4,7 @@
 //! PREFIX/map        the cluster map, changed only by compare-and-swap
 //! PREFIX/live/NAME  a node's presence and report, under its lease
 //! PREFIX/planner    the name of the node that plans, under the same lease
+//! PREFIX/disk/NAME  how far a node's disk had got. It outlives the lease
 //! ```
 //!
 //! A node does all this under one lease. After any hiccup it takes a new lease and starts from the top, so
@@ -12,6 +13,7 @@
 pub(crate) mod client;
 mod doorstep;
 mod draining;
+pub(crate) mod milestones;
 mod mirror;
 mod planning;
 pub(crate) mod presence;
@@ -42,6 +44,7 @@ struct Etcd {
     map_key: String,
     live_prefix: String,
     planner_key: String,
+    milestone_prefix: String,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -67,6 +70,7 @@ pub(crate) async fn run(
         map_key: format!("{prefix}/map"),
         live_prefix: format!("{prefix}/live/"),
         planner_key: format!("{prefix}/planner"),
+        milestone_prefix: format!("{prefix}/disk/"),
     };
     let mut registry = Registry::new(&etcd, settings, memory);
     let mut failures = 0;
@@ -112,6 +116,8 @@ async fn attend(
     // A node from another cluster must leave no trace here, so this comes before any write.
     registry.check().await?;
     let presence = Presence::claim(etcd, &settings.profile).await?;
+    let (milestones, crowd) = (link.milestones.clone(), registry.crowd());
+    milestones.read(etcd, &settings.profile.name).await?;
     let reports = link.reports.clone();
     let follow = async {
         let id = registry.register().await?;
@@ -124,6 +130,7 @@ async fn attend(
         ended = follow => ended,
         ended = draining::run(etcd, orders) => Ok(ended?),
         ended = presence.keep() => Ok(ended?),
+        ended = milestones.keep(etcd, &settings.profile.name, crowd) => Ok(ended?),
         ended = presence.report(reports) => Ok(ended?),
         ended = planning::run(etcd, settings, presence.lease) => Ok(ended?),
     }

@@ -89,6 +89,7 @@ impl Driver {
 
             let oldest = self.inbox.take(&mut batch).unwrap_or(now.time);
             replica.set_congested(congestion.observe(now.time, now.time - oldest));
+            replica.set_lineage(self.shared.store.lineage());
             let has_turn = batch.iter().any(|input| matches!(input, Input::Disk(DiskReply::Appended)));
             for input in batch.drain(..) {
                 match input {
@@ -103,6 +104,10 @@ impl Driver {
                         replica.handle_layout(layout);
                     }
                 }
+            }
+            if let Some(lineage) = replica.take_refuted_lineage() {
+                // If that fails, the store has stopped the node.
+                drop(self.shared.store.withdraw(lineage));
             }
             let poll_at = replica.poll(now, &mut output);
             output.disk.drain(..).for_each(|request| disk.submit(request));

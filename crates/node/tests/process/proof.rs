@@ -1,7 +1,7 @@
 //! A restarted node proves that its disk is current, unless its machine has lost power.
 #![cfg(target_os = "linux")]
 
-use crate::world::{World, count};
+use crate::world::{World, count, until};
 
 /// Returns what the new process says of its disk.
 async fn restart(world: &mut World, signal: &str, meanwhile: impl FnOnce(&mut World)) -> String {
@@ -26,4 +26,41 @@ async fn a_node_says_at_each_start_whether_its_disk_is_proved_and_why_not() {
     let said = restart(&mut world, "KILL", |world| world.configs[0].no_proof = true).await;
     assert!(said.starts_with("not proved") && said.contains("turned off"), "{said}");
     assert_eq!(count(&world.player().await).await, 5);
+}
+
+/// What etcd has of the second node's disk, as it is stored.
+async fn milestone(world: &World) -> serde_json::Value {
+    // `/unzoned/disk/n2`, in base 64.
+    let request = r#"{"key": "L3Vuem9uZWQvZGlzay9uMg=="}"#;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let reply = http.post(format!("{}/v3/kv/range", world.configs[0].etcd[0])).body(request).send().await;
+    let reply: serde_json::Value = serde_json::from_str(&reply.unwrap().text().await.unwrap()).unwrap();
+    reply["kvs"][0]["value"].clone()
+}
+
+#[tokio::test]
+async fn etcd_tells_a_node_that_has_run_elsewhere_that_its_proof_is_false() {
+    let mut world = World::start(3).await;
+    let (disk, memory) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let first_machine = world.configs[1].clone();
+    (world.configs[1].data, world.configs[1].proof_dir) = (disk.path().into(), memory.path().into());
+    world.nodes[1].signal("KILL");
+    world.nodes[1].ending().await;
+    world.nodes[1] = world.spawn(&world.configs[1]);
+    world.ready().await;
+    let (player, before) = (world.player().await, milestone(&world).await);
+    until(async || count(&player).await > 0 && milestone(&world).await != before).await;
+
+    // With the others dead, only etcd can tell.
+    for node in &mut world.nodes {
+        node.signal("KILL");
+        node.ending().await;
+    }
+    world.nodes[1] = world.spawn(&first_machine);
+    until(async || world.nodes[1].log().contains("this node has been further than its disk")).await;
+    assert!(world.nodes[1].log().rsplit_once("the disk is ").unwrap().1.starts_with("proved"));
+
+    (world.nodes[0], world.nodes[2]) = (world.spawn(&world.configs[0]), world.spawn(&world.configs[2]));
+    world.ready().await;
+    count(&world.player().await).await;
 }

@@ -5,7 +5,14 @@ use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND};
 
 use crate::one_death::{N1, N2, N3, N4, all, must_go_on, read, status, with_a_spare};
 use crate::restarts::{await_strike, seats};
-use crate::stage::{A, play, play_on};
+use crate::stage::{A, Stage, play, play_on};
+
+/// Any leader that the cell could find now would lack a commit.
+fn must_wait(stage: &mut Stage, otherwise: &str) {
+    let end = stage.now() + 20 * SECOND;
+    stage.until("a leader", |world| world.cluster.leader(A).is_some() || world.now() >= end);
+    assert!(stage.cluster.leader(A).is_none(), "{otherwise}");
+}
 
 #[test]
 fn a_machine_that_goes_back_with_its_memory_is_set_right_by_its_leader() {
@@ -20,6 +27,59 @@ fn a_machine_that_goes_back_with_its_memory_is_set_right_by_its_leader() {
         must_go_on(stage, A, leader);
         assert_eq!(status(stage, second, A).map(|it| it.role), Some(Role::Follower));
     });
+}
+
+/// Nothing has happened in the other cells, so only the first can tell.
+#[test]
+fn a_machine_that_one_cell_finds_to_have_gone_back_loses_its_votes_in_all() {
+    play(3, 3, |stage| {
+        let ([_, second, _], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.player_in(A);
+        stage.run_for(2 * SECOND);
+        let copy = stage.cluster.copy_machine(second);
+        stage.commit(player, &[], &[x]);
+        stage.run_for(100 * MS);
+        stage.cluster.go_back_to(second, copy);
+        let hellos = Cut::one_way(&[second], &stage.others(second));
+        stage.cut(Cut { only: Some("Hello".into()), ..hellos });
+        stage.apply(Fault::Start(second));
+        stage.run_for(5 * SECOND);
+        let roles = stage.cluster.statuses().filter(|(node, _)| *node == second).map(|(_, it)| it.role);
+        assert_eq!(Vec::from_iter(roles), [Role::Recovering; 3]);
+    });
+}
+
+/// The second node goes back to before a commit that the third has missed, and the leader is gone.
+fn go_back_behind_a_commit(is_witnessed: bool) {
+    play(3, 3, |stage| {
+        let ([leader, second, third], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.player_in(A);
+        stage.commit(player, &[], &[x]);
+        stage.run_for(SECOND);
+        let copy = stage.cluster.copy_machine(second);
+        if is_witnessed {
+            stage.commit(player, &[], &[x]);
+            stage.run_for(200 * MS);
+        }
+        let cut = stage.isolate(third);
+        stage.commit(player, &[], &[x]);
+        stage.apply(Fault::Crash(leader));
+        stage.cluster.go_back_to(second, copy);
+        all(stage, [Fault::Start(second), Fault::Heal(cut)]);
+        must_wait(stage, "a vote that has forgotten has elected a leader");
+    });
+}
+
+#[test]
+fn a_machine_that_goes_back_loses_no_commit_if_a_follower_has_seen_it_further_on() {
+    go_back_behind_a_commit(true);
+}
+
+/// See journal/bugs/memory-goes-back.md. It is all over too soon for etcd to have been told.
+#[test]
+#[should_panic(expected = "a vote that has forgotten has elected a leader")]
+fn a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on() {
+    go_back_behind_a_commit(false);
 }
 
 /// Any two majorities of four share two nodes, so one that has forgotten does no harm.
@@ -64,8 +124,8 @@ fn identities_from_before_a_muster_do_not_elect_a_leader_after_it() {
     });
 }
 
-#[test]
-fn one_empty_disk_and_a_wiped_etcd_lose_no_commit() {
+/// etcd goes back to a roll of two. One of those loses its disk, and the other has missed the last commit.
+fn lose_a_disk_and_etcd(is_noticed: bool) {
     play(3, 3, |stage| {
         let ([leader, behind, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
         let player = stage.player_in(A);
@@ -74,19 +134,35 @@ fn one_empty_disk_and_a_wiped_etcd_lose_no_commit() {
         stage.commit(player, &[], &[x]);
         stage.run_for(SECOND);
 
+        let saved = stage.cluster.map().clone();
         all(stage, [Fault::Crash(behind), Fault::Start(struck)]);
         stage.run_for(1500 * MS);
         let player = stage.add_player(Some(leader));
         stage.commit(player, &[], &[x]);
 
         all(stage, [Fault::Crash(struck), Fault::Damage(leader, Damage::Empty), Fault::Start(behind)]);
-        stage.cluster.wipe_etcd();
+        if is_noticed {
+            stage.cluster.wipe_etcd()
+        } else {
+            stage.cluster.restore_etcd(saved)
+        }
         stage.apply(Fault::Start(leader));
-        stage.run_for(10 * SECOND);
-        read(stage, behind, x);
+        must_wait(stage, "the cell goes on without the only disk that has its last commit");
         stage.apply(Fault::Start(struck));
         stage.cluster.offer_maps();
     });
+}
+
+#[test]
+fn one_empty_disk_and_a_wiped_etcd_lose_no_commit() {
+    lose_a_disk_and_etcd(true);
+}
+
+/// See journal/bugs/etcd-goes-back-unnoticed.md.
+#[test]
+#[should_panic(expected = "the cell goes on without the only disk that has its last commit")]
+fn one_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit() {
+    lose_a_disk_and_etcd(false);
 }
 
 /// The map that is put back has never heard of the seat that holds the last commit.

@@ -6,17 +6,23 @@
 //!
 //! A write's number is not enough to name it: two copies of a folder that have each been run both have a write
 //! number 100. So each write also carries the random number of its *run*, from one opening to the next.
+//!
+//! The note proves too much if the machine's memory has gone back with its disk, or the node has run elsewhere since.
+//! Only others can know that. When they say so, the lineage is *withdrawn*, and the run goes on under a new one.
 
 mod folder;
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use postcard::fixint;
 use serde::{Deserialize, Serialize};
-use tracing::{info, warn};
+use tracing::{error, info, warn};
+use unzoned_cell::disk::Milestone;
 
 pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
 use crate::error::{Result, Trouble};
@@ -78,11 +84,15 @@ pub enum Doubt {
 }
 
 impl Note {
-    fn write_to(mut self, file: &File) -> io::Result<()> {
+    fn write_to(&mut self, file: &File) -> io::Result<()> {
         // Straight from the kernel, whose clock stamps the file, whatever a library makes of the time.
         let now = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
         self.written_ms = now.tv_sec * 1000 + now.tv_nsec / 1_000_000;
-        file.write_all_at(&record::encode(NOTE, &self), 0)
+        file.write_all_at(&record::encode(NOTE, self), 0)
+    }
+
+    fn milestone(&self) -> Milestone {
+        Milestone { lineage: self.lineage, run: self.run, write: self.log.write, at_ms: self.written_ms }
     }
 
     fn vouch(&self, boot: u64, log: Position, objects: Position) -> Result<u64, Doubt> {
@@ -125,12 +135,20 @@ impl Verdict {
 /// would vouch for an old copy.
 pub(crate) struct Witness {
     run: u64,
+    lineage: AtomicU64,
+    /// Where the last run left the disk, or else where this one found it.
+    began: OnceLock<Milestone>,
     kept: Mutex<Option<(File, Note)>>,
 }
 
 impl Default for Witness {
     fn default() -> Witness {
-        Witness { run: rand::random(), kept: Mutex::new(None) }
+        Witness {
+            run: rand::random(),
+            lineage: AtomicU64::new(0),
+            began: OnceLock::new(),
+            kept: Mutex::new(None),
+        }
     }
 }
 
@@ -147,10 +165,12 @@ impl Witness {
         } else {
             Err(Doubt::TurnedOff)
         };
-        attempt.or_else(|doubt| {
-            drop_proof(&options.proof_dir, &options.identity)?;
-            Ok(Verdict { lineage: rand::random(), doubt: Some(doubt) })
-        })
+        let verdict = attempt.or_else(|doubt| {
+            drop_proof(&options.proof_dir, &options.identity)
+                .map(|()| Verdict { lineage: rand::random(), doubt: Some(doubt) })
+        })?;
+        self.lineage.store(verdict.lineage, Ordering::Release);
+        Ok(verdict)
     }
 
     fn take_over(&self, options: &Options, log: Position, objects: Position) -> io::Result<Verdict> {
@@ -163,7 +183,7 @@ impl Witness {
             _ if was_in_use => Err(Doubt::Twin),
             Ok(note) => note.vouch(boot, log, objects).and_then(|lineage| {
                 (changed_ms <= note.written_ms.saturating_add(WRITE_MS))
-                    .then_some(lineage)
+                    .then_some((lineage, note.written_ms))
                     .ok_or(Doubt::CopiedNote)
             }),
             Err(_) if bytes.is_empty() => Err(Doubt::NoNote),
@@ -172,11 +192,46 @@ impl Witness {
         if proved.is_err() {
             file.set_len(0)?;
         }
-        let lineage = proved.clone().unwrap_or_else(|_| rand::random());
-        let note = Note { boot, lineage, run: self.run, log, objects, written_ms: 0 };
+        let lineage = proved.as_ref().map_or_else(|_| rand::random(), |&(lineage, _)| lineage);
+        let mut note = Note { boot, lineage, run: self.run, log, objects, written_ms: 0 };
         note.write_to(&file)?;
+        let at_ms = proved.as_ref().map_or(note.written_ms, |&(_, at_ms)| at_ms);
+        self.began.get_or_init(|| Milestone { at_ms, ..note.milestone() });
         *self.kept.lock() = Some((file, note));
         Ok(Verdict { lineage, doubt: proved.err() })
+    }
+
+    pub(crate) fn lineage(&self) -> u64 {
+        self.lineage.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn milestone(&self) -> Option<Milestone> {
+        self.kept.lock().as_ref().map(|(_, note)| note.milestone())
+    }
+
+    /// Whether this node has been further than this run knows. `witnessed` is not one that this run remembers giving.
+    pub(crate) fn is_refuted_by(&self, witnessed: Milestone) -> bool {
+        self.began.get().is_some_and(|began| match witnessed.lineage == began.lineage {
+            _ if witnessed.run == self.run => true,
+            true => witnessed.write > began.write,
+            false => witnessed.at_ms > began.at_ms,
+        })
+    }
+
+    /// Draws a new lineage, unless this one has been withdrawn already.
+    pub(crate) fn withdraw(&self, lineage: u64) -> Result<()> {
+        if self
+            .lineage
+            .compare_exchange(lineage, rand::random(), Ordering::AcqRel, Ordering::Acquire)
+            .is_err()
+        {
+            return Ok(());
+        }
+        error!(
+            "this node has been further than its disk: its machine has gone back to a snapshot, or it has run \
+             elsewhere meanwhile. Its replicas will catch up before they count again"
+        );
+        self.update(|note| note.lineage = self.lineage())
     }
 
     pub(crate) fn log_synced(&self, write: u64) -> Result<()> {
@@ -230,9 +285,20 @@ mod tests {
     }
 
     #[test]
+    fn only_a_milestone_from_after_the_last_run_refutes_the_proof() {
+        let began = Milestone { lineage: 9, run: 2, write: 100, at_ms: 5000 };
+        let witness = Witness { run: 2, began: began.into(), ..Witness::default() };
+        let refutes =
+            |lineage, write, at_ms| witness.is_refuted_by(Milestone { lineage, run: 1, write, at_ms });
+        assert!(!refutes(9, 100, 9000) && refutes(9, 101, 1000));
+        assert!(!refutes(8, 900, 5000) && refutes(8, 1, 5001));
+        assert!(witness.is_refuted_by(began));
+    }
+
+    #[test]
     fn a_note_that_cannot_be_updated_is_emptied_or_else_the_write_fails() {
         let path = tempfile::NamedTempFile::new().unwrap();
-        let keeping = |file| Witness { run: 2, kept: Mutex::new(Some((file, A_NOTE))) };
+        let keeping = |file| Witness { run: 2, kept: Mutex::new(Some((file, A_NOTE))), ..Witness::default() };
         let read_only = keeping(File::open(&path).unwrap());
         assert!(read_only.log_synced(2).is_err() && read_only.objects_synced(2).is_err());
 

@@ -1,0 +1,70 @@
+//! What a replica has heard of how far the others had got.
+//!
+//! A machine that goes back to a snapshot with its memory keeps its identities, and has forgotten what they promised. It
+//! cannot know that, so it is told. Each message below names an entry that its receiver has acknowledged, and that has
+//! committed. No honest replica ever lacks such an entry.
+//!
+//! ```text
+//!   a heartbeat ── its commit, and how far each voter has got ──> a follower
+//!   a request for a vote ── how far the one that is asked had got ──> a voter
+//! ```
+//!
+//! This rides in fields that Raft leaves unused. It is a best effort: a replica that was cut off has seen nothing.
+
+use std::collections::BTreeMap;
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{Raft, RaftLog};
+
+use super::log::Log;
+
+#[derive(Debug, Default)]
+pub(super) struct Witness {
+    /// By the voters' ids, as of the last heartbeat that named them.
+    acknowledged: BTreeMap<u64, u64>,
+}
+
+fn asks_for_vote(message: &Message) -> bool {
+    matches!(message.get_msg_type(), MessageType::MsgRequestVote | MessageType::MsgRequestPreVote)
+}
+
+impl Witness {
+    /// Adds what this replica knows to a message that is about to leave.
+    pub fn sign(&self, raft: &Raft<Log>, message: &mut Message) {
+        let log = &raft.raft_log;
+        if message.get_msg_type() == MessageType::MsgHeartbeat {
+            let voters = log.store.state.membership.electors().map(|id| id.0);
+            let progress = voters.filter_map(|id| Some((id, raft.prs().get(id)?.matched.min(log.committed))));
+            message.context =
+                postcard::to_stdvec(&Vec::from_iter(progress)).expect("it is plain data").into();
+            message.log_term = log.term(message.commit).unwrap_or(0);
+        } else if asks_for_vote(message) {
+            message.reject_hint = self.acknowledged.get(&message.to).copied().unwrap_or(0);
+        }
+    }
+
+    /// Takes out of a heartbeat what is not for Raft.
+    pub fn handle_heartbeat(&mut self, heartbeat: &mut Message) {
+        let progress: Vec<(u64, u64)> = postcard::from_bytes(&heartbeat.take_context()).unwrap_or_default();
+        let known = |id| self.acknowledged.get(&id).copied().unwrap_or(0);
+        self.acknowledged = progress.into_iter().map(|(id, index)| (id, index.max(known(id)))).collect();
+    }
+
+    /// Whether this asks for a vote for a log that is shorter than its sender's once was.
+    pub fn refutes(&self, message: &Message) -> bool {
+        asks_for_vote(message)
+            && self.acknowledged.get(&message.from).is_some_and(|&index| message.index < index)
+    }
+}
+
+/// Whether the message counts on an entry that this log lacks.
+pub(super) fn has_forgotten(log: &RaftLog<Log>, term: u64, message: &Message) -> bool {
+    if message.get_msg_type() == MessageType::MsgHeartbeat
+        && message.term >= term
+        && message.commit > log.committed
+    {
+        let is_another = message.log_term != 0 && !log.match_term(message.commit, message.log_term);
+        return message.commit > log.last_index() || is_another;
+    }
+    asks_for_vote(message) && message.reject_hint > log.last_index()
+}
