@@ -65,6 +65,8 @@ enum Which {
     Restart {
         #[command(flatten)]
         size: restart::Size,
+        #[command(flatten)]
+        extras: restart::Extras,
         /// Check only the executions that begin with these steps, one a line.
         #[arg(long, default_value = "")]
         after: String,
@@ -129,13 +131,17 @@ fn main() -> ExitCode {
             let size = cells::Size { cells: 1, ahead, deposed: Deposed::Forever };
             run(Cells { protocol: Sessions { resumes }, size, rules }, threads)
         }
-        Which::Restart { size, after } => match Restart::new(size, rules).after(&after) {
-            Ok(model) => run(model, threads),
-            Err(error) => {
-                eprintln!("{error}. Write it as the checker prints it, and give a size that has room for it");
-                ExitCode::FAILURE
+        Which::Restart { size, extras, after } => {
+            match Restart::new(size, rules).with(extras).after(&after) {
+                Ok(model) => run(model, threads),
+                Err(error) => {
+                    eprintln!(
+                        "{error}. Write it as the checker prints it, and give a size that has room for it"
+                    );
+                    ExitCode::FAILURE
+                }
             }
-        },
+        }
     }
 }
 

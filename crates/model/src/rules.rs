@@ -158,6 +158,14 @@ pub enum Rule {
     HigherTerm,
     /// A roster has at least as many voters as the cell has replicas, with dead ids to make up the number.
     Padding,
+    /// A candidate does not stand with a log that is below its own floor.
+    OwnFloor,
+    /// While two voters change places, the voters from before and those from after must both agree.
+    BothMajorities,
+    /// A wish that is put back has every seat on its roll again.
+    DoubtTheRoll,
+    /// A muster on such a wish also hears the nodes that the best log names.
+    HearTheNamed,
 }
 
 /// The rules that are in force.

@@ -18,7 +18,7 @@ pub enum Action {
 pub enum RaftStep {
     Elect { candidate: NodeId, voters: Nodes, entry: Log },
     RunTask { leader: NodeId, entry: Log },
-    Propose { leader: NodeId, entry: Log, voters: Nodes, roll: Nodes, edition: Edition },
+    Propose { leader: NodeId, entry: Log, voters: Nodes, outgoing: Nodes, roll: Nodes, edition: Edition },
     Acknowledge { follower: NodeId, entry: Log },
 }
 
@@ -36,6 +36,12 @@ pub enum PlannerStep {
         nodes: Nodes,
         report: Log,
     },
+    /// etcd has lost its data, and gets this edition back.
+    PutBack(Edition),
+    /// These are named in the best log, and are not on a doubted roll.
+    Object(Nodes),
+    /// A leader's report ends the doubt.
+    Confirm(Log),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -47,6 +53,8 @@ pub enum MusterStep {
     LateHello(NodeId, Nonce),
     /// The planner grants it, and these nodes adopt its roster.
     Found(Nodes, Nonce),
+    /// A voter that it did without adopts its roster.
+    Hear(NodeId, Nonce),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -81,8 +89,9 @@ impl fmt::Display for RaftStep {
                 write!(f, "{candidate} is elected by {voters}, and appends {entry}")
             }
             RaftStep::RunTask { leader, entry } => write!(f, "{leader} appends {entry}"),
-            RaftStep::Propose { leader, entry, voters, roll, edition } => {
-                write!(f, "{leader} proposes {entry}: voters {voters}, roll {roll}, edition {edition}")
+            RaftStep::Propose { leader, entry, voters, outgoing, roll, edition } => {
+                let joint = if outgoing.is_empty() { String::new() } else { format!(" with {outgoing}") };
+                write!(f, "{leader} proposes {entry}: voters {voters}{joint}, roll {roll}, edition {edition}")
             }
             RaftStep::Acknowledge { follower, entry } => write!(f, "{follower} acknowledges {entry}"),
         }
@@ -99,6 +108,9 @@ impl fmt::Display for PlannerStep {
             PlannerStep::Strike { nodes, report } => {
                 write!(f, "the planner strikes {nodes}, on a report of {report}")
             }
+            PlannerStep::PutBack(edition) => write!(f, "etcd is wiped, and edition {edition} is put back"),
+            PlannerStep::Object(nodes) => write!(f, "the planner adds {nodes} to the roll, on an objection"),
+            PlannerStep::Confirm(report) => write!(f, "the planner takes the roll from a report of {report}"),
         }
     }
 }
@@ -114,6 +126,7 @@ impl fmt::Display for MusterStep {
             MusterStep::LateHello(node, nonce) => {
                 write!(f, "an old hello from {node} reaches muster {}", nonce + 1)
             }
+            MusterStep::Hear(node, nonce) => write!(f, "{node} hears of muster {}", nonce + 1),
             MusterStep::Found(nodes, nonce) => write!(f, "muster {} founds the cell at {nodes}", nonce + 1),
         }
     }

@@ -29,11 +29,20 @@ impl fmt::Display for Log {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Membership {
     pub voters: Nodes,
+    /// While it is joint, the voters from before.
+    pub outgoing: Nodes,
     /// The voters that still have the Raft id by which this membership names them. No id is used twice, so
     /// this is all that the model needs to know of ids. No replica can see it.
     pub alive: Nodes,
     pub roll: Nodes,
     pub edition: Edition,
+}
+
+impl Membership {
+    pub fn is_quorum(&self, nodes: Nodes) -> bool {
+        let has_majority = |voters: Nodes| (nodes & voters).len() >= voters.majority();
+        has_majority(self.voters) && (self.outgoing.is_empty() || has_majority(self.outgoing))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -20,7 +20,7 @@ pub use guess::Guess;
 use logs::MAX_ENTRIES;
 use nodes::{MAX_NODES, Nodes};
 use stateright::{Model, Property};
-use world::{MAX_MUSTERS, Muster, World};
+use world::{MAX_MUSTERS, Muster, Role, World};
 
 use crate::rules::{Rule, Rules};
 
@@ -83,9 +83,24 @@ pub struct Size {
     pub guess: Option<Guess>,
 }
 
+/// What else an execution may have.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Extras {
+    /// A voter that a muster does without keeps its id. Otherwise it has lost that, as by a reboot.
+    #[arg(long)]
+    pub kept_ids: bool,
+    /// A voter and a learner may change places in one step, by joint consensus.
+    #[arg(long)]
+    pub swaps: bool,
+    /// etcd may lose its data once, and any earlier wish is put back.
+    #[arg(long, conflicts_with = "slow_musters")]
+    pub wipe: bool,
+}
+
 #[derive(Clone, Debug)]
 pub struct Restart {
     size: Size,
+    extras: Extras,
     rules: Rules,
     start: World,
 }
@@ -93,7 +108,11 @@ pub struct Restart {
 impl Restart {
     pub fn new(size: Size, rules: Rules) -> Restart {
         let size = Size { nodes: size.nodes.max(size.replicas), ..size };
-        Restart { size, rules, start: World::new(size.replicas, size.nodes) }
+        Restart { size, extras: Extras::default(), rules, start: World::new(size.replicas, size.nodes) }
+    }
+
+    pub fn with(self, extras: Extras) -> Restart {
+        Restart { extras, ..self }
     }
 
     /// Only the executions that begin with these steps, one a line. They count towards the size.
@@ -190,6 +209,23 @@ impl Model for Restart {
         });
         reachable(musters > 1 && self.size.slow_musters, "two musters are under way", |_, world| {
             world.musters.iter().filter(|it| matches!(it, Muster::Called(_))).count() > 1
+        });
+        let Extras { kept_ids, swaps, wipe } = self.extras;
+        reachable(kept_ids && elections > 0, "a voter that a muster did without is elected", |_, world| {
+            let leads = |node| world[node].role == Role::Leader && world.has_committed(world[node].log);
+            let kept = |it: &Muster| match *it {
+                Muster::Founded { roster, term } => {
+                    (roster.alive - roster.roll).iter().any(|node| leads(node) && world[node].term > term)
+                }
+                _ => false,
+            };
+            world.musters.iter().any(kept)
+        });
+        reachable(swaps, "a joint membership commits", |_, world| {
+            world.logs.changes(world.acknowledged).any(|(_, it)| !it.outgoing.is_empty())
+        });
+        reachable(wipe && musters > 0, "a muster is held on a wish that was put back", |_, world| {
+            world.wish().doubted && world.musters.iter().any(|it| matches!(it, Muster::Founded { roster, .. } if roster.edition == world.wish().edition))
         });
         properties
     }

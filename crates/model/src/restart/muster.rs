@@ -18,7 +18,9 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep))
     if world.musters.len() < model.size.musters.into() {
         let (nonce, wish) = (world.musters.len() as Nonce, world.wish());
         if !model.size.slow_musters {
-            offer(MusterStep::Whole(wish.roll, nonce));
+            if unheard(model, world).is_empty() {
+                offer(MusterStep::Whole(wish.roll, nonce));
+            }
         } else if model.size.guess.is_some() || needs_current_edition(model) {
             // A muster that is sure to be refused only makes nodes drop their ids, as a reboot does.
             offer(MusterStep::Call(nonce, wish.edition));
@@ -27,6 +29,11 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep))
         }
     }
     for (muster, nonce) in world.musters.iter().zip(0..) {
+        if let Muster::Founded { roster, .. } = muster {
+            let unaware =
+                (roster.alive - roster.roll).iter().filter(|&node| world[node].roster < Some(nonce));
+            unaware.for_each(|node| offer(MusterStep::Hear(node, nonce)));
+        }
         let Muster::Called(round) = muster else { continue };
         unchanged(model, world, round).iter().for_each(|node| offer(MusterStep::Report(node, nonce)));
         if model.size.late_hellos {
@@ -76,7 +83,22 @@ pub fn take(model: &Restart, world: &mut World, step: MusterStep) {
             round.hellos = round.hellos | node;
         }
         MusterStep::Found(adopters, nonce) => found(model, world, adopters, nonce),
+        MusterStep::Hear(node, nonce) => world[node].roster = Some(nonce),
     }
+}
+
+/// The nodes that the best log on a doubted roll names, and that are not on it. If the last membership in that log has
+/// committed, its replica may have forgotten the one before.
+pub fn unheard(model: &Restart, world: &World) -> Nodes {
+    let wish = world.wish();
+    let best = wish.roll.iter().max_by_key(|&node| world.logs.rank(world[node].log));
+    let Some(best) = best.filter(|_| wish.doubted && model.has(Rule::HearTheNamed)) else {
+        return Nodes::NONE;
+    };
+    let memberships = || world.memberships(best, world[best].log);
+    let known = if memberships().next().is_some_and(|(at, _)| world.has_committed(at)) { 1 } else { 2 };
+    memberships().take(known).fold(Nodes::NONE, |all, (_, it)| all | it.voters | it.outgoing | it.roll)
+        - wish.roll
 }
 
 /// The node has a new id, which no muster that has been called can have named.
@@ -157,8 +179,12 @@ fn found(model: &Restart, world: &mut World, adopters: Nodes, nonce: Nonce) {
         }
     }
     let short = if model.has(Rule::Padding) { model.size.replicas.saturating_sub(reported.len()) } else { 0 };
-    let padding: Nodes = (model.nodes() - reported).iter().take(short.into()).collect();
-    let roster = Membership { voters: reported | padding, alive: adopters, roll: reported, edition };
+    let former = world.logs.changes(best).take(2).filter(|_| model.extras.kept_ids);
+    let kept = former.fold(Nodes::NONE, |all, (_, it)| all | it.alive) - reported;
+    let padding: Nodes =
+        kept.iter().chain((model.nodes() - reported - kept).iter()).take(short.into()).collect();
+    let (voters, alive) = (reported | padding, adopters | (kept & padding));
+    let roster = Membership { voters, outgoing: Nodes::NONE, alive, roll: reported, edition };
     world.musters[usize::from(nonce)] = Muster::Founded { roster, term: term + 1 };
 }
 

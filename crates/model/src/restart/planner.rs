@@ -1,10 +1,10 @@
 //! The planner, which alone edits etcd's wish. It may move any seat, and lose sight of any node, at any time.
 
-use super::Restart;
 use super::action::PlannerStep;
 use super::logs::Log;
 use super::nodes::{NodeId, Nodes};
-use super::world::World;
+use super::world::{Wish, World};
+use super::{Restart, muster};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(PlannerStep)) {
@@ -23,11 +23,23 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(PlannerStep)
     wish.leaving.iter().for_each(|node| offer(PlannerStep::Release(node)));
     wish.away.iter().for_each(|node| offer(PlannerStep::Return(node)));
 
+    if model.extras.wipe && !world.spent.wiped {
+        world.wishes.iter().for_each(|copy| offer(PlannerStep::PutBack(copy.edition)));
+    }
+    let unheard = muster::unheard(model, world);
+    if !unheard.is_empty() {
+        offer(PlannerStep::Object(unheard));
+    }
+
     // A leader's report may be of any age.
     for report in world.logs.all() {
         let Some(membership) = world.logs[report].change else { continue };
         let nodes = wish.roll - membership.roll - wish.enrolled();
-        if !nodes.is_empty()
+        if wish.doubted {
+            if membership.edition == wish.edition && world.has_committed(report) {
+                offer(PlannerStep::Confirm(report));
+            }
+        } else if !nodes.is_empty()
             && (membership.edition == wish.edition || !model.has(Rule::StrikeSameEdition))
             && (world.has_committed(report) || !model.has(Rule::StrikeAfterCommit))
         {
@@ -59,11 +71,21 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
         }
         PlannerStep::Return(node) => wish.away = wish.away - node,
         PlannerStep::Strike { nodes, report } => {
-            let voters = world.logs[report].change.map_or(Nodes::NONE, |membership| membership.voters);
+            let voters = world.logs[report].change.map_or(Nodes::NONE, |it| it.voters | it.outgoing);
             wish.roll = wish.roll - nodes;
             wish.dismissed = model.nodes() - wish.roll - voters - wish.seats;
             world.damaged = world.damaged - nodes;
             raises_edition = model.has(Rule::StrikeRaisesEdition);
+        }
+        PlannerStep::PutBack(edition) => {
+            world.spent.wiped = true;
+            let copy = *world.wishes.iter().rfind(|copy| copy.edition == edition).expect("it was offered");
+            let away = if model.has(Rule::DoubtTheRoll) { Nodes::NONE } else { copy.away };
+            wish = Wish { edition: wish.edition, away, doubted: true, ..copy };
+        }
+        PlannerStep::Object(nodes) => wish.roll = wish.roll | nodes,
+        PlannerStep::Confirm(report) => {
+            (wish.roll, wish.doubted) = (world.logs[report].change.expect("it was offered").roll, false);
         }
     }
     wish.roll = wish.roll | wish.enrolled();

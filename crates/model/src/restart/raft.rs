@@ -28,14 +28,14 @@ pub fn take(model: &Restart, world: &mut World, step: RaftStep) {
     match step {
         RaftStep::Elect { candidate, voters, .. } => elect(world, candidate, voters),
         RaftStep::RunTask { leader, .. } => propose(world, leader, None),
-        RaftStep::Propose { leader, voters, roll, edition, .. } => {
+        RaftStep::Propose { leader, voters, outgoing, roll, edition, .. } => {
             let old = newest(world, leader, world[leader].log);
             let promoted = voters - old.voters;
             if model.size.erasures {
                 promoted.iter().for_each(|node| world[node].admitted = world[node].admitted.max(edition));
             }
-            let alive = (old.alive & voters) | promoted;
-            propose(world, leader, Some(Membership { voters, alive, roll, edition }));
+            let alive = (old.alive & (voters | outgoing)) | promoted;
+            propose(world, leader, Some(Membership { voters, outgoing, alive, roll, edition }));
         }
         RaftStep::Acknowledge { follower, entry } => acknowledge(world, follower, entry),
     }
@@ -55,8 +55,7 @@ pub fn commit(model: &Restart, world: &mut World) {
                 false => acks & counts(model, world, leader, entry, Rule::AcksOnRoll),
             };
             let counted = heeded | leader;
-            let is_quorum = |it: Membership| (counted & it.voters).len() >= it.voters.majority();
-            if !in_force(model, world, leader, entry).any(is_quorum) {
+            if !in_force(model, world, leader, entry).any(|it| it.is_quorum(counted)) {
                 continue;
             } else if world.logs.holds(entry, world.acknowledged) {
                 world.acknowledged = entry;
@@ -102,6 +101,10 @@ fn offer_elections(model: &Restart, world: &World, candidate: NodeId, offer: &mu
         return;
     }
     let rank = |log| world.logs.rank(log);
+    // Without kept ids every voter has the floor, and would refuse.
+    if model.extras.kept_ids && model.has(Rule::OwnFloor) && rank(log) < rank(world[candidate].floor) {
+        return;
+    }
     let agrees = |&node: &NodeId| {
         let voter = &world[node];
         !matches!(voter.role, Role::Pledged(_)) && rank(log) >= rank(voter.log).max(rank(voter.floor))
@@ -109,7 +112,10 @@ fn offer_elections(model: &Restart, world: &World, candidate: NodeId, offer: &mu
     let asked = counts(model, world, candidate, log, Rule::VotesOnRoll) - candidate;
     let willing: Nodes = asked.iter().filter(agrees).collect();
     for membership in in_force(model, world, candidate, log).filter(|it| it.alive.has(candidate)) {
-        let is_enough = |voters: &Nodes| voters.len() + 1 == membership.voters.majority();
+        let is_enough = |&voters: &Nodes| {
+            let wins = |voters: Nodes| membership.is_quorum(voters | candidate);
+            wins(voters) && !voters.iter().any(|node| wins(voters - node))
+        };
         for voters in (willing & membership.alive).subsets().filter(is_enough) {
             offer(RaftStep::Elect { candidate, voters, entry: world.logs.next() });
         }
@@ -144,25 +150,36 @@ fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut
     if !is_in_office || !world.has_committed(made_at) {
         return;
     }
+    let entry = world.logs.next();
+    if !old.outgoing.is_empty() {
+        let Membership { voters, roll, edition, .. } = old;
+        return offer(RaftStep::Propose { leader, entry, voters, outgoing: Nodes::NONE, roll, edition });
+    }
     let replicas = model.size.replicas;
     let removals = (old.voters - leader).iter().map(|node| old.voters - node);
     let removals = removals.filter(|voters| voters.majority() > replicas / 2 && voters.len() + 1 >= replicas);
     let learners = (model.nodes() - old.voters).iter().filter(|&node| world[node].role == Role::Follower);
-    let promotions = learners.map(|node| old.voters | node).filter(|voters| voters.len() <= replicas + 1);
+    let learners: Nodes = learners.collect();
+    let struck = if model.extras.swaps { old.voters - old.roll } else { Nodes::NONE };
+    let swaps = struck.iter().flat_map(|out| learners.iter().map(move |node| (old.voters - out) | node));
+    let promotions =
+        learners.iter().map(|node| old.voters | node).filter(|voters| voters.len() <= replicas + 1);
     let itself = if model.has(Rule::LeaderOnRoll) { leader.into() } else { old.roll & leader.into() };
 
-    for voters in removals.chain(promotions).chain([old.voters]) {
+    for voters in removals.chain(promotions).chain(swaps).chain([old.voters]) {
         for copy in world.wishes.iter().filter(|copy| copy.edition >= old.edition) {
             let (leaving, joining) = (old.voters - voters, voters - old.voters);
             if !(leaving & old.alive & copy.seats).is_empty() || !(copy.seats | old.roll).covers(joining) {
                 continue;
             }
+            let is_joint = !leaving.is_empty() && !joining.is_empty() && model.has(Rule::BothMajorities);
+            let outgoing = if is_joint { old.voters } else { Nodes::NONE };
             let certain = copy.enrolled() | itself;
             for roll in (old.roll - certain).subsets().map(|kept| certain | kept) {
                 let edition = copy.edition;
                 let is_new = (voters, roll, edition) != (old.voters, old.roll, old.edition);
                 if is_new && (roll.covers(joining) || !model.has(Rule::PromoteOnRoll)) {
-                    offer(RaftStep::Propose { leader, entry: world.logs.next(), voters, roll, edition });
+                    offer(RaftStep::Propose { leader, entry, voters, outgoing, roll, edition });
                 }
             }
         }

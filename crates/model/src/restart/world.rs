@@ -47,6 +47,8 @@ pub struct Wish {
     pub roll: Nodes,
     /// Off the roll and no members, and so told to erase their replicas.
     pub dismissed: Nodes,
+    /// It has been put back, and no leader has confirmed its roll.
+    pub doubted: bool,
     /// For the old guesses only: the membership that the seats were planned from.
     pub since: Log,
 }
@@ -93,6 +95,7 @@ pub struct Spent {
     pub moves: u8,
     pub lapses: u8,
     pub disk_faults: u8,
+    pub wiped: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -117,7 +120,7 @@ impl World {
     pub fn new(replicas: u8, nodes: u8) -> World {
         let seats = Nodes::first(replicas);
         let mut logs = Logs::default();
-        let membership = Membership { voters: seats, alive: seats, roll: seats, edition: 0 };
+        let membership = Membership { voters: seats, alive: seats, roll: seats, ..Membership::default() };
         let log = logs.append(Log::EMPTY, 1, Some(membership));
         let wish = Wish { seats, roll: seats, dismissed: Nodes::first(nodes) - seats, ..Wish::default() };
         let mut world = World {

@@ -1,5 +1,6 @@
 //! Restarts, the roll and musters, with every rule in.
 
+mod edges;
 mod guesses;
 mod musters;
 mod roll;
