@@ -2,14 +2,52 @@
 
 use std::sync::Arc;
 
-use unzoned_cell::NodeId;
+use unzoned_cell::{NodeId, Role};
 use unzoned_control::ClusterMap;
 
 use crate::cluster::Cluster;
+use crate::dice::Dice;
 use crate::disk::Disk;
+use crate::env::{Happening, MS, SECOND};
 use crate::etcd::Etcd;
 use crate::faults::Fault;
+use crate::nemesis::{Menace, Nemesis};
 use crate::network::ETCD;
+use crate::{FIRST_SEED_WITH_PLOTS, FIRST_SEED_WITH_RESHAPING, Setup};
+
+/// Each of the hundred thousand million seeds from here is some older seed, in which machines or etcd go back.
+pub const FIRST_SEED_WITH_ROLLBACKS: u64 = 400_000_000_000;
+
+pub(crate) fn draw(seed: u64) -> Setup {
+    let dice = &mut Dice::new(seed.rotate_left(20));
+    let stretch = dice.pick(&[0, FIRST_SEED_WITH_RESHAPING, FIRST_SEED_WITH_PLOTS]);
+    let mut setup = Setup::draw(stretch + seed % 125_000_000);
+    let others = 1 + setup.temper.menaces.iter().map(|(_, weight)| weight).sum::<u64>();
+    let (machines, etcd) = dice.pick(&[(1, 0), (0, 1), (0, 1), (1, 1)]);
+    setup.temper.menaces.extend([(Menace::Snapshot, machines * others), (Menace::EtcdLoss, etcd * others)]);
+    setup.temper.gap /= 2;
+    setup
+}
+
+impl Nemesis {
+    /// Takes a snapshot, or else stops the process, or else goes back.
+    pub(crate) fn snapshot(&mut self, cluster: &mut Cluster, dice: &mut Dice, id: NodeId) {
+        if cluster.node(id).departed {
+            cluster.node_mut(id).snapshot = None;
+        } else if cluster.node(id).snapshot.is_none() {
+            cluster.node_mut(id).snapshot = Some(cluster.copy_machine(id));
+        } else if cluster.node(id).vitals.process.is_some() {
+            let lasts = dice.scale(50 * MS..=2 * SECOND);
+            cluster.apply(Fault::Crash(id));
+            cluster.env.after(lasts, Happening::Strike(Menace::Snapshot, id, None));
+            self.later(cluster, lasts + MS, Fault::Start(id));
+        } else if cluster.has_nothing_of_its_own(id) {
+            cluster.env.coverage.count("sim_machines_gone_back");
+            let copy = cluster.node_mut(id).snapshot.take().expect("it has one");
+            cluster.go_back_to(id, copy);
+        }
+    }
+}
 
 /// A node's folder, with the note that proves it.
 pub struct MachineCopy(Disk, u64);
@@ -26,6 +64,50 @@ impl Cluster {
         let node = self.node_mut(id);
         (node.machine.disk, node.machine.lineage, node.forgetful) = (disk, lineage, true);
         node.machine.has_gone_back = true;
+    }
+
+    /// Whether every other replica runs, follows one leader, and has all that this node may have acknowledged. Only then
+    /// is a machine that goes back sure to do no harm: see journal/bugs/memory-goes-back.md.
+    fn has_nothing_of_its_own(&self, id: NodeId) -> bool {
+        let is_present =
+            |it: &crate::node::Node| it.machine.id == id || it.vitals.is_running() && !it.forgetful;
+        let last = |cell| {
+            let disk = self.node(id).machine.disk.volumes.get(&cell)?.recovered(0);
+            disk.entries.last().map(|it| it.index).max(disk.checkpoint.map(|it| it.index))
+        };
+        let has_leader = |cell| self.leader(cell).is_some();
+        self.nodes.iter().all(is_present)
+            && self.layout().cell_ids().all(has_leader)
+            && self.statuses().all(|(_, it)| {
+                matches!(it.role, Role::Follower | Role::Leader)
+                    && self.leader(it.cell).is_some_and(|(_, leader)| leader.term == it.term)
+                    && Some(it.applied) >= last(it.cell)
+            })
+    }
+
+    /// The cells' wishes go back to what this node has. Nothing else does, so that the map does not fork. A muster
+    /// would then wait for a node that is dead for good, so there must be none.
+    pub(crate) fn lose_wishes(&mut self, id: NodeId) {
+        let (Some(old), map) = (self.node(id).machine.disk.map.clone(), self.etcd.map.clone()) else {
+            return;
+        };
+        let stages = |map: &ClusterMap| Vec::from_iter(map.cells.iter().map(|(&cell, it)| (cell, it.stage)));
+        let nodes = |map: &ClusterMap| Vec::from_iter(map.nodes.iter().map(|it| it.id));
+        if old.opened
+            && stages(&old) == stages(&map)
+            && nodes(&old) == nodes(&map)
+            && !self.nodes.iter().any(|it| it.retired)
+        {
+            tracing::info!(target: "sim::fault", "etcd gets back the wishes of map {}", old.version);
+            self.env.coverage.count(if old.cells == map.cells {
+                "sim_wishes_put_back"
+            } else {
+                "sim_wishes_lost"
+            });
+            let mut next = ClusterMap::clone(&map);
+            next.cells = old.cells.clone();
+            self.etcd.map = Arc::new(next.put_back(None));
+        }
     }
 
     /// etcd loses its data, and the nodes that reach it put back the newest map that they have.

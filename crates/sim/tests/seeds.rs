@@ -75,6 +75,11 @@ fn the_first_seeds_with_plots_against_the_muster_pass() {
 }
 
 #[test]
+fn the_first_seeds_in_which_machines_or_etcd_go_back_pass() {
+    all_pass((unzoned_sim::FIRST_SEED_WITH_ROLLBACKS..).take(60));
+}
+
+#[test]
 fn the_first_seeds_with_advances_pass() {
     // Alone, with watchers, talk and hooks, while the world grows and shrinks, and with backups.
     let stretches = [
