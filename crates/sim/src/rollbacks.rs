@@ -106,7 +106,7 @@ impl Cluster {
             });
             let mut next = ClusterMap::clone(&map);
             next.cells = old.cells.clone();
-            self.etcd.map = Arc::new(next.put_back(None));
+            self.etcd.map = Arc::new(next.put_back_with(None, self.env.dice.seed() as u32));
         }
     }
 
@@ -131,7 +131,8 @@ impl Cluster {
             let ours = node.machine.disk.map.as_ref().filter(|_| is_in_touch);
             if let Some(ours) = ours.filter(|it| !self.etcd.map.opened || it.version > self.etcd.map.version)
             {
-                self.etcd.map = Arc::new(ours.put_back(Some(&self.etcd.map)));
+                self.etcd.map =
+                    Arc::new(ours.put_back_with(Some(&self.etcd.map), self.env.dice.seed() as u32));
             }
         }
     }

@@ -1,0 +1,28 @@
+# two-empty-disks: a cell went on in silence from its one stale disk
+
+## How it showed
+
+A review of fc20509 staged it, in the simulator and on real processes. One replica is cut off while a seat moves to a newcomer. The newcomer and the leader commit, and both come back with empty disks.
+The cell should refuse to start. It went on from the stale disk, without those commits.
+
+## Cause
+
+The muster asked the disks who had been a voter, and the only disk that was left did not know of the newcomer. The disks cannot say: a newcomer's looks just like one that has been emptied.
+
+## Fix
+
+etcd records who has had the cell's data (`Wish::holders`), from the nodes' reports, until the cell no longer needs them. A muster refuses if more than half as many holders as there are seats have empty disks.
+A leader promotes a learner only once it is a holder, so there is no moment at which a newcomer's acknowledgement counts and etcd does not know of it.
+
+One exception remains. If a muster has no majority without an empty disk, that disk gets a vote at once, and etcd hears of its data a moment later. In that moment only the disks that took part know of it.
+
+## What it cost
+
+A newcomer gets its vote one round trip through etcd later, and not while etcd is down. A node that has rebooted or lost its disk is a holder already, and does not wait.
+A node stays a holder when its disk is emptied. So if power is lost just after `recover`, before the empty disks have caught up, the cell refuses again, and `recover` must be repeated. That is from reading.
+The map and the nodes' reports have a new field each.
+
+## Tests
+
+- `two_empty_disks_are_noticed_though_the_third_has_missed_a_move` and `a_newcomer_gets_no_vote_until_etcd_knows_that_it_has_data` (simulator). Both failed before the fix.
+- `only_a_disk_that_has_had_data_can_have_lost_it` (`cell`). It has the four cases of the test of the rule that it replaces.
