@@ -33,9 +33,9 @@ The map, the nodes' reports and the replicas' hellos have new fields.
 - In the simulator, `one_empty_disk_and_a_wiped_etcd_lose_no_commit` lost a commit before the fix, and `a_cell_elects_or_musters_though_etcd_has_gone_back_behind_its_log` found no leader.
 - `a_muster_on_a_map_that_was_put_back_hears_the_voters_that_the_logs_name` has the seat that moved.
 - The model: `a_wiped_etcd_and_a_bad_disk_lose_nothing`, and two tests that each take a rule out.
-- The seeds from 400,000,000,000 put back old seats and rolls at random.
+- The seeds from 700,000,000,000 put back old seats and rolls at random.
 - The review's staging on real processes was run again. The cell waited for n3, and then had the payment.
 
 ## Wrong guesses
 
-The edition first jumped by 2^20 alone. Seed 400000000017 put one map back twice, so the same editions were given out twice, and an old report struck off a node that the cell counted.
+The edition first jumped by 2^20 alone. One of the new seeds put one map back twice, so the same editions were given out twice, and an old report struck off a node that the cell counted. `a_map_that_is_put_back_twice_gives_out_no_edition_twice` pins that.

@@ -16,7 +16,7 @@ use crate::network::ETCD;
 use crate::{FIRST_SEED_WITH_PLOTS, FIRST_SEED_WITH_RESHAPING, Setup};
 
 /// Each of the hundred thousand million seeds from here is some older seed, in which machines or etcd go back.
-pub const FIRST_SEED_WITH_ROLLBACKS: u64 = 400_000_000_000;
+pub const FIRST_SEED_WITH_ROLLBACKS: u64 = 700_000_000_000;
 
 pub(crate) fn draw(seed: u64) -> Setup {
     let dice = &mut Dice::new(seed.rotate_left(20));

@@ -1,7 +1,9 @@
 //! Serves a gateway's request: opens, resumes or ends a session, or runs its tasks in order.
 
+use std::time::Duration;
+
+use unzoned_api::Key;
 use unzoned_api::host::{Access, Origin, Rejection, Value};
-use unzoned_api::{Key, Leaving};
 
 use super::job::{Phase, Remote, Turn};
 use super::runner::{self, Assignment, Finished, Runner};
@@ -21,6 +23,22 @@ use crate::{CellId, Event, Path};
 
 /// After this many of one request's tasks, the others get a turn.
 const TASKS_AT_A_TIME: usize = 64;
+/// While a task is still finding its objects, its gateway hears of it this often.
+const WORD_EVERY: Duration = Duration::from_secs(1);
+
+/// Why a job has not finished.
+pub(super) enum Halt {
+    /// It needs these first, which is nothing if it has only had its turn.
+    Needs(Needs),
+    /// The runtime has refused its timer or its hook, which stays pending. The job ends, and another tries again.
+    PutOff,
+}
+
+impl From<Needs> for Halt {
+    fn from(needs: Needs) -> Halt {
+        Halt::Needs(needs)
+    }
+}
 
 /// One go at a request.
 pub(super) struct Serving<'a> {
@@ -36,9 +54,8 @@ pub(super) struct Serving<'a> {
 }
 
 impl Serving<'_> {
-    /// Takes the tasks that it finishes off the request. Fails with what the rest needs, which is
-    /// nothing if it has only had its turn.
-    pub fn serve(&mut self, request: &mut Request) -> Result<(), Needs> {
+    /// Takes the tasks that it finishes off the request.
+    pub fn serve(&mut self, request: &mut Request) -> Result<(), Halt> {
         let key = match &request.work {
             Work::Open { identity } => {
                 self.open(request, identity.clone());
@@ -59,14 +76,15 @@ impl Serving<'_> {
             _ => self.objects.here(),
         };
         let outcome = match (session, &request.work) {
+            (Some(session), _) if session.presence == Presence::Leaving => request.busy(),
             (Some(session), Work::Resume { identity, .. }) if session.identity == *identity => {
                 self.resume(request, key, session)?
             }
             (Some(session), Work::Tasks { epoch, .. }) if session.epoch == *epoch => {
-                return self.run_tasks(request, key, session, owner);
+                return Ok(self.run_tasks(request, key, session, owner)?);
             }
             (Some(session), Work::Logout { epoch, .. }) if session.epoch == *epoch => {
-                presence::leave(self, &key, &session, Leaving::LoggedOut)?;
+                presence::log_out(self, &key, session)?;
                 Outcome::LoggedOut
             }
             (Some(session), Work::Tasks { .. } | Work::Logout { .. }) => {
@@ -110,7 +128,7 @@ impl Serving<'_> {
     }
 
     /// A resume is a write, so that a deposed leader cannot answer it with an old `next`.
-    fn resume(&mut self, request: &Request, key: Key, mut session: Session) -> Result<Outcome, Needs> {
+    fn resume(&mut self, request: &Request, key: Key, mut session: Session) -> Result<Outcome, Halt> {
         if session.has_overtaken(request.born_us) {
             return Ok(request.busy());
         }
@@ -143,10 +161,7 @@ impl Serving<'_> {
         session.acknowledge(*ack);
         let mut tasks = std::mem::take(tasks);
         let (first, mut blocked) = (session.next, None);
-        let keeps_alive = tasks.is_empty();
-        if keeps_alive {
-            self.respond(request, owner, Outcome::Alive);
-        }
+        let mut keeps_alive = tasks.is_empty();
         while let Some(task) = tasks.front() {
             if let Some(outcome) = session.outcome_without_running(task.seq) {
                 if task.seq > session.next && self.turn.phase != Phase::Expired {
@@ -181,10 +196,13 @@ impl Serving<'_> {
                     tasks.pop_front();
                 }
                 Err(needs) => {
-                    blocked = Some(needs);
+                    (blocked, keeps_alive) = (Some(needs), self.has_long_been_quiet(&session));
                     break;
                 }
             }
+        }
+        if keeps_alive {
+            self.respond(request, owner, Outcome::Alive);
         }
         if session.next > first || keeps_alive {
             self.save(key, &mut session);
@@ -193,6 +211,13 @@ impl Serving<'_> {
             *rest = tasks;
         }
         blocked.map_or(Ok(()), Err)
+    }
+
+    /// If so, the gateway or the session's alarm might give the connection up, and the task would start from nothing.
+    fn has_long_been_quiet(&self, session: &Session) -> bool {
+        let interval = presence::heartbeat(self, session).map_or(WORD_EVERY, |it| it.min(WORD_EVERY));
+        let since_ms = session.used_ms.max(self.age.born_us / 1000);
+        u128::from(self.cx.now.wall_ms().abs_diff(since_ms)) >= interval.as_millis()
     }
 
     fn run_task(&mut self, key: &Key, session: &Session, task: &Task) -> Result<Finished, Needs> {
@@ -243,7 +268,8 @@ impl Serving<'_> {
     pub fn save(&mut self, key: Key, session: &mut Session) {
         session.used_ms = self.cx.now.wall_ms();
         self.objects.note_use(self.cx.now.time, &key, Access::Write);
-        self.objects.write(self.cx.now.time, key, Some(session.to_value()));
+        self.objects
+            .write_with(self.cx.now.time, key, Some(session.to_value()), |old, new| session.delta(old, new));
     }
 
     /// Tells a connection something that it has not asked.
