@@ -42,7 +42,7 @@ the promise that failover needs no etcd.
 
 ## Tests
 
-- `a_machine_that_goes_back_loses_no_commit_if_a_follower_has_seen_it_further_on` (simulator).
+- `a_machine_that_goes_back_loses_no_commit_if_a_follower_has_seen_it_further_on`, and the same with a deposed leader (simulator).
 - `etcd_tells_a_node_that_has_run_elsewhere_that_its_proof_is_false` (real processes), and two tests of milestones in `store`.
 - `with_four_replicas_a_machine_that_goes_back_loses_no_commit`, and the seeds from 700,000,000,000.
 - The review's stage was run again with its seed, and lost nothing.

@@ -28,3 +28,4 @@ Nothing. `Status::vacant` now also lists the voters that are off the roll.
   `a_node_whose_seat_has_gone_to_a_newcomer_with_no_data_can_stand_in_after_a_muster`.
 - `no_cell_needs_an_operator_after_one_death` tries 100 random orders, of which 4 failed before. Seed 80482 passes, though its timing has shifted since.
 - The model: `a_voter_that_a_muster_did_without_can_keep_its_id`, and `a_candidate_below_its_floor_is_elected_by_a_voter_that_has_none`.
+- The review's stage on real processes was run again with its seed, and passed.

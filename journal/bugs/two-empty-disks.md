@@ -26,3 +26,4 @@ The map and the nodes' reports have a new field each.
 
 - `two_empty_disks_are_noticed_though_the_third_has_missed_a_move` and `a_newcomer_gets_no_vote_until_etcd_knows_that_it_has_data` (simulator). Both failed before the fix.
 - `only_a_disk_that_has_had_data_can_have_lost_it` (`cell`). It has the four cases of the test of the rule that it replaces.
+- The review's stage on real processes was run again with its seed, and passed.

@@ -26,3 +26,4 @@ One more change of membership for each replacement. The membership has a new fie
 - `a_cell_outlives_a_death_at_each_step_of_the_replacement_of_a_voter` (simulator) failed before the fix. Seed 2007402439 is among those that CI runs, though its timing has shifted since.
 - `a_voter_that_is_off_the_roll_changes_places_with_its_successor_in_one_step` (`cell`) replaces the test of the old order.
 - The model: `a_voter_that_is_off_the_roll_can_change_places_with_its_successor`, and `a_change_of_places_without_joint_consensus_leaves_two_majorities`.
+- The review's stage on real processes waits for a cell with two voters, and now finds none. Made to strike when a cell has four, it went on after 0.5 s.

@@ -18,7 +18,7 @@ A map that is put back vouches for no roll (`ClusterMap::put_back`, `Wish::doubt
 
 - Every seat, and every node that is leaving one, goes back on the roll.
 - The edition jumps by 2^20 and a random number, so that no old report or petition matches it.
-- Seats may have moved since that map. So until a leader has confirmed the roll, no muster is called while the best log names a node that is not on it. The replicas send an `Objection`, and the planner adds that node.
+- Seats may have moved since that map. So until a leader has confirmed the roll, no muster is called while the best log on it names a node that is not on it. The replicas send an `Objection`, and the planner adds that node.
 - They object in the same way if a log has a later edition than etcd, which is how an etcd that has been restored is noticed by a cell with no leader.
 
 An etcd that goes back with nobody to notice is [still open](etcd-goes-back-unnoticed.md).
@@ -34,7 +34,7 @@ The map, the nodes' reports and the replicas' hellos have new fields.
 - `a_muster_on_a_map_that_was_put_back_hears_the_voters_that_the_logs_name` has the seat that moved.
 - The model: `a_wiped_etcd_and_a_bad_disk_lose_nothing`, and two tests that each take a rule out.
 - The seeds from 700,000,000,000 put back old seats and rolls at random.
-- The review's staging on real processes was run again. The cell waited for n3, and then had the payment.
+- The review's two stagings on real processes were run again. The cell waited for n3, and lost nothing.
 
 ## Wrong guesses
 

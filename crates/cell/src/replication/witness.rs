@@ -20,7 +20,7 @@ use super::log::Log;
 
 #[derive(Debug, Default)]
 pub(super) struct Witness {
-    /// By the voters' ids, as of the last heartbeat that named them.
+    /// By the voters' ids, from the heartbeats that it has sent or been sent.
     acknowledged: BTreeMap<u64, u64>,
 }
 
@@ -30,13 +30,14 @@ fn asks_for_vote(message: &Message) -> bool {
 
 impl Witness {
     /// Adds what this replica knows to a message that is about to leave.
-    pub fn sign(&self, raft: &Raft<Log>, message: &mut Message) {
+    pub fn sign(&mut self, raft: &Raft<Log>, message: &mut Message) {
         let log = &raft.raft_log;
         if message.get_msg_type() == MessageType::MsgHeartbeat {
             let voters = log.store.state.membership.electors().map(|id| id.0);
             let progress = voters.filter_map(|id| Some((id, raft.prs().get(id)?.matched.min(log.committed))));
-            message.context =
-                postcard::to_stdvec(&Vec::from_iter(progress)).expect("it is plain data").into();
+            let progress = Vec::from_iter(progress);
+            message.context = postcard::to_stdvec(&progress).expect("it is plain data").into();
+            self.note(progress);
             message.log_term = log.term(message.commit).unwrap_or(0);
         } else if asks_for_vote(message) {
             message.reject_hint = self.acknowledged.get(&message.to).copied().unwrap_or(0);
@@ -45,7 +46,10 @@ impl Witness {
 
     /// Takes out of a heartbeat what is not for Raft.
     pub fn handle_heartbeat(&mut self, heartbeat: &mut Message) {
-        let progress: Vec<(u64, u64)> = postcard::from_bytes(&heartbeat.take_context()).unwrap_or_default();
+        self.note(postcard::from_bytes(&heartbeat.take_context()).unwrap_or_default());
+    }
+
+    fn note(&mut self, progress: Vec<(u64, u64)>) {
         let known = |id| self.acknowledged.get(&id).copied().unwrap_or(0);
         self.acknowledged = progress.into_iter().map(|(id, index)| (id, index.max(known(id)))).collect();
     }

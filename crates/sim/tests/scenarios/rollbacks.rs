@@ -5,7 +5,7 @@ use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND};
 
 use crate::one_death::{N1, N2, N3, N4, all, must_go_on, read, status, with_a_spare};
 use crate::restarts::{await_strike, seats};
-use crate::stage::{A, Stage, play, play_on};
+use crate::stage::{A, B, C, Stage, play, play_on};
 
 /// Any leader that the cell could find now would lack a commit.
 fn must_wait(stage: &mut Stage, otherwise: &str) {
@@ -73,6 +73,32 @@ fn go_back_behind_a_commit(is_witnessed: bool) {
 #[test]
 fn a_machine_that_goes_back_loses_no_commit_if_a_follower_has_seen_it_further_on() {
     go_back_behind_a_commit(true);
+}
+
+#[test]
+fn a_machine_that_goes_back_loses_no_commit_if_a_deposed_leader_has_seen_it_further_on() {
+    play(3, 3, |stage| {
+        let ([deposed, heir, third], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.player_in(A);
+        stage.run_for(SECOND);
+        let copy = stage.cluster.copy_machine(third);
+        stage.commit(player, &[], &[x]);
+        stage.run_for(200 * MS);
+        // Only this cell's messages pass afterwards, so that no other cell can tell.
+        let cut = stage.isolate(deposed);
+        stage.until("the heir", |world| world.cluster.leader(A).is_some_and(|(node, _)| node != deposed));
+        stage.run_for(SECOND);
+        for cell in [B, C] {
+            stage.cut(Cut {
+                only: Some(format!("cell: {cell:?}, message")),
+                ..Cut::between(&[deposed], &[third])
+            });
+        }
+        stage.apply(Fault::Crash(heir));
+        stage.cluster.go_back_to(third, copy);
+        all(stage, [Fault::Start(third), Fault::Heal(cut)]);
+        must_wait(stage, "a vote that has forgotten has elected a leader");
+    });
 }
 
 /// See journal/bugs/memory-goes-back.md. It is all over too soon for etcd to have been told.
