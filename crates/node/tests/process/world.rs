@@ -104,6 +104,7 @@ impl World {
             listen: SocketAddr::from((ip, 22_001 + 10 * n)),
             admin_listen: SocketAddr::from((ip, 22_002 + 10 * n)),
             peer_listen: SocketAddr::from((ip, 22_003 + 10 * n)),
+            initial_nodes: (nodes > 1).then_some(nodes.into()),
             insecure: true,
             cells_per_node: Some(1),
             gateways: Some(1),
@@ -118,7 +119,12 @@ impl World {
     }
 
     pub fn spawn(&self, config: &NodeConfig) -> Process {
+        self.spawn_with(config, &[])
+    }
+
+    pub fn spawn_with(&self, config: &NodeConfig, environment: &[(&str, PathBuf)]) -> Process {
         let mut node = Command::new(std::env::current_exe().unwrap());
+        node.envs(environment.iter().cloned());
         node.args(["--exact", "game::node", "--ignored", "--nocapture"]);
         node.env(crate::game::SETTINGS, serde_json::to_string(config).unwrap());
         Process::start(&mut node, self.dir.path().join(format!("{}.log", config.name)))
