@@ -43,8 +43,10 @@ export class Session {
   /** Connections lost, and nodes left for their silence, since the last answer. */
   #failures = 0;
   #silences = 0;
+  /** Each `resume` has a higher number than the last, so that none can undo a later one. */
+  #resumes = 0;
   /**
-   * A `resume` from a connection that was given up may run late, and supersede the present one. This is how
+   * A login on a connection that was given up may run late, and supersede the present one. This is how
    * many more times that could be the reason.
    */
   #strayResumes = 0;
@@ -135,8 +137,8 @@ export class Session {
     const { urls } = this.options;
     // With one address, which may be a load balancer's, there is nowhere to go.
     const moves = this.#destinations.some((url) => urls.length > 1 || url !== urls[0]) || undefined;
-    const type = this.name === undefined ? "open" : "resume";
-    return JSON.stringify({ type, token: this.#token, session: this.name, moves, cell });
+    const [type, number] = this.name === undefined ? ["open"] : ["resume", ++this.#resumes];
+    return JSON.stringify({ type, token: this.#token, session: this.name, moves, cell, number });
   }
 
   async #follow(address: string, cell: number): Promise<void> {

@@ -88,7 +88,7 @@ test("after a lost connection it resumes at the next node, and sends again all t
   const second = await open(3);
   assert.deepEqual(
     [second.url, second.login],
-    ["ws://b", { type: "resume", token: "t", session: "s", moves: true }],
+    ["ws://b", { type: "resume", token: "t", session: "s", moves: true, number: 1 }],
   );
   assert.deepEqual(second.sent[0], { type: "task", seq: 2, ack: 1, name: "go", args: {} });
   assert.deepEqual(second.take(), [2, 3]);
@@ -225,7 +225,7 @@ test("it moves in a lull, with new tasks right behind the resume, and pushes fro
   assert.deepEqual([first.take(), spare.take()], [["watch", 1], []]);
   first.say("committed", { seq: 1 });
   assert.deepEqual(spare.sent.splice(0), [
-    { type: "resume", token: "t", session: "s", moves: true, cell: 7 },
+    { type: "resume", token: "t", session: "s", moves: true, cell: 7, number: 1 },
   ]);
   call(1);
   client.call("go", { text: "x".repeat(2000) }).catch(() => {});

@@ -73,7 +73,13 @@ async fn a_client_carries_on_at_another_node_and_says_when_its_session_is_lost()
         let (mut peer, login) = Peer::log_in(&second, encoding, 2).await;
         assert_eq!(
             login,
-            ClientMessage::Resume { token: "dev:1".into(), session: "s".into(), moves: true, cell: None }
+            ClientMessage::Resume {
+                token: "dev:1".into(),
+                session: "s".into(),
+                moves: true,
+                cell: None,
+                number: Some(1)
+            }
         );
         peer.echo().await;
         assert!(reply.await.unwrap() == args);

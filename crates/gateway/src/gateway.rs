@@ -135,8 +135,7 @@ impl Gateway {
     pub fn handle_connected(&mut self, now: Now, id: ConnectionId) {
         self.context.counters.count(Event::Connections);
         let name = request::Connection { gateway: self.id, number: self.first_number.wrapping_add(id.0) };
-        let scheduled =
-            Scheduled { connection: Connection::new(now.time, id, name), alarm: None, is_due: false };
+        let scheduled = Scheduled { connection: Connection::new(now, id, name), alarm: None, is_due: false };
         assert!(self.connections.insert(id, scheduled).is_none(), "the driver gave two connections {id:?}");
         let is_full = self.connections.len() > self.context.config.max_connections;
         let (is_cut_off, is_leaving) = (self.is_cut_off, self.leaving.is_some());

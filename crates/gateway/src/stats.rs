@@ -43,6 +43,8 @@ pub enum Event {
     BusyTooFast,
     /// `busy`, because an earlier task was missing or had been refused.
     BusyOutOfTurn,
+    /// `busy`, because the task followed a resume without a number, which the client might have given up.
+    BusyAfterResume,
     /// `busy`, because the task had waited too long to be read.
     BusyLate,
     /// `busy`, because the session's cell does not answer.

@@ -120,9 +120,12 @@ impl Encoding {
             }
             ClientMessage::Logout => frame.kind("logout"),
             ClientMessage::Ping => frame.kind("ping"),
-            ClientMessage::Resume { token, session, moves, cell } => {
+            ClientMessage::Resume { token, session, moves, cell, number } => {
                 let frame = frame.kind("resume").field("token", token).field("session", session);
-                frame.optional("moves", moves.then_some(true)).optional("cell", *cell)
+                frame
+                    .optional("moves", moves.then_some(true))
+                    .optional("cell", *cell)
+                    .optional("number", *number)
             }
             ClientMessage::Listen { cursors: None } => frame.kind("listen"),
             ClientMessage::Listen { cursors: Some(cursors) } => {

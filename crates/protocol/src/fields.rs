@@ -126,6 +126,7 @@ impl Fields {
                 session: need(self.session, "session")?.0,
                 moves,
                 cell: self.cell,
+                number: self.number,
             },
             "watch" => ClientMessage::Watch { key: need(self.key, "key")? },
             "unwatch" => ClientMessage::Unwatch { key: need(self.key, "key")? },

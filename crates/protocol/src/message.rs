@@ -23,6 +23,8 @@ pub enum ClientMessage {
         moves: bool,
         /// From the [`ServerMessage::Move`] that this follows.
         cell: Option<u32>,
+        /// Higher than that of the session's earlier resumes, so that one which comes late can be refused.
+        number: Option<u64>,
     },
     Task(Task),
     /// Asks for the account's messages, from these cursors or from now.

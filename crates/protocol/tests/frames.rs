@@ -47,11 +47,23 @@ fn both_encodings_read_the_same_messages() {
         ),
         (
             json!({"type": "resume", "token": "t", "session": "s"}),
-            ClientMessage::Resume { token: "t".into(), session: "s".into(), moves: false, cell: None },
+            ClientMessage::Resume {
+                token: "t".into(),
+                session: "s".into(),
+                moves: false,
+                cell: None,
+                number: None,
+            },
         ),
         (
-            json!({"type": "resume", "token": "t", "session": "s", "moves": true, "cell": 0}),
-            ClientMessage::Resume { token: "t".into(), session: "s".into(), moves: true, cell: Some(0) },
+            json!({"type": "resume", "token": "t", "session": "s", "moves": true, "cell": 0, "number": 3}),
+            ClientMessage::Resume {
+                token: "t".into(),
+                session: "s".into(),
+                moves: true,
+                cell: Some(0),
+                number: Some(3),
+            },
         ),
         (json!({"type": "watch", "key": "ship/7"}), ClientMessage::Watch { key: "ship/7".into() }),
         (json!({"type": "task", "seq": 3, "name": "pay"}), task(json!({}), 0, None)),

@@ -11,11 +11,11 @@ use unzoned_api::host::Value;
 
 use crate::finding::SessionRecord;
 use crate::planted::{self, Bug};
-use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, Seq, answer_size};
+use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, Recency, Seq, answer_size};
 
 /// A session with this many bytes of answers unacknowledged runs no more tasks.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
-/// A resume that was born up to this long before the present connection is taken to have been overtaken.
+/// A connection that was made up to this long before the present one is taken to have been overtaken.
 /// Beyond that, the gateways' clocks are more likely to disagree.
 const OVERTAKEN_WITHIN_US: u64 = 30_000_000;
 
@@ -24,7 +24,11 @@ const OVERTAKEN_WITHIN_US: u64 = 30_000_000;
 pub(crate) struct Session {
     pub identity: Identity,
     pub connection: Connection,
+    /// That of the last resume that took the session over.
     connected_us: u64,
+    /// The highest that a resume has had. Older backups lack it, so it is stored after all else, unless it is 0.
+    #[serde(skip)]
+    resume_number: u64,
     /// Raised by each resume and drop, which shuts out the connections before it.
     pub epoch: u64,
     /// The one alarm that counts.
@@ -49,18 +53,13 @@ pub(crate) enum Presence {
 }
 
 impl Session {
-    pub fn new(
-        identity: Identity,
-        connection: Connection,
-        connected_us: u64,
-        now_ms: u64,
-        ttl_ms: u64,
-    ) -> Session {
+    pub fn new(identity: Identity, connection: Connection, now_ms: u64, ttl_ms: u64) -> Session {
         let (used_ms, alarm_ms) = (now_ms, now_ms + ttl_ms);
         Session {
             identity,
             connection,
-            connected_us,
+            connected_us: 0,
+            resume_number: 0,
             epoch: 1,
             alarm_ms,
             used_ms,
@@ -71,11 +70,16 @@ impl Session {
     }
 
     pub fn from_value(value: &Value) -> Option<Session> {
-        postcard::from_bytes(value.bytes()).ok()
+        let (session, rest) = postcard::take_from_bytes(value.bytes()).ok()?;
+        let resume_number = if rest.is_empty() { 0 } else { postcard::from_bytes(rest).ok()? };
+        Some(Session { resume_number, ..session })
     }
 
     pub fn to_value(&self) -> Value {
-        let bytes = postcard::to_io(self, Vec::with_capacity(96 + self.unacknowledged_bytes()));
+        let mut bytes = postcard::to_io(self, Vec::with_capacity(96 + self.unacknowledged_bytes()));
+        if self.resume_number > 0 {
+            bytes = bytes.and_then(|bytes| postcard::to_io(&self.resume_number, bytes));
+        }
         Value::new(bytes.expect("a session is plain data").into())
     }
 
@@ -85,17 +89,26 @@ impl Session {
         SessionRecord { identity, node, presence, epoch, used_ms, next, answers }
     }
 
-    /// Whether a resume is a straggler from a connection that the player has already given up.
-    pub fn has_overtaken(&self, born_us: u64) -> bool {
-        (1..OVERTAKEN_WITHIN_US).contains(&self.connected_us.saturating_sub(born_us))
+    /// What to say to a resume from a connection that the player has already given up. A number settles that.
+    /// Without one it is a guess by two clocks, and the gateway takes care that a wrong guess runs no old task.
+    pub fn outcome_if_late(&self, connection: Connection, recency: Recency) -> Option<Outcome> {
+        let older_by_us = self.connected_us.saturating_sub(recency.connected_us);
+        match recency.number {
+            _ if connection == self.connection => None,
+            Some(number) => (number <= self.resume_number).then_some(Outcome::Superseded),
+            None => (1..OVERTAKEN_WITHIN_US).contains(&older_by_us).then_some(Outcome::Busy { seq: 0 }),
+        }
     }
 
     /// Returns the connection that this shuts out. The same resume may come twice.
-    pub fn resume(&mut self, connection: Connection, born_us: u64) -> Option<Connection> {
-        let before = std::mem::replace(&mut self.connection, connection);
-        self.connected_us = born_us;
-        self.epoch += u64::from(before != connection && !planted::is(Bug::TaskAfterResume));
-        (before != connection).then_some(before)
+    pub fn resume(&mut self, connection: Connection, recency: Recency) -> Option<Connection> {
+        if connection == self.connection {
+            return None;
+        }
+        self.connected_us = recency.connected_us;
+        self.resume_number = recency.number.unwrap_or(self.resume_number);
+        self.epoch += u64::from(!planted::is(Bug::TaskAfterResume));
+        Some(std::mem::replace(&mut self.connection, connection))
     }
 
     pub fn acknowledge(&mut self, through: Seq) {
@@ -144,7 +157,7 @@ mod tests {
 
     fn after_tasks(count: usize) -> Session {
         let mut session =
-            Session::new(Identity { account: "7".into(), operator: false }, connection(1), 0, 0, 1);
+            Session::new(Identity { account: "7".into(), operator: false }, connection(1), 0, 1);
         (1..=count).for_each(|n| session.finish(Ok(n.to_string().into())));
         session
     }
@@ -172,8 +185,33 @@ mod tests {
     #[test]
     fn a_resume_that_comes_twice_raises_the_epoch_once() {
         let mut session = after_tasks(0);
-        assert_eq!(session.resume(connection(2), 5), Some(connection(1)));
-        assert_eq!(session.resume(connection(2), 5), None);
+        let recency = Recency { number: Some(1), connected_us: 5 };
+        assert_eq!(session.resume(connection(2), recency), Some(connection(1)));
+        assert_eq!(session.outcome_if_late(connection(2), recency), None);
+        assert_eq!(session.resume(connection(2), recency), None);
         assert_eq!(session.epoch, 2);
+    }
+
+    #[test]
+    fn numbered_resumes_are_ordered_whatever_the_clocks_say() {
+        let mut session = after_tasks(1);
+        session.resume(connection(2), Recency { number: Some(300), connected_us: 5 });
+        let session = Session::from_value(&session.to_value()).unwrap();
+        let outcomes = [(299, 9), (300, 9), (301, 1)].map(|(number, connected_us)| {
+            session.outcome_if_late(connection(3), Recency { number: Some(number), connected_us })
+        });
+        assert_eq!(outcomes, [Some(Outcome::Superseded), Some(Outcome::Superseded), None]);
+    }
+
+    #[test]
+    fn a_session_that_was_stored_before_resumes_had_numbers_is_read_and_can_be_resumed() {
+        let stored: &[u8] = &[1, b'7', 0, 1, 0, 1, 5, 2, 9, 8, 2, 1, 0, 1, b'1', 0];
+        let session = Session::from_value(&Value::new(stored.into())).unwrap();
+        assert_eq!((session.connection, session.epoch, session.next), (connection(1), 2, 2));
+        assert_eq!(
+            session.outcome_if_late(connection(2), Recency { number: Some(1), connected_us: 0 }),
+            None
+        );
+        assert_eq!(session.to_value().bytes(), stored);
     }
 }

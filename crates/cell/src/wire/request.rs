@@ -39,6 +39,15 @@ pub struct Identity {
     pub operator: bool,
 }
 
+/// What tells a resume from one that the player has given up, and that comes late.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Recency {
+    /// The client's own count of its resumes, if it keeps one.
+    pub number: Option<u64>,
+    /// The gateway's wall clock when the connection was made. It is only a hint.
+    pub connected_us: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     pub connection: Connection,
@@ -53,8 +62,9 @@ pub struct Request {
 pub enum Work {
     /// Answered by `Opened`, `Made` or `Busy`. The session is made in the cell that is asked.
     Open { identity: Identity },
-    /// Answered by `Opened`, `Refused`, `Dropped`, `UnknownSession` or `Busy`. Best sent to the session's home.
-    Resume { identity: Identity, session: Key },
+    /// Answered by `Opened`, `Refused`, `Dropped`, `Superseded`, `UnknownSession` or `Busy`. Best sent to the
+    /// session's home.
+    Resume { identity: Identity, session: Key, recency: Recency },
     /// Tasks in rising order, and the client's `ack`. Each is answered by `Finished` or `Forgotten`, until a
     /// `Busy`, `Superseded`, `Dropped` or `UnknownSession` ends the request. With no tasks, it keeps the session
     /// from expiring, and is answered by `Alive`.
@@ -99,6 +109,7 @@ pub struct Response {
 pub enum Outcome {
     Opened {
         session: Key,
+        /// 1 in a new session. Each drop raises it by one, and so does each resume on another connection.
         epoch: u64,
         next: Seq,
         /// If the game has hooks: how often to touch the session while it is idle.

@@ -74,7 +74,9 @@ pub struct Session {
     /// Connections lost, and nodes left for their silence, since the last answer.
     failures: u32,
     silences: u32,
-    /// A `resume` from a connection that this client gave up may run late, and supersede the present one.
+    /// How many resumes it has sent. Each has its number, so that none can undo a later one.
+    resumes: u64,
+    /// A login on a connection that this client gave up may run late, and supersede the present one.
     /// This is how many more times that could be the reason.
     stray_resumes: u32,
     /// Where the next connection is to listen from, if the session listens.
@@ -121,6 +123,7 @@ impl Session {
             last_sent: 0,
             failures: 0,
             silences: 0,
+            resumes: 0,
             stray_resumes: 0,
             listens: None,
             logout: Logout::Unwanted,
@@ -210,13 +213,19 @@ impl Session {
     /// The connection that it asked for has been made.
     pub fn handle_connected(&mut self, now: Duration) {
         if let State::Connecting { .. } = self.state {
-            let (token, moves) = (self.token.clone(), self.moves);
             self.state = State::LoggingIn { since: now, resumes: self.name.is_some() };
-            self.actions.push_back(Action::Send(match self.name.clone() {
-                Some(session) => ClientMessage::Resume { token, session, moves, cell: None },
-                None => ClientMessage::Open { token, moves },
-            }));
+            let login = match self.name.clone() {
+                Some(session) => self.next_resume(session, None),
+                None => ClientMessage::Open { token: self.token.clone(), moves: self.moves },
+            };
+            self.actions.push_back(Action::Send(login));
         }
+    }
+
+    fn next_resume(&mut self, session: SmolStr, cell: Option<u32>) -> ClientMessage {
+        self.resumes += 1;
+        let (token, moves, number) = (self.token.clone(), self.moves, Some(self.resumes));
+        ClientMessage::Resume { token, session, moves, cell, number }
     }
 
     /// The connection has failed, or could not be made.

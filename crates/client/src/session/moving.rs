@@ -105,12 +105,7 @@ impl Session {
                 let step = Step::Resuming { has_old_connection: true };
                 self.moving = Some(Move { cell, step, since: now });
                 self.state = State::Open { sending: Sending::new(self.ack, true) };
-                let resume = ClientMessage::Resume {
-                    token: self.token.clone(),
-                    session,
-                    moves: true,
-                    cell: Some(cell),
-                };
+                let resume = self.next_resume(session, Some(cell));
                 self.actions.push_back(Action::SendSpare(resume));
             }
             _ if is_overdue => self.handle_spare_lost(now),

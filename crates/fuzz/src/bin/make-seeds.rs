@@ -130,7 +130,8 @@ fn players() {
     else {
         panic!("the session was not opened");
     };
-    let resume = ClientMessage::Resume { token: "dev:0".into(), session, moves: false, cell: None };
+    let resume =
+        ClientMessage::Resume { token: "dev:0".into(), session, moves: false, cell: None, number: None };
     for encoding in Encoding::ALL {
         let frame = |message: &ClientMessage| encoding.encode_client(message).unwrap();
         let watch = ClientMessage::Watch { key: "ship/1".into() };

@@ -40,6 +40,7 @@ impl Connection {
                     heartbeat,
                     is_leaving: false,
                     pace: None,
+                    may_be_stale: false,
                 };
                 session.touch(now.time, &context.config);
                 self.opened(now, session, next, context);
@@ -97,18 +98,21 @@ impl Connection {
     }
 
     fn opened(&mut self, now: Now, mut session: Session, next: Seq, context: &mut Context) {
-        match &mut self.phase {
-            Phase::Opening { identity: Some(identity), is_new, early, .. } => {
-                session.pace = (!identity.operator).then(Pace::default);
-                context.counters.count(if *is_new { Event::SessionsOpened } else { Event::SessionsResumed });
-                context.say(self.id, ServerMessage::Opened { session: session.key.name().into(), next });
-                let early = std::mem::take(early);
-                (self.phase, self.flight) = (Phase::Open(session), None);
-                early.into_iter().for_each(|task| self.handle_task(now, task, context));
+        // A later copy of the resume may have taken the session back from a connection that was told that this one
+        // would run nothing more. So the first epoch is kept.
+        let Phase::Opening { identity: Some(identity), is_new, early, .. } = &mut self.phase else { return };
+        let may_be_late = !*is_new && self.recency.number.is_none() && !session.is_first_resume();
+        session.pace = (!identity.operator).then(Pace::default);
+        context.counters.count(if *is_new { Event::SessionsOpened } else { Event::SessionsResumed });
+        context.say(self.id, ServerMessage::Opened { session: session.key.name().into(), next });
+        let early = std::mem::take(early);
+        session.may_be_stale = may_be_late;
+        (self.phase, self.flight) = (Phase::Open(session), None);
+        for task in early {
+            match may_be_late && task.seq >= next {
+                true => context.busy(self.id, task.seq, Event::BusyAfterResume),
+                false => self.handle_task(now, task, context),
             }
-            // Another copy of this connection's own resume has run.
-            Phase::Open(open) if open.key == session.key => open.epoch = open.epoch.max(session.epoch),
-            _ => {}
         }
     }
 

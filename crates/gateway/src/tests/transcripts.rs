@@ -35,11 +35,12 @@ impl Scene {
             ["open", token] => say(ClientMessage::Open { token: token.into(), moves: false }),
             ["logout"] => say(ClientMessage::Logout),
             ["ping"] => say(ClientMessage::Ping),
-            ["resume"] => say(ClientMessage::Resume {
+            ["resume", ref number @ ..] => say(ClientMessage::Resume {
                 token: "dev:1".into(),
                 session: SESSION.into(),
                 moves: false,
                 cell: None,
+                number: number.first().map(|number| n(number)),
             }),
             ["watch"] => say(ClientMessage::Watch { key: "ship/7".into() }),
             ["task", seq, "ack", ack] => say(task(n(seq), n(ack))),
@@ -63,9 +64,9 @@ impl Scene {
             }
             [ticket, ref outcome @ ..] => {
                 let outcome = match outcome {
-                    ["opened", next] => Outcome::Opened {
+                    ["opened", next, epoch @ ..] => Outcome::Opened {
                         session: Key::new(SESSION_KIND, SESSION),
-                        epoch: 1,
+                        epoch: epoch.last().map_or(1, |epoch| n(epoch)),
                         next: n(next),
                         heartbeat: None,
                     },
@@ -128,9 +129,10 @@ impl Scene {
                 Work::Resume { .. } => "resume".into(),
                 Work::Drop { .. } => "drop".into(),
                 Work::Logout { .. } => "logout".into(),
-                Work::Tasks { tasks, ack, .. } => {
+                Work::Tasks { tasks, ack, epoch, .. } => {
                     let seqs = Vec::from_iter(tasks.iter().map(|task| task.seq.to_string())).join(" ");
-                    if ack == 0 { format!("[{seqs}]") } else { format!("[{seqs}] ack {ack}") }
+                    let work = if ack == 0 { format!("[{seqs}]") } else { format!("[{seqs}] ack {ack}") };
+                    if epoch == 1 { work } else { format!("{work} epoch {epoch}") }
                 }
             };
             format!("c{cell} #{} {work}", request.ticket)
@@ -368,6 +370,33 @@ transcripts! {
         #1 opened 1             => opened 1, c0 #2 [1 2]
         #1 opened 1             =>"
 
+    check tasks_may_follow_a_numbered_resume_without_waiting "
+        resume 0                => error malformed
+        resume 2, task 1 2      => c0 #1 resume
+        #1 opened 1 epoch 3     => opened 1, c0 #2 [1 2] epoch 3"
+
+    check tasks_may_follow_a_sessions_first_resume_without_waiting "
+        resume, task 1 2        => c0 #1 resume
+        #1 opened 1 epoch 2     => opened 1, c0 #2 [1 2] epoch 2"
+
+    check no_new_task_runs_that_came_right_behind_a_resume_which_may_be_late "
+        resume, task 1 2 2 3    => c0 #1 resume
+        resume 7                => error already_open
+        #1 opened 2 epoch 3     => opened 2, busy 2, busy 2, busy 3, c0 #2 [1] epoch 3"
+
+    check a_task_that_trails_a_resume_which_may_be_late_runs_only_when_it_is_sent_again "
+        resume                  => c0 #1 resume
+        #1 opened 1 epoch 3     => opened 1
+        task 1 2                => busy 1, busy 2
+        task 1 2                => c0 #2 [1 2] epoch 3"
+
+    check a_late_copy_of_a_resume_does_not_revive_a_connection_that_has_been_shut_out "
+        resume                  => c0 #1 resume
+        wait 250                => c0 #2 resume
+        #2 opened 1 epoch 2     => opened 1
+        #1 opened 1 epoch 4     =>
+        task 1                  => c0 #3 [1] epoch 2"
+
     check messages_out_of_place_get_errors_and_change_nothing "
         task 1          => error not_open
         watch           => error not_open
@@ -406,4 +435,16 @@ transcripts! {
     check nobody_gets_in_before_the_world_is_made "unopened, open dev:1 => error unavailable, close"
     check an_unknown_session_is_never_a_fresh_start "resume => c0 #1 resume \n #1 unknown => error unknown_session, close"
     check_open a_resume_elsewhere_closes_the_connection "#0 superseded => error superseded, close"
+}
+
+/// Both copies were sent before the client had heard anything, but they look like a copy that follows `busy`.
+/// See journal/bugs/late-resume.md.
+#[test]
+#[should_panic(expected = "after `task 1, wait 100, task 1`")]
+fn a_task_that_trails_a_late_resume_twice_does_not_run() {
+    check(
+        "resume                     => c0 #1 resume
+        #1 opened 1 epoch 3         => opened 1
+        task 1, wait 100, task 1    => busy 1, busy 1",
+    );
 }

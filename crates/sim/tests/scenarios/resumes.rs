@@ -29,9 +29,19 @@ fn resume_at_a_paused_node(stage: &mut Stage, is_eager: bool) {
 }
 
 #[test]
-#[should_panic(expected = "and yet an earlier one ran task")]
 fn a_task_behind_a_resume_that_is_read_late_does_not_run_once_a_later_resume_has_been_answered() {
     play(3, 3, |stage| resume_at_a_paused_node(stage, true));
+}
+
+#[test]
+fn nor_does_it_if_its_nodes_clock_is_ahead_or_the_resumes_have_no_numbers() {
+    for (ahead, omits_numbers) in [(10 * SECOND, false), (0, true), (10 * SECOND, true)] {
+        play(3, 3, |stage| {
+            stage.cluster.setup.strains.omits_numbers = omits_numbers;
+            stage.apply(Fault::ClockJump(stage.leader(B), ahead as i64));
+            resume_at_a_paused_node(stage, true);
+        });
+    }
 }
 
 #[test]

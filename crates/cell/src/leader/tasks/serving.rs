@@ -13,7 +13,7 @@ use crate::leader::objects::Objects;
 use crate::leader::peers::Peers;
 use crate::leader::placement::Placement;
 use crate::planted::Bug;
-use crate::request::{Connection, Identity, Outcome, Request, Response, SESSION_KIND, Task, Work};
+use crate::request::{Connection, Identity, Outcome, Recency, Request, Response, SESSION_KIND, Task, Work};
 use crate::state::books::{Alarm, Tenure};
 use crate::state::session::{Presence, Session};
 use crate::wire::errand::{Age, Need, Needs};
@@ -59,8 +59,8 @@ impl Serving<'_> {
             _ => self.objects.here(),
         };
         let outcome = match (session, &request.work) {
-            (Some(session), Work::Resume { identity, .. }) if session.identity == *identity => {
-                self.resume(request, key, session)?
+            (Some(session), Work::Resume { identity, recency, .. }) if session.identity == *identity => {
+                self.resume(request, *recency, key, session)?
             }
             (Some(session), Work::Tasks { epoch, .. }) if session.epoch == *epoch => {
                 return self.run_tasks(request, key, session, owner);
@@ -98,8 +98,7 @@ impl Serving<'_> {
         let has_hooks = self.runner.patience.is_some() && !identity.operator;
         let presence = if has_hooks { Presence::Arriving } else { Presence::Ignored };
         let ttl_ms = presence::allowance_ms(self, &presence);
-        let mut session =
-            Session::new(identity, request.connection, request.born_us, self.cx.now.wall_ms(), ttl_ms);
+        let mut session = Session::new(identity, request.connection, self.cx.now.wall_ms(), ttl_ms);
         session.presence = presence;
         let key = self.runner.mint.key(self.objects.draft.books(), SESSION_KIND);
         self.objects.draft.set_alarm(Alarm { due_ms: session.alarm_ms, key: key.clone() });
@@ -110,16 +109,22 @@ impl Serving<'_> {
     }
 
     /// A resume is a write, so that a deposed leader cannot answer it with an old `next`.
-    fn resume(&mut self, request: &Request, key: Key, mut session: Session) -> Result<Outcome, Needs> {
-        if session.has_overtaken(request.born_us) {
-            return Ok(request.busy());
+    fn resume(
+        &mut self,
+        request: &Request,
+        recency: Recency,
+        key: Key,
+        mut session: Session,
+    ) -> Result<Outcome, Needs> {
+        if let Some(refusal) = session.outcome_if_late(request.connection, recency) {
+            return Ok(refusal);
         }
         let is_login = session.presence == Presence::Arriving;
         if let Some(refusal) = presence::arrive(self, &key, &mut session, request.connection)? {
             return Ok(refusal);
         }
         self.cx.counters.add(Event::SessionsResumed, (!is_login).into());
-        if let Some(shut_out) = session.resume(request.connection, request.born_us) {
+        if let Some(shut_out) = session.resume(request.connection, recency) {
             self.notify(shut_out, Outcome::Superseded);
         }
         let outcome = self.opened(&key, &session);
