@@ -262,6 +262,10 @@ impl Logic for Handlers {
         })
     }
 
+    fn has_task(&self, name: &str) -> bool {
+        self.tasks.contains_key(name) || name == CANCEL_TASK
+    }
+
     fn game(&self) -> &str {
         self.game
     }

@@ -22,7 +22,7 @@ pub struct Config {
     pub unreachable_after: Duration,
     /// How often the session of an idle connection is touched. Keep it well under the cells' `session_ttl`.
     pub keep_alive: Duration,
-    /// A player's connection gets `busy` for new tasks beyond this. An operator's does not.
+    /// A player's connection gets `busy` for tasks beyond this, and a large one counts as many. An operator's does not.
     /// Any connection's new watches are held to it too, on a count of their own.
     pub task_rate: Option<Rate>,
     /// A task is sent on at once while its connection has fewer than this in flight. Otherwise it waits for their answers.

@@ -11,6 +11,12 @@ pub struct Rate {
     pub burst: u32,
 }
 
+impl Rate {
+    fn interval_us(self) -> u64 {
+        1_000_000u64.div_ceil(self.per_s.max(1).into())
+    }
+}
+
 /// When all that has been admitted will have been paid for. The greater owes more.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pace(Time);
@@ -18,8 +24,12 @@ pub struct Pace(Time);
 impl Pace {
     /// What is refused does not count.
     pub fn admit(&mut self, now: Time, rate: Rate) -> bool {
-        let interval = Duration::from_micros(1_000_000u64.div_ceil(rate.per_s.max(1).into()));
-        self.admit_every(now, interval, rate.burst)
+        self.admit_every(now, Duration::from_micros(rate.interval_us()), rate.burst)
+    }
+
+    /// What has just been admitted counts as this many more. That may go beyond the burst, so nothing is too large to get in.
+    pub fn charge(&mut self, more: usize, rate: Rate) {
+        self.0.0 += more as u64 * rate.interval_us();
     }
 
     /// As `admit`, for a rate that may be below one a second.

@@ -14,6 +14,9 @@ use crate::context::Context;
 use crate::line::{Fate, Line, Standing};
 use crate::{Config, ConnectionId, Event, Pace};
 
+/// Against a player's rate, this much of arguments counts as one more task.
+const BYTES_FOR_A_TASK: usize = 1024;
+
 pub(crate) struct Session {
     pub key: Key,
     pub epoch: u64,
@@ -53,13 +56,15 @@ impl Session {
             Standing::Acknowledged => return forgotten(id, seq, context),
             Standing::Repeated => return context.counters.count(Event::TasksRepeated),
             Standing::OutOfTurn => Some(Event::BusyOutOfTurn),
-            // Fetching an old answer adds no work to speak of, and refusing it would put answers out of order.
-            Standing::Finished => self.lacks_room(context),
+            // To refuse an old answer puts answers out of order, so that is done only for the connection's own excess.
+            Standing::Finished => {
+                self.lacks_room(context).or_else(|| self.is_too_fast(now.time, args.len(), &context.config))
+            }
             Standing::Next if std::mem::take(&mut self.may_be_stale) => Some(Event::BusyAfterResume),
             Standing::Next => self
                 .lacks_room(context)
                 .or_else(|| self.must_wait(now.time, is_stalled, context))
-                .or_else(|| self.is_too_fast(now.time, &context.config)),
+                .or_else(|| self.is_too_fast(now.time, args.len(), &context.config)),
         };
         match refusal {
             Some(reason) => context.busy(id, seq, reason),
@@ -113,9 +118,13 @@ impl Session {
         (context.load.bytes + self.line.bytes() >= config.total_bytes).then_some(Event::BusyOverloaded)
     }
 
-    fn is_too_fast(&mut self, now: Time, config: &Config) -> Option<Event> {
-        let rate = config.task_rate?;
-        (!self.pace.as_mut()?.admit(now, rate)).then_some(Event::BusyTooFast)
+    fn is_too_fast(&mut self, now: Time, bytes: usize, config: &Config) -> Option<Event> {
+        let (rate, pace) = (config.task_rate?, self.pace.as_mut()?);
+        if !pace.admit(now, rate) {
+            return Some(Event::BusyTooFast);
+        }
+        pace.charge(bytes / BYTES_FOR_A_TASK, rate);
+        None
     }
 
     fn must_wait(&mut self, now: Time, is_stalled: bool, context: &mut Context) -> Option<Event> {
@@ -164,7 +173,9 @@ impl Session {
             let (seq, took_us) = (entry.task.seq, now.wall_us.saturating_sub(entry.born_us));
             let message = match fate {
                 Fate::Finished(Ok(reply), path) => {
-                    context.paths.record(&entry.task.name, took_us, entry.held_us(), &path);
+                    if path.is_of_known_task {
+                        context.paths.record(&entry.task.name, took_us, entry.held_us(), &path);
+                    }
                     ServerMessage::Committed { seq, reply }
                 }
                 Fate::Finished(Err(why), _) => {

@@ -47,6 +47,8 @@ impl Story {
 /// Which task a note is about.
 pub(crate) struct Heading<'a> {
     pub name: &'a str,
+    /// The game has no such task, so the name is whatever its sender liked.
+    pub is_made_up: bool,
     pub caller: &'a str,
     pub anchor: &'a Key,
     pub born_us: u64,
@@ -95,11 +97,12 @@ impl Diary {
         }
         let name = if task.name.is_empty() { "(new world)" } else { task.name };
         let has_run = !touched.is_empty() || rejection.is_some_and(|why| why.code == code::UNSETTLED);
-        let is_games = || has_run && rejection.is_none_or(|why| why.code != code::UNKNOWN_TASK);
         let has_room = self.names.len() < Page::MAX_NAMES;
         let (name, column) = match self.names.get_mut(name) {
             Some(column) => (name, column),
-            None if has_room && is_games() => (name, self.names.entry(name.into()).or_default()),
+            None if has_room && has_run && !task.is_made_up => {
+                (name, self.names.entry(name.into()).or_default())
+            }
             None => (Page::OTHER, &mut self.other),
         };
 

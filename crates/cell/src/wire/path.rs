@@ -17,6 +17,8 @@ pub struct Path {
     pub waits: u8,
     /// From its run until its entry had committed.
     pub commit_us: u32,
+    /// A task has just finished, and the game has one of that name. A repeat is answered whatever its name.
+    pub is_of_known_task: bool,
     #[serde(skip)]
     step: Option<(Step, Time)>,
 }

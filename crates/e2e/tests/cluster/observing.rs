@@ -1,11 +1,11 @@
 //! Metrics, the log as JSON, `top` and `inspect`. The console has its own tests, in a browser.
 
 use serde_json::{Value, json};
-use unzoned_e2e::{Cluster, until};
+use unzoned_e2e::{Cluster, Socket, until};
 
 use crate::{append, cluster};
 
-async fn metrics(cluster: &Cluster, node: usize) -> String {
+pub async fn metrics(cluster: &Cluster, node: usize) -> String {
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     http.get(cluster.node(node).admin + "/metrics").send().await.unwrap().text().await.unwrap()
 }
@@ -21,6 +21,21 @@ async fn ask(cluster: &Cluster, words: &[&str]) -> Value {
         &cluster.command(&[words, &["--cluster", "DIR", "--json"]].concat()).succeeds().await,
     )
     .unwrap()
+}
+
+#[tokio::test]
+async fn a_repeat_under_a_made_up_name_is_answered_and_leaves_no_name_behind() {
+    let cluster = cluster(&["--nodes", "1", "--", "--gateways", "1"]).await;
+    let (mut player, _) = Socket::open(&cluster.node(0).url, "dev:1").await;
+    for (seq, name) in [(1, "recite"), (1, "same_seq"), (2, "same_id")] {
+        let task = json!({"type": "task", "seq": seq, "name": name, "args": {"bytes": 1}, "id": 7});
+        player.send(task.to_string()).await;
+        assert_eq!(player.receive().await["type"], "committed");
+    }
+    player.task(3, "append", json!({"list": "l", "entry": 0})).await;
+    let paths = async || cluster.node_statuses().await[0]["paths"].take();
+    until("the last task's path", async || paths().await.get("append").is_some()).await;
+    assert_eq!(Vec::from_iter(paths().await.as_object().unwrap().keys()), ["append", "recite"]);
 }
 
 #[tokio::test]

@@ -5,10 +5,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures_util::future::join_all;
 use serde_json::{Value, json};
 use unzoned_client::Error;
 use unzoned_e2e::{Cluster, Program, Running, until};
 
+use crate::observing::metrics;
 use crate::{ARCHIVE, append, call, cluster, entries};
 
 /// Changes the map in etcd, as a newer build might.
@@ -123,4 +125,25 @@ async fn while_builds_are_mixed_a_new_task_commits_or_is_unavailable_and_is_neve
         let shown: Value = call(player, "show", json!({"hero": hero})).await;
         assert_eq!((&shown["gold"], &shown["title"]), (&json!(3), &json!("Sir".repeat(honours + 1))));
     }
+}
+
+#[tokio::test]
+async fn while_builds_are_mixed_a_made_up_name_does_not_become_a_label_of_the_metrics() {
+    let cluster = Cluster::new(ARCHIVE);
+    cluster.up(&["--cells-per-node", "1"]).await;
+    let _upgraded = upgrade(&cluster, 0).await;
+    let player = cluster.client(1, 1).await;
+    until("the builds to count as mixed", async || {
+        let answer = player.call::<(), _>("made_up", &json!({})).await;
+        matches!(answer, Err(Error::Rejected(why)) if why.message.contains("being upgraded"))
+    })
+    .await;
+    call::<()>(&player, "enlist", json!({"hero": 1, "value": {"gold": 0, "sword": {"edge": 0}}})).await;
+    let all = async || join_all((0..3).map(|node| metrics(&cluster, node))).await.concat();
+    until("both tasks to be counted", async || {
+        let text = all().await;
+        assert!(!text.contains("made_up"));
+        text.contains(r#"task="enlist""#) && text.contains(r#"task="(other)""#)
+    })
+    .await;
 }

@@ -173,8 +173,9 @@ impl Serving<'_> {
             match self.run_task(&key, &session, task) {
                 Ok(Finished { answer, wrote }) => {
                     session.finish(answer.clone());
-                    let (outcome, path) =
+                    let (outcome, mut path) =
                         (Outcome::Finished { seq: task.seq, answer }, self.path.finish(self.cx.now.time));
+                    path.is_of_known_task = self.runner.logic.has_task(&task.name);
                     let response = Response { path, ..request.response(owner, outcome) };
                     let early = Released::forged(Bug::ReadWithoutConfirming, |early| {
                         early
@@ -224,7 +225,7 @@ impl Serving<'_> {
             );
             self.cx.diary.note_task(
                 self.cx.now,
-                assignment.heading(self.age),
+                assignment.heading(self.age, &*self.runner.logic),
                 &self.turn.story,
                 &[],
                 Some(&rejection),

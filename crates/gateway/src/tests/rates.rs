@@ -1,0 +1,61 @@
+//! What counts against a player's rate of tasks, and what is kept of them.
+
+use unzoned_api::{Bytes, Key};
+use unzoned_cell::request::{Outcome, Response, SESSION_KIND, Work};
+use unzoned_cell::{CellId, Path};
+use unzoned_protocol::{ClientMessage, Seq, Task};
+
+use super::{at_ms, gateway};
+use crate::{Config, ConnectionId, Gateway, Rate};
+
+const ID: ConnectionId = ConnectionId(1);
+
+/// A player who may send 100 tasks a second, and has finished its first.
+fn player() -> Gateway {
+    let mut gateway =
+        gateway(Config { task_rate: Some(Rate { per_s: 100, burst: 100 }), ..Config::default() });
+    gateway.handle_connected(at_ms(0), ID);
+    gateway.handle_message(at_ms(0), ID, ClientMessage::Open { token: "dev:1".into(), moves: false });
+    serve(&mut gateway, 0);
+    assert!(send(&mut gateway, 0, 1, "pay", 1));
+    gateway
+}
+
+/// True if the task reaches a cell, which answers it as it would a repeat.
+fn send(gateway: &mut Gateway, ms: u64, seq: Seq, name: &str, bytes: usize) -> bool {
+    let task = Task { seq, name: name.into(), args: vec![0; bytes].into(), ack: 0, id: None };
+    gateway.handle_message(at_ms(ms), ID, ClientMessage::Task(task));
+    serve(gateway, ms)
+}
+
+fn serve(gateway: &mut Gateway, ms: u64) -> bool {
+    let Some((_, request)) = gateway.take_requests(at_ms(ms)).pop() else { return false };
+    let outcome = match request.work {
+        Work::Tasks { tasks, .. } => Outcome::Finished { seq: tasks[0].seq, answer: Ok(Bytes::new()) },
+        _ => Outcome::Opened { session: Key::new(SESSION_KIND, "~0.1"), epoch: 1, next: 1, heartbeat: None },
+    };
+    let (connection, ticket) = (request.connection.number, request.ticket);
+    let response = Response { connection, ticket, session_at: CellId(0), outcome, path: Path::default() };
+    gateway.handle_responses(at_ms(ms), vec![response]);
+    true
+}
+
+#[test]
+fn to_fetch_an_old_answer_counts_against_the_rate() {
+    let mut gateway = player();
+    assert_eq!((0..1000).filter(|_| send(&mut gateway, 1000, 1, "pay", 1)).count(), 100);
+}
+
+#[test]
+fn a_large_task_gets_in_and_then_counts_once_more_for_each_kib() {
+    let mut gateway = player();
+    assert!(send(&mut gateway, 1000, 2, "pay", 200 << 10));
+    assert_eq!([1000, 2019, 2020].map(|ms| send(&mut gateway, ms, 3, "pay", 1)), [false, false, true]);
+}
+
+#[test]
+fn nothing_is_kept_under_a_name_that_no_cell_has_vouched_for() {
+    let mut gateway = player();
+    assert!(send(&mut gateway, 1000, 1, "made up", 1));
+    assert_eq!(gateway.take_paths(), Default::default());
+}
