@@ -44,10 +44,12 @@ struct Watcher {
     needs: Round,
     edition: u64,
     next_at: Time,
+    /// Its right lapses then, unless it has been renewed.
+    allowed_until: Time,
 }
 
 impl Audiences {
-    /// The watcher is sent nothing before `next_at`.
+    /// The watcher is sent nothing before `next_at`, and nothing until it has been allowed.
     pub fn join(
         &mut self,
         who: ConnectionId,
@@ -71,7 +73,18 @@ impl Audiences {
                 alarm,
             }
         });
-        audience.watchers.insert(who, Watcher { needs: feeds.refresh(id), edition: 0, next_at });
+        let watcher = Watcher { needs: feeds.refresh(id), edition: 0, next_at, allowed_until: Time(0) };
+        audience.watchers.insert(who, watcher);
+    }
+
+    pub fn allow(&mut self, now: Time, who: ConnectionId, (key, view): (&Key, ViewId), until: Time) {
+        let id = self.ids[&(key.clone(), view)];
+        let audience = self.all.get_mut(&id).expect("an id goes with its audience");
+        let watcher = audience.watchers.get_mut(&who).expect("only a watcher is allowed");
+        let had_lapsed = std::mem::replace(&mut watcher.allowed_until, until) <= now;
+        if had_lapsed && watcher.needs <= audience.round {
+            self.wake(now, id);
+        }
     }
 
     /// Returns when the watcher's tick ends.
@@ -134,7 +147,8 @@ impl Audiences {
                 self.all.get_mut(&id).expect("an alarm goes with its audience");
             *alarm = None;
             for (&who, watcher) in watchers {
-                if watcher.edition == *edition || watcher.needs > *round || self.stalled.contains(&who) {
+                let has_news = watcher.edition != *edition && watcher.needs <= *round;
+                if !has_news || watcher.allowed_until <= now || self.stalled.contains(&who) {
                     continue;
                 } else if now < watcher.next_at {
                     *alarm = Some(alarm.map_or(watcher.next_at, |at| at.min(watcher.next_at)));

@@ -41,7 +41,7 @@ pub struct Config {
     pub connection_watches: usize,
     /// The same, for all connections together.
     pub total_watches: usize,
-    /// How often the rules are asked again about a watcher, if they read any object.
+    /// How often the rules are asked again about a watcher, if they read any object. More than the default changes nothing.
     pub watch_recheck: Duration,
     /// The least that the limit on unanswered tasks can shrink to.
     pub min_in_flight: usize,
@@ -72,7 +72,7 @@ impl Default for Config {
             total_bytes: 256 << 20,
             connection_watches: 256,
             total_watches: 1 << 20,
-            watch_recheck: Duration::from_secs(5),
+            watch_recheck: Duration::from_secs(4),
             min_in_flight: 256,
             max_in_flight: 32_768,
             target_latency: Duration::from_millis(100),

@@ -1,0 +1,190 @@
+//! One connection's watches, while the rules are not answered about some of them. The test stands in for the cells.
+//!
+//! A cell drops an ask without a word when its rule needs an object in a lost cell.
+
+use unzoned_api::host::{Rejection, ViewId};
+use unzoned_api::{Bytes, Key};
+use unzoned_cell::CellId;
+use unzoned_cell::feed::{Content, Order, Push, Round, SubscriptionId, Update, Verdict};
+use unzoned_cell::request::{Outcome, Request, Response, SESSION_KIND, Work};
+use unzoned_protocol::{ClientMessage, ServerMessage};
+
+use super::{at_ms, gateway};
+use crate::{Config, ConnectionId, Gateway, Output, ToClient};
+
+const ID: ConnectionId = ConnectionId(1);
+/// It is in cell 0, which works. It changes all the time, and its rule reads only what is in that cell.
+const VAULT: &str = "vault/~0.1";
+
+struct Scene {
+    gateway: Gateway,
+    now_ms: u64,
+    /// What the rules say about the vault. `None` while the session's cell is lost.
+    verdict: Option<Verdict>,
+    /// The request and the answer, while answers are held up.
+    held: Option<Vec<(Request, Verdict)>>,
+    asks: usize,
+    feed: Option<Feed>,
+    last_value_ms: Option<u64>,
+}
+
+#[derive(Default)]
+struct Feed {
+    name: u64,
+    pushes: u64,
+    taken: Round,
+    subscription: Option<(SubscriptionId, Round)>,
+}
+
+const ALLOWED: Verdict = Verdict::Allowed { view: ViewId(0), may_lapse: true };
+
+impl Scene {
+    fn new() -> Scene {
+        let (gateway, verdict) = (gateway(Config::default()), Some(ALLOWED));
+        let (held, asks, feed, last_value_ms) = Default::default();
+        let mut scene = Scene { gateway, now_ms: 1000, verdict, held, asks, feed, last_value_ms };
+        scene.gateway.handle_connected(at_ms(1000), ID);
+        let open = ClientMessage::Open { token: "dev:1".into(), moves: false };
+        scene.gateway.handle_message(at_ms(1000), ID, open);
+        scene.run(1);
+        scene
+    }
+
+    fn watch(&mut self, key: &str) {
+        self.gateway.handle_message(at_ms(self.now_ms), ID, ClientMessage::Watch { key: key.into() });
+    }
+
+    /// Their rule reads the ship, which is in a lost cell.
+    fn watch_lost_ships(&mut self, count: usize) {
+        (0..count).for_each(|ship| self.watch(&format!("ship/{ship}")));
+    }
+
+    /// Returns how many values the client was sent. It is 20 a second while all is well.
+    fn run(&mut self, seconds: u64) -> usize {
+        (0..seconds * 20).filter(|_| self.tick()).count()
+    }
+
+    fn tick(&mut self) -> bool {
+        self.now_ms += 50;
+        let now = at_ms(self.now_ms);
+        self.gateway.take_requests(now).into_iter().for_each(|(_, request)| self.serve(request));
+        if let Some(Feed { name, pushes, taken, subscription }) = &mut self.feed {
+            *pushes += 1;
+            let content = Content::Shown(Some(Bytes::from(self.now_ms.to_string())));
+            let updates = Vec::from_iter(subscription.map(|(id, round)| Update { id, round, content }));
+            let (name, push) = (*name, Push { incarnation: 1, number: *pushes, taken: *taken, updates });
+            self.respond(0, name, 0, Outcome::Push(Box::new(push)));
+        }
+        while let requests @ [_, ..] = &self.gateway.take_requests(now)[..] {
+            requests.iter().cloned().for_each(|(_, request)| self.serve(request));
+        }
+        let mut output = Output::default();
+        self.gateway.poll(now, &mut output);
+        let is_value = |(_, said): &(_, _)| matches!(said, ToClient::Message(ServerMessage::Changed { .. }));
+        let has_value = output.clients.iter().any(is_value);
+        self.last_value_ms = self.last_value_ms.max(has_value.then_some(self.now_ms));
+        has_value
+    }
+
+    fn serve(&mut self, request: Request) {
+        let outcome = match &request.work {
+            Work::Watch { key, .. } => {
+                self.asks += 1;
+                let Some(verdict) = self.verdict.clone().filter(|_| key.as_str() == VAULT) else { return };
+                if let Some(held) = &mut self.held {
+                    return held.push((request, verdict));
+                }
+                Outcome::Verdict(verdict)
+            }
+            Work::Orders(orders) => {
+                let name = request.connection.number;
+                self.feed.take_if(|feed| feed.name != name);
+                let feed = self.feed.get_or_insert(Feed { name, ..Feed::default() });
+                feed.taken = orders.round;
+                for order in &orders.orders {
+                    feed.subscription = if let Order::Subscribe { id, .. } = *order {
+                        Some((id, orders.round))
+                    } else {
+                        None
+                    };
+                }
+                return;
+            }
+            _ => Outcome::Opened {
+                session: Key::new(SESSION_KIND, "~3fff.1"),
+                epoch: 1,
+                next: 1,
+                heartbeat: None,
+            },
+        };
+        self.respond(2, request.connection.number, request.ticket, outcome);
+    }
+
+    fn respond(&mut self, cell: u32, connection: u64, ticket: u32, outcome: Outcome) {
+        let response =
+            Response { connection, ticket, session_at: CellId(cell), outcome, path: Default::default() };
+        self.gateway.handle_responses(at_ms(self.now_ms), vec![response]);
+    }
+
+    #[track_caller]
+    fn expect_a_lapse(&mut self, verdict: Option<Verdict>) {
+        let taken_ms = self.last_value_ms.expect("the vault has been shown");
+        self.verdict = verdict;
+        self.run(60);
+        let late_ms = self.last_value_ms.unwrap() - taken_ms;
+        assert!(late_ms <= 5000, "the vault was still shown {late_ms} ms after the right to it had ended");
+    }
+}
+
+fn watching_the_vault() -> Scene {
+    let mut scene = Scene::new();
+    scene.watch(VAULT);
+    while !scene.tick() {}
+    scene
+}
+
+#[test]
+fn unanswered_asks_do_not_keep_another_watch_from_starting() {
+    let mut scene = Scene::new();
+    scene.watch_lost_ships(8);
+    scene.watch(VAULT);
+    assert!(scene.run(1) > 0, "the vault's cell works, but its watch has had no value");
+}
+
+#[test]
+fn unanswered_asks_do_not_keep_a_right_from_lapsing() {
+    let mut scene = watching_the_vault();
+    scene.watch_lost_ships(255);
+    scene.expect_a_lapse(Some(Verdict::Refused(Rejection::new("forbidden", "no more"))));
+    assert_eq!(scene.gateway.status().watches, 255);
+}
+
+#[test]
+fn unanswered_asks_are_sent_again_a_few_at_a_time_and_do_not_keep_a_right_from_being_renewed() {
+    let mut scene = watching_the_vault();
+    scene.watch_lost_ships(255);
+    scene.run(60);
+    scene.asks = 0;
+    assert_eq!(scene.run(20), 400);
+    assert!((100..200).contains(&scene.asks), "{} asks in 20 s", scene.asks);
+}
+
+#[test]
+fn a_right_that_cannot_be_confirmed_lapses_and_comes_back_when_it_is() {
+    let mut scene = watching_the_vault();
+    scene.expect_a_lapse(None);
+    scene.verdict = Some(ALLOWED);
+    scene.run(2);
+    assert_eq!(scene.run(20), 400);
+}
+
+#[test]
+fn a_verdict_that_is_late_does_not_lengthen_a_right() {
+    let mut scene = watching_the_vault();
+    scene.held = Some(Vec::new());
+    scene.run(10);
+    let (request, verdict) = scene.held.take().unwrap().remove(0);
+    scene.verdict = None;
+    scene.respond(2, request.connection.number, request.ticket, Outcome::Verdict(verdict));
+    assert_eq!(scene.run(10), 0);
+}
