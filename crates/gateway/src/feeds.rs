@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use unzoned_api::Key;
-use unzoned_cell::feed::{Content, Lens, Order, Orders, Push, Round, SubscriptionId, Update};
+use unzoned_cell::feed::{
+    Content, LEASE, Lens, Order, Orders, Push, Round, SubscriptionId, Update, WINDOW_BYTES,
+};
 use unzoned_cell::request::{Connection, Request, Work};
 use unzoned_cell::{CellId, GatewayId, Layout, Now, Time};
 
@@ -17,6 +19,8 @@ use crate::context::Context;
 const RENEW_AFTER: Duration = Duration::from_millis(500);
 /// One batch is under way at a time, so this also paces a feed that starts again.
 const BATCH_ORDERS: usize = 512;
+/// Pushes are confirmed as soon as there is this much of them, so that a feed which keeps up never finds its window full.
+const CONFIRM_BYTES: usize = WINDOW_BYTES / 4;
 
 pub(crate) struct Feeds {
     gateway: GatewayId,
@@ -48,6 +52,10 @@ struct Feed {
     send_at: Time,
     /// The incarnation and number of the last push.
     last_push: Option<(u64, u64)>,
+    /// Of the updates that have come since the last orders were sent.
+    unconfirmed_bytes: usize,
+    /// When orders were first sent since the last push.
+    silent_since: Option<Time>,
 }
 
 impl Feeds {
@@ -131,7 +139,8 @@ impl Feeds {
         } else if number <= last {
             return Vec::new();
         }
-        feed.last_push = Some((incarnation, number));
+        (feed.last_push, feed.silent_since) = (Some((incarnation, number)), None);
+        feed.unconfirmed_bytes += updates.iter().map(Update::size).sum::<usize>();
         if feed.untaken.take_if(|orders| orders.round <= taken).is_some() {
             context.cells.reached(now, cell);
             feed.send_at = now + RENEW_AFTER;
@@ -147,9 +156,17 @@ impl Feeds {
         updates
     }
 
-    fn leave_gone_cells(&mut self, layout: &Layout) {
-        let gone = self.feeds.iter().filter(|(cell, _)| layout.is_gone(**cell));
-        for id in Vec::from_iter(gone.flat_map(|(_, feed)| &feed.members).copied()) {
+    /// An object may have left a cell that has gone, or has been silent for long. Its home knows where it went.
+    fn fall_back_on_homes(&mut self, now: Time, layout: &Layout) {
+        let mut strays = Vec::new();
+        for (&cell, feed) in &mut self.feeds {
+            if layout.is_gone(cell) || feed.silent_since.take_if(|since| now - *since >= LEASE).is_some() {
+                strays.extend(
+                    feed.members.iter().filter(|id| layout.home(&self.subscriptions[id].key) != cell),
+                );
+            }
+        }
+        for id in strays {
             let subscription = self.take(id).expect("a member is a subscription");
             let cell = layout.home(&subscription.key);
             self.place(id, Subscription { cell, since: self.round, ..subscription });
@@ -158,9 +175,10 @@ impl Feeds {
 
     /// Sends the orders that are due, and says when more may be.
     pub fn poll(&mut self, now: Now, context: &mut Context) -> Option<Time> {
-        self.leave_gone_cells(context.cells.layout());
+        self.fall_back_on_homes(now.time, context.cells.layout());
         self.feeds.retain(|&cell, feed| {
-            if now.time < feed.send_at && (feed.untaken.is_some() || feed.untold.is_empty()) {
+            let has_news = !feed.untold.is_empty() || feed.unconfirmed_bytes >= CONFIRM_BYTES;
+            if now.time < feed.send_at && (feed.untaken.is_some() || !has_news) {
                 return true;
             }
             if feed.members.is_empty() && (feed.untold.is_empty() || feed.untaken.is_some()) {
@@ -180,8 +198,10 @@ impl Feeds {
                 });
                 let (round, orders) = (self.round, orders.collect());
                 self.round.0 += 1;
-                Orders { round, orders }
+                Orders { round, confirms: 0, orders }
             });
+            (orders.confirms, feed.unconfirmed_bytes) = (feed.last_push.map_or(0, |(_, number)| number), 0);
+            feed.silent_since.get_or_insert(now.time);
             let (connection, work) =
                 (Connection { gateway: self.gateway, number: feed.name }, Work::Orders(orders.clone()));
             context.cells.send(cell, Request { connection, ticket: 0, born_us: now.wall_us, work });

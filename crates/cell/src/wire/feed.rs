@@ -10,6 +10,9 @@
 //!           ── Orders, round 9: none ────────>            a feed that is not renewed is dropped
 //! ```
 //!
+//! Orders also confirm the pushes that have arrived. A leader keeps only about a [`WINDOW_BYTES`] unconfirmed, so a feed
+//! goes no faster than its link.
+//!
 //! An update with round R shows the object as it was at some moment after the orders of round R were sent,
 //! or later. So a gateway that ignores rounds from before it last subscribed never goes backwards, wherever
 //! the object has moved, and no object needs a version.
@@ -28,6 +31,8 @@ pub use crate::state::delta::Delta;
 pub const TICK: Duration = Duration::from_millis(50);
 /// A leader drops a feed that has had no orders for this long.
 pub const LEASE: Duration = Duration::from_secs(5);
+/// A feed with this much unconfirmed is shown nothing more. One update may take it beyond.
+pub const WINDOW_BYTES: usize = 512 << 10;
 
 /// A gateway's name for one of its subscriptions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -49,6 +54,8 @@ pub enum Lens {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Orders {
     pub round: Round,
+    /// The number of the last push that has arrived.
+    pub confirms: u64,
     pub orders: Vec<Order>,
 }
 
@@ -109,7 +116,7 @@ pub enum Verdict {
 
 impl Update {
     /// Roughly its size on the wire.
-    pub(crate) fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         16 + match &self.content {
             Content::Shown(shown) => shown.as_ref().map_or(0, Bytes::len),
             Content::Edited(delta) => delta.len(),

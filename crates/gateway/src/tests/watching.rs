@@ -19,6 +19,8 @@ struct Scene {
     gateway: Gateway,
     now_ms: u64,
     feeds: BTreeMap<u32, Feed>,
+    /// A cell that answers nothing.
+    lost: Option<u32>,
 }
 
 /// A cell's side.
@@ -27,13 +29,14 @@ struct Feed {
     name: u64,
     pushes: u64,
     taken: Round,
+    confirmed: u64,
     subscriptions: BTreeMap<SubscriptionId, Round>,
 }
 
 impl Scene {
     /// Each of these connections logs in, and watches the boss without waiting.
     fn new(watchers: u64, config: Config) -> Scene {
-        let mut scene = Scene { gateway: gateway(config), now_ms: 1000, feeds: BTreeMap::new() };
+        let mut scene = Scene { gateway: gateway(config), now_ms: 1000, feeds: BTreeMap::new(), lost: None };
         (1..=watchers).for_each(|id| scene.join(id));
         assert_eq!(scene.settle(), "");
         scene
@@ -72,13 +75,14 @@ impl Scene {
 
     fn serve(&mut self, cell: u32, Request { connection, ticket, work, .. }: Request) {
         let outcome = match work {
+            _ if self.lost == Some(cell) => return,
             Work::Watch { .. } => Outcome::Verdict(Verdict::Allowed { view: ViewId(0), may_lapse: false }),
             Work::Orders(orders) => {
                 let feed = self.feeds.entry(cell).or_default();
                 if feed.name != connection.number {
                     *feed = Feed { name: connection.number, ..Feed::default() };
                 }
-                feed.taken = orders.round;
+                (feed.taken, feed.confirmed) = (orders.round, orders.confirms);
                 for order in orders.orders {
                     match order {
                         Order::Subscribe { id, .. } => feed.subscriptions.insert(id, orders.round),
@@ -237,4 +241,25 @@ fn a_cell_with_room_for_one_ask_at_a_time_gets_the_next_as_soon_as_it_answers() 
         assert!(scene.gateway.take_requests(at_ms(scene.now_ms)).is_empty(), "a refusal hurries nothing");
         scene.serve(cell.0, taken);
     }
+}
+
+#[test]
+fn a_subscription_that_was_sent_to_a_cell_which_is_then_lost_asks_the_home_again() {
+    let mut scene = Scene::new(1, Config::default());
+    scene.push(0, scene.updates(0, Content::Moved(CellId(1))));
+    scene.lost = Some(1);
+    (0..30).for_each(|_| _ = scene.wait(250));
+    assert_eq!(scene.show(0, 7), "1:7");
+}
+
+#[test]
+fn small_pushes_are_confirmed_with_the_next_renewal_and_large_ones_at_once() {
+    let mut scene = Scene::new(1, Config::default());
+    scene.show(0, 9);
+    assert_eq!(scene.feeds[&0].confirmed, 0);
+    scene.wait(500);
+    assert_eq!(scene.feeds[&0].confirmed, 2);
+    scene.push(0, scene.updates(0, Content::Shown(Some(vec![8; 200_000].into()))));
+    scene.settle();
+    assert_eq!(scene.feeds[&0].confirmed, 4);
 }

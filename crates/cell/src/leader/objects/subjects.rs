@@ -49,6 +49,8 @@ pub(crate) struct Subscriber {
     pub confirmed: Option<Round>,
     /// The latest that an update has answered.
     pub answered: Option<Round>,
+    /// It waits in its feed's queue for room in the window.
+    pub is_held: bool,
 }
 
 impl Subject {
@@ -62,9 +64,15 @@ impl Subjects {
         let subscribers = &mut self.all.entry(key.clone()).or_default().subscribers;
         match subscribers.iter_mut().find(|it| (it.gateway, it.id) == (gateway, id)) {
             Some(subscriber) => (subscriber.lens, subscriber.asked) = (lens, asked),
-            None => {
-                subscribers.push(Subscriber { gateway, id, lens, asked, confirmed: None, answered: None })
-            }
+            None => subscribers.push(Subscriber {
+                gateway,
+                id,
+                lens,
+                asked,
+                confirmed: None,
+                answered: None,
+                is_held: false,
+            }),
         }
         self.touch(&key);
     }

@@ -4,8 +4,9 @@
 //! Only an owner shows an object. What a borrower writes is shown when the loan ends.
 
 mod views;
+mod window;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use smallvec::SmallVec;
 use unzoned_api::Key;
 use unzoned_api::host::{Logic, Value};
 
+use self::window::Window;
 use super::Context;
 use super::commit::Released;
 use super::objects::Objects;
@@ -58,6 +60,15 @@ struct Feed {
     owes_push: bool,
     keys: FxHashMap<SubscriptionId, Key>,
     updates: Vec<Update>,
+    window: Window,
+    /// The subscribers that are `is_held`, the longest held first, and some that have been cancelled since.
+    held: VecDeque<SubscriptionId>,
+}
+
+impl Feed {
+    fn can_release(&self) -> bool {
+        !self.held.is_empty() && !self.window.is_full()
+    }
 }
 
 impl Publisher {
@@ -67,7 +78,7 @@ impl Publisher {
     }
 
     pub fn handle_orders(&mut self, now: Time, subjects: &mut Subjects, from: Connection, orders: Orders) {
-        let (Connection { gateway, number: name }, Orders { round, orders }) = (from, orders);
+        let (Connection { gateway, number: name }, Orders { round, confirms, orders }) = (from, orders);
         if self.feeds.get(&gateway).is_some_and(|feed| feed.name != name) {
             self.drop_feed(subjects, gateway);
         }
@@ -76,6 +87,7 @@ impl Publisher {
             Feed { name, incarnation: self.last_incarnation, ..Feed::default() }
         });
         (feed.renewed_at, feed.owes_push, self.has_orders) = (now, true, true);
+        feed.window.confirm(confirms);
         if round <= feed.taken {
             return;
         }
@@ -112,7 +124,9 @@ impl Publisher {
 
     /// A leader that cannot commit piles up no pushes: its subjects merely stay due.
     pub fn wake_at(&self, objects: &Objects) -> Option<Time> {
-        let has_work = self.has_orders || !objects.subjects().due.is_empty();
+        let has_work = self.has_orders
+            || !objects.subjects().due.is_empty()
+            || self.feeds.values().any(Feed::can_release);
         let has_room = objects.draft.has_room() || planted::is(Bug::PushBeforeCommit);
         (has_work && has_room).then_some(self.next_pass)
     }
@@ -130,9 +144,15 @@ impl Publisher {
         }
         (self.next_pass, self.has_orders, self.spent) = (cx.now.time + PASS_INTERVAL, false, (0, 0));
         let mut subjects = std::mem::take(objects.subjects_mut());
+        // Half of a pass is left for the feeds that keep up.
+        while self.has_spent_less(2)
+            && let Some(key) = self.release(&mut subjects)
+        {
+            let subject = subjects.touch(&key).expect("a subscription goes with its subject");
+            self.attend(cx, objects, peers, placement, &key, subject);
+        }
         for _ in 0..subjects.due.len() {
-            let has_room = self.spent.0 < PASS_UPDATES && self.spent.1 < PASS_BYTES;
-            let Some(key) = subjects.due.pop_front_if(|_| has_room) else { break };
+            let Some(key) = subjects.due.pop_front_if(|_| self.has_spent_less(1)) else { break };
             let subject = subjects.all.get_mut(&key).expect("a subject is dropped only here");
             subject.is_due =
                 !subject.subscribers.is_empty() && self.attend(cx, objects, peers, placement, &key, subject);
@@ -144,6 +164,26 @@ impl Publisher {
         }
         *objects.subjects_mut() = subjects;
         self.push(cx, objects, peers);
+    }
+
+    /// Than one in so many parts of what a pass may.
+    fn has_spent_less(&self, parts: usize) -> bool {
+        self.spent.0 < PASS_UPDATES / parts && self.spent.1 < PASS_BYTES / parts
+    }
+
+    /// Lets the next held subscriber of the least burdened feed be shown its subject at once, and returns the key.
+    fn release(&mut self, subjects: &mut Subjects) -> Option<Key> {
+        loop {
+            let feeds = self.feeds.iter_mut().filter(|(_, feed)| feed.can_release());
+            let (&gateway, feed) = feeds.min_by_key(|(_, feed)| feed.window.unconfirmed_bytes())?;
+            let id = feed.held.pop_front()?;
+            let Some(key) = feed.keys.get(&id) else { continue };
+            let subject = subjects.all.get_mut(key).expect("a subscription goes with its subject");
+            let subscribers = subject.subscribers.iter_mut();
+            subscribers.filter(|it| (it.gateway, it.id) == (gateway, id)).for_each(|it| it.is_held = false);
+            subject.next_at = Time(0);
+            return Some(key.clone());
+        }
     }
 
     /// Does what can be done for a subject now. True if more is left.
@@ -179,7 +219,9 @@ impl Publisher {
         if !is_lent || planted::is(Bug::ShowWhileLent) {
             subject.confirm();
         }
-        if !subject.has_changed && subject.subscribers.iter().all(|it| it.answered == it.confirmed) {
+        if !subject.has_changed
+            && subject.subscribers.iter().all(|it| it.is_held || it.answered == it.confirmed)
+        {
             return is_lent;
         }
         if now < subject.next_at {
@@ -196,6 +238,16 @@ impl Publisher {
         for subscriber in &mut subject.subscribers {
             let is_owed = subject.has_changed || subscriber.answered != subscriber.confirmed;
             let Some(round) = subscriber.confirmed.filter(|_| is_owed) else { continue };
+            let feed =
+                self.feeds.get_mut(&subscriber.gateway).expect("subscribers are dropped with their feed");
+            if !subscriber.is_held && feed.window.is_full() {
+                feed.held.push_back(subscriber.id);
+                // It misses this edit, so it will be owed the whole.
+                (subscriber.is_held, subscriber.answered) = (true, None);
+            }
+            if subscriber.is_held {
+                continue;
+            }
             let way =
                 (subscriber.lens, subscriber.lens == Lens::Stored && subscriber.answered == Some(round));
             let at = shown.iter().position(|(other, _)| *other == way).unwrap_or_else(|| {
@@ -218,6 +270,7 @@ impl Publisher {
     fn add(&mut self, gateway: GatewayId, update: Update) -> &mut Feed {
         self.spent = (self.spent.0 + 1, self.spent.1 + update.size());
         let feed = self.feeds.get_mut(&gateway).expect("subscribers are dropped with their feed");
+        feed.window.add(feed.pushes + 1, update.size());
         feed.updates.push(update);
         feed.owes_push = true;
         feed
@@ -279,7 +332,8 @@ mod tests {
 
     use super::*;
     use crate::NodeId;
-    use crate::leader::testing::{B, Bench, x};
+    use crate::feed::WINDOW_BYTES;
+    use crate::leader::testing::{A, B, Bench, x};
     use crate::packet::Body;
 
     /// The updates that a new subscriber gets before the commit, and after it.
@@ -291,7 +345,7 @@ mod tests {
             bench.cx.now.time,
             bench.objects.subjects_mut(),
             from,
-            Orders { round: Round(1), orders },
+            Orders { round: Round(1), confirms: 0, orders },
         );
         publisher.work(&mut bench.cx, &mut bench.objects, &mut bench.peers, &Placement::default());
         [false, true].map(|commits| {
@@ -313,5 +367,102 @@ mod tests {
         let mut owner = Bench::owner("value");
         owner.objects.lend(&mut owner.cx, &x(), B, false);
         assert_eq!(updates(owner), [0, 0]);
+    }
+
+    const BLOBS: u64 = 20;
+    const BLOB_BYTES: usize = 100_000;
+
+    /// Two gateways that have subscribed to the same blobs.
+    struct Scene {
+        bench: Bench,
+        publisher: Publisher,
+        last_pushes: [u64; 2],
+        /// What each gateway has of each blob.
+        values: [BTreeMap<SubscriptionId, Vec<u8>>; 2],
+    }
+
+    fn blob(number: u64) -> Key {
+        Key::new("blob", &format!("~0.{number}"))
+    }
+
+    impl Scene {
+        fn new() -> Scene {
+            let (bench, publisher) = (Bench::new(A), Publisher::new(Arc::new(Handlers::new()), 1));
+            let mut scene = Scene { bench, publisher, last_pushes: [0; 2], values: Default::default() };
+            (0..BLOBS).for_each(|number| scene.write(number, 0));
+            (0..2).for_each(|shard| scene.confirm(shard));
+            scene
+        }
+
+        fn write(&mut self, number: u64, edition: u8) {
+            let mut bytes = vec![0; BLOB_BYTES];
+            bytes[edition as usize] = edition;
+            self.bench.objects.write(self.bench.cx.now.time, blob(number), Some(Value::new(bytes.into())));
+        }
+
+        /// Only the first of these subscribes, since all are of one round.
+        fn confirm(&mut self, shard: usize) {
+            let subscribe =
+                |it| Order::Subscribe { id: SubscriptionId(it), key: blob(it), lens: Lens::Stored };
+            let (confirms, orders) = (self.last_pushes[shard], (0..BLOBS).map(subscribe).collect());
+            let from = Connection {
+                gateway: GatewayId { node: NodeId(1), shard: shard as _ },
+                number: shard as u64,
+            };
+            let (now, subjects) = (self.bench.cx.now.time, self.bench.objects.subjects_mut());
+            self.publisher.handle_orders(now, subjects, from, Orders { round: Round(1), confirms, orders });
+        }
+
+        fn tick(&mut self) {
+            self.bench.pass(50);
+            let Bench { cx, objects, peers } = &mut self.bench;
+            self.publisher.work(cx, objects, peers, &Placement::default());
+            self.bench.commit();
+            self.bench.peers.send(&mut self.bench.cx, Default::default(), Default::default());
+            for packet in self.bench.cx.output.packets.drain(..) {
+                let Body::Gateway { responses, .. } = packet.body else { continue };
+                for Response { connection, outcome, .. } in responses {
+                    let Outcome::Push(push) = outcome else { continue };
+                    self.last_pushes[connection as usize] = push.number;
+                    for Update { id, content, .. } in push.updates {
+                        let value = self.values[connection as usize].entry(id).or_default();
+                        *value = match content {
+                            Content::Shown(Some(whole)) => whole.to_vec(),
+                            Content::Edited(delta) => delta.apply(value).unwrap().to_vec(),
+                            other => panic!("{other:?}"),
+                        };
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_feed_is_sent_only_a_window_more_than_it_has_confirmed_and_holds_up_no_other() {
+        let mut scene = Scene::new();
+        for _ in 0..20 {
+            scene.tick();
+            scene.confirm(0);
+        }
+        assert_eq!(scene.values.map(|it| it.len()), [BLOBS as usize, WINDOW_BYTES.div_ceil(BLOB_BYTES)]);
+    }
+
+    #[test]
+    fn a_slow_feed_gets_every_object_while_all_change_and_ends_on_the_latest() {
+        let mut scene = Scene::new();
+        for edition in 1..=100 {
+            (0..BLOBS).for_each(|number| scene.write(number, edition));
+            scene.tick();
+            scene.confirm(0);
+            (edition % 10 == 0).then(|| scene.confirm(1));
+        }
+        assert_eq!(scene.values[1].len(), BLOBS as usize);
+        for _ in 0..20 {
+            scene.tick();
+            (0..2).for_each(|shard| scene.confirm(shard));
+        }
+        for value in scene.values.iter().flat_map(BTreeMap::values) {
+            assert!(value.iter().enumerate().all(|(at, &byte)| byte == if at == 100 { 100 } else { 0 }));
+        }
     }
 }
