@@ -23,7 +23,10 @@ export class Client<Game extends AnyGame = AnyGame> {
   /** Resolves with the reason when the session is over. */
   readonly ended: Promise<SessionError>;
   readonly #session: Session;
-  readonly #watches = new Watches((frame) => this.#session.send(frame));
+  readonly #watches = new Watches(
+    (frame) => this.#session.send(frame),
+    (onPong) => this.#session.ping(onPong),
+  );
   #listener: Listener | undefined;
   #onListening: (() => void) | undefined;
   #isLeaving = false;

@@ -26,6 +26,8 @@ export class Link {
   readonly #ticker = setInterval(() => this.#tick(), TICK_MS);
   /** Up to twice as long, so that a crowd does not leave at once. */
   readonly #patienceMs = PATIENCE_MS * (1 + Math.random());
+  /** One for each ping that is unanswered. */
+  readonly #onPongs: (() => void)[] = [];
   #quietMs = 0;
   #stalledMs = 0;
   /** Since the connection was asked for or a ping was sent, unless the node has been heard since. */
@@ -57,6 +59,11 @@ export class Link {
     this.#socket.send(frame);
   }
 
+  ping(onPong = () => {}): void {
+    this.#onPongs.push(onPong);
+    this.send('{"type":"ping"}');
+  }
+
   /** The node has paid something that it owed. */
   progressed(): void {
     this.#stalledMs = 0;
@@ -85,6 +92,7 @@ export class Link {
     } catch {}
     if (!message?.type) return this.#lose("it does not speak the protocol", false);
     this.#heard();
+    if (message.type === "pong") this.#onPongs.shift()?.();
     this.owner.received(message);
   }
 
@@ -100,7 +108,7 @@ export class Link {
       this.#quietMs >= (this.#stalledMs >= PING_WHEN_WAITING_MS ? PING_WHEN_WAITING_MS : PING_WHEN_IDLE_MS)
     ) {
       this.#unheardMs = 0;
-      this.send('{"type":"ping"}');
+      this.ping();
     }
   }
 

@@ -69,6 +69,11 @@ export class Session {
     if (this.#state === "open") this.#link?.send(frame);
   }
 
+  /** Like `send`. `onPong` is not called if the connection is lost first. */
+  ping(onPong: () => void): void {
+    if (this.#state === "open") this.#link?.ping(onPong);
+  }
+
   /** Ends the session for good, once every task has its answer. */
   logOut(): void {
     if (this.#isLoggingOut) return;

@@ -1,4 +1,7 @@
 // The objects that a client watches. A node forgets them with the connection, so each is asked for again.
+//
+// `changed` names only its key, so one of an earlier watch may still come when the key is watched again. A node
+// answers `ping` in its turn, and so a `ping` between `unwatch` and `watch` puts a `pong` between their values.
 
 import { Rejection } from "./errors.js";
 import { tell } from "./options.js";
@@ -12,14 +15,32 @@ export interface Watcher {
 
 export class Watches {
   readonly #byKey = new Map<string, Set<Watcher>>();
+  /** For each key, how many pongs must have come before anything is its present watch's. */
+  readonly #startsAfter = new Map<string, number>();
+  /** On the present connection. */
+  #pings = 0;
+  #pongs = 0;
+  /** Since the last ping. */
+  #hasUnwatched = false;
 
-  constructor(private readonly send: (frame: string) => void) {}
+  constructor(
+    private readonly send: (frame: string) => void,
+    private readonly ping: (onPong: () => void) => void,
+  ) {}
 
   /** Returns the function that takes the watcher off again. */
   add(key: string, watcher: Watcher): () => void {
     if (byteLength(key) > MAX_KEY_BYTES) throw new RangeError(`a key has at most ${MAX_KEY_BYTES} bytes`);
     // If the key is watched already, this starts it afresh, and so fetches the newcomer's first value.
-    this.#ask("watch", key);
+    const frame = stringify({ type: "watch", key });
+    if (this.#byKey.has(key)) this.#unwatch(key);
+    if (this.#hasUnwatched) {
+      this.#hasUnwatched = false;
+      this.#pings++;
+      this.ping(() => this.#pongs++);
+    }
+    this.#startsAfter.set(key, this.#pings);
+    this.send(frame);
     const watchers = this.#byKey.get(key) ?? new Set();
     this.#byKey.set(key, watchers.add(watcher));
     return () => {
@@ -28,17 +49,19 @@ export class Watches {
   }
 
   opened(): void {
-    for (const key of this.#byKey.keys()) this.#ask("watch", key);
+    this.#startsAfter.clear();
+    [this.#pings, this.#pongs, this.#hasUnwatched] = [0, 0, false];
+    for (const key of this.#byKey.keys()) this.send(stringify({ type: "watch", key }));
   }
 
   changed(key: string, value: unknown): void {
-    const watchers = this.#byKey.get(key);
+    const watchers = this.#waitingFor(key);
     // A callback may stop other watchers, or add some.
     for (const watcher of [...(watchers ?? [])]) if (watchers?.has(watcher)) tell(watcher.onValue, value);
   }
 
   refused(key: string, code: string, message: string): void {
-    const watchers = this.#byKey.get(key);
+    const watchers = this.#waitingFor(key);
     if (!watchers) return;
     const told = [...watchers];
     watchers.clear();
@@ -46,12 +69,18 @@ export class Watches {
     for (const { onRefused } of told) tell(onRefused, new Rejection(code, message));
   }
 
-  #forget(key: string): void {
-    this.#byKey.delete(key);
-    this.#ask("unwatch", key);
+  #waitingFor(key: string): Set<Watcher> | undefined {
+    return (this.#startsAfter.get(key) ?? 0) <= this.#pongs ? this.#byKey.get(key) : undefined;
   }
 
-  #ask(type: "watch" | "unwatch", key: string): void {
-    this.send(stringify({ type, key }));
+  #forget(key: string): void {
+    this.#byKey.delete(key);
+    this.#startsAfter.delete(key);
+    this.#unwatch(key);
+  }
+
+  #unwatch(key: string): void {
+    this.#hasUnwatched = true;
+    this.send(stringify({ type: "unwatch", key }));
   }
 }

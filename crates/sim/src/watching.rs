@@ -20,8 +20,12 @@ pub const FIRST_SEED_WITH_WATCHERS: u64 = 500_000_000;
 #[derive(Default)]
 pub struct Watches {
     all: Vec<Watch>,
-    /// A player watches a list at most once on a connection, so that each value belongs to one watch.
+    /// The latest watch of each list on each connection.
     places: BTreeMap<(LineId, Key), usize>,
+    /// The places of those that were not the first. Only the client can say which values are theirs.
+    repeats: BTreeSet<usize>,
+    /// The last message, if it was a value for one of those.
+    offered: Option<(usize, Sight)>,
     /// How many values have arrived on each line.
     arrived: BTreeMap<LineId, usize>,
     /// The last value of each watched flag.
@@ -35,12 +39,20 @@ impl Watches {
 
     pub fn sent(&mut self, now: Micros, line: LineId, key: &str) {
         if let Some(list) = key.strip_prefix("list/") {
-            self.places.insert((line, list.into()), self.all.len());
+            if self.places.insert((line, list.into()), self.all.len()).is_some() {
+                self.repeats.insert(self.all.len());
+            }
             self.all.push(Watch { key: list.into(), sent: now, sights: Vec::new() });
         }
     }
 
+    /// The client has handed the last message to its player.
+    pub fn shown(&mut self) {
+        self.offered.take().into_iter().for_each(|(place, sight)| self.all[place].sights.push(sight));
+    }
+
     pub fn heard(&mut self, env: &mut Env, (id, line): (LineId, &Line), message: &ServerMessage) {
+        self.offered = None;
         let (key, value) = match message {
             ServerMessage::Changed { key, value } => (key, value.as_deref()),
             ServerMessage::WatchEnded { key, code, message } => {
@@ -67,12 +79,11 @@ impl Watches {
             rmp_serde::from_slice(value).expect("a value is the view's own")
         });
         let place = self.places.get(&(id, name.into())).unwrap_or_else(|| panic!("nobody asked for {key}"));
-        self.all[*place].sights.push(Sight {
-            node: line.node.0,
-            left,
-            at: env.now,
-            read: Read { key: name.into(), skipped, marks },
-        });
+        let read = Read { key: name.into(), skipped, marks };
+        self.offered = Some((*place, Sight { node: line.node.0, left, at: env.now, read }));
+        if !self.repeats.contains(place) {
+            self.shown();
+        }
     }
 }
 

@@ -8,8 +8,9 @@
 //! While it is open, it may be `moving` to another node, on a spare connection.
 
 mod moving;
+mod watching;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -18,6 +19,7 @@ use smol_str::SmolStr;
 use unzoned_protocol::{ClientMessage, Delivery, Seq, ServerMessage, Task, code};
 
 use self::moving::Move;
+use self::watching::Watches;
 use crate::sending::Sending;
 use crate::{Answer, Call, Error, Rejection, Reply, Sight, Since, Timeouts};
 
@@ -85,7 +87,7 @@ pub struct Session {
     /// Whether it asks nodes where it would be better off.
     moves: bool,
     moving: Option<Move>,
-    watches: BTreeSet<SmolStr>,
+    watches: Watches,
     actions: VecDeque<Action>,
 }
 
@@ -129,7 +131,7 @@ impl Session {
             logout: Logout::Unwanted,
             moves: false,
             moving: None,
-            watches: BTreeSet::new(),
+            watches: Watches::default(),
             actions: VecDeque::new(),
         }
     }
@@ -177,16 +179,16 @@ impl Session {
 
     /// Watches an object, on this connection and all later ones. If it is watched already, its value comes again.
     pub fn watch(&mut self, key: &str) {
-        self.watches.insert(key.into());
+        let messages = self.watches.watch(key);
         if self.can_send() {
-            self.actions.push_back(Action::Send(ClientMessage::Watch { key: key.into() }));
+            self.actions.extend(messages.into_iter().map(Action::Send));
         }
     }
 
     /// Stops watching the object.
     pub fn unwatch(&mut self, key: &str) {
-        if self.watches.remove(key) && self.can_send() {
-            self.actions.push_back(Action::Send(ClientMessage::Unwatch { key: key.into() }));
+        if let Some(message) = self.watches.unwatch(key).filter(|_| self.can_send()) {
+            self.actions.push_back(Action::Send(message));
         }
     }
 
@@ -271,15 +273,15 @@ impl Session {
                     self.actions.push_back(Action::Deliver(delivery));
                 }
             }
-            ServerMessage::Pong => {}
+            ServerMessage::Pong => self.watches.handle_pong(),
             ServerMessage::LoggedOut => self.end_with(Error::LoggedOut),
             ServerMessage::Changed { key, value } => {
-                if self.watches.contains(&key) {
+                if self.watches.expects(&key) {
                     self.actions.push_back(Action::Changed { key, sight: Ok(value.map(Reply)) });
                 }
             }
             ServerMessage::WatchEnded { key, code, message } => {
-                if self.watches.remove(&key) {
+                if self.watches.handle_ended(&key) {
                     self.actions.push_back(Action::Changed { key, sight: Err(Rejection { code, message }) });
                 }
             }
@@ -389,9 +391,7 @@ impl Session {
     }
 
     fn ask_for_pushes(&mut self) {
-        self.actions.extend(
-            self.watches.iter().map(|key| Action::Send(ClientMessage::Watch { key: key.to_string() })),
-        );
+        self.actions.extend(self.watches.handle_opened().into_iter().map(Action::Send));
         self.actions.extend(self.listens.as_ref().map(|since| Action::Send(since.request())));
     }
 
