@@ -23,7 +23,9 @@ export function stringify(value: unknown): string {
   return JSON.stringify(value, disguise).replace(DISGUISED, "$1");
 }
 
-function disguise(key: string, value: unknown): unknown {
+function disguise(this: Record<string, unknown>, key: string, value: unknown): unknown {
+  // Node's `Buffer` has a `toJSON`, which has made `value` something else.
+  if (this[key] instanceof Uint8Array) return Array.from(this[key]);
   if (typeof value === "bigint") return `${MARK}${value}`;
   if (typeof value === "number") {
     if (!Number.isFinite(value)) throw new TypeError(`\`${key}\` is ${value}, which JSON cannot carry`);

@@ -12,16 +12,22 @@ const PING_WHEN_IDLE_MS = 3_000;
 /** A node that is alive and answers no task is probably no slower than the next would be. */
 const PATIENCE_MS = 10_000;
 
+/** `stalled` if the node was heard, but answered no task. */
+export type Loss = "closed" | "silent" | "stalled";
+
 export interface LinkOwner {
   /** Whether the node owes a final answer. `busy` is none. */
   isWaiting(): boolean;
   connected(): void;
   received(message: ServerMessage): void;
   /** The last call. */
-  lost(reason: string, wasSilent: boolean): void;
+  lost(reason: string, how: Loss): void;
 }
 
 export class Link {
+  /** Neither wait is shorter than this. */
+  leastWaitMs = 0;
+  ageMs = 0;
   readonly #socket: WebSocket;
   readonly #ticker = setInterval(() => this.#tick(), TICK_MS);
   /** Up to twice as long, so that a crowd does not leave at once. */
@@ -50,9 +56,9 @@ export class Link {
       this.owner.connected();
     };
     this.#socket.onmessage = ({ data }) => this.#receive(data);
-    this.#socket.onclose = () => this.#lose("the connection was closed", false);
+    this.#socket.onclose = () => this.#lose("the connection was closed", "closed");
     // A browser keeps the reason to itself.
-    this.#socket.onerror = (event) => this.#lose((event as ErrorEvent).message ?? "no connection", false);
+    this.#socket.onerror = (event) => this.#lose((event as ErrorEvent).message ?? "no connection", "closed");
   }
 
   send(frame: string): void {
@@ -90,7 +96,7 @@ export class Link {
     try {
       message = parse(data as string) as ServerMessage | null;
     } catch {}
-    if (!message?.type) return this.#lose("it does not speak the protocol", false);
+    if (!message?.type) return this.#lose("it does not speak the protocol", "closed");
     this.#heard();
     if (message.type === "pong") this.#onPongs.shift()?.();
     this.owner.received(message);
@@ -98,12 +104,15 @@ export class Link {
 
   #tick(): void {
     const isWaiting = this.owner.isWaiting();
+    this.ageMs += TICK_MS;
     this.#quietMs += TICK_MS;
     this.#stalledMs = isWaiting ? this.#stalledMs + TICK_MS : 0;
-    if (this.#stalledMs >= this.#patienceMs) return this.#lose("it answers no task", false);
+    if (this.#stalledMs >= Math.max(this.#patienceMs, this.leastWaitMs)) {
+      return this.#lose("it answers no task", "stalled");
+    }
     if (this.#unheardMs !== undefined) {
       this.#unheardMs += TICK_MS;
-      if (this.#unheardMs >= this.silenceMs) this.#lose("it is silent", true);
+      if (this.#unheardMs >= Math.max(this.silenceMs, this.leastWaitMs)) this.#lose("it is silent", "silent");
     } else if (
       this.#quietMs >= (this.#stalledMs >= PING_WHEN_WAITING_MS ? PING_WHEN_WAITING_MS : PING_WHEN_IDLE_MS)
     ) {
@@ -112,8 +121,8 @@ export class Link {
     }
   }
 
-  #lose(reason: string, wasSilent: boolean): void {
+  #lose(reason: string, how: Loss): void {
     this.close();
-    this.owner.lost(reason, wasSilent);
+    this.owner.lost(reason, how);
   }
 }

@@ -15,6 +15,9 @@ import type { ServerMessage } from "./protocol.js";
 /** The pause after a lost connection. It doubles with each further loss. */
 const MIN_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 1_000;
+const SILENCE_MS = 2_000;
+/** The longest frame, a megabyte of JSON, takes about this long at 8 kbit/s. */
+const MAX_SLOW_FRAME_MS = 1_024_000;
 /** How many copies of one `resume` may still be on their way through the cluster. */
 const COPIES_OF_A_RESUME = 4;
 
@@ -43,6 +46,11 @@ export class Session {
   /** Connections lost, and nodes left for their silence, since the last answer. */
   #failures = 0;
   #silences = 0;
+  /**
+   * How long the next connection may be silent once it is open. A browser shows nothing of a frame until it is
+   * whole, so a slow link looks like a dead node. This doubles with each that is left, until one has kept up.
+   */
+  #slowFrameMs = 0;
   /** Each `resume` has a higher number than the last, so that none can undo a later one. */
   #resumes = 0;
   /**
@@ -95,7 +103,7 @@ export class Session {
   }
 
   get #silenceMs(): number {
-    return (this.options.silenceMs ?? 2_000) * 2 ** Math.min(this.#silences, 2);
+    return (this.options.silenceMs ?? SILENCE_MS) * 2 ** Math.min(this.#silences, 2);
   }
 
   get #destinations(): readonly string[] {
@@ -131,8 +139,12 @@ export class Session {
       this.#link?.send(this.#login());
     },
     received: (message) => this.#receive(message),
-    lost: (reason, wasSilent) => {
-      this.#silences += Number(wasSilent);
+    lost: (reason, how) => {
+      this.#silences += Number(how === "silent");
+      if (how !== "closed" && this.#state === "open") {
+        const waitedMs = Math.max(this.#slowFrameMs, this.options.silenceMs ?? SILENCE_MS);
+        this.#slowFrameMs = Math.min(2 * waitedMs, MAX_SLOW_FRAME_MS);
+      }
       if (this.#move?.isResuming) this.#hangUp();
       else this.#leave(reason);
     },
@@ -200,6 +212,9 @@ export class Session {
   }
 
   #receive(message: ServerMessage): void {
+    // An earlier one may only have been ahead of the large frame, and a push shows nothing of the way to the node.
+    const isReply = message.type === "pong" || "seq" in message;
+    if (isReply && this.#link && this.#link.ageMs > this.#slowFrameMs) this.#slowFrameMs = 0;
     switch (message.type) {
       case "opened":
         return this.#opened(message.session, message.next);
@@ -240,6 +255,7 @@ export class Session {
     this.name = name;
     this.#state = "open";
     this.#link?.progressed();
+    if (this.#link) this.#link.leastWaitMs = this.#slowFrameMs;
     if (this.outbox.unanswered === 0) this.#failures = this.#silences = 0;
     this.owner.opened();
     this.outbox.opened(this.#hasResumed);

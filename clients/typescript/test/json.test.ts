@@ -21,6 +21,7 @@ test("a number that may have been rounded is sent as a float", () => {
 
 test("bytes are sent as an array", () => {
   assert.equal(stringify({ banner: Uint8Array.of(1, 2) }), '{"banner":[1,2]}');
+  assert.equal(stringify({ banners: [Buffer.of(1, 2)] }), '{"banners":[[1,2]]}');
 });
 
 test("what JSON would mangle is refused", () => {

@@ -35,9 +35,13 @@ class Socket {
 /** A client whose session is open at the first of two nodes. */
 async function scene(t: TestContext, options: Partial<Options> = {}) {
   t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  // Node 20's mock goes on with an interval that is cleared by its own callback.
+  const [clear, cleared] = [clearInterval, [] as NodeJS.Timeout[]];
+  globalThis.clearInterval = (interval) => void cleared.push(interval as NodeJS.Timeout);
   const sockets: Socket[] = [];
   const wait = async (ms: number) => {
     for (let passed = 0; passed < ms; passed += 10) {
+      cleared.splice(0).forEach((interval) => clear(interval));
       t.mock.timers.tick(10);
       await Promise.resolve();
     }
@@ -202,6 +206,63 @@ test("watches and cursors follow the session to its next node", async (t) => {
     { type: "listen", cursors: { inbox: 7, channels: { guild: 99, new: 17 } } },
   ]);
 });
+
+for (const stops of [true, false]) {
+  test(`${stops ? "a watch that is made again" : "a second watcher"} gets nothing of the earlier watch`, async (t) => {
+    const { client, first, wait } = await scene(t);
+    const seen: unknown[] = [];
+    const stop = client.watch("ship", 1, () => {});
+    await wait(3_000);
+    if (stops) stop();
+    client.watch(
+      "ship",
+      1,
+      (value) => seen.push(value),
+      ({ code }) => seen.push(code),
+    );
+    first.say("pong");
+    first.say("changed", { key: "ship/1", value: "old" });
+    first.say("error", { key: "ship/1", code: "forbidden" });
+    first.say("pong");
+    first.say("changed", { key: "ship/1", value: "new" });
+    assert.deepEqual([seen, first.take()], [["new"], ["watch", "ping", "unwatch", "ping", "watch"]]);
+  });
+}
+
+test("a watch that is made again does not wait for the pong of a connection that is lost", async (t) => {
+  const { client, first, open } = await scene(t);
+  const seen: unknown[] = [];
+  client.watch("ship", 1, () => {})();
+  client.watch("ship", 1, (value) => seen.push(value));
+  first.onclose!();
+  (await open(1)).say("changed", { key: "ship/1", value: 1 });
+  assert.deepEqual(seen, [1]);
+});
+
+for (const what of ["reply", "watched value"]) {
+  test(`a ${what} that takes a minute to arrive does, and then a silent node is left as soon as ever`, async (t) => {
+    const { client, first, call, wait, open } = await scene(t);
+    if (what === "reply") call(1);
+    else client.watch("ship", 1, () => {});
+    const lifeMs = async (socket: Socket) => {
+      let ms = 0;
+      for (; !socket.isClosed && ms < 60_000; ms += 10) await wait(10);
+      return ms;
+    };
+    let socket = first;
+    for (let tries = 0; (await lifeMs(socket)) < 60_000; tries++) {
+      assert(tries < 6, "it is fetched from its first byte again and again");
+      socket = await open(1);
+    }
+    socket.say("committed", { seq: 1 });
+    for (let second = 0; second < 30; second++) {
+      socket.say("pong");
+      await wait(1_000);
+    }
+    socket.onclose!();
+    assert((await lifeMs(await open(what === "reply" ? 2 : 1))) <= 5_000);
+  });
+}
 
 test("logout waits for answers, and survives the loss of its own", async (t) => {
   const { client, first, call, accept } = await scene(t);

@@ -193,6 +193,9 @@ impl Driver {
         }
         let pings_spare = self.spare.as_mut().is_some_and(|(spare, _)| spare.ping_if_asked());
         let Some(wire) = &mut self.wire else { return pings_spare };
+        if self.session.may_be_uploading(now) {
+            wire.visit.ignore_verdict();
+        }
         if wire.visit.is_lost() && (self.shared.options.urls.len() > 1 || self.moved_to.is_some()) {
             self.lose_wire(&"it has stopped answering");
             return pings_spare;
@@ -259,6 +262,7 @@ impl Driver {
                     self.session.handle_message(self.started.elapsed(), message);
                 }
                 Ok(Input::SignOfLife) => {}
+                Ok(Input::Progress) => self.session.handle_progress(self.started.elapsed()),
                 Err(failure) => self.lose_wire(&failure),
             }
             had_input = true;
@@ -277,7 +281,7 @@ impl Driver {
                         (self.wire, self.moved_to) = self.spare.take().unzip();
                     }
                 }
-                Ok(Input::SignOfLife) => {}
+                Ok(Input::SignOfLife | Input::Progress) => {}
                 Err(failure) => {
                     tracing::debug!(%failure, "could not move");
                     self.spare = None;

@@ -21,6 +21,7 @@ mod error;
 mod link;
 mod listening;
 mod lookout;
+mod noting;
 mod options;
 mod sending;
 pub mod session;

@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::task::{Context, Poll, ready};
 
 use futures_util::{SinkExt, StreamExt};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, lookup_host};
 use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::handshake::client::Request;
@@ -17,6 +17,7 @@ use tokio_util::either::Either;
 use unzoned_protocol::{ClientMessage, Encoding, ServerMessage};
 
 use crate::Trust;
+use crate::noting::Noting;
 
 /// The library's default is 128 KiB, which 50,000 sessions cannot afford. Larger messages still fit.
 const BUFFER_BYTES: usize = 2048;
@@ -24,7 +25,7 @@ const BUFFER_BYTES: usize = 2048;
 pub(crate) type Failure = Box<dyn std::error::Error + Send + Sync>;
 
 pub(crate) struct Link {
-    socket: WebSocketStream<Either<TcpStream, Box<TlsStream<TcpStream>>>>,
+    socket: WebSocketStream<Either<Noting, Box<TlsStream<Noting>>>>,
     encoding: Encoding,
     unsent: VecDeque<Message>,
     is_flushed: bool,
@@ -103,11 +104,19 @@ impl Link {
         Poll::Pending
     }
 
+    /// Whether any bytes have arrived since the last call.
+    pub fn take_has_read(&mut self) -> bool {
+        std::mem::take(match self.socket.get_mut() {
+            Either::Left(plain) => &mut plain.has_read,
+            Either::Right(secure) => &mut secure.get_mut().0.has_read,
+        })
+    }
+
     fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<Option<Result<Message, Error>>> {
         if self.is_drained
             && let Either::Left(plain) = self.socket.get_ref()
         {
-            ready!(plain.poll_read_ready(cx))?;
+            ready!(plain.stream.poll_read_ready(cx))?;
         }
         let frame = self.socket.poll_next_unpin(cx);
         self.is_drained = frame.is_pending();
@@ -128,12 +137,12 @@ impl Link {
     }
 }
 
-async fn dial(address: SocketAddr, bind: Option<IpAddr>) -> Result<TcpStream, Failure> {
+async fn dial(address: SocketAddr, bind: Option<IpAddr>) -> Result<Noting, Failure> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     if let Some(ip) = bind {
         socket.bind(SocketAddr::new(ip, 0))?;
     }
     let stream = socket.connect(address).await?;
     stream.set_nodelay(true)?;
-    Ok(stream)
+    Ok(Noting { stream, has_read: false })
 }

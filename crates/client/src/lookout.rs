@@ -161,6 +161,10 @@ impl Visit {
         self.node.handshake_us.load(Relaxed) > 0 && self.node.silent_looks.load(Relaxed) < SILENT_LOOKS
     }
 
+    pub fn ignore_verdict(&mut self) {
+        self.verdicts = self.node.verdicts.load(Relaxed);
+    }
+
     pub fn is_lost(&self) -> bool {
         self.node.verdicts.load(Relaxed) != self.verdicts
     }

@@ -1,6 +1,7 @@
 //! One connection of a session, from the moment that it is asked for, with the lookout's view of its node.
 
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use tokio::time::Instant;
@@ -10,9 +11,14 @@ use crate::Options;
 use crate::link::{Failure, Link};
 use crate::lookout::Visit;
 
+/// A frame that takes longer than this to arrive is holding up whatever is behind it.
+const SLOW_FRAME: Duration = Duration::from_millis(500);
+
 pub(crate) struct Wire {
     pub visit: Visit,
     state: State,
+    /// When the first bytes came of a frame that is not whole yet.
+    frame_since: Option<Instant>,
 }
 
 enum State {
@@ -24,6 +30,8 @@ pub(crate) enum Input {
     Connected,
     Message(ServerMessage),
     SignOfLife,
+    /// More of a frame that is slow to arrive.
+    Progress,
 }
 
 impl Wire {
@@ -33,6 +41,7 @@ impl Wire {
         Wire {
             visit: lookout.visit(url, cx.waker()),
             state: State::Connecting { link, since: Instant::now() },
+            frame_since: None,
         }
     }
 
@@ -56,7 +65,17 @@ impl Wire {
                 self.state = State::Up(Box::new(link));
                 Input::Connected
             }
-            State::Up(link) => ready!(link.poll(cx))?.map_or(Input::SignOfLife, Input::Message),
+            State::Up(link) => match (link.poll(cx)?, link.take_has_read()) {
+                (Poll::Ready(message), _) => {
+                    self.frame_since = None;
+                    message.map_or(Input::SignOfLife, Input::Message)
+                }
+                (Poll::Pending, true) => {
+                    let is_slow = self.frame_since.get_or_insert_with(Instant::now).elapsed() >= SLOW_FRAME;
+                    if is_slow { Input::Progress } else { Input::SignOfLife }
+                }
+                (Poll::Pending, false) => return Poll::Pending,
+            },
         };
         self.visit.heard();
         Poll::Ready(Ok(input))

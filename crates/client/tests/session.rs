@@ -19,6 +19,17 @@ fn input(session: &mut Session, now: &mut Duration, input: &str) {
         ["follow"] => return session.follow_hints(),
         ["move"] => ServerMessage::Move { address: "b:1".into(), cell: 7 },
         ["watch"] => return session.watch("ship/1"),
+        ["unwatch"] => return session.unwatch("ship/1"),
+        ["pong"] => ServerMessage::Pong,
+        ["forbidden"] => ServerMessage::WatchEnded {
+            key: "ship/1".into(),
+            code: "forbidden".into(),
+            message: String::new(),
+        },
+        ["huge"] => {
+            session.submit(Call::new("pay", &"x".repeat(200_000)).unwrap());
+            return;
+        }
         ["changed"] => ServerMessage::Changed { key: "ship/1".into(), value: None },
         ["large"] => {
             session.submit(Call::new("pay", &vec![0u8; 2000]).unwrap());
@@ -56,6 +67,8 @@ fn describe(action: Action) -> String {
         Action::Send(ClientMessage::Logout) => "logout".into(),
         Action::End(Error::LoggedOut) => "logged out".into(),
         Action::Send(ClientMessage::Watch { .. }) => "watch".into(),
+        Action::Send(ClientMessage::Unwatch { .. }) => "unwatch".into(),
+        Action::Send(ClientMessage::Ping) => "ping".into(),
         Action::Changed { .. } => "changed".into(),
         Action::ConnectSpare { .. } => "spare connect".into(),
         Action::SendSpare(message) => format!("spare {}", describe(Action::Send(message))),
@@ -155,6 +168,34 @@ transcripts! {
         opened 1            => opened, task 1 ack 0
         wait 3999           =>
         wait 1              => disconnect"
+
+    check_open a_large_task_that_may_be_on_a_slow_link_gets_ever_longer "
+        huge                                => task 1 ack 0
+        wait 2000                           => disconnect
+        wait 1000                           => connect
+        connected, opened 1                 => resume, opened, task 1 ack 0
+        wait 4000                           => disconnect
+        wait 1000                           => connect
+        connected, opened 1                 => resume, opened, task 1 ack 0
+        wait 8000                           => disconnect
+        wait 1000                           => connect
+        connected, opened 1                 => resume, opened, task 1 ack 0
+        wait 15999                          =>
+        committed 1, submit 1               => answer 1, task 2 ack 1
+        wait 2000                           => disconnect"
+
+    check_open a_watch_that_is_made_again_gets_nothing_of_the_earlier_one "
+        watch, changed              => watch, changed
+        unwatch, watch              => unwatch, ping, watch
+        changed, forbidden, watch   => unwatch, ping, watch
+        pong, changed               =>
+        pong, changed               => changed"
+
+    check_open a_watch_that_is_made_again_does_not_wait_for_the_pong_of_a_connection_that_is_lost "
+        watch, watch                    => watch, unwatch, ping, watch
+        disconnected                    =>
+        wait 20                         => connect
+        connected, opened 1, changed    => resume, opened, watch, changed"
 
     check_open its_own_late_resume_does_not_end_the_session "
         error unavailable   => disconnect

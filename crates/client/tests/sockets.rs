@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio_tungstenite::tungstenite::Message;
@@ -106,6 +107,43 @@ async fn a_node_that_answers_no_ping_is_left_without_waiting_out_the_silence() {
     let (client, _paused) = tokio::join!(Client::open(options), Peer::log_in(&first, encoding, 1));
     let reply = client.unwrap().send(Call::new("echo", &()).unwrap());
     Peer::log_in(&second, encoding, 1).await.0.echo().await;
+    reply.await.unwrap();
+}
+
+/// It takes three times the client's patience, at its longest.
+#[tokio::test]
+async fn a_reply_that_arrives_slowly_is_waited_for() {
+    let (listener, url) = listen().await;
+    let mut options = Options { encoding: Encoding::MessagePack, ..Options::new([url], "dev:1") };
+    options.timeouts.patience = Duration::from_secs(1);
+    let (client, (mut peer, _)) =
+        tokio::join!(Client::open(options), Peer::log_in(&listener, Encoding::MessagePack, 1));
+    let reply = client.unwrap().send(Call::new("echo", &"x".repeat(6000)).unwrap());
+    let ClientMessage::Task(task) = peer.hear().await else { panic!("expected a task") };
+    let body = peer.1.encode_server(&ServerMessage::Committed { seq: 1, reply: task.args });
+    let frame = [&[0x82, 126][..], &(body.len() as u16).to_be_bytes(), &body].concat();
+    let socket = peer.0.get_mut();
+    socket.set_nodelay(true).unwrap();
+    let mut pace = tokio::time::interval(Duration::from_millis(20));
+    for piece in frame.chunks(20) {
+        pace.tick().await;
+        socket.write_all(piece).await.expect("the client is still there");
+    }
+    reply.await.unwrap();
+}
+
+/// The second node reads nothing for a second, as if the task took that long to reach it.
+#[tokio::test]
+async fn a_large_task_gets_through_though_the_pings_behind_it_go_unanswered() {
+    let ((first, first_url), (second, second_url)) = (listen().await, listen().await);
+    let options = Options::new([first_url, second_url], "dev:1");
+    let encoding = options.encoding;
+    let (client, _slow) = tokio::join!(Client::open(options), Peer::log_in(&first, encoding, 1));
+    let reply = client.unwrap().send(Call::new("echo", &"x".repeat(100_000)).unwrap());
+    let (mut peer, _) = Peer::log_in(&second, encoding, 1).await;
+    let left = tokio::time::timeout(Duration::from_secs(1), first.accept()).await;
+    assert!(left.is_err(), "the client has left the second node too");
+    peer.echo().await;
     reply.await.unwrap();
 }
 

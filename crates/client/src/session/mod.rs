@@ -25,6 +25,8 @@ use crate::{Answer, Call, Error, Rejection, Reply, Sight, Since, Timeouts};
 
 /// How many copies of one `resume` may still be on their way through the cluster.
 const COPIES_OF_A_RESUME: u32 = 4;
+/// How long the slowest link takes over a byte: 8 kbit/s.
+const SLOWEST_BYTE: Duration = Duration::from_millis(1);
 
 /// What a [`Session`] asks its driver to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -212,6 +214,18 @@ impl Session {
         self.alive_at = now;
     }
 
+    /// More has come of a frame that is slow to arrive. It may be the answer, or in the answer's way.
+    pub fn handle_progress(&mut self, now: Duration) {
+        if let State::Open { sending: Sending { owed_since: Some(since), .. } } = &mut self.state {
+            *since = now;
+        }
+    }
+
+    /// Whether the node may be silent only because a large task has yet to reach it, with the pings behind that.
+    pub fn may_be_uploading(&self, now: Duration) -> bool {
+        self.uploading_until().is_some_and(|until| now < until)
+    }
+
     /// The connection that it asked for has been made.
     pub fn handle_connected(&mut self, now: Duration) {
         if let State::Connecting { .. } = self.state {
@@ -353,7 +367,16 @@ impl Session {
             State::Open { sending } => (sending.owed_since?, doubled),
             State::Down { .. } | State::Ended => return None,
         };
-        Some((self.alive_at + silence).min(since + patience).max(since + silence))
+        Some((self.alive_at + silence).min(since + patience).max(since + silence)).max(self.uploading_until())
+    }
+
+    /// Nothing shows how far a task has got. So each connection that is lost over it gives the next twice as long, up to
+    /// what its size could explain.
+    fn uploading_until(&self) -> Option<Duration> {
+        let State::Open { sending } = &self.state else { return None };
+        let (call, _) = self.tasks.front().filter(|_| self.failures > 0)?;
+        let doubled = self.timeouts.silence.saturating_mul(1 << self.failures.min(16));
+        Some(sending.owed_since? + doubled.min(SLOWEST_BYTE * call.args.len() as u32))
     }
 
     fn next_task(&mut self, now: Duration) -> Option<Task> {
