@@ -1,0 +1,33 @@
+# made-up-names: one player filled a node's memory with the names of tasks
+
+## How it showed
+
+In a review of fc20509, a player committed one task, and then sent its `seq`, or its `id`, again and again, each time under a new name. Each was
+answered `committed`. After five minutes the node kept 379,266 names, and had 350 MiB where `--memory` was 256. Repeats of a `seq` did not count against the player's rate.
+
+## Cause
+
+A repeat is answered whatever its name, and the gateway recorded where its time had gone under that name. A gateway's table holds 64 names, but it is
+emptied every 50 ms into the node's, which had no limit.
+
+The cells' diaries took a name for the game's unless the task was rejected as `unknown_task`. While builds are mixed that code becomes `unavailable`, so
+made-up names became labels of the metrics, and could use up their 256 places.
+
+## Fix
+
+- Only the game says what the name of a task is (`Logic::has_task`). The diary asks it, and no longer guesses from a code. A cell says with each new answer
+  whether the name is known, and the gateway records no other.
+- A sum of tables has the same limit as each.
+- To send a finished task again counts against the rate. So does each full KiB of a task's arguments, which is the gateway's part of `costly-arguments`.
+
+## What it cost
+
+Two more lookups of its name for each task, and a byte in each response between nodes. A client that fetches more than 500 old answers
+at once, or sends more than about 500 KiB of arguments a second on one connection, gets `busy`.
+
+## Tests
+
+Each of these failed without its part of the fix.
+
+- On real processes: `a_repeat_under_a_made_up_name_is_answered_and_leaves_no_name_behind` and `while_builds_are_mixed_a_made_up_name_does_not_become_a_label_of_the_metrics`.
+- `gateway/src/tests/rates.rs`, and `a_sum_of_paths_has_no_more_names_than_each_may`.

@@ -1,0 +1,26 @@
+# stuck-asks: while a cell was lost, rights to watch never lapsed, and other watches never started
+
+## How it showed
+
+A review of fc20509 killed two nodes of five. A watcher whose session was in the lost cell was still shown an object 42 s after its right had ended. Another, with eight
+watches of objects in that cell, got no value for a ninth, in a cell that worked.
+
+## Cause
+
+A gateway asks the game's rules about each watch, and asks again if their answer may lapse. It went on showing the object until it heard *no*, and a lost cell says nothing.
+A connection also had eight places for asks, and one that was never answered kept its place.
+
+## Fix
+
+- **An answer that may lapse is a lease.** It is good for five seconds from when it was first asked for, so a slow answer does not lengthen it. The next ask goes after four.
+  Without a lease the watcher is sent nothing. The watch is not ended, and gets the latest value when the rules allow it again.
+- **An ask that goes unanswered for 250 ms gives up its place.** Such asks take turns in eight places of their own, so a lost cell is sent no more than before, or twice that at first.
+
+## What it cost
+
+The rules run a quarter more often. If they cannot be asked for more than a second, as in a long election or an overload, the values of such watches pause.
+A new watch behind 255 that are new and need a lost cell waits about 8 s for its turn, and so may a renewal.
+
+## Tests
+
+`gateway/src/tests/asks.rs`. Four of its five tests failed before the fix. The fifth bounds what is sent to the lost cell.
