@@ -41,7 +41,7 @@ impl Cluster {
         self.offer_maps();
     }
 
-    /// What `Registry::better` does for each node that reaches etcd.
+    /// What `Registry::better` does for each node that reaches etcd, as long as no map has forked.
     pub fn offer_maps(&mut self) {
         for node in &self.nodes {
             let is_in_touch = node.vitals.is_running() && self.network.connects(node.machine.id, ETCD);
