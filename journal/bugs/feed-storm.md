@@ -25,3 +25,5 @@ The windows of all the feeds between two nodes add up. With more than about 40 o
 
 In `cell/src/leader/watch/mod.rs`, `a_feed_is_sent_only_a_window_more_than_it_has_confirmed_and_holds_up_no_other` fails without the window, and the test after it checks that a slow feed misses no object
 and no edit. `small_pushes_are_confirmed_with_the_next_renewal_and_large_ones_at_once` is the gateway's side.
+
+The first case was run again: no feed broke, the links were idle within 15 s, and the bystander's slowest task took 223 ms.

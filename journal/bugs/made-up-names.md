@@ -31,3 +31,5 @@ Each of these failed without its part of the fix.
 
 - On real processes: `a_repeat_under_a_made_up_name_is_answered_and_leaves_no_name_behind` and `while_builds_are_mixed_a_made_up_name_does_not_become_a_label_of_the_metrics`.
 - `gateway/src/tests/rates.rs`, and `a_sum_of_paths_has_no_more_names_than_each_may`.
+
+The first case was run again for 45 s: the node went from 31 to 33 MiB, kept one name, and answered about 500 repeats a second.

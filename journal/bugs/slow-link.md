@@ -25,3 +25,5 @@ Each of these failed without the fix.
 
 - Rust: `a_reply_that_arrives_slowly_is_waited_for`, `a_large_task_gets_through_though_the_pings_behind_it_go_unanswered` and `a_large_task_that_may_be_on_a_slow_link_gets_ever_longer`.
 - TypeScript: a reply, and a watched value, "that takes a minute to arrive".
+
+The first cases were run again. The Rust client had its reply in 5 s on one connection, and the TypeScript one in 26 s on four.

@@ -41,6 +41,10 @@ impl Logic for Refusing {
         outcome
     }
 
+    fn has_task(&self, name: &str) -> bool {
+        self.game.has_task(name)
+    }
+
     fn references(&self, name: &str, args: &[u8]) -> Vec<Key> {
         self.game.references(name, args)
     }
