@@ -12,13 +12,13 @@ use unzoned_api::host::{HookSet, Value};
 use super::delta::Delta;
 use crate::finding::SessionRecord;
 use crate::planted::{self, Bug};
-use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, Seq, answer_size};
+use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, Recency, Seq, answer_size};
 
 /// A session with this many bytes of answers unacknowledged runs no more tasks.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
 /// Above this size, a search for a session's delta could be led astray at some cost.
 const SMALL_BYTES: usize = 2048;
-/// A resume that was born up to this long before the present connection is taken to have been overtaken.
+/// A connection that was made up to this long before the present one is taken to have been overtaken.
 /// Beyond that, the gateways' clocks are more likely to disagree.
 const OVERTAKEN_WITHIN_US: u64 = 30_000_000;
 
@@ -27,7 +27,11 @@ const OVERTAKEN_WITHIN_US: u64 = 30_000_000;
 pub(crate) struct Session {
     pub identity: Identity,
     pub connection: Connection,
+    /// That of the last resume that took the session over.
     connected_us: u64,
+    /// The highest that a resume has had. Older backups lack it, so it is stored after all else, with `hooks`.
+    #[serde(skip)]
+    resume_number: u64,
     /// Raised by each resume and drop, which shuts out the connections before it.
     pub epoch: u64,
     /// The one alarm that counts.
@@ -37,7 +41,7 @@ pub(crate) struct Session {
     /// Those of the tasks just before `next`.
     answers: VecDeque<Answer>,
     pub presence: Presence,
-    /// Those of the build that logged it in. They are stored in one more byte, if there are any.
+    /// Those of the build that logged it in. They are stored after all else, with `resume_number`, unless both are 0.
     #[serde(skip)]
     pub hooks: HookSet,
 }
@@ -57,18 +61,13 @@ pub(crate) enum Presence {
 }
 
 impl Session {
-    pub fn new(
-        identity: Identity,
-        connection: Connection,
-        connected_us: u64,
-        now_ms: u64,
-        ttl_ms: u64,
-    ) -> Session {
+    pub fn new(identity: Identity, connection: Connection, now_ms: u64, ttl_ms: u64) -> Session {
         let (used_ms, alarm_ms) = (now_ms, now_ms + ttl_ms);
         Session {
             identity,
             connection,
-            connected_us,
+            connected_us: 0,
+            resume_number: 0,
             epoch: 1,
             alarm_ms,
             used_ms,
@@ -81,14 +80,18 @@ impl Session {
 
     pub fn from_value(value: &Value) -> Option<Session> {
         let (session, rest) = postcard::take_from_bytes(value.bytes()).ok()?;
-        Some(Session { hooks: HookSet(rest.first().copied().unwrap_or(0)), ..session })
+        let (hooks, resume_number) =
+            if rest.is_empty() { (0, 0) } else { postcard::from_bytes(rest).ok()? };
+        Some(Session { hooks: HookSet(hooks), resume_number, ..session })
     }
 
     pub fn to_value(&self) -> Value {
-        let bytes = postcard::to_io(self, Vec::with_capacity(96 + self.unacknowledged_bytes()));
-        let mut bytes = bytes.expect("a session is plain data");
-        bytes.extend(Some(self.hooks.0).filter(|&hooks| hooks != 0));
-        Value::new(bytes.into())
+        let mut bytes = postcard::to_io(self, Vec::with_capacity(96 + self.unacknowledged_bytes()));
+        let trailer = (self.hooks.0, self.resume_number);
+        if trailer != (0, 0) {
+            bytes = bytes.and_then(|bytes| postcard::to_io(&trailer, bytes));
+        }
+        Value::new(bytes.expect("a session is plain data").into())
     }
 
     /// From the bytes that it was read from, to its own. Players choose what is in their answers, and could hide from a
@@ -108,17 +111,26 @@ impl Session {
         SessionRecord { identity, node, presence, epoch, used_ms, next, answers }
     }
 
-    /// Whether a resume is a straggler from a connection that the player has already given up.
-    pub fn has_overtaken(&self, born_us: u64) -> bool {
-        (1..OVERTAKEN_WITHIN_US).contains(&self.connected_us.saturating_sub(born_us))
+    /// What to say to a resume from a connection that the player has already given up. A number settles that.
+    /// Without one it is a guess by two clocks, and the gateway takes care that a wrong guess runs no old task.
+    pub fn outcome_if_late(&self, connection: Connection, recency: Recency) -> Option<Outcome> {
+        let older_by_us = self.connected_us.saturating_sub(recency.connected_us);
+        match recency.number {
+            _ if connection == self.connection => None,
+            Some(number) => (number <= self.resume_number).then_some(Outcome::Superseded),
+            None => (1..OVERTAKEN_WITHIN_US).contains(&older_by_us).then_some(Outcome::Busy { seq: 0 }),
+        }
     }
 
     /// Returns the connection that this shuts out. The same resume may come twice.
-    pub fn resume(&mut self, connection: Connection, born_us: u64) -> Option<Connection> {
-        let before = std::mem::replace(&mut self.connection, connection);
-        self.connected_us = born_us;
-        self.epoch += u64::from(before != connection && !planted::is(Bug::TaskAfterResume));
-        (before != connection).then_some(before)
+    pub fn resume(&mut self, connection: Connection, recency: Recency) -> Option<Connection> {
+        if connection == self.connection {
+            return None;
+        }
+        self.connected_us = recency.connected_us;
+        self.resume_number = recency.number.unwrap_or(self.resume_number);
+        self.epoch += u64::from(!planted::is(Bug::TaskAfterResume));
+        Some(std::mem::replace(&mut self.connection, connection))
     }
 
     pub fn acknowledge(&mut self, through: Seq) {
@@ -181,7 +193,7 @@ mod tests {
 
     fn after_tasks(count: usize) -> Session {
         let mut session =
-            Session::new(Identity { account: "7".into(), operator: false }, connection(1), 0, 0, 1);
+            Session::new(Identity { account: "7".into(), operator: false }, connection(1), 0, 1);
         (1..=count).for_each(|n| session.finish(Ok(n.to_string().into())));
         session
     }
@@ -239,8 +251,33 @@ mod tests {
     #[test]
     fn a_resume_that_comes_twice_raises_the_epoch_once() {
         let mut session = after_tasks(0);
-        assert_eq!(session.resume(connection(2), 5), Some(connection(1)));
-        assert_eq!(session.resume(connection(2), 5), None);
+        let recency = Recency { number: Some(1), connected_us: 5 };
+        assert_eq!(session.resume(connection(2), recency), Some(connection(1)));
+        assert_eq!(session.outcome_if_late(connection(2), recency), None);
+        assert_eq!(session.resume(connection(2), recency), None);
         assert_eq!(session.epoch, 2);
+    }
+
+    #[test]
+    fn numbered_resumes_are_ordered_whatever_the_clocks_say() {
+        let mut session = after_tasks(1);
+        session.resume(connection(2), Recency { number: Some(300), connected_us: 5 });
+        let session = Session::from_value(&session.to_value()).unwrap();
+        let outcomes = [(299, 9), (300, 9), (301, 1)].map(|(number, connected_us)| {
+            session.outcome_if_late(connection(3), Recency { number: Some(number), connected_us })
+        });
+        assert_eq!(outcomes, [Some(Outcome::Superseded), Some(Outcome::Superseded), None]);
+    }
+
+    #[test]
+    fn a_session_that_was_stored_before_resumes_had_numbers_is_read_and_can_be_resumed() {
+        let stored: &[u8] = &[1, b'7', 0, 1, 0, 1, 5, 2, 9, 8, 2, 1, 0, 1, b'1', 0];
+        let session = Session::from_value(&Value::new(stored.into())).unwrap();
+        assert_eq!((session.connection, session.epoch, session.next), (connection(1), 2, 2));
+        assert_eq!(
+            session.outcome_if_late(connection(2), Recency { number: Some(1), connected_us: 0 }),
+            None
+        );
+        assert_eq!(session.to_value().bytes(), stored);
     }
 }
