@@ -12,6 +12,7 @@ Any node with an empty folder founded a world once three had registered. And a r
 ## Fix
 
 - Only a node with `--initial-nodes` founds a world. One without it waits, says so, and does not stand for planner until there is one.
+  Tests that start nodes through the crate `unzoned-node`, which games do not use, still get a world of three unless they set `only_joins`.
 - `cluster up` takes that flag out of its commands once the world serves. On Kubernetes it comes from a ConfigMap that is deleted after the first start, and systemd's `node.toml` has it commented out.
 - A map that has opened replaces any that is not founded, since that has no data. The nodes that began it join the real world.
 - In case the flag was left on, a node that has had to wait for etcd gives the others up to six seconds to put their map back. That is only a head start.

@@ -176,6 +176,10 @@ pub struct NodeConfig {
     /// Make a new world, if etcd has none, once this many nodes have joined. Give it only at the first start
     #[arg(long, env = "UNZONED_INITIAL_NODES", value_name = "N", help_heading = WORLD)]
     pub initial_nodes: Option<usize>,
+    /// Never make a world. The `node` command sets this unless it has `--initial-nodes`, where a test gets 3
+    #[arg(skip)]
+    #[serde(skip)]
+    pub only_joins: bool,
     /// How many replicas each cell has, if there are that many nodes
     #[arg(long, env = "UNZONED_REPLICAS", default_value_t = 3, value_name = "N", help_heading = WORLD)]
     pub replicas: usize,

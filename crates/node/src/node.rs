@@ -218,7 +218,7 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
     } else {
         let backend =
             Backend::Etcd { endpoints: config.etcd.clone(), prefix: format!("/{}/", config.cluster_name) };
-        (backend, config.initial_nodes.unwrap_or(0))
+        (backend, if config.only_joins { 0 } else { config.initial_nodes.unwrap_or(3) })
     };
     let policy = Policy {
         nodes,

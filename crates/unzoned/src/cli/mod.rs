@@ -83,7 +83,10 @@ enum Command {
 pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
     let outcome = match Cli::parse().command {
         Command::Dev(dev) => dev.run(logic),
-        Command::Node(node) => unzoned_node::run(node.0, logic),
+        Command::Node(mut node) => {
+            node.0.only_joins = node.0.initial_nodes.is_none();
+            unzoned_node::run(node.0, logic)
+        }
         Command::Cluster(command) => command.run(&*logic),
         Command::Status(status) => status.run(),
         Command::Drain(drain) => drain.run(),
