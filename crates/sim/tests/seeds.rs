@@ -29,6 +29,11 @@ fn the_first_seeds_with_watchers_pass() {
 }
 
 #[test]
+fn the_first_seeds_with_repeated_watches_pass() {
+    all_pass((unzoned_sim::FIRST_SEED_WITH_REPEATED_WATCHES..).take(20));
+}
+
+#[test]
 fn the_first_seeds_with_talk_pass() {
     // Alone, with watchers, with hooks, and with both.
     all_pass([1, 3, 5, 7].into_iter().flat_map(|stretch| (stretch * FIRST_SEED_WITH_TALK..).take(20)));
@@ -77,6 +82,11 @@ fn the_first_seeds_with_backups_pass() {
 #[test]
 fn the_first_seeds_with_plots_against_the_muster_pass() {
     all_pass((unzoned_sim::FIRST_SEED_WITH_PLOTS..).take(40));
+}
+
+#[test]
+fn the_first_seeds_in_which_machines_or_etcd_go_back_pass() {
+    all_pass((unzoned_sim::FIRST_SEED_WITH_ROLLBACKS..).take(60));
 }
 
 #[test]
