@@ -22,7 +22,7 @@ pub struct Config {
     pub unreachable_after: Duration,
     /// How often the session of an idle connection is touched. Keep it well under the cells' `session_ttl`.
     pub keep_alive: Duration,
-    /// A player's connection gets `busy` for new tasks beyond this. An operator's does not.
+    /// A player's connection gets `busy` for tasks beyond this, and a large one counts as many. An operator's does not.
     /// Any connection's new watches are held to it too, on a count of their own.
     pub task_rate: Option<Rate>,
     /// A task is sent on at once while its connection has fewer than this in flight. Otherwise it waits for their answers.
@@ -41,7 +41,7 @@ pub struct Config {
     pub connection_watches: usize,
     /// The same, for all connections together.
     pub total_watches: usize,
-    /// How often the rules are asked again about a watcher, if they read any object.
+    /// How often the rules are asked again about a watcher, if they read any object. More than the default changes nothing.
     pub watch_recheck: Duration,
     /// The least that the limit on unanswered tasks can shrink to.
     pub min_in_flight: usize,
@@ -72,7 +72,7 @@ impl Default for Config {
             total_bytes: 256 << 20,
             connection_watches: 256,
             total_watches: 1 << 20,
-            watch_recheck: Duration::from_secs(5),
+            watch_recheck: Duration::from_secs(4),
             min_in_flight: 256,
             max_in_flight: 32_768,
             target_latency: Duration::from_millis(100),

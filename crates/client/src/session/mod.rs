@@ -8,8 +8,9 @@
 //! While it is open, it may be `moving` to another node, on a spare connection.
 
 mod moving;
+mod watching;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -18,11 +19,14 @@ use smol_str::SmolStr;
 use unzoned_protocol::{ClientMessage, Delivery, Seq, ServerMessage, Task, code};
 
 use self::moving::Move;
+use self::watching::Watches;
 use crate::sending::Sending;
 use crate::{Answer, Call, Error, Rejection, Reply, Sight, Since, Timeouts};
 
 /// How many copies of one `resume` may still be on their way through the cluster.
 const COPIES_OF_A_RESUME: u32 = 4;
+/// How long the slowest link takes over a byte: 8 kbit/s.
+const SLOWEST_BYTE: Duration = Duration::from_millis(1);
 
 /// What a [`Session`] asks its driver to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,7 +78,9 @@ pub struct Session {
     /// Connections lost, and nodes left for their silence, since the last answer.
     failures: u32,
     silences: u32,
-    /// A `resume` from a connection that this client gave up may run late, and supersede the present one.
+    /// How many resumes it has sent. Each has its number, so that none can undo a later one.
+    resumes: u64,
+    /// A login on a connection that this client gave up may run late, and supersede the present one.
     /// This is how many more times that could be the reason.
     stray_resumes: u32,
     /// Where the next connection is to listen from, if the session listens.
@@ -83,7 +89,7 @@ pub struct Session {
     /// Whether it asks nodes where it would be better off.
     moves: bool,
     moving: Option<Move>,
-    watches: BTreeSet<SmolStr>,
+    watches: Watches,
     actions: VecDeque<Action>,
 }
 
@@ -121,12 +127,13 @@ impl Session {
             last_sent: 0,
             failures: 0,
             silences: 0,
+            resumes: 0,
             stray_resumes: 0,
             listens: None,
             logout: Logout::Unwanted,
             moves: false,
             moving: None,
-            watches: BTreeSet::new(),
+            watches: Watches::default(),
             actions: VecDeque::new(),
         }
     }
@@ -174,16 +181,16 @@ impl Session {
 
     /// Watches an object, on this connection and all later ones. If it is watched already, its value comes again.
     pub fn watch(&mut self, key: &str) {
-        self.watches.insert(key.into());
+        let messages = self.watches.watch(key);
         if self.can_send() {
-            self.actions.push_back(Action::Send(ClientMessage::Watch { key: key.into() }));
+            self.actions.extend(messages.into_iter().map(Action::Send));
         }
     }
 
     /// Stops watching the object.
     pub fn unwatch(&mut self, key: &str) {
-        if self.watches.remove(key) && self.can_send() {
-            self.actions.push_back(Action::Send(ClientMessage::Unwatch { key: key.into() }));
+        if let Some(message) = self.watches.unwatch(key).filter(|_| self.can_send()) {
+            self.actions.push_back(Action::Send(message));
         }
     }
 
@@ -207,16 +214,34 @@ impl Session {
         self.alive_at = now;
     }
 
+    /// More has come of a frame that is slow to arrive. It may be the answer, or in the answer's way.
+    pub fn handle_progress(&mut self, now: Duration) {
+        if let State::Open { sending: Sending { owed_since: Some(since), .. } } = &mut self.state {
+            *since = now;
+        }
+    }
+
+    /// Whether the node may be silent only because a large task has yet to reach it, with the pings behind that.
+    pub fn may_be_uploading(&self, now: Duration) -> bool {
+        self.uploading_until().is_some_and(|until| now < until)
+    }
+
     /// The connection that it asked for has been made.
     pub fn handle_connected(&mut self, now: Duration) {
         if let State::Connecting { .. } = self.state {
-            let (token, moves) = (self.token.clone(), self.moves);
             self.state = State::LoggingIn { since: now, resumes: self.name.is_some() };
-            self.actions.push_back(Action::Send(match self.name.clone() {
-                Some(session) => ClientMessage::Resume { token, session, moves, cell: None },
-                None => ClientMessage::Open { token, moves },
-            }));
+            let login = match self.name.clone() {
+                Some(session) => self.next_resume(session, None),
+                None => ClientMessage::Open { token: self.token.clone(), moves: self.moves },
+            };
+            self.actions.push_back(Action::Send(login));
         }
+    }
+
+    fn next_resume(&mut self, session: SmolStr, cell: Option<u32>) -> ClientMessage {
+        self.resumes += 1;
+        let (token, moves, number) = (self.token.clone(), self.moves, Some(self.resumes));
+        ClientMessage::Resume { token, session, moves, cell, number }
     }
 
     /// The connection has failed, or could not be made.
@@ -262,15 +287,15 @@ impl Session {
                     self.actions.push_back(Action::Deliver(delivery));
                 }
             }
-            ServerMessage::Pong => {}
+            ServerMessage::Pong => self.watches.handle_pong(),
             ServerMessage::LoggedOut => self.end_with(Error::LoggedOut),
             ServerMessage::Changed { key, value } => {
-                if self.watches.contains(&key) {
+                if self.watches.expects(&key) {
                     self.actions.push_back(Action::Changed { key, sight: Ok(value.map(Reply)) });
                 }
             }
             ServerMessage::WatchEnded { key, code, message } => {
-                if self.watches.remove(&key) {
+                if self.watches.handle_ended(&key) {
                     self.actions.push_back(Action::Changed { key, sight: Err(Rejection { code, message }) });
                 }
             }
@@ -344,7 +369,16 @@ impl Session {
             State::Open { sending } => (sending.owed_since?, doubled),
             State::Down { .. } | State::Ended => return None,
         };
-        Some((self.alive_at + silence).min(since + patience).max(since + silence))
+        Some((self.alive_at + silence).min(since + patience).max(since + silence)).max(self.uploading_until())
+    }
+
+    /// Nothing shows how far a task has got. So each connection that is lost over it gives the next twice as long, up to
+    /// what its size could explain.
+    fn uploading_until(&self) -> Option<Duration> {
+        let State::Open { sending } = &self.state else { return None };
+        let (call, _) = self.tasks.front().filter(|_| self.failures > 0)?;
+        let doubled = self.timeouts.silence.saturating_mul(1 << self.failures.min(16));
+        Some(sending.owed_since? + doubled.min(SLOWEST_BYTE * call.args.len() as u32))
     }
 
     fn next_task(&mut self, now: Duration) -> Option<Task> {
@@ -382,9 +416,7 @@ impl Session {
     }
 
     fn ask_for_pushes(&mut self) {
-        self.actions.extend(
-            self.watches.iter().map(|key| Action::Send(ClientMessage::Watch { key: key.to_string() })),
-        );
+        self.actions.extend(self.watches.handle_opened().into_iter().map(Action::Send));
         self.actions.extend(self.listens.as_ref().map(|since| Action::Send(since.request())));
     }
 
