@@ -22,6 +22,6 @@ See the other entry.
 ## Tests
 
 `a_power_cut_loses_nothing_even_where_a_name_is_kept_only_if_its_folder_was_synced`, in `crates/store/tests/failures.rs`, is that model. It failed on the old store, at step 30. It needs `strace`, and says so if it is skipped.
-The review's own form survived all of its 257 cuts on the strict model.
+The review's own form survived all of its 257 cuts on the strict model. Twelve seeds of ours, on both models, survived 3786 cuts.
 
 The model begins inside the store's folder, so no test covers the syncs above `--data`.
