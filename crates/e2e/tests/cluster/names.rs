@@ -67,6 +67,8 @@ async fn a_scheduled_task_that_never_settles_is_shown_through_a_restart_until_it
     let cancel = |words| tool(&cluster, &["cancel", "--as", "op"]).args(words);
     let (first, with_hook) = ([&*timers[0]], [&*timers[0], "$s/any"]);
     cancel(&with_hook).fails_saying(&["hook cannot be cancelled"]).await;
+    let ending = tool(&cluster, &["cancel", "--as", "op", "--end-sessions", "$s/any"]).succeeds().await;
+    assert!(ending.contains("no such session"), "{ending}");
     let token = cluster.options(0, "dev:ann").token;
     tool(&cluster, &["cancel", "--token", &token, &timers[0]]).fails_saying(&["operator"]).await;
     assert!(cancel(&first).succeeds().await.contains(": cancelled"));

@@ -1,0 +1,31 @@
+# fat-session: a task of 1 KiB put 577 KB in each replica's log
+
+## How it showed
+
+A player left 1,000 rejections of 1 KiB unacknowledged, and acknowledged one with each new task. One account made every replica log 66 MB a second.
+
+## Cause
+
+Each task drops the session's first answer and adds one, so the rest only shift. The cell searched the old and new bytes for that. Rejections quote the player,
+and he chose text that matched in place every few bytes, so the search never found the shift, and the whole session was logged.
+
+## Fix
+
+For a session of over 2 KiB there is no search. `Session::delta` finds where the oldest remaining answer starts in both versions, and logs only what is before and after those that remain.
+
+## What it cost
+
+Nothing that was measured. What remains is that each task still decodes and encodes its whole session, of up to 2 MiB, and that is not counted against the player's rate.
+A session that moves to another cell is logged whole.
+
+## Tests
+
+`a_small_task_logs_little_however_many_answers_are_unacknowledged` logged 177 KB for each task without the fix. `a_large_sessions_delta_has_only_the_new_answer_whatever_is_in_the_others` checks the delta itself.
+
+The review's test passes. Its script, with 16 connections, was run again in the dev profile on a crowded machine:
+
+| | his tasks a second | the node logged | cores | a bystander's median |
+|---|--:|--:|--:|--:|
+| late acknowledgements, in the review | 457 | 65.8 MB/s | 1.0 | 142 ms |
+| late acknowledgements, now | 1,885 | 2.5 MB/s | 0.6 | 27 ms |
+| prompt ones, now | 2,314 | 2.1 MB/s | 0.3 | 16 ms |

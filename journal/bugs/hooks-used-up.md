@@ -1,0 +1,47 @@
+# hooks-used-up: a refusal by the runtime lost a hook for good
+
+## How it showed
+
+Twelve players logged out half way through a rolling upgrade that gave a type a new version. The older build ran their `on_leave`, which got
+`outdated`. The sessions were deleted all the same, and with the example of `docs/hooks.md` none of the twelve could ever log in again.
+`unsettled` and a ban did the same. An `on_login` that was refused so reached the client as the final `refused`. A build without the hook skipped it.
+
+## Cause
+
+`presence::run` took any rejection for the hook's answer, and the session took its step.
+
+## Fix
+
+The rule is that of [timers-used-up](timers-used-up.md). If the rejection is no verdict, the step is not taken. A request is answered `busy`, so the
+gateway asks again and in the end says `unavailable`. An alarm is put off. The session is listed as stuck.
+
+- After a logout the client may not stay to ask again. So the session becomes `Leaving`: it serves nothing, and its alarm runs `on_leave`.
+- A session remembers which hooks the build had that logged it in. A build that lacks one of those refuses it as `outdated`.
+- A hook can now be stuck for good, so `cancel --end-sessions` deletes its session.
+
+The test kit does the same.
+
+## What it cost
+
+- While a hook is stuck, its player cannot log in, resume or finish logging out.
+- That holds for a hook that ran away itself, too. It does so again after each restart of a node, and three accounts of those bar the hook for all, for ten minutes each time.
+  A client whose `on_login` runs away keeps trying, and so uses up its account's three offences by itself.
+- A hook cannot simply be removed from a game, nor a game's first hooks be rolled back: sessions that logged in with them wait until an operator ends them. An empty function avoids that.
+- `cancel --end-sessions` ends the session even if its hook has run in the meantime, and skips its `on_leave`.
+- Stored sessions have a new state, and the set of their hooks at the end. Those of format 5 are still read. They name no hooks, so a build without a hook skips theirs as before.
+
+## Tests
+
+These failed without the fix:
+
+- In the simulator, `a_logout_whose_hook_the_runtime_refuses_takes_effect_later_though_the_player_has_gone`, `a_login_and_a_resume_wait_while_the_runtime_refuses_their_hooks`,
+  an earlier form of `a_drop_or_an_expiry_that_the_runtime_refuses_is_listed_and_runs_later`, and `timers_and_hooks_run_once_under_random_faults_and_refusals`.
+- With a real process, `a_logout_waits_for_its_barred_hook_until_an_operator_ends_the_session`.
+- In the kit, `hooks_that_meet_a_wider_number_run_later_and_in_order` and `a_session_waits_for_a_build_that_has_the_hooks_with_which_it_logged_in`.
+
+The review's cases were run again. The rolling upgrade on three real nodes loses none of the twelve, the hook that never settled runs once its bug is fixed, and the kit's case passes.
+
+Its case with a ban fails as it was written: it waits for the logouts of three players whose own `on_leave` loops, and those now wait for a fix. It was changed to give up on them,
+mend the game before the restart, and allow the alarm its 30 s. Then the sound player's `on_leave`, which the ban had refused, runs.
+
+`one_account_whose_logins_run_away_keeps_nobody_else_out` expected a barred login to end, and now waits for the account's three offences.

@@ -1,0 +1,28 @@
+# id-skips-checks: with an `id`, arguments were decoded and fetched before any check
+
+## How it showed
+
+A player sent a task that only timers may start, with an id and with arguments that are slow to decode. Three such frames had the task barred for everybody.
+And a task whose handler refuses over eight targets at once had a thousand objects borrowed and pinned for it first.
+
+## Cause
+
+A new id's object is always missing at first. The cell then did not run the handler, but asked the game for the references in the arguments, and fetched them all.
+That call knows nothing of who sent the task.
+
+## Fix
+
+The handler runs even while the id is missing, and its result is thrown away. So permission is checked before anything is decoded, as without an id. References and
+the task's usual objects are fetched only if the handler itself missed an object.
+
+What the handler touches in that run is only a guess. The id may have committed, and its first reply must not wait for a cell that is lost.
+
+## What it cost
+
+A task with an id runs its handler once more. A repeat whose id is not at hand runs it too, to no effect.
+
+## Tests
+
+`an_id_does_not_have_the_arguments_of_a_forbidden_task_decoded` (`runaway` without the fix) and `an_id_does_not_make_a_cell_fetch_what_the_handler_refuses_to_touch` (1,004 objects without it).
+
+The review's two tests were run again, and pass. Its script against Tidefall was not.
