@@ -9,9 +9,8 @@ import pathlib
 import random
 import shutil
 import time
-import types
 
-from client import BROKEN, Connection, within
+from client import BROKEN, Connection, Unrecorded, within
 from fleet import run, until
 from history import PLANNED
 
@@ -128,11 +127,10 @@ async def repeat_ids(world, past, moment):
 
 async def resume_sessions(world, past, backup):
     """Resumes the sessions that were in use during the backup, and asks again for the last answer of each."""
-    unrecorded = types.SimpleNamespace(add=lambda *_: None, connections=itertools.count(), ragged=None, commits=0)
     rng = world.features.rng
 
     async def resume(name, tasks):
-        link = Connection(unrecorded, asyncio.Queue())
+        link = Connection(Unrecorded(), asyncio.Queue())
         with contextlib.closing(link), contextlib.suppress(*BROKEN):
             await link.dial(rng.choice(world.fleet.nodes), tasks[0].account, name)
             opened, again = (await within(link.inbox.get(), 5))[1], None
