@@ -50,6 +50,7 @@ class Record:
         self.connections = itertools.count(1)
         self.ragged = None  # While this is a random generator, all connections send fragments.
         self.moves = False  # Whether sessions ask for hints, and follow them.
+        self.numbers = False  # Whether sessions number their resumes.
         self.packer = None  # While this is the module `msgpack`, every other connection speaks that.
 
     def add(self, kind, subject, detail):
@@ -59,7 +60,7 @@ class Record:
 class Unrecorded:
     """Stands in for the record, for players whom the judge is not to hear of."""
 
-    connections, commits, ragged, moves, packer = itertools.count(), 0, None, False, None
+    connections, commits, ragged, moves, numbers, packer = itertools.count(), 0, None, False, False, None
 
     def add(self, *_):
         pass
@@ -141,9 +142,13 @@ class Session:
         self.record, self.nodes, self.rng, self.account = record, nodes, rng, account
         self.inbox, self.name, self.link, self.old = asyncio.Queue(), None, None, []
         self.tasks, self.answers = {}, {}
-        self.last = self.sent = self.ack = 0
+        self.last = self.sent = self.ack = self.resumes = 0
         self.window, self.patience, self.refused = 1024, 3, False
         self.hint, self.wish = None, {"moves": True} if record.moves and rng.random() < 0.8 else {}
+
+    def number(self):
+        self.resumes += bool(self.name)
+        return {"number": self.resumes} if self.name and self.record.numbers else {}
 
     def submit(self, task):
         self.last += 1
@@ -162,7 +167,7 @@ class Session:
             self.old.pop(0).close()
         self.old.append(link)
         try:
-            await link.dial(self.rng.choice(self.nodes), self.account, self.name, **self.wish)
+            await link.dial(self.rng.choice(self.nodes), self.account, self.name, **self.wish, **self.number())
             while True:
                 source, message = await within(self.inbox.get(), 4)
                 if source is link:
@@ -185,7 +190,7 @@ class Session:
             return
         self.old.append(link)
         try:
-            await link.dial(nodes[0], self.account, self.name, moves=True, cell=hint["cell"])
+            await link.dial(nodes[0], self.account, self.name, moves=True, cell=hint["cell"], **self.number())
             sent = min(self.last, self.ack + 64)
             for seq in range(self.ack + 1, sent + 1):
                 self.send(seq, link)

@@ -122,10 +122,10 @@ class Stage(Losses):
             message = {"type": "silence"}
         return {**message, "is": " ".join(filter(None, [message["type"], message.get("code")]))}
 
-    async def login(self, session=None, account="reader", node=None):
+    async def login(self, session=None, account="reader", node=None, **more):
         """A bare connection that is not recorded, and the answer to its login."""
         link = Connection(Unrecorded(), asyncio.Queue())
-        await link.dial(node or self.rng.choice(self.nodes), account, session)
+        await link.dial(node or self.rng.choice(self.nodes), account, session, **more)
         return link, await self.hear(link)
 
     async def diaries(self, account):

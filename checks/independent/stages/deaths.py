@@ -18,6 +18,17 @@ class Deaths(Stage):
         await self.must_go_on(f"{dead.name} died and {second.name} rebooted", how == "recover" and dead)
         await self.bring_back([dead], any_disk=False)
 
+    async def reboot_then_death(self, how):
+        """One node is down for a reboot until it has left the roll. Another dies for good, and the first returns with its disk whole."""
+        [dead], second, _ = self.cast()
+        await self.kill_these([second])
+        second.reboot()
+        await asyncio.sleep(OFF_THE_ROLL)
+        await self.kill_these([dead])
+        second.start()
+        await self.must_go_on(f"{second.name} rebooted and {dead.name} died")
+        await self.bring_back([dead], any_disk=False)
+
     async def after_muster(self, how):
         """A node that a muster did without comes back, and another dies before it is ready. In the control, after."""
         [away], second, rest = self.cast()
@@ -39,22 +50,23 @@ class Deaths(Stage):
         await self.must_go_on(f"{away.name} came back and {second.name} died", how == "recover" and second)
         await self.bring_back([second], any_disk=False)
 
-    async def two_voters(self, nodes, seconds):
-        """Waits until one of these nodes has a replica that knows of only two voters."""
+    async def changed_voters(self, nodes, seconds):
+        """Waits until one of these nodes has a replica whose voters have begun to change. Returns that, and those that it has kept."""
+        before = {replica["cell"]: set(replica["voters"]) for status in (await self.statuses()).values() for replica in status["replicas"]}
         async with asyncio.timeout(seconds):
             while True:
-                for node, status in zip(nodes, await asyncio.gather(*map(self.status, nodes))):
+                for status in await asyncio.gather(*map(self.status, nodes)):
                     for replica in status["replicas"]:
-                        if len(replica["voters"]) == 2:
-                            return node, status, replica
+                        if replica["voters"] and set(replica["voters"]) != before[replica["cell"]]:
+                            return status, replica, before[replica["cell"]] & set(replica["voters"])
 
     async def death_in_replacement(self, how):
-        """Needs --nodes 4 --rebuild. A node is being replaced. One of the two voters that are left dies, and the first
+        """Needs --nodes 4 --rebuild. A node is being replaced. Just as the voters change, one of the two that are left dies, and the first
         returns, so three nodes of four are up. In the control, the death comes 3 s later."""
         [away] = self.pick(1)
         await self.kill_these([away])
-        _, status, replica = await self.two_voters([node for node in self.nodes if node is not away], 40)
-        second = self.named(status, next(voter for voter in replica["voters"] if voter != replica["leader"]))
+        status, replica, kept = await self.changed_voters([node for node in self.nodes if node is not away], 40)
+        second = next(node for voter in kept - {replica["leader"]} if (node := self.named(status, voter)) is not away)
         if how == "control":
             await self.settle()
             await asyncio.sleep(3)
@@ -65,13 +77,19 @@ class Deaths(Stage):
         await self.bring_back([second], any_disk=False)
 
     async def cold_start_without_etcd(self, how):
-        """operations.md: "The world resumes by itself when each cell's replicas are back, even without etcd."
-        All machines reboot. In the control, only their processes end."""
+        """All machines reboot while etcd is down. Every replica must say that it needs etcd, and the world must go on when that is
+        back. In the control only their processes end, and it must go on without."""
         await self.cluster.etcd.stop()
         await self.kill_these(self.nodes)
         for node in self.nodes:
             if how != "control":
                 node.reboot()
             node.start()
-        await self.must_go_on("all nodes came back, without etcd")
+        if how == "control":
+            await self.must_go_on("all nodes came back, without etcd")
+        else:
+            await asyncio.sleep(12)
+            troubles = {replica["trouble"] or "nothing" for status in (await self.statuses()).values() for replica in status["replicas"]}
+            self.expect("troubles that do not name etcd", [trouble for trouble in troubles or ["none"] if "etcd" not in trouble], [])
         self.cluster.etcd.start()
+        await self.must_go_on("etcd came back")

@@ -22,8 +22,12 @@ class Disks(Stage):
         """A running machine is frozen, its disk and its tmpfs are saved, and it runs on. Later it goes back to both.
 
         A copy of the note is believed if the file's own times agree with what is in it, as they do in a real snapshot.
-        So it is copied at the instant of the freeze, and put back by renaming its folder. In the control only the disk goes back."""
+        So it is copied at the instant of the freeze, and put back by renaming its folder. In the control only the disk goes back.
+        With `unwitnessed`, etcd is down and the node that is behind has been cut off since before the snapshot."""
         [slow], second, [behind] = self.cast()
+        if how == "unwitnessed":
+            await self.cluster.etcd.stop()
+            await self.isolate([behind])
         second.send(signal.SIGSTOP)
         while any(stat.read_text().rpartition(") ")[2][0] != "T" for stat in pathlib.Path(f"/proc/{second.process.pid}/task").glob("*/stat")):
             time.sleep(0.001)
@@ -43,8 +47,9 @@ class Disks(Stage):
         await self.start_proving(second, None)
         self.say(f"{second.name} has gone back, and says:", self.last_line(second, "proved to be current"))
         with self.watching(f"with {slow.name} cut off"):
-            await asyncio.sleep(4)
+            await asyncio.sleep(8 if how == "unwitnessed" else 4)
         await self.cut([])
+        self.cluster.etcd.start()
 
     async def moved_and_back(self, how):
         """A node runs for a while on another machine. Then it is started on the first again, with the folder that it left there.

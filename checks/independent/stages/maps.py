@@ -1,9 +1,13 @@
 """etcd loses its data or goes back, and cells are recovered or spread over zones."""
 
 import asyncio
+import base64
 import collections
+import contextlib
+import http.client
 import json
 import signal
+import time
 
 from cluster import HUB, shell
 from fleet import amended
@@ -11,11 +15,24 @@ from losses import OFF_THE_ROLL, swap
 from stages.base import Stage
 
 
+def clear_etcd():
+    keys = {"key": base64.b64encode(b"/unzoned/").decode(), "range_end": base64.b64encode(b"/unzoned0").decode()}
+    connection = http.client.HTTPConnection(HUB, 2379, timeout=10)
+    for _ in range(100):
+        with contextlib.suppress(OSError), contextlib.closing(connection):
+            connection.request("POST", "/v3/kv/deleterange", json.dumps(keys))
+            if json.load(connection.getresponse()).get("deleted"):
+                return
+        time.sleep(0.1)
+    raise RuntimeError("the cluster's keys could not be deleted")
+
+
 class Maps(Stage):
     async def old_etcd(self, how):
         """etcd loses its last changes, and so does one node's disk, while the node that has the last commits is paused.
 
-        `how` is `restored` or `wiped` for etcd, and then `old` or `empty` for the disk. In the control etcd is unharmed."""
+        `how` is `restored` or `wiped` for etcd, and then `old` or `empty` for the disk. In the control etcd is unharmed.
+        A restored etcd may be `cleared` of the cluster's keys, as docs/operations.md says to."""
         [keeper], second, [behind] = self.cast()
         etcd, folder = self.cluster.etcd, self.cluster.etcd.command[2]
         await self.kill_these([keeper])
@@ -38,6 +55,8 @@ class Maps(Stage):
             await etcd.stop()
             swap(folder, folder + ".old")
             etcd.start()
+        if "cleared" in how:
+            await asyncio.to_thread(clear_etcd)
         second.start()
         behind.start()
         with self.watching(f"with {keeper.name} paused"):

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import itertools
 import json
 import os
 import pathlib
@@ -16,10 +17,10 @@ from client import Connection, Unrecorded, frame
 from fleet import amended
 from fleet import run as command
 from history import PLANNED
-from stages.base import Stage
+from stages.clocks import Clocks
 
 
-class Protocol(Stage):
+class Protocol(Clocks):
     def prepare_small_print(self):
         for node in self.nodes:
             node.command = amended(node.command, session_ttl_ms=6000)
@@ -96,15 +97,23 @@ class Protocol(Stage):
         await self.cut([])
 
     async def paused_recording(self, how):
-        """A node is paused as a recording begins, and its players send tasks once the recording has begun. It wakes
-        within the first second. The trace must have them, or the command must name the node. In the control it is paused later."""
+        """A node is paused as a recording begins, and wakes within a second. Its players and others send tasks all the while. From the
+        first of those that it has, the trace must have them all, or the command must name the node. In the control it is paused later."""
         for round in range(5):
             await self.settle()
-            [node], path = self.pick(1), f"{self.options.out}/trace{round}"
+            [node], path, done = self.pick(1), f"{self.options.out}/trace{round}", []
+
+            async def play(session, end):
+                while time.monotonic() < end:
+                    task, sent = self.workload.step({"writes": [session.account]}), time.monotonic()
+                    if (await session.call(**task))["type"] == "committed":
+                        done.append((task["args"]["tag"], sent, time.monotonic()))
+                    await asyncio.sleep(0.02)
+
             with contextlib.ExitStack() as stack:
-                sessions = [stack.enter_context(self.workload.session(f"early{round}-{i}")) for i in range(20)]
-                for session in sessions:
-                    session.nodes, session.patience = [node], 30
+                sessions = [stack.enter_context(self.workload.session(f"early{round}-{i}")) for i in range(40)]
+                for i, session in enumerate(sessions):
+                    session.nodes, session.patience = [other for other in self.nodes if (other is node) == (i < 20)], 30
                 await asyncio.gather(*(session.call(**self.workload.step({"writes": [session.account]})) for session in sessions))
                 marks = {other: os.path.getsize(other.log) for other in self.nodes if other is not node}
                 if how != "control":
@@ -115,39 +124,47 @@ class Protocol(Stage):
                 if how == "control":
                     await asyncio.sleep(1.2)
                     node.send(signal.SIGSTOP)
+                end = time.monotonic() + 2
+                others = asyncio.gather(*(play(session, end) for session in sessions[20:]))
+                await asyncio.sleep(0.5)
+                paused = asyncio.gather(*(play(session, end) for session in sessions[:20]))
                 await asyncio.sleep(0.2)
-                tasks = [self.workload.step({"writes": [session.account]}) for session in sessions]
-                calls = asyncio.gather(*(session.call(**task) for session, task in zip(sessions, tasks)))
-                await asyncio.sleep(0.3)
                 node.send(signal.SIGCONT)
-                answers, (_, said) = await calls, await recorder
+                *_, (_, said) = await asyncio.gather(others, paused, recorder)
             lines = [json.loads(line) for line in pathlib.Path(path).read_text().splitlines()[1:]]
             os.remove(path)
             traced = {line["args"]["tag"] for line in lines if line["task"] in PLANNED}
-            lost = [task["args"]["tag"] for task, answer in zip(tasks, answers) if answer["type"] == "committed" and task["args"]["tag"] not in traced]
-            self.say(f"{node.name} was paused. Of 20 tasks, the trace lacks {len(lost)} that committed. The command said", repr(said))
+            begun = min((answered for tag, _, answered in done if tag in traced), default=0) * (how != "control")
+            lost = [tag for tag, sent, _ in done if begun < sent < end and tag not in traced]
+            self.say(f"{node.name} was paused. Of {len(done)} tasks, the trace lacks {len(lost)} from after its first. The command said", repr(said))
             if lost and node.name not in said.partition("INCOMPLETE")[2]:
-                self.broken(f"a trace lacks {len(lost)} committed tasks, and {node.name} is not named", said)
+                self.broken(f"a trace lacks {len(lost)} committed tasks, and {node.name} is not named", repr(said))
 
     async def late_resume(self, how):
         """A resume and a purchase go to a node that is paused. The player resumes at another, and is told that the purchase has not
-        run, and so never will. Then the first node wakes. With `hooks`, the game has hooks."""
+        run, and so never will. Then the first node wakes. The resumes may be `numbered`, the game may have `hooks`, and the
+        first node's clock may be `ahead`. With `again`, the purchase is sent there again, whatever it has answered."""
         late = 0
         for round in range(6):
             await self.settle()
-            (slow, *others), me = self.pick(len(self.nodes)), f"buyer{round}"
+            (slow, *others), me = self.nodes if "ahead" in how else self.pick(len(self.nodes)), f"buyer{round}"
+            numbers = itertools.count(1) if "numbered" in how else itertools.repeat(None)
+            purchase = {"type": "task", "seq": 1, "name": "step", "args": {"tag": 2, "plan": {"writes": [me]}, "hints": []}}
             first, opened = await self.login(account=me, node=others[0])
             earlier = Connection(Unrecorded(), asyncio.Queue())
             await earlier.greet(slow, me)
             slow.send(signal.SIGSTOP)
             await asyncio.sleep(0.1)
-            earlier.log_in(me, opened["session"])
-            earlier.send({"type": "task", "seq": 1, "name": "step", "args": {"tag": 2, "plan": {"writes": [me]}, "hints": []}})
+            earlier.log_in(me, opened["session"], number=next(numbers))
+            earlier.send(purchase)
             await asyncio.sleep(2)
-            while (resumed := await self.login(opened["session"], me, others[1]))[1]["is"] != "opened":
+            while (resumed := await self.login(opened["session"], me, others[1], number=next(numbers)))[1]["is"] != "opened":
                 await asyncio.sleep(0.1)
             slow.send(signal.SIGCONT)
             heard = [(await self.hear(earlier, 2))["is"] for _ in range(2)]
+            for _ in range(2 * ("again" in how)):
+                earlier.send(purchase)
+                heard.append((await self.hear(earlier, 2))["is"])
             with self.stranger("auditor") as session:
                 bought = (await self.insist(session, "audit", name=me, page=0))["reply"][0]
             self.say(f"the later connection was given {resumed[1]['next']}, the earlier heard {heard}, and purchases are", bought)
@@ -157,8 +174,11 @@ class Protocol(Stage):
         self.expect("tasks that ran after a resume had said that they never would", late, 0)
 
     def prepare_late_resume(self):
-        if self.options.how == "hooks":
+        if "hooks" in self.options.how:
             self.with_hooks()
+        if "ahead" in self.options.how:
+            self.prepare_clock_slip()
+            self.set_clock(self.nodes[0], 10)
 
     def prepare_reset_behind_read(self):
         self.with_hooks(grace=8)
@@ -195,9 +215,9 @@ class Protocol(Stage):
         status, said = await command(["node", here / "watcher.mjs", how, self.nodes[0].ip, self.nodes[1].ip], 120)
         self.expect("first values that were too old, of 200", (status, said.strip()), (0, "0"))
 
-    prepare_watch_again = Stage.with_hooks
+    prepare_watch_again = Clocks.with_hooks
 
-    prepare_rights_lapse = Stage.with_hooks
+    prepare_rights_lapse = Clocks.with_hooks
 
     async def rights_lapse(self, how):
         """Guests watch lists that keep changing, and are banned. No value may come over 5 s after a ban, and we allow 2 s more.
