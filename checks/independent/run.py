@@ -117,6 +117,13 @@ async def exercise(cluster, record, options):
             lost.start()
     await faults.settle()
     await conclude(workload, players, features, chores, options)
+    await dismiss(supervisor, cluster)
+
+
+async def dismiss(supervisor, cluster):
+    """The audit itself may have met damage and stopped a node. That is first noticed, and the node is given time to start again."""
+    await asyncio.sleep(1.5)
+    await cluster.ready(10)
     supervisor.cancel()
     await asyncio.gather(supervisor, return_exceptions=True)
 

@@ -56,8 +56,7 @@ async def exercise(cluster, record, options):
         record.add("stall", "the stage did not come to its end", None)
     await stage.settle()
     await run.conclude(workload, players, features, chores, options)
-    supervisor.cancel()
-    await asyncio.gather(supervisor, return_exceptions=True)
+    await run.dismiss(supervisor, cluster)
 
 
 if __name__ == "__main__":
