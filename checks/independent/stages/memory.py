@@ -9,6 +9,7 @@ import string
 import time
 
 from fleet import amended
+from run import finishes
 from stages.base import Stage
 
 # The nodes' `--memory`, and the overhead that docs/configuration.md has measured, with the players' buffers.
@@ -101,9 +102,9 @@ class Memory(Stage):
 
     async def heavy_writes(self, how):
         """Players write faster than checkpoints can, for 30 s or up to 1.5 GB. With `lagging`, one node's syncs are slow too.
-        They must get `busy` before memory runs over, and must still commit."""
+        They must get `busy` before memory runs over. With `still`, the world must go on within 30 s of their end, though that disk is still slow."""
         end, made = time.monotonic() + 30, itertools.count()
-        if how == "lagging":
+        if "lagging" in how:
             self.slow_syncs(self.nodes[0], "delay_enter=300ms")
 
         async def smith(me):
@@ -111,8 +112,10 @@ class Memory(Stage):
                 while time.monotonic() < end and next(made) < 3300:
                     await session.call("forge", {"count": 500, "bytes": 900})
 
-        await self.most_memory(asyncio.gather(*(smith(f"smith{i}") for i in range(10))))
+        await self.most_memory(finishes(asyncio.gather(*(smith(f"smith{i}") for i in range(10))), 30 if "still" in how else 400))
         self.say("tasks of 450 KB:", next(made))
+        if "still" in how:
+            await self.must_go_on("heavy writes, with one disk that is still slow")
         self.end_slow_syncs()
         await self.must_go_on("heavy writes")
 
