@@ -278,6 +278,18 @@ fn a_tear_inside_the_header_of_a_journals_item_is_no_damage() {
     }
 }
 
+/// A full disk refuses a batch half way, and a flush that was already due then begins the next journal.
+#[test]
+fn a_torn_batch_before_a_journal_that_was_never_written_to_is_no_damage() {
+    let [mut before, mut after] = images([1, 2].map(|n| checkpoint(n, &["a"], &[7; 9000])));
+    let tear = (before.file(JOURNAL).len() + after.file(JOURNAL).len()) / 2;
+    after.file(JOURNAL).truncate(tear);
+    for padding in [0, 1 << 20] {
+        after.0.insert("data/objects/1.jnl".into(), vec![0; padding]);
+        assert_same(&after, &before);
+    }
+}
+
 #[test]
 fn damage_to_an_object_that_nobody_reads_is_found() {
     let dir = tempdir().unwrap();

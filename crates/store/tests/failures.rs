@@ -13,7 +13,7 @@ use std::{env, fs, thread};
 
 use parking_lot::Mutex;
 use support::image::Image;
-use support::power::{self, Folders};
+use support::power;
 use support::workload::Workload;
 use support::{Node, append, checkpoint, entries, options};
 use tempfile::tempdir;
@@ -266,13 +266,14 @@ fn child_opens() {
 
 /// `UNZONED_POWER_SEEDS=100` tries more.
 #[test]
+#[cfg(target_os = "linux")]
 fn a_power_cut_loses_nothing_even_where_a_name_is_kept_only_if_its_folder_was_synced() {
     let _turn = TURN.lock();
-    if !Command::new("strace").args(power::STRACE).arg("true").output().is_ok_and(|it| it.status.success()) {
-        return eprintln!("skipped: this machine cannot run strace");
-    }
+    let probe = Command::new("strace").args(power::STRACE).arg("true").output();
+    let probe = probe.expect("strace is missing: run the tests through `scripts/tools.sh --strace`");
+    assert!(probe.status.success(), "strace cannot run: {}", String::from_utf8_lossy(&probe.stderr));
     for seed in 0..env::var("UNZONED_POWER_SEEDS").map_or(1, |seeds| seeds.parse().unwrap()) {
-        for folders in [Folders::Strict, Folders::Journalled] {
+        for folders in [power::Folders::Strict, power::Folders::Journalled] {
             power::explore(folders, seed, |launcher, dir| child(launcher, "child_writes_for_the_trace", dir));
         }
     }

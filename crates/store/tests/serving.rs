@@ -216,6 +216,18 @@ fn checkpoints_go_on_while_a_world_of_small_objects_grows() {
     assert!(world.replica.load("item/0").unwrap().is_some());
 }
 
+/// The strategy never merges into more than fifty tables' worth, and here one object is more than that.
+#[test]
+fn checkpoints_go_on_and_lose_nothing_when_only_merging_the_whole_tree_can_help() {
+    let mut world = Growth::with(1 << 16);
+    for round in 0..60 {
+        world.write("pack", [round % 7, 7 + round].into_iter(), 10_000);
+    }
+    let written_by = |n: u64| world.replica.load(&format!("pack/{n}")).unwrap().unwrap().bytes[0];
+    assert_eq!(Vec::from_iter((0..7).map(written_by)), [57, 58, 59, 60, 54, 55, 56]);
+    assert_eq!(Vec::from_iter((7..67).map(written_by)), Vec::from_iter(1..=60));
+}
+
 #[test]
 fn a_world_that_does_not_grow_does_not_fill_its_disk() {
     let (mut world, mut random) = (Growth::new(), SmallRng::seed_from_u64(1));

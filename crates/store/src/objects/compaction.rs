@@ -49,6 +49,7 @@ impl Compactor {
                 return Ok(false);
             }
             // The strategy finds no step if each table of its choice spans too many of the level below.
+            tracing::warn!("merging all files of objects at once. Checkpoints wait until that is done");
             tree.major_compact(self.table_bytes, self.oldest_view()).map_err(fjall::Error::from)?;
         }
         self.delete_unused()?;

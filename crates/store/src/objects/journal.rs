@@ -31,9 +31,13 @@ pub(crate) fn cut_torn_batch(dir: &Path, pair: u64) -> Result<()> {
             file.file_name().to_str().and_then(|name| name.strip_suffix(".jnl")?.parse::<u64>().ok());
         journals.extend(number.map(|number| (number, file.path())));
     }
-    while let Some((_, path)) = journals.pop_first() {
-        let file = File::options().read(true).write(true).open(&path)?;
+    // A flush may begin a new journal after a batch has failed half way, and nothing is then written to that.
+    let (mut has_later_writes, mut tear) = (false, None);
+    for path in journals.values().rev() {
+        let file = File::options().read(true).write(true).open(path)?;
         let bytes = without_padding(&file)?;
+        let is_last = !has_later_writes;
+        has_later_writes |= !bytes.is_empty();
         let (mut last, mut rest) = (&bytes[..0], &bytes[..]);
         while let Some(length) = batch_length(rest) {
             (last, rest) = rest.split_at(length);
@@ -44,11 +48,14 @@ pub(crate) fn cut_torn_batch(dir: &Path, pair: u64) -> Result<()> {
         let writes = |bytes| writes_in::<Receipt>(bytes, pair, |write| Section::Receipt.key(write));
         let lost = writes(rest);
         let torn = writes(last).last().map(|kept| kept + 1).or(lost.first().copied());
-        if !journals.is_empty() || lost.last().copied() > torn {
+        if !is_last || lost.last().copied() > torn {
             return Err(Trouble::Damaged(format!("{} has a bad batch before its last", path.display())));
         }
+        tear = Some((file, bytes.len() - rest.len()));
+    }
+    if let Some((file, sound_bytes)) = tear {
         tracing::warn!("dropping the last batch of objects, which a crash has left unfinished");
-        file.set_len((bytes.len() - rest.len()) as u64)?;
+        file.set_len(sound_bytes as u64)?;
         file.sync_all()?;
     }
     Ok(())

@@ -30,7 +30,10 @@ pub struct Growth {
 
 impl Growth {
     pub fn new() -> Growth {
-        let shrink = std::env::var("UNZONED_SHRINK").map_or(64, |shrink| shrink.parse().unwrap());
+        Growth::with(std::env::var("UNZONED_SHRINK").map_or(64, |shrink| shrink.parse().unwrap()))
+    }
+
+    pub fn with(shrink: u64) -> Growth {
         let dir = tempfile::tempdir().unwrap();
         let real = Options::new(dir.path(), options(dir.path()).identity);
         let (memtable_bytes, table_bytes) = (real.memtable_bytes / shrink, real.table_bytes / shrink);
