@@ -39,3 +39,5 @@ The map, the nodes' reports and the replicas' hellos have new fields.
 ## Wrong guesses
 
 The edition first jumped by 2^20 alone. One of the new seeds put one map back twice, so the same editions were given out twice, and an old report struck off a node that the cell counted. `a_map_that_is_put_back_twice_gives_out_no_edition_twice` pins that.
+
+Seed 700000000643 then did the same by another way. A leader that reported a later edition than etcd's moved it on by just one, to an edition that had been lost. Such a report now makes the roll doubted too.

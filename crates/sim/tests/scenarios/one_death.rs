@@ -106,23 +106,22 @@ fn a_node_that_a_muster_did_without_can_lead_if_it_has_the_best_log() {
         let [first, away, third] = seats(stage, A);
         stage.apply(Fault::Pause(away));
         await_strike(stage, away);
-        let text = |kind| Some(format!("cell: {A:?}, message: CellMessage(Replication({kind}"));
-        let nodes = stage.cluster.node_ids();
-        let found = stage.cut(Cut { holds: true, only: text("Found {"), ..Cut::one_way(&nodes, &nodes) });
-        let appends = text("Raft(msg_type: MsgAppend ");
-        let cut = stage.cut(Cut { only: appends, ..Cut::between(&[first], &[third]) });
+        let appends = format!("cell: {A:?}, message: CellMessage(Replication(Raft(msg_type: MsgAppend ");
+        stage.cut(Cut { only: Some(appends), ..Cut::between(&[first], &[third]) });
+        // The next leader's first entry commits with its help. No later change of the membership reaches it.
+        let next_term = stage.cluster.leader(A).expect("two are up").1.term + 2;
+        let changes = Some(format!("EntryConfChange term: {next_term} "));
+        stage.cut(Cut { only: changes, ..Cut::one_way(&[first, third], &[away]) });
+        let granted = stage.cluster.map().cells[&A].granted;
         reboot(stage, first);
-        stage.until("a founding", |world| world.held(found) > 0);
-        stage.apply(Fault::Resume(away));
-        stage.until("its return", |world| world.cluster.map().cells[&A].roll.nodes.contains(&away));
+        stage.until("a muster", |world| world.cluster.map().cells[&A].granted != granted);
         stage.run_for(SECOND / 2);
-        // The leader's first entry commits with its help. No change of the membership reaches it.
-        stage.cut(Cut { only: Some("EntryConfChange".into()), ..Cut::one_way(&nodes, &[away]) });
-        stage.apply(Fault::Heal(found));
+        stage.apply(Fault::Resume(away));
         stage.until("a commit", |world| world.cluster.leader(A).is_some_and(|(_, it)| it.roll.is_some()));
         let dead = stage.leader(A);
-        all(stage, [Fault::PowerCut(dead), Fault::Heal(cut)]);
+        stage.apply(Fault::PowerCut(dead));
         stage.until("another leader", |world| world.cluster.leader(A).is_some());
+        assert_eq!(stage.leader(A), away);
     });
 }
 
