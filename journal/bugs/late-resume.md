@@ -53,4 +53,4 @@ A client without numbers gets one `busy`, and so a pause of 50 ms, at each resum
 - `gateway/src/tests/transcripts.rs` has tasks before and after a late `opened`, and the late copy. Those three fail without 2 and 3.
 - `cell/src/state/session.rs` has the order of numbers, and a session in the old form.
 
-The first case was run again on real processes: the earlier connection got `unavailable`, and nothing was bought. The 81 seeds pass.
+The first case was run again on real processes: the earlier connection got `unavailable`, and nothing was bought. The 81 seeds pass, and also do with the numbers left off.

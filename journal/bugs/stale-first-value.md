@@ -21,6 +21,7 @@ A ping and a pong for a watch that follows an `unwatch`, and no wait. When a sec
 ## Tests
 
 `a_watch_that_is_made_again_gets_nothing_of_the_earlier_one` in the Rust client, and two tests of the same name in the TypeScript one, all of which failed before the fix.
-In the simulator's seeds from 320,000,000,000, players watch a list again, and the checker judges what the client hands them.
+In the simulator's seeds from 320,000,000,000, players watch a list again, and the checker judges what the client hands them. The first 600 pass.
+With the wait for the `pong` taken out, 2 of the first 300 fail, each for two values within one tick.
 
 The first case was run again with the TypeScript client: none of 200 first values was too old, nor any of 200 for a second watcher.

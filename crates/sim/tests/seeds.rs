@@ -30,7 +30,8 @@ fn the_first_seeds_with_watchers_pass() {
 
 #[test]
 fn the_first_seeds_with_repeated_watches_pass() {
-    all_pass((unzoned_sim::FIRST_SEED_WITH_REPEATED_WATCHES..).take(20));
+    // The last two have caught a client that hands a new watch the old one's values.
+    all_pass((0..10).chain([152, 182]).map(|seed| unzoned_sim::FIRST_SEED_WITH_REPEATED_WATCHES + seed));
 }
 
 #[test]
