@@ -109,6 +109,13 @@ fn the_first_seeds_with_advances_pass() {
 }
 
 #[test]
+fn the_first_seeds_with_strains_pass() {
+    // Alone, with rash logouts, and with little else but moving slots and deletions.
+    let firsts = [0, 25, 50].map(|part| unzoned_sim::FIRST_SEED_WITH_STRAINS + part * 1_000_000_000);
+    all_pass(firsts.into_iter().flat_map(|first| (first..).take(25)));
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let seeds = lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed is a number"));
