@@ -4,11 +4,12 @@
 //! found ──> storm: players and faults ──> calm: all is answered, every replica votes ──> audit ──> check
 //! ```
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use strum::IntoEnumIterator;
 use tracing::info;
 use unzoned_api::Ref;
+use unzoned_cell::Role;
 use unzoned_check::{Answer, Key, Mark};
 
 use crate::env::{Happening, MS, Micros, SECOND};
@@ -170,19 +171,28 @@ impl World {
         });
     }
 
-    /// Waits until every cell has had one leader at work for as long as a silence may outlast that.
+    /// Waits until every cell has been back for as long as a silence may outlast that. A cell is back once it has a
+    /// leader, and a majority of voters who have all that this one had applied when it was first seen.
     fn await_return(&mut self) {
         let allowance = 2 * self.cluster.setup.cell.election_timeout.as_micros() as u64;
-        let (mut last, mut since) = (None, self.now());
+        let (mut last, mut since, mut first_seen) = (None, self.now(), BTreeMap::new());
         self.run_while(10 * MS, |world| {
-            let layout = world.cluster.layout();
-            let at_work =
-                |cell| world.cluster.leader(cell).filter(|it| it.1.estate.is_some()).map(|it| it.1.term);
-            let terms: Option<Vec<u64>> = layout.cell_ids().map(at_work).collect();
+            let (layout, statuses) = (world.cluster.layout(), Vec::from_iter(world.cluster.statuses()));
+            let term_if_back = |cell| {
+                let (_, leader) = world.cluster.leader(cell).filter(|it| it.1.estate.is_some())?;
+                let applied = *first_seen.entry((cell, leader.term)).or_insert(leader.applied);
+                let abreast = statuses.iter().filter(|(node, it)| {
+                    let votes =
+                        leader.voters.contains(node) && matches!(it.role, Role::Leader | Role::Follower);
+                    it.cell == cell && votes && it.applied >= applied
+                });
+                (2 * abreast.count() > leader.voters.len()).then_some(leader.term)
+            };
+            let terms: Option<Vec<u64>> = layout.cell_ids().map(term_if_back).collect();
             if terms.is_none() || !layout.opened || terms != last {
                 (last, since) = (terms, world.now());
             }
-            (world.now() < since + allowance).then(|| "a cell has no steady leader".into())
+            (world.now() < since + allowance).then(|| "a cell is not back".into())
         });
     }
 
