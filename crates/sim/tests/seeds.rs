@@ -30,7 +30,8 @@ fn the_first_seeds_with_watchers_pass() {
 
 #[test]
 fn the_first_seeds_with_repeated_watches_pass() {
-    all_pass((unzoned_sim::FIRST_SEED_WITH_REPEATED_WATCHES..).take(20));
+    // The last two have caught a client that hands a new watch the old one's values.
+    all_pass((0..10).chain([152, 182]).map(|seed| unzoned_sim::FIRST_SEED_WITH_REPEATED_WATCHES + seed));
 }
 
 #[test]
@@ -106,6 +107,13 @@ fn the_first_seeds_with_advances_pass() {
         unzoned_sim::FIRST_SEED_WITH_BACKUPS,
     ];
     all_pass(stretches.into_iter().flat_map(|first| (FIRST_SEED_WITH_ADVANCES + first..).take(30)));
+}
+
+#[test]
+fn the_first_seeds_with_strains_pass() {
+    // Alone, with rash logouts, and with little else but moving slots and deletions.
+    let firsts = [0, 25, 50].map(|part| unzoned_sim::FIRST_SEED_WITH_STRAINS + part * 1_000_000_000);
+    all_pass(firsts.into_iter().flat_map(|first| (first..).take(25)));
 }
 
 #[test]
