@@ -14,7 +14,7 @@ use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async_with_conf
 use unzoned_check::{Key, Mark};
 use unzoned_client::session::{Action, Session};
 use unzoned_client::{Call, Timeouts};
-use unzoned_protocol::{ClientMessage, Encoding};
+use unzoned_protocol::{ClientMessage, Encoding, ServerMessage};
 
 use super::Table;
 use super::record::Line;
@@ -37,6 +37,8 @@ pub struct Wire {
     number: usize,
     began: Instant,
     connection: Option<(Socket, Line)>,
+    /// On that connection.
+    unanswered_pings: usize,
     /// The caller's id of each task that has no answer yet.
     pub unanswered: VecDeque<Option<String>>,
 }
@@ -53,6 +55,7 @@ impl Wire {
             node,
             began: Instant::now(),
             connection: None,
+            unanswered_pings: 0,
             unanswered: VecDeque::new(),
         }
     }
@@ -102,7 +105,10 @@ impl Wire {
         match tokio::time::timeout_at(wake_at, socket.next()).await {
             Ok(Some(Ok(Message::Binary(frame)))) => {
                 let message = ENCODING.decode_server(&frame)?;
-                self.table.record.lock().heard(*line, &message)?;
+                match message {
+                    ServerMessage::Pong if self.unanswered_pings > 0 => self.unanswered_pings -= 1,
+                    _ => self.table.record.lock().heard(*line, &message)?,
+                }
                 self.session.handle_message(self.began.elapsed(), message);
             }
             Ok(None | Some(Err(_) | Ok(Message::Close(_)))) => self.hang_up(),
@@ -140,7 +146,7 @@ impl Wire {
         if let Ok(Ok((socket, _))) =
             timeout(SOCKET_TIMEOUT, connect_async_with_config(request, None, true)).await
         {
-            self.connection = Some((socket, line));
+            (self.connection, self.unanswered_pings) = (Some((socket, line)), 0);
             self.session.handle_connected(self.began.elapsed());
         } else {
             self.session.handle_disconnected(self.began.elapsed());
@@ -154,6 +160,8 @@ impl Wire {
             self.table.record.lock().sending(*line, task.seq)?;
         } else if let ClientMessage::Watch { key } = message {
             self.table.record.lock().watching(*line, key);
+        } else if let ClientMessage::Ping = message {
+            self.unanswered_pings += 1;
         }
         let frame = Message::binary(ENCODING.encode_client(message)?);
         if !matches!(timeout(SOCKET_TIMEOUT, socket.send(frame)).await, Ok(Ok(()))) {
