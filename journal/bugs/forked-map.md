@@ -34,8 +34,11 @@ The map has a new field, `ancestry`, of up to 10 KiB. After two maps are joined,
 ## What is left
 
 - An old map passes for current if no node that reaches etcd has seen a later one. That is `etcd-goes-back-unnoticed`.
-- The marks of births are in `map.json`, and not in a replica's log. A node whose `map.json` is damaged takes etcd's map on trust, and relies on the other nodes to have corrected it.
-  While it runs, and has a cell that the map has never heard of, no cell is born. If it comes after that number has been given out again, its replica can still be erased.
+- The marks of births are in `map.json` and `map.copy`, and not in a replica's log. A node that has lost **both** takes etcd's map on trust, and relies on the other nodes to have corrected it.
+  While it runs, and has a cell that the map has never heard of, no cell is born. If it comes after that number has been given out again, or the cell abandoned, its replica can still be erased.
+  The expected failure is `a_node_that_has_lost_both_its_maps_keeps_a_cell_whose_number_was_given_out_again`. What is left to try is to keep the mark with each replica's data.
+- Links between nodes do not compare marks. A node that reaches the other history's nodes, but not etcd, does not erase a cell that its own map needs. From reading, its replica could still take
+  another cell of its number for its own, if one node has a seat in both and was emptied in between. That was not staged. The mark in each replica would cure it too.
 
 ## Tests
 
@@ -44,3 +47,11 @@ The map has a new field, `ancestry`, of up to 10 KiB. After two maps are joined,
 - `a_node_stops_and_keeps_its_data_if_etcd_has_other_cells_of_the_same_numbers`, and six tests in `descent.rs`, for code that is new.
 - `no_cell_is_born_while_a_node_has_data_of_one_that_the_map_has_forgotten`, which failed before its part of the fix.
 - Seed 32060 was run again, and passed with 56,575 commits. The old map had been edited to version 34, against the real one's 32, and cells 6 and 7 kept their seats.
+
+## Attempts to break it
+
+- **A damaged `map.json` broke it.** The node took an old map on trust, in which its cell was abandoned, or was another cell that had retired. It erased its replica, which was the only one.
+  So a node now keeps `map.copy` too, and holds etcd's map against that. It costs a second synced file for each change of the map.
+  `a_node_with_a_damaged_map_keeps_a_cell_that_an_old_map_has_abandoned` and `a_node_with_a_damaged_map_keeps_a_cell_whose_number_was_given_out_again` failed before, on real processes. Their forks are made by editing the map.
+- Two clusters grew from three nodes to five and were drained again, under checked payments. Meanwhile etcd was given an earlier map 18 times, mostly edited past the real one: while cells were born, slots moved and cells retired.
+  Both finished reshaping, all nodes became ready, and every wallet was right.

@@ -5,6 +5,8 @@
 //!
 //! The file has a checksum, since a changed digit would otherwise be believed, and even spread through
 //! etcd. A file that was edited by hand must leave it out.
+//!
+//! A node of a cluster keeps a copy too. Without either, it could not tell an old map in etcd from a new one.
 
 use std::path::{Path, PathBuf};
 
@@ -17,6 +19,7 @@ use crate::{Backend, Build, ClusterMap, ControlError, Settings, Terms, files};
 
 const CHECKSUM: &str = "checksum";
 const ASIDE: &str = "damaged";
+const COPY: &str = "copy";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Memory {
@@ -56,6 +59,13 @@ impl Memory {
         Ok(Some(memory))
     }
 
+    /// The copy, if it is sound, and goes with the data in the folder.
+    pub fn load_copy(settings: &Settings) -> Option<Memory> {
+        let copy = read(&path(&settings.dir).with_extension(COPY), &settings.profile.build).ok()??;
+        let owner = settings.owner.as_ref()?;
+        (copy.name == owner.name && copy.map.cluster == owner.cluster).then_some(copy)
+    }
+
     pub fn new(settings: &Settings, id: NodeId, map: ClusterMap) -> Memory {
         let embedded = settings.backend == Backend::Embedded;
         Memory { name: settings.profile.name.clone(), id, embedded, map }
@@ -65,7 +75,10 @@ impl Memory {
     pub async fn save(&self, dir: &Path) -> Result<(), ControlError> {
         let (path, mut memory) = (path(dir), serde_json::to_value(self).expect("it is plain data"));
         memory[CHECKSUM] = checksum(&mut memory);
-        match tokio::task::spawn_blocking(move || files::write(&path, &memory)).await {
+        // The copy is first, so that it is never the older.
+        let paths = (!self.embedded).then(|| path.with_extension(COPY)).into_iter().chain([path]);
+        let write = move || paths.into_iter().try_for_each(|path| files::write(&path, &memory));
+        match tokio::task::spawn_blocking(write).await {
             Ok(result) => result,
             Err(stopped) => Err(ControlError::File { path: dir.into(), cause: stopped.into() }),
         }

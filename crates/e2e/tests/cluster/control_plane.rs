@@ -125,6 +125,70 @@ async fn a_node_stops_and_keeps_its_data_if_etcd_has_other_cells_of_the_same_num
     assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
 }
 
+/// Makes a world on one node, which then loses its `map.json`. etcd gets a map from another history, in which cell 1
+/// is gone, and which `edit` may change further. Returns etcd.
+async fn lose_the_map_beside_a_fork(cluster: &Cluster, edit: impl FnOnce(&mut Value)) -> Running {
+    let client = cluster.client(0, 1).await;
+    for list in 0..LISTS {
+        append(&client, &list.to_string(), list).await;
+    }
+    cluster.down().await;
+    fs::write(cluster.node(0).data.join("map.json"), "noise").unwrap();
+    let etcd = start_etcd(cluster).await;
+    let mut fork = map_in_etcd(cluster).await;
+    fork["cells"].as_object_mut().unwrap().remove("1");
+    fork["ancestry"]["writes"] = json!([[fork["version"], 1]]);
+    edit(&mut fork);
+    put_in_etcd(cluster, &fork).await;
+    etcd
+}
+
+#[tokio::test]
+async fn a_node_with_a_damaged_map_keeps_a_cell_that_an_old_map_has_abandoned() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    let _etcd = lose_the_map_beside_a_fork(&cluster, |fork| fork["ancestry"]["abandoned"] = json!([1])).await;
+    cluster.up(&[]).await;
+    assert_eq!(cluster.saved_map(0)["cells"]["1"]["stage"], "open");
+    assert_lists_are_whole(&cluster).await;
+}
+
+/// Starts the first node, which must refuse etcd's map, and not take its own cell 1 for the one that is gone.
+async fn assert_fork_is_refused(cluster: &Cluster) {
+    let mut node = cluster.start_by_hand(0);
+    until("the node to stop", async || {
+        let has_stopped = node.try_wait().unwrap().is_some();
+        let log = fs::read_to_string(cluster.log("n1")).unwrap();
+        assert!(!log.contains("is erased"), "a replica was erased for another cell of its number");
+        has_stopped
+    })
+    .await;
+    cluster.until_logged("n1", "parted ways").await;
+}
+
+#[tokio::test]
+async fn a_node_with_a_damaged_map_keeps_a_cell_whose_number_was_given_out_again() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    let _etcd = lose_the_map_beside_a_fork(&cluster, |it| it["ancestry"]["births"] = json!([[0, 1]])).await;
+    assert_fork_is_refused(&cluster).await;
+    // The damaged file has been moved away by now.
+    assert_fork_is_refused(&cluster).await;
+
+    ask_etcd(&cluster, "kv/deleterange", map_key()).await.unwrap();
+    fs::copy(cluster.node(0).data.join("map.copy"), cluster.node(0).data.join("map.json")).unwrap();
+    cluster.up(&[]).await;
+    assert_lists_are_whole(&cluster).await;
+}
+
+/// See `journal/bugs/forked-map.md`.
+#[tokio::test]
+#[should_panic(expected = "a replica was erased for another cell of its number")]
+async fn a_node_that_has_lost_both_its_maps_keeps_a_cell_whose_number_was_given_out_again() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    let _etcd = lose_the_map_beside_a_fork(&cluster, |it| it["ancestry"]["births"] = json!([[0, 1]])).await;
+    fs::write(cluster.node(0).data.join("map.copy"), "noise").unwrap();
+    assert_fork_is_refused(&cluster).await;
+}
+
 /// As docs/operations.md has it. Here the nodes are no newer than the backup, so nothing else could tell them.
 #[tokio::test]
 async fn nodes_notice_a_restored_etcd_from_which_the_map_was_deleted() {
