@@ -22,3 +22,7 @@ One more small call to etcd from each node in five seconds. Where etcd refuses t
 ## Tests
 
 `a_full_etcd_counts_as_unreachable_until_its_alarm_is_cleared` raises the alarm in a real etcd. With fc20509's binary it fails.
+
+## Attempts to break it
+
+The cure for `memory-goes-back` had since made quiet nodes write, so that an etcd with its default settings would [fill by itself](milestones-fill-etcd.md). That is fixed.

@@ -35,7 +35,7 @@ the promise that failover needs no etcd.
 
 ## What it cost
 
-- One small write to etcd for each node every 1.5 s while it writes its log, and twenty a second at most in a cluster. **etcd must compact its history.** A drained node's key stays.
+- One small write to etcd for each node every 1.5 s while it writes its log, and twenty a second at most in a cluster. etcd should [compact its history](milestones-fill-etcd.md). A drained node's key stays.
 - A heartbeat is about ten bytes longer for each voter.
 - A node that is refuted counts as rebooted, so if another is dead just then, [the cell waits](death-and-reboot.md).
 - Only clocks can order the milestones of two machines. A wrong clock can hide that a node has run elsewhere, or cost a node its votes for nothing.

@@ -165,6 +165,17 @@ impl Client {
         }
     }
 
+    /// How much of etcd's quota is in use, history included, and the revision now.
+    pub async fn bytes_in_use(&self) -> Result<(i64, Revision), Hiccup> {
+        let status = self.call("maintenance/status", json!({})).await?;
+        Ok((number(&status["dbSizeInUse"]), Revision(number(&status["header"]["revision"]))))
+    }
+
+    /// Drops the history of every key, whoever's it is, from before this revision.
+    pub async fn compact(&self, before: Revision) -> Result<(), Hiccup> {
+        self.call("kv/compaction", json!({"revision": before.0})).await.map(drop)
+    }
+
     pub async fn revoke(&self, lease: Lease) -> Result<(), Hiccup> {
         self.call("lease/revoke", json!({"ID": lease.0})).await.map(drop)
     }

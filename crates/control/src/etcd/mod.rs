@@ -13,6 +13,7 @@
 pub(crate) mod client;
 mod doorstep;
 mod draining;
+mod history;
 pub(crate) mod milestones;
 mod mirror;
 mod packing;

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use tracing::info;
 use unzoned_cell::{Move, Time};
 
-use super::Etcd;
 use super::client::{Guard, Hiccup, Lease, Revision};
 use super::mirror::{Mirror, Sight};
+use super::{Etcd, history};
 use crate::{ClusterMap, Planner, Settings};
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -18,6 +18,13 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
 pub(super) async fn run(etcd: &Etcd, settings: &Settings, lease: Lease) -> Result<Infallible, Hiccup> {
     get_elected(etcd, &settings.profile.name, lease).await?;
     info!("this node is now the planner");
+    tokio::select! {
+        ended = plan(etcd, settings, lease) => ended,
+        never = history::keep_short(&etcd.client, history::LIMITS) => match never {},
+    }
+}
+
+async fn plan(etcd: &Etcd, settings: &Settings, lease: Lease) -> Result<Infallible, Hiccup> {
     // A new planner for each lease, so that time without etcd never counts against a node.
     let mut planner = Planner::new(settings.policy.clone());
     let (started, mut mirror) = (Instant::now(), Mirror::default());
