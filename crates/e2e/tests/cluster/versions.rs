@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
 use unzoned_client::{Call, Error};
 use unzoned_e2e::{Cluster, Program, Running, Socket, until, within};
 
@@ -98,6 +100,27 @@ async fn a_folder_of_the_last_format_is_refused_untouched_and_is_told_the_way_fo
         let before = contents(&folder);
         node().args(&["--etcd", "http://127.0.0.1:1"]).fails_saying(&["5", "`backup`", "`restore`"]).await;
         assert!(contents(&folder) == before);
+    }
+}
+
+#[tokio::test]
+async fn the_commands_that_read_replicas_refuse_a_running_world_of_the_last_format() {
+    let old = world_of_format_5().await;
+    let saved: Value = serde_json::from_slice(&fs::read(old.dir().join("n1/map.json")).unwrap()).unwrap();
+    let world = json!({"node": saved["id"], "map": saved["map"]}).to_string();
+    // It stands in for the old node's admin port.
+    let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = port.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        let page = format!("HTTP/1.0 200 OK\r\ncontent-length: {}\r\n\r\n{world}", world.len());
+        while let Ok((mut caller, _)) = port.accept().await {
+            drop(caller.read(&mut [0; 4096]).await);
+            drop(caller.write_all(page.as_bytes()).await);
+        }
+    });
+    for words in [&["backup", "--to", "DIR/new"][..], &["restore", "--from", "DIR/backup"], &["recover"]] {
+        let command = old.command(words).args(&["--cluster", &address, "--patience-s", "2"]);
+        command.fails_saying(&["its format is 5", "Run the build that wrote it"]).await;
     }
 }
 

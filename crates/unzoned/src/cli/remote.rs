@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use unzoned_backup::Reach;
 use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, Layout, NodeId};
 use unzoned_control::local::Addresses;
-use unzoned_control::{ClusterId, ClusterMap};
+use unzoned_control::{Build, ClusterId, ClusterMap};
 use unzoned_node::{AdminAccess, AdminError, WorldView};
 
 use super::admin::Admin;
@@ -69,6 +69,9 @@ impl Remote {
         if let Some((there, _)) = found.iter().find(|(_, view)| view.map.cluster != map.cluster) {
             bail!("{here} and {there} are in different clusters: give the addresses of one");
         }
+        map.terms
+            .admit(&Build::default())
+            .map_err(|why| anyhow!("this build cannot work on {here}: {why}"))?;
         let given = found.into_iter().map(|(address, view)| (view.node, address.clone())).collect();
         Ok(Remote { admin, given, map: RefCell::new(map), started: Instant::now() })
     }
