@@ -19,3 +19,7 @@ Nothing. Whoever copies backups away as another user must now be given access.
 ## Tests
 
 `a_backup_into_a_folder_that_others_can_read_is_private_all_the_same`, in `crates/e2e/tests/cluster/backups.rs`, which fails on fc20509.
+
+## Attempts to break it
+
+Every place that creates a file was read. Only the empty file that claims the folder gets the usual mode. A trace has 600 too.

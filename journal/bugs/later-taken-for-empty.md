@@ -20,3 +20,7 @@ A node that stays busy holds up a recovery until it is stopped. No encoding chan
 ## Tests
 
 `a_node_that_says_later_is_not_taken_for_an_empty_disk`, in `backup/src/recover.rs`, failed before the fix. The salvage test in `e2e/tests/cluster/recovery.rs` has nodes that really lack the cell.
+
+## Attempts to break it
+
+It was read, and nothing was found. A node that has not opened its store answers no query, so `recover` waits for it unless it is named as lost. No busy node was staged on real processes.

@@ -44,3 +44,9 @@ In `crates/e2e/tests/cluster/readiness.rs`, each of which fails on fc20509:
 
 A small world's cells fill too quickly to be caught at it reliably, so that case is the unit test `a_node_waits_for_its_replica_at_every_stage_of_the_cells_life`.
 The review's two runs, with 36,000 lists, were repeated by hand and passed.
+
+## Attempts to break it
+
+- Five nodes grew, began a drain and called it off, under checked payments. Twenty-four times, as soon as all were ready, a random one was killed and emptied. Every wallet was right, and all were ready again within 2.6 s.
+- With etcd down, two nodes lost power in turn, and became ready again. So did the nodes that returned after a `recover` without etcd. An idle node was ready at each of 200 looks.
+- A node that was struck off the rolls, and returns while etcd is down, is rightly not ready until etcd is back. Its `/readyz` then blames a lost majority, though the cell has a leader.

@@ -33,3 +33,7 @@ same release, as before.
 ## Tests
 
 One for each, in `crates/e2e/tests/cluster/recording.rs`. The review's own four were repeated by hand, and passed.
+
+## Attempts to break it
+
+The change was read, with an eye to resends and to tasks at either end of the trace. Nothing was found, and no new case was run.

@@ -35,3 +35,8 @@ siblings both stop, and keep their data for an operator. Or `recover` could refu
 - `a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock` is the same with etcd down. It is the expected failure for what is left, and shows what happens without the map.
 - `the_survivor_of_an_earlier_recovery_is_erased_after_a_second_even_without_etcd`, on real processes, where only the clock helps. With fc20509's binary it fails, and nodes panic.
 - The review's two tests were run again, and passed.
+
+## Attempts to break it
+
+One survivor was recovered without etcd, and the two lost nodes returned. Then etcd did, and a fourth node joined under checked payments, so that cells with terms of 18 digits traded slots with cells in term 2.
+A backup was taken and restored, and a node killed. Nothing went wrong, and `status` printed the terms in full. No minted key has a term in it, and neither the console nor a client reads one.

@@ -29,3 +29,8 @@ Nodes that have the flag and empty folders still found a world in an empty etcd,
 - `new_nodes_that_reach_a_wiped_etcd_first_found_no_world_and_join_the_real_one` and `a_node_of_cluster_up_makes_no_new_world_when_both_etcd_and_its_folder_are_empty`, on real processes. Both fail with fc20509's binary.
 - `a_planner_that_was_not_told_how_many_nodes_to_wait_for_founds_no_world`.
 - The review's own test, with its six tries of the race, was run again and passed. The change to the Kubernetes manifest has not run on Kubernetes.
+
+## Attempts to break it
+
+Three nodes with empty folders and `--initial-nodes` were started at a wiped etcd, under the real nodes' names. They made a second world, as is said above. A real node refused it, and no byte of its folder changed.
+The cure in operations.md brought the real world back. The scripts in `bench/`, `checks/`, `deploy/` and `scripts/` were read: each that founds a world passes the flag, or uses `cluster up`.

@@ -20,3 +20,7 @@ Nothing. A leader that stalls for longer than an election timeout is now shown a
 ## Tests
 
 `a_replica_without_a_vote_does_not_go_on_naming_a_leader_that_has_died`, in `crates/e2e/tests/cluster/readiness.rs`. On fc20509 it waits in vain for two minutes.
+
+## Attempts to break it
+
+It was read. With one of four nodes killed under load, `status` named a live leader for every cell.

@@ -22,3 +22,8 @@ With a limit under 16,384, those ports hold fewer than 512 callers at once. With
 ## Tests
 
 `strangers_at_every_port_leave_the_node_files_of_its_own`, in `crates/node/tests/process/bad_input.rs`.
+
+## Attempts to break it
+
+Two nodes of three had limits of 512 and 1,024 files. Strangers opened 6,000 connections at each port, and held 1,100 at a time. Meanwhile the third node restarted, and 120 MB were written under checked payments.
+Neither node stopped, and every wallet was right.

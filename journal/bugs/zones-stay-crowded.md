@@ -19,3 +19,8 @@ Zones now come before even load at all times, as they did at the founding and in
 ## Tests
 
 `cells_are_spread_over_the_zones_again_when_a_lost_zone_is_back`, in `control/tests/planner.rs`, failed before the fix. Seed 32032 was run again, and passed with 76,501 commits.
+
+## Attempts to break it
+
+The planner was given 300 random clusters, of 3 to 11 nodes in up to five zones, with unequal shares, spares, and three or five replicas. Each grew, lost a node and got it back.
+The planner always came to rest, and no cell was left crowded while a roomier zone had a free node.
