@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use serde::Serialize;
@@ -22,10 +22,15 @@ pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Contro
 }
 
 pub(crate) fn write(path: &Path, value: &impl Serialize) -> Result<(), ControlError> {
+    write_each(&[path.into()], value)
+}
+
+/// In order, and with no other write between them.
+pub(crate) fn write_each(paths: &[PathBuf], value: &impl Serialize) -> Result<(), ControlError> {
     // A write goes on after its caller has given up, and the next one would use the same draft.
     static TURN: Mutex<()> = Mutex::new(());
     let _turn = TURN.lock();
-    let replace = || -> io::Result<()> {
+    let replace = |path: &Path| -> io::Result<()> {
         let folder = std::path::absolute(path)?.with_file_name("");
         fs::create_dir_all(&folder)?;
         let draft = path.with_extension("new");
@@ -35,5 +40,7 @@ pub(crate) fn write(path: &Path, value: &impl Serialize) -> Result<(), ControlEr
         fs::rename(draft, path)?;
         File::open(folder)?.sync_all()
     };
-    replace().map_err(|cause| ControlError::File { path: path.into(), cause })
+    paths
+        .iter()
+        .try_for_each(|path| replace(path).map_err(|cause| ControlError::File { path: path.into(), cause }))
 }

@@ -76,9 +76,8 @@ impl Memory {
         let (path, mut memory) = (path(dir), serde_json::to_value(self).expect("it is plain data"));
         memory[CHECKSUM] = checksum(&mut memory);
         // The copy is first, so that it is never the older.
-        let paths = (!self.embedded).then(|| path.with_extension(COPY)).into_iter().chain([path]);
-        let write = move || paths.into_iter().try_for_each(|path| files::write(&path, &memory));
-        match tokio::task::spawn_blocking(write).await {
+        let paths = if self.embedded { vec![path] } else { vec![path.with_extension(COPY), path] };
+        match tokio::task::spawn_blocking(move || files::write_each(&paths, &memory)).await {
             Ok(result) => result,
             Err(stopped) => Err(ControlError::File { path: dir.into(), cause: stopped.into() }),
         }
