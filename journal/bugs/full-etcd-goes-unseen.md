@@ -25,4 +25,4 @@ One more small call to etcd from each node in five seconds. Where etcd refuses t
 
 ## Attempts to break it
 
-The cure for `memory-goes-back` had since made quiet nodes write, so that an etcd with its default settings would [fill by itself](milestones-fill-etcd.md). That is fixed.
+The cure for `memory-goes-back` had since made nodes write under steady load, so that an etcd with its default settings would [fill by itself](milestones-fill-etcd.md). That is fixed.

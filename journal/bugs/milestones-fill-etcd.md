@@ -1,15 +1,15 @@
-# milestones-fill-etcd: a quiet cluster would have filled an etcd that has its default settings
+# milestones-fill-etcd: a cluster in use would have filled an etcd that has its default settings
 
 The cure for [memory-goes-back](memory-goes-back.md) caused this. No release had it.
 
 ## How it showed
 
-It was worked out from a measurement. Each milestone took 180 bytes of a real etcd, and nodes wrote them even when no player did anything. At that rate three nodes use up the default quota of 2 GiB
+It was worked out from a measurement. Each milestone took 180 bytes of a real etcd, and a node writes one every 1.5 s while it commits tasks. At that rate three nodes use up the default quota of 2 GiB
 in about ten weeks, and thirty in one. A world that loses power while etcd is full stays down.
 
 ## Cause
 
-By default etcd keeps every write. A quiet cluster used to write nothing, so an etcd that was set up for it need not compact.
+By default etcd keeps every write. A cluster under steady load used to write nothing, so an etcd that was set up for it need not compact.
 
 ## Fix
 
@@ -22,4 +22,4 @@ Compaction is for all keys, so other users of an etcd of that size are left with
 ## Tests
 
 `an_etcd_that_nobody_compacts_takes_twice_its_quota_in_writes` uses a real etcd, with smaller limits. By hand, a node's etcd was given 300 MB of history. Without the fix it stayed that size.
-With it, it had shrunk after ten minutes.
+With it, the planner compacted that history after ten minutes. etcd reports the smaller size only after its next writes, which was seen in a separate trial.

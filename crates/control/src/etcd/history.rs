@@ -1,6 +1,6 @@
 //! Keeps an etcd that nobody compacts from filling up.
 //!
-//! Nodes write milestones for as long as they run, and by default etcd keeps every write until it is full. Compaction
+//! Nodes write milestones for as long as they commit, and by default etcd keeps every write until it is full. Compaction
 //! takes the history of etcd's other users too, so it is left to the operator for as long as etcd is small.
 
 use std::convert::Infallible;
