@@ -94,10 +94,18 @@ def credentials(folder):
     return {f"{flag}_file": f"{folder}/{name}" for flag, name in files.items()}
 
 
-async def run(command, seconds):
+async def run(command, seconds, on_output=lambda so_far: None):
     """The status and output of a command, which is killed after so long."""
+
+    async def read():
+        said = b""
+        while more := await process.stdout.read(1 << 16):
+            said += more
+            on_output(said)
+        return said
+
     process = await asyncio.create_subprocess_exec(*command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-    output = asyncio.create_task(process.stdout.read())
+    output = asyncio.create_task(read())
     try:
         await asyncio.wait([output], timeout=seconds)
     finally:
@@ -150,14 +158,14 @@ class Fleet(Cluster):
         self.nodes.remove(node)
         self.former.append(node)
 
-    async def tool(self, *words, seconds=150):
+    async def tool(self, *words, seconds=150, **more):
         scheme = "https" if self.options.secure else "http"
         nodes = [node for node in self.nodes if not node.leaving]
         flags = ["--cluster", ",".join(f"{scheme}://{node.ip}:7002" for node in nodes)]
         if self.options.secure:
             flags += ["--cluster-ca-file", f"{self.secrets}/ca.pem"]
             flags += ["--admin-token-file", f"{self.secrets}/admin.token"]
-        return await run([self.options.binary, words[0], *flags, *map(str, words[1:])], seconds)
+        return await run([self.options.binary, words[0], *flags, *map(str, words[1:])], seconds, **more)
 
     async def supervise(self, record):
         """Starts again any node that stops by itself, unless it has been drained."""

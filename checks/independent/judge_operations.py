@@ -45,7 +45,7 @@ def inspector(h):
 
 
 def recordings(h):
-    """A trace has each task once, each session in order, and all that went only to nodes which it does not name."""
+    """A trace has each task once, each session in order, and all that went only to nodes which it does not name, from when it said `Recording`."""
     for _, said, trace in h.events["trace"]:
         latest, tags = {}, set()
         for tag, player in trace["tasks"]:
@@ -58,7 +58,7 @@ def recordings(h):
                 latest[task.session] = task.seq
             tags.add(tag)
         doubted = set(re.findall(r"\bn\d+\b", said.partition("INCOMPLETE")[2]))
-        start, end = trace["began"] + 3, trace["began"] + trace["seconds"] - 0.5
+        start, end = trace["announced"], trace["began"] + trace["seconds"] - 0.5
         for task in h.by_tag.values():
             if task.committed and start < task.sent and task.answered < end and task.tag not in tags:
                 if not any(link.node in doubted for _, link in task.copies):

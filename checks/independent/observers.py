@@ -61,12 +61,18 @@ class Observers:
         for number in itertools.count():
             path, began = f"{self.fleet.data}/trace{number}", self.now()
             seconds = self.rng.choice([6, 12]) if number else 5
-            status, said = await self.fleet.tool("record", "--out", path, "--seconds", seconds)
+            announced = []
+
+            def note(so_far):
+                if b"Recording " in so_far:
+                    announced.append(self.now())
+
+            status, said = await self.fleet.tool("record", "--out", path, "--seconds", seconds, on_output=note)
             if status == 0:
                 with open(path) as file:
                     lines = [json.loads(line) for line in file][1:]
                 tasks = [[line["args"]["tag"], line["player"]] for line in lines if line["task"] in PLANNED]
-                self.record.add("trace", said, {"began": began, "seconds": seconds, "tasks": tasks})
+                self.record.add("trace", said, {"began": began, "announced": announced[0], "seconds": seconds, "tasks": tasks})
                 os.remove(path)
             if await until(lambda: self.over, 1):
                 return
