@@ -183,6 +183,7 @@ class Features:
                 "for others": ("bad_token", jwt({**ann, "aud": "others"})),
                 "banned": ("refused", jwt({**ann, "sub": "visitor-banned"})),
             }
+            expires = time.monotonic() + self.grace  # The session may, from then on.
             if session := (await self.knock(good)).get("session"):
                 trials["another's session"] = ("unknown_session", bob, session)
                 trials["as an operator"] = ("unknown_session", jwt({**ann, "unzoned_operator": True}), session)
@@ -191,7 +192,9 @@ class Features:
             for name, (wanted, *login) in trials.items():
                 if self.workload.playing:
                     answer = await self.knock(*login)
-                    self.record.add("token", name, [wanted, answer.get("code", answer.get("type"))])
+                    got = answer.get("code", answer.get("type"))
+                    if not (name == "good resume" and got == "unknown_session" and time.monotonic() > expires):
+                        self.record.add("token", name, [wanted, got])
             await asyncio.sleep(2)
 
     async def audit(self):
