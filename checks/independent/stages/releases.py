@@ -58,7 +58,7 @@ class Releases(Stage):
             self.promised[session.account] |= {"tithe": set(), "collect": {number, number + 1}}.get(work, {number})
 
     async def log_out(self, session):
-        """As docs/protocol.md says: if the connection is lost first, it resumes and logs out again."""
+        """As docs/protocol.md says: if the connection is lost first, it resumes and logs out again. `refused` says that `on_leave` waits."""
         self.logouts[session.account].add(session.name)
         while True:
             with contextlib.suppress(*BROKEN):
@@ -67,7 +67,7 @@ class Releases(Stage):
                     if got["is"] == "opened":
                         link.send({"type": "logout"})
                         got = await self.hear(link)
-                    if got["is"] in ("logged_out", "error unknown_session"):
+                    if got["is"] in ("logged_out", "error refused", "error unknown_session"):
                         return
             await asyncio.sleep(0.5)
 
