@@ -24,7 +24,7 @@ A node that any of them refutes draws a new lineage, and gives up its identity i
 ### What remains, and why
 
 Commits are still lost if the replica that is behind saw nothing after the snapshot, the third is out of reach, and etcd cannot tell before the vote: it is out of reach, or was last told before the snapshot, or the
-process was resumed and votes first. A leader that is resumed in its own term asks for no vote, so its followers do not refute it either.
+process was resumed and votes first. A leader that is resumed in its own term is [a bug of its own](resumed-leader-forks-its-log.md).
 
 With three replicas that cannot all be closed. Cut n3 off, and take n2's snapshot. In one run n1 and n2 commit x, n1 stops, and n2 goes back. In the other n2 was only paused, and n1 died. n2 and n3 are the
 same in both, and the cell must go on in the second. Only a witness of *every* commit could tell them apart, and that is a fourth replica. With `--replicas 4` any two majorities share two nodes, so one that forgets

@@ -66,6 +66,15 @@ impl Cluster {
         node.machine.has_gone_back = true;
     }
 
+    /// The paused process is replaced by an earlier self, with its disk. A process cannot be copied, so that one is
+    /// taken from a `twin`, which has the same seed and was paused earlier.
+    pub fn swap_paused(&mut self, id: NodeId, twin: &mut Cluster) {
+        let (node, earlier) = (self.node_mut(id), twin.node_mut(id));
+        std::mem::swap(&mut node.vitals, &mut earlier.vitals);
+        std::mem::swap(&mut node.machine.disk, &mut earlier.machine.disk);
+        (node.forgetful, node.machine.has_gone_back) = (true, true);
+    }
+
     /// Whether every other replica runs, follows one leader, and has all that this node may have acknowledged. Only then
     /// is a machine that goes back sure to do no harm: see journal/bugs/memory-goes-back.md.
     fn has_nothing_of_its_own(&self, id: NodeId) -> bool {

@@ -6,7 +6,7 @@
 //!
 //! ```text
 //!   a heartbeat ── its commit, and how far each voter has got ──> a follower
-//!   a request for a vote ── how far the one that is asked had got ──> a voter
+//!   a request for a vote, an append, or its answer ── how far the receiver had got ──> a voter or a leader
 //! ```
 //!
 //! This rides in fields that Raft leaves unused. It is a best effort: a replica that was cut off has seen nothing.
@@ -32,7 +32,9 @@ impl Witness {
     /// Adds what this replica knows to a message that is about to leave.
     pub fn sign(&mut self, raft: &Raft<Log>, message: &mut Message) {
         let log = &raft.raft_log;
-        if message.get_msg_type() == MessageType::MsgHeartbeat {
+        let (kind, reached) =
+            (message.get_msg_type(), self.acknowledged.get(&message.to).copied().unwrap_or(0));
+        if kind == MessageType::MsgHeartbeat {
             let voters = log.store.state.membership.electors().map(|id| id.0);
             let progress = voters.filter_map(|id| Some((id, raft.prs().get(id)?.matched.min(log.committed))));
             let progress = Vec::from_iter(progress);
@@ -40,7 +42,9 @@ impl Witness {
             self.note(progress);
             message.log_term = log.term(message.commit).unwrap_or(0);
         } else if asks_for_vote(message) {
-            message.reject_hint = self.acknowledged.get(&message.to).copied().unwrap_or(0);
+            message.reject_hint = reached;
+        } else if matches!(kind, MessageType::MsgAppend | MessageType::MsgAppendResponse) {
+            message.commit_term = reached;
         }
     }
 
@@ -61,14 +65,20 @@ impl Witness {
     }
 }
 
-/// Whether the message counts on an entry that this log lacks.
-pub(super) fn has_forgotten(log: &RaftLog<Log>, term: u64, message: &Message) -> bool {
-    if message.get_msg_type() == MessageType::MsgHeartbeat
+/// How far the sender has seen the receiver get, if it says.
+pub(super) fn testimony(message: &Message) -> u64 {
+    match message.get_msg_type() {
+        MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => message.reject_hint,
+        MessageType::MsgAppend | MessageType::MsgAppendResponse => message.commit_term,
+        _ => 0,
+    }
+}
+
+/// Whether this is a heartbeat that counts on an entry that the log lacks.
+pub(super) fn lacks_commit(log: &RaftLog<Log>, term: u64, message: &Message) -> bool {
+    let is_another = || message.log_term != 0 && !log.match_term(message.commit, message.log_term);
+    message.get_msg_type() == MessageType::MsgHeartbeat
         && message.term >= term
         && message.commit > log.committed
-    {
-        let is_another = message.log_term != 0 && !log.match_term(message.commit, message.log_term);
-        return message.commit > log.last_index() || is_another;
-    }
-    asks_for_vote(message) && message.reject_hint > log.last_index()
+        && (message.commit > log.last_index() || is_another())
 }

@@ -1,7 +1,7 @@
 //! A machine goes back to an earlier disk with the note that proves it, or etcd goes back.
 
-use unzoned_cell::{Role, Status};
-use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND};
+use unzoned_cell::{NodeId, Role, Status};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup};
 
 use crate::one_death::{N1, N2, N3, N4, all, must_go_on, read, status, with_a_spare};
 use crate::restarts::{await_strike, seats};
@@ -99,6 +99,64 @@ fn a_machine_that_goes_back_loses_no_commit_if_a_deposed_leader_has_seen_it_furt
         all(stage, [Fault::Start(third), Fault::Heal(cut)]);
         must_wait(stage, "a vote that has forgotten has elected a leader");
     });
+}
+
+/// The leader's machine is resumed from a snapshot, from before five commits, and takes a task at once. It still leads, so
+/// it gives that task the term and the index of one of the five. It has no heir only if the third node is down.
+fn resume_a_leader(has_heir: bool, before_it_is_heard: impl Fn(&mut Stage, NodeId)) {
+    for seed in 0..4 {
+        let [(mut stage, players), (mut twin, _)] = [(); 2].map(|()| {
+            let mut stage = Stage::new(Setup::quiet(seed, 3, 3));
+            let ([.., third], players) = (seats(&stage, A), [(); 2].map(|()| stage.player_in(A)));
+            if !has_heir {
+                stage.apply(Fault::Crash(third));
+                await_strike(&mut stage, third);
+            }
+            stage.run_for(SECOND);
+            (stage, players)
+        });
+        let [leader, ..] = seats(&stage, A);
+        let lists = ["new", "a", "b", "c", "d", "e"].map(|family| stage.list_in(A, family));
+        let all_lists @ [new, forgotten @ ..] = lists.each_ref().map(String::as_str);
+        twin.apply(Fault::Pause(leader));
+        twin.run_for(60 * MS);
+
+        forgotten.into_iter().for_each(|list| stage.commit(players[0], &[], &[list]));
+        stage.run_for(200 * MS);
+        stage.apply(Fault::Pause(leader));
+        stage.run_for(60 * MS);
+        if has_heir {
+            stage.until("an heir", |world| world.cluster.leader(A).is_some_and(|(node, _)| node != leader));
+        }
+        stage.cluster.swap_paused(leader, &mut twin.cluster);
+        // Its links to the others take longer to come back than a player's.
+        let cut = stage.isolate(leader);
+        stage.apply(Fault::Resume(leader));
+        stage.send(players[1], &[], &[new], None);
+        stage.run_for(30 * MS);
+        before_it_is_heard(&mut stage, leader);
+        stage.apply(Fault::Heal(cut));
+        must_go_on(&mut stage, A, leader);
+        stage.commit(players[1], &all_lists, &[]);
+        unzoned_check::check(&stage.history()).unwrap_or_else(|anomaly| panic!("{anomaly}"));
+    }
+}
+
+#[test]
+fn a_leader_that_is_resumed_in_its_own_term_commits_nothing_over_what_it_has_forgotten() {
+    resume_a_leader(false, |_, _| {});
+}
+
+#[test]
+fn a_leader_that_is_resumed_after_an_election_does_not_take_its_new_entries_for_its_old_ones() {
+    resume_a_leader(true, |_, _| {});
+}
+
+/// See journal/bugs/resumed-leader-forks-its-log.md.
+#[test]
+#[should_panic(expected = "found it gone")]
+fn a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones() {
+    resume_a_leader(true, |stage, leader| all(stage, [Fault::Crash(leader), Fault::Start(leader)]));
 }
 
 /// See journal/bugs/memory-goes-back.md. It is all over too soon for etcd to have been told.
