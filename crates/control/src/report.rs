@@ -18,6 +18,9 @@ pub struct Report {
     /// The other cells of which it has data.
     #[serde(default)]
     pub learning: Vec<CellId>,
+    /// The cells of which it has data though it is not among their holders, each with the edition that says so.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub new_holder: Vec<(CellId, u64)>,
     /// For the musters that this node has called.
     pub petitions: Vec<(CellId, Petition)>,
     #[serde(default)]
@@ -47,6 +50,8 @@ impl Report {
         let learns = |status: &&&Status| status.role == Role::Recovering && status.has_data;
         let mut learning: Vec<CellId> = replicas.iter().filter(learns).map(|status| status.cell).collect();
         learning.sort();
+        let mut new_holder = Vec::from_iter(replicas.iter().filter_map(|it| Some((it.cell, it.new_holder?))));
+        new_holder.sort();
         let mut objections =
             Vec::from_iter(replicas.iter().filter_map(|it| Some((it.cell, it.objection.clone()?))));
         objections.sort_by_key(|&(cell, _)| cell);
@@ -65,7 +70,7 @@ impl Report {
             .collect();
         led.sort_by_key(|led| led.cell);
         led.iter_mut().for_each(|led| led.voters.sort());
-        Report { led, voting, learning, petitions, objections }
+        Report { led, voting, learning, new_holder, petitions, objections }
     }
 }
 

@@ -50,6 +50,9 @@ pub struct Status {
     /// Whether any of the cell's log is on this node's disk.
     #[serde(skip)]
     pub has_data: bool,
+    /// If it has data and is on the roll, but is not yet among [the holders](crate::Wish::holders), that roll's edition.
+    #[serde(skip)]
+    pub new_holder: Option<u64>,
     pub applied: u64,
     /// Whether the cell knows that the world's first handler has run. Until then it opens no sessions.
     pub begun: bool,

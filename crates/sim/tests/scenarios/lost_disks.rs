@@ -2,7 +2,7 @@
 
 use unzoned_sim::{Cut, Damage, ETCD, Fault, SECOND};
 
-use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, status, with_a_spare};
+use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, reboot, status, with_a_spare};
 use crate::stage::{A, Stage, play_on};
 
 #[test]
@@ -24,6 +24,33 @@ fn one_empty_disk_is_not_taken_for_two_if_its_process_restarts_in_the_muster() {
         stage.run_for(5 * SECOND);
         all(stage, [Fault::Heal(slow), Fault::Resume(N3)]);
         must_go_on(stage, A, N1);
+    });
+}
+
+/// The fourth node stands in for a while. It is given a seat again just as it erases what it had then.
+#[test]
+fn a_replica_that_its_cell_has_dismissed_is_not_taken_for_a_lost_disk() {
+    play_on(with_a_spare, |stage| {
+        all(stage, [Fault::Start(N4), Fault::Crash(N3)]);
+        stage.until("a stand-in", |world| status(world, N1, A).is_some_and(|it| it.voters.contains(&N4)));
+        let only = Some("Dismissed".into());
+        let dismissal = stage.cut(Cut { only, ..Cut::one_way(&stage.others(N4), &[N4]) });
+        stage.apply(Fault::Start(N3));
+        stage.until("its leave", |world| !world.cluster.map().cells[&A].needs(N4));
+        stage.run_for(SECOND);
+
+        let (from_etcd, slow) = (stage.cut(Cut::between(&[N4], &[ETCD])), keep_blank(stage, N4, A));
+        stage.apply(Fault::Heal(dismissal));
+        stage.until("the erasure", |world| status(world, N4, A).is_none());
+        all(stage, [Fault::Resize(N4, 1), Fault::Drain(N3, true)]);
+        stage.until("a new seat", |world| world.cluster.layout().replicas(A).contains(&N4));
+
+        // The only disk that is ever harmed.
+        all(stage, [Fault::Heal(from_etcd), Fault::Damage(N1, Damage::Empty), Fault::Start(N1)]);
+        reboot(stage, N2);
+        stage.run_for(5 * SECOND);
+        stage.apply(Fault::Heal(slow));
+        must_go_on(stage, A, N2);
     });
 }
 
