@@ -47,3 +47,10 @@ the promise that failover needs no etcd.
 - `with_four_replicas_a_machine_that_goes_back_loses_no_commit`, and the seeds from 700,000,000,000.
 - The review's stage was run again with its seed, and lost nothing.
 - **Expected to fail:** `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`.
+
+## Attempts to break it
+
+A leader that is resumed with its process lost commits with every node up: see [resumed-leader-forks-its-log](resumed-leader-forks-its-log.md).
+
+The test on real processes and the unit test of milestones were seen to fail with etcd's word ignored. 1,500 new seeds passed, and none refuted a true proof. The simulator has no milestones, so their
+behaviour under clock steps and a restored etcd was only read: either can cost a node its votes for nothing, but not over and over.

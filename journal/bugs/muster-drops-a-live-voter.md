@@ -21,3 +21,7 @@ Nothing.
 
 - `a_muster_during_a_drain_keeps_the_old_voter_until_the_newcomer_has_data` (simulator) is the case that first showed it. It failed before the fix.
 - `a_newcomer_with_no_data_takes_no_voters_place` (`cell`).
+
+## Attempts to break it
+
+The review's own simulator test passes unchanged, and the unit test fails with the rule taken out. Musters during drains were among the random runs in [two-voters](two-voters.md). Nothing was found.

@@ -29,3 +29,8 @@ Nothing. `Status::vacant` now also lists the voters that are off the roll.
 - `no_cell_needs_an_operator_after_one_death` tries 100 random orders, of which 4 failed before. Seed 80482 passes, though its timing has shifted since.
 - The model: `a_voter_that_a_muster_did_without_can_keep_its_id`, and `a_candidate_below_its_floor_is_elected_by_a_voter_that_has_none`.
 - The review's stage on real processes was run again with its seed, and passed.
+
+## Attempts to break it
+
+The review's own simulator tests pass unchanged, as do seed 80482 and 700 new seeds with plots against the muster. The random runs in [two-voters](two-voters.md) held musters while one or two voters were away,
+and brought those back at any moment. None lost a commit, or had two leaders in a term. The unit test fails with the rule taken out.

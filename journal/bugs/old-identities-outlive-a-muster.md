@@ -27,3 +27,9 @@ survivors are fenced when it returns, and `recover` must be repeated. A lone sur
 - `identities_from_before_a_muster_do_not_elect_a_leader_after_it` (simulator). Before the fix: "nodes 1 and 3 both led in one term".
 - `a_leader_from_before_a_muster_does_not_take_up_the_new_roll` and `survivors_are_not_taken_for_a_group_that_a_muster_has_ended_though_the_callers_map_is_old` (`cell`).
 - The review's staging on real processes was run again, and the payment was there.
+
+## Attempts to break it
+
+The review's own simulator test passes unchanged. Both unit tests were seen to fail with their rules taken out. 500 new seeds with backups, some of which end in `recover`, and 1,500 with machines or etcd going back found no cell that the fence had stopped.
+
+From reading, the fence can stop a sound group if etcd grants a petition that was left there before a `recover`, or if two merged maps differ on a muster that was granted and never finished. The cell then needs a muster, or `recover` again. Neither was staged.

@@ -20,3 +20,7 @@ Nothing more than that fix did.
 ## Tests
 
 `one_empty_disk_is_not_taken_for_two_if_its_process_restarts_in_the_muster` (simulator) is the case that first showed it. It failed before the fix.
+
+## Attempts to break it
+
+The review's own simulator test passes unchanged. Random runs found another way to the same refusal, which is fixed: [dismissed-replica-taken-for-a-lost-disk](dismissed-replica-taken-for-a-lost-disk.md).

@@ -23,3 +23,8 @@ Heartbeats use a field that Raft leaves empty.
 - `a_machine_that_goes_back_with_its_memory_is_set_right_by_its_leader` (simulator) panicked before the fix.
 - `a_machine_that_one_cell_finds_to_have_gone_back_loses_its_votes_in_all` (simulator). Every seed also asserts that no true proof is refuted.
 - The review's staging on real processes was run again, and the node ran on.
+
+## Attempts to break it
+
+The review's own simulator test passes unchanged. In 3,000 random runs, nodes that had forgotten nothing were also given a new lineage while they ran, leaders with tasks in flight among them. None lost a commit or panicked.
+No run of the simulator saw a replica refute a true proof.

@@ -27,3 +27,8 @@ The map and the nodes' reports have a new field each.
 - `two_empty_disks_are_noticed_though_the_third_has_missed_a_move` and `a_newcomer_gets_no_vote_until_etcd_knows_that_it_has_data` (simulator). Both failed before the fix.
 - `only_a_disk_that_has_had_data_can_have_lost_it` (`cell`). It has the four cases of the test of the rule that it replaces.
 - The review's stage on real processes was run again with its seed, and passed.
+
+## Attempts to break it
+
+The review's own simulator test passes unchanged, and the unit test fails without the count of holders. 3,100 random runs in the simulator aimed reboots, restarts, cuts, snapshots and one old or empty disk at strikes and changes of voters, with 2 to 5 replicas.
+Two of them found a bug that this fix had caused: [dismissed-replica-taken-for-a-lost-disk](dismissed-replica-taken-for-a-lost-disk.md). The exception above was not staged, and stands.

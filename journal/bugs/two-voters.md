@@ -27,3 +27,10 @@ One more change of membership for each replacement. The membership has a new fie
 - `a_voter_that_is_off_the_roll_changes_places_with_its_successor_in_one_step` (`cell`) replaces the test of the old order.
 - The model: `a_voter_that_is_off_the_roll_can_change_places_with_its_successor`, and `a_change_of_places_without_joint_consensus_leaves_two_majorities`.
 - The review's stage on real processes waits for a cell with two voters, and now finds none. Made to strike when a cell has four, it went on after 0.5 s.
+
+## Attempts to break it
+
+3,100 random runs in the simulator aimed reboots, restarts, cuts, snapshots and one old or empty disk at strikes and changes of voters, with 2 to 5 replicas. Most began their faults when a cell had a voter too many and one off the roll.
+None made Raft panic, had two leaders or lost a commit. Two found [another bug](dismissed-replica-taken-for-a-lost-disk.md), and two ended early by a mistake in the script. After that fix 3,000 more passed.
+
+Seed 2007402439 passes. The unit test fails without the joint step. Of the review's two simulator tests one passes unchanged. The other waits for a cell with two voters, and finds none.

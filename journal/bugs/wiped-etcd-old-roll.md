@@ -41,3 +41,8 @@ The map, the nodes' reports and the replicas' hellos have new fields.
 The edition first jumped by 2^20 alone. One of the new seeds put one map back twice, so the same editions were given out twice, and an old report struck off a node that the cell counted. `a_map_that_is_put_back_twice_gives_out_no_edition_twice` pins that.
 
 Seed 700000000643 then did the same by another way. A leader that reported a later edition than etcd's moved it on by just one, to an edition that had been lost. Such a report now makes the roll doubted too.
+
+## Attempts to break it
+
+The review's two simulator tests pass, as do 1,500 new seeds from 700,000,050,000. `a_map_that_is_put_back_twice_gives_out_no_edition_twice` and the unit test of objections were seen to fail with their rules taken out.
+The simulator does not merge maps that have forked, so that was only read.
