@@ -14,9 +14,8 @@ export interface Watcher {
 }
 
 export class Watches {
-  readonly #byKey = new Map<string, Set<Watcher>>();
-  /** For each key, how many pongs must have come before anything is its present watch's. */
-  readonly #startsAfter = new Map<string, number>();
+  /** With each watcher, how many pongs must have come before anything is new enough for it. */
+  readonly #byKey = new Map<string, Map<Watcher, number>>();
   /** On the present connection. */
   #pings = 0;
   #pongs = 0;
@@ -39,43 +38,42 @@ export class Watches {
       this.#pings++;
       this.ping(() => this.#pongs++);
     }
-    this.#startsAfter.set(key, this.#pings);
     this.send(frame);
-    const watchers = this.#byKey.get(key) ?? new Set();
-    this.#byKey.set(key, watchers.add(watcher));
+    const watchers = this.#byKey.get(key) ?? new Map<Watcher, number>();
+    this.#byKey.set(key, watchers.set(watcher, this.#pings));
     return () => {
       if (watchers.delete(watcher) && watchers.size === 0) this.#forget(key);
     };
   }
 
   opened(): void {
-    this.#startsAfter.clear();
     [this.#pings, this.#pongs, this.#hasUnwatched] = [0, 0, false];
-    for (const key of this.#byKey.keys()) this.send(stringify({ type: "watch", key }));
+    for (const [key, watchers] of this.#byKey) {
+      for (const watcher of watchers.keys()) watchers.set(watcher, 0);
+      this.send(stringify({ type: "watch", key }));
+    }
   }
 
   changed(key: string, value: unknown): void {
-    const watchers = this.#waitingFor(key);
+    const watchers = this.#byKey.get(key);
     // A callback may stop other watchers, or add some.
-    for (const watcher of [...(watchers ?? [])]) if (watchers?.has(watcher)) tell(watcher.onValue, value);
+    for (const watcher of this.#waitingFor(key)) if (watchers?.has(watcher)) tell(watcher.onValue, value);
   }
 
   refused(key: string, code: string, message: string): void {
-    const watchers = this.#waitingFor(key);
-    if (!watchers) return;
-    const told = [...watchers];
-    watchers.clear();
-    this.#forget(key);
+    const [watchers, told] = [this.#byKey.get(key), this.#waitingFor(key)];
+    for (const watcher of told) watchers?.delete(watcher);
+    if (watchers?.size === 0) this.#forget(key);
     for (const { onRefused } of told) tell(onRefused, new Rejection(code, message));
   }
 
-  #waitingFor(key: string): Set<Watcher> | undefined {
-    return (this.#startsAfter.get(key) ?? 0) <= this.#pongs ? this.#byKey.get(key) : undefined;
+  #waitingFor(key: string): Watcher[] {
+    const watchers = [...(this.#byKey.get(key) ?? [])];
+    return watchers.filter(([, pongs]) => pongs <= this.#pongs).map(([watcher]) => watcher);
   }
 
   #forget(key: string): void {
     this.#byKey.delete(key);
-    this.#startsAfter.delete(key);
     this.#unwatch(key);
   }
 

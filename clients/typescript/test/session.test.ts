@@ -229,6 +229,29 @@ for (const stops of [true, false]) {
   });
 }
 
+test("watchers that keep joining do not starve the earlier ones, nor share their refusal", async (t) => {
+  const { client, first } = await scene(t);
+  const seen: unknown[][] = [];
+  const join = () => {
+    const mine = seen[seen.push([]) - 1]!;
+    client.watch(
+      "ship",
+      1,
+      (value) => mine.push(value),
+      ({ code }) => mine.push(code),
+    );
+  };
+  for (let watchers = 0; watchers < 3; watchers++) join();
+  first.say("changed", { key: "ship/1", value: 1 });
+  first.say("pong");
+  first.say("changed", { key: "ship/1", value: 2 });
+  first.take();
+  first.say("error", { key: "ship/1", code: "forbidden" });
+  first.say("pong");
+  first.say("changed", { key: "ship/1", value: 3 });
+  assert.deepEqual([seen, first.take()], [[[1, 2, "forbidden"], [2, "forbidden"], [3]], []]);
+});
+
 test("a watch that is made again does not wait for the pong of a connection that is lost", async (t) => {
   const { client, first, open } = await scene(t);
   const seen: unknown[] = [];

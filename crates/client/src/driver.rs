@@ -341,7 +341,7 @@ impl Driver {
             }
             Action::Changed { key, sight } => {
                 self.watchers
-                    .handle_sight(key, sight, (self.started + now).into_std())
+                    .handle_sight(key, sight, (self.started + now).into_std(), &mut self.session)
                     .map(&mut self.listener);
             }
             Action::Busy { seq } => (self.listener)(Event::Busy { seq }),

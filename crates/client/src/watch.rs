@@ -73,10 +73,25 @@ pub(crate) enum Interest {
 #[derive(Default)]
 pub(crate) struct Watchers(HashMap<SmolStr, OfKey>);
 
+/// A newcomer needs the watch to start afresh, which shows the others nothing for a round trip. So it waits until the
+/// last start has shown something, or a stream of newcomers would starve them all.
 #[derive(Default)]
 struct OfKey {
+    served: Party,
+    newcomers: Party,
+    is_starting: bool,
+}
+
+#[derive(Default)]
+struct Party {
     handles: Vec<watch::Sender<Sight>>,
     listener: bool,
+}
+
+impl Party {
+    fn is_empty(&self) -> bool {
+        self.handles.is_empty() && !self.listener
+    }
 }
 
 impl Watchers {
@@ -85,28 +100,101 @@ impl Watchers {
     }
 
     pub fn handle_interest(&mut self, key: SmolStr, interest: Interest, session: &mut Session) {
-        let watchers = self.0.entry(key.clone()).or_default();
-        if let Interest::Handle(_) | Interest::Listener(true) = interest {
-            session.watch(&key);
-        }
+        let OfKey { served, newcomers, .. } = self.0.entry(key.clone()).or_default();
         match interest {
-            Interest::Handle(sender) => watchers.handles.push(sender),
-            Interest::HandleDropped => watchers.handles.retain(|sender| !sender.is_closed()),
-            Interest::Listener(listens) => watchers.listener = listens,
+            Interest::Handle(sender) => newcomers.handles.push(sender),
+            Interest::HandleDropped => {
+                served.handles.retain(|sender| !sender.is_closed());
+                newcomers.handles.retain(|sender| !sender.is_closed());
+            }
+            Interest::Listener(true) => newcomers.listener = true,
+            Interest::Listener(false) => (served.listener, newcomers.listener) = (false, false),
         }
-        if watchers.handles.is_empty() && !watchers.listener {
-            self.0.remove(&key);
-            session.unwatch(&key);
-        }
+        self.start_or_stop(&key, session);
     }
 
     /// Returns what to tell the listener.
-    pub fn handle_sight(&mut self, key: SmolStr, sight: Sight, received_at: Instant) -> Option<Event> {
-        let &OfKey { ref handles, listener } = self.0.get(&key)?;
-        handles.iter().for_each(|sender| drop(sender.send_replace(sight.clone())));
+    pub fn handle_sight(
+        &mut self,
+        key: SmolStr,
+        sight: Sight,
+        received_at: Instant,
+        session: &mut Session,
+    ) -> Option<Event> {
+        let OfKey { served, is_starting, .. } = self.0.get_mut(&key)?;
+        served.handles.iter().for_each(|sender| drop(sender.send_replace(sight.clone())));
+        let listener = served.listener;
+        *is_starting = false;
         if sight.is_err() {
-            self.0.remove(&key);
+            *served = Party::default();
         }
+        self.start_or_stop(&key, session);
         listener.then_some(Event::Changed { key, sight, received_at })
+    }
+
+    fn start_or_stop(&mut self, key: &SmolStr, session: &mut Session) {
+        let Some(OfKey { served, newcomers, is_starting }) = self.0.get_mut(key) else { return };
+        if !newcomers.is_empty() && (!*is_starting || served.is_empty()) {
+            served.handles.append(&mut newcomers.handles);
+            served.listener |= std::mem::take(&mut newcomers.listener);
+            *is_starting = true;
+            session.watch(key);
+        } else if served.is_empty() {
+            self.0.remove(key);
+            session.unwatch(key);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+    use std::time::Duration;
+
+    use unzoned_protocol::{ClientMessage, ServerMessage};
+
+    use super::*;
+    use crate::Timeouts;
+    use crate::session::Action;
+
+    const KEY: &str = "ship/1";
+    const ROUND_TRIP: u8 = 3;
+
+    /// At each step a watcher joins, and the node shows the step's number, which takes a round trip to arrive.
+    #[test]
+    fn watchers_that_keep_joining_starve_none_and_get_nothing_older_than_themselves() {
+        let (mut session, now) = (Session::new("t".into(), Timeouts::default(), 1), Duration::ZERO);
+        session.poll(now);
+        session.handle_connected(now);
+        session.handle_message(now, ServerMessage::Opened { session: "s".into(), next: 1 });
+        let (mut watchers, mut handles) = (Watchers::default(), Vec::new());
+        let mut on_the_way = VecDeque::new();
+        for step in 0..20 {
+            let (sender, handle) = watch::channel(Ok(None));
+            watchers.handle_interest(KEY.into(), Interest::Handle(sender), &mut session);
+            handles.push(handle);
+            while let Some((_, message)) = on_the_way.pop_front_if(|(at, _)| *at <= step) {
+                session.handle_message(now, message);
+            }
+            while let Some(action) = session.poll(now) {
+                match action {
+                    Action::Send(ClientMessage::Ping) => {
+                        on_the_way.push_back((step + ROUND_TRIP, ServerMessage::Pong));
+                    }
+                    Action::Changed { key, sight } => {
+                        watchers.handle_sight(key, sight, Instant::now(), &mut session);
+                    }
+                    _ => {}
+                }
+            }
+            let changed = ServerMessage::Changed { key: KEY.into(), value: Some(vec![step].into()) };
+            on_the_way.push_back((step + ROUND_TRIP, changed));
+            for (joined, handle) in (0..).zip(&handles) {
+                let shown = handle.borrow().clone().unwrap().map(|it| it.decode::<u8>().unwrap());
+                assert!(shown.is_none_or(|shown| shown >= joined), "{joined} was shown {shown:?}");
+                let is_recent = shown.is_some_and(|shown| step - shown <= 2 * ROUND_TRIP);
+                assert!(is_recent || step <= joined + 2 * ROUND_TRIP, "at {step}, {joined} has {shown:?}");
+            }
+        }
     }
 }

@@ -200,6 +200,10 @@ transcripts! {
         pong, changed               =>
         pong, changed               => changed"
 
+    check_open a_watch_that_is_made_again_gets_no_value_that_has_come_and_not_been_taken "
+        watch               => watch
+        changed, watch      => unwatch, ping, watch"
+
     check_open a_watch_that_is_made_again_does_not_wait_for_the_pong_of_a_connection_that_is_lost "
         watch, watch                    => watch, unwatch, ping, watch
         disconnected                    =>

@@ -181,6 +181,7 @@ impl Session {
 
     /// Watches an object, on this connection and all later ones. If it is watched already, its value comes again.
     pub fn watch(&mut self, key: &str) {
+        self.actions.retain(|action| !matches!(action, Action::Changed { key: other, .. } if other == key));
         let messages = self.watches.watch(key);
         if self.can_send() {
             self.actions.extend(messages.into_iter().map(Action::Send));
