@@ -85,6 +85,11 @@ impl Session {
         Some(Session { hooks: HookSet(hooks), resume_number, ..session })
     }
 
+    /// It is stored first, so this costs the same however many answers the session holds.
+    pub fn identity_in(value: &Value) -> Option<Identity> {
+        postcard::from_bytes(value.bytes()).ok()
+    }
+
     pub fn to_value(&self) -> Value {
         let mut bytes = postcard::to_io(self, Vec::with_capacity(96 + self.unacknowledged_bytes()));
         let trailer = (self.hooks.0, self.resume_number);

@@ -69,13 +69,19 @@ impl Serving<'_> {
             // Orders go straight to the publisher, and are never a job.
             Work::Orders(_) => return Ok(()),
         };
-        let value = self.require(&key, Access::Write)?;
-        let session = value.as_ref().filter(|_| key.kind() == SESSION_KIND).and_then(Session::from_value);
+        let value = self.require(&key, Access::Write)?.filter(|_| key.kind() == SESSION_KIND);
         let owner = match self.objects.tenure(&key) {
             Tenure::Borrowed { from, .. } => from,
             _ => self.objects.here(),
         };
-        let outcome = match (session, &request.work) {
+        if let Work::Watch { key: watched, .. } = &request.work
+            && let Some(identity) = value.as_ref().and_then(Session::identity_in)
+        {
+            let verdict = rules::judge(self, &key, &identity, watched)?;
+            self.respond(request, owner, Outcome::Verdict(verdict));
+            return Ok(());
+        }
+        let outcome = match (value.as_ref().and_then(Session::from_value), &request.work) {
             (Some(session), _) if session.presence == Presence::Leaving => request.busy(),
             (Some(session), Work::Resume { identity, recency, .. }) if session.identity == *identity => {
                 self.resume(request, *recency, key, session)?
@@ -97,9 +103,6 @@ impl Serving<'_> {
                     presence::drop_out(self, &key, &mut session, None)?;
                 }
                 Outcome::Dropped
-            }
-            (Some(session), Work::Watch { key: watched, .. }) => {
-                Outcome::Verdict(rules::judge(self, &key, &session.identity, watched)?)
             }
             _ => Outcome::UnknownSession,
         };
