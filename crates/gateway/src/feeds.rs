@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use unzoned_api::Key;
 use unzoned_cell::feed::{
-    Content, LEASE, Lens, Order, Orders, Push, Round, SubscriptionId, Update, WINDOW_BYTES,
+    Content, LEASE, Lens, NODE_WINDOW_BYTES, Order, Orders, Push, Round, SubscriptionId, Update,
 };
 use unzoned_cell::request::{Connection, Request, Work};
 use unzoned_cell::{CellId, GatewayId, Layout, Now, Time};
@@ -19,8 +19,9 @@ use crate::context::Context;
 const RENEW_AFTER: Duration = Duration::from_millis(500);
 /// One batch is under way at a time, so this also paces a feed that starts again.
 const BATCH_ORDERS: usize = 512;
-/// Pushes are confirmed as soon as there is this much of them, so that a feed which keeps up never finds its window full.
-const CONFIRM_BYTES: usize = WINDOW_BYTES / 4;
+/// Pushes are confirmed as soon as there is this much of them, so that the gateways of a node, if they keep up,
+/// never find the window full that they share.
+const CONFIRM_BYTES: usize = NODE_WINDOW_BYTES / 64;
 
 pub(crate) struct Feeds {
     gateway: GatewayId,

@@ -33,6 +33,8 @@ pub const TICK: Duration = Duration::from_millis(50);
 pub const LEASE: Duration = Duration::from_secs(5);
 /// A feed with this much unconfirmed is shown nothing more. One update may take it beyond.
 pub const WINDOW_BYTES: usize = 512 << 10;
+/// The same for all of a cell's feeds to one node together, since they share a link and its queue.
+pub const NODE_WINDOW_BYTES: usize = 2 * WINDOW_BYTES;
 
 /// A gateway's name for one of its subscriptions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -22,7 +22,10 @@ use super::objects::Objects;
 use super::objects::subjects::{Absence, Subject, Subjects};
 use super::peers::Peers;
 use super::placement::Placement;
-use crate::feed::{Content, Delta, LEASE, Lens, Order, Orders, Push, Round, SubscriptionId, TICK, Update};
+use crate::feed::{
+    Content, Delta, LEASE, Lens, NODE_WINDOW_BYTES, Order, Orders, Push, Round, SubscriptionId, TICK, Update,
+    WINDOW_BYTES,
+};
 use crate::planted::{self, Bug};
 use crate::request::{Connection, Outcome, Response};
 use crate::state::books::{LoanId, Tenure};
@@ -47,6 +50,8 @@ pub(crate) struct Publisher {
     next_pass: Time,
     /// The updates and the bytes of this pass so far.
     spent: (usize, usize),
+    /// That of the feed which went last. One that has been idle goes on from here.
+    turn: u64,
 }
 
 #[derive(Default)]
@@ -63,18 +68,14 @@ struct Feed {
     window: Window,
     /// The subscribers that are `is_held`, the longest held first, and some that have been cancelled since.
     held: VecDeque<SubscriptionId>,
-}
-
-impl Feed {
-    fn can_release(&self) -> bool {
-        !self.held.is_empty() && !self.window.is_full()
-    }
+    /// Goes up with the bytes that its held subscribers are shown. The lowest goes next, as in fair queueing.
+    turn: u64,
 }
 
 impl Publisher {
     pub fn new(logic: Arc<dyn Logic>, seed: u64) -> Publisher {
-        let (feeds, has_orders, next_pass, spent) = Default::default();
-        Publisher { logic, feeds, last_incarnation: seed, has_orders, next_pass, spent }
+        let (feeds, has_orders, next_pass, spent, turn) = Default::default();
+        Publisher { logic, feeds, last_incarnation: seed, has_orders, next_pass, spent, turn }
     }
 
     pub fn handle_orders(&mut self, now: Time, subjects: &mut Subjects, from: Connection, orders: Orders) {
@@ -124,9 +125,8 @@ impl Publisher {
 
     /// A leader that cannot commit piles up no pushes: its subjects merely stay due.
     pub fn wake_at(&self, objects: &Objects) -> Option<Time> {
-        let has_work = self.has_orders
-            || !objects.subjects().due.is_empty()
-            || self.feeds.values().any(Feed::can_release);
+        let has_work =
+            self.has_orders || !objects.subjects().due.is_empty() || self.next_to_release().is_some();
         let has_room = objects.draft.has_room() || planted::is(Bug::PushBeforeCommit);
         (has_work && has_room).then_some(self.next_pass)
     }
@@ -146,10 +146,13 @@ impl Publisher {
         let mut subjects = std::mem::take(objects.subjects_mut());
         // Half of a pass is left for the feeds that keep up.
         while self.has_spent_less(2)
-            && let Some(key) = self.release(&mut subjects)
+            && let Some((gateway, key)) = self.release(&mut subjects)
         {
+            let before = self.spent.1;
             let subject = subjects.touch(&key).expect("a subscription goes with its subject");
             self.attend(cx, objects, peers, placement, &key, subject);
+            let turn = self.turn + (self.spent.1 - before) as u64;
+            self.feeds.entry(gateway).and_modify(|feed| feed.turn = turn);
         }
         for _ in 0..subjects.due.len() {
             let Some(key) = subjects.due.pop_front_if(|_| self.has_spent_less(1)) else { break };
@@ -171,18 +174,35 @@ impl Publisher {
         self.spent.0 < PASS_UPDATES / parts && self.spent.1 < PASS_BYTES / parts
     }
 
-    /// Lets the next held subscriber of the least burdened feed be shown its subject at once, and returns the key.
-    fn release(&mut self, subjects: &mut Subjects) -> Option<Key> {
+    /// Whether the feed's own window has room, and so has the one that it shares with the others to its node.
+    fn has_room(&self, gateway: GatewayId) -> bool {
+        let feeds = self.feeds.range(GatewayId { shard: 0, ..gateway }..);
+        let to_node = feeds.take_while(|(other, _)| other.node == gateway.node);
+        // A gateway forgets a feed that has no subscriptions left, and confirms no more of it.
+        let to_node = to_node.filter(|(_, feed)| !feed.keys.is_empty());
+        self.feeds[&gateway].window.unconfirmed_bytes() < WINDOW_BYTES
+            && to_node.map(|(_, feed)| feed.window.unconfirmed_bytes()).sum::<usize>() < NODE_WINDOW_BYTES
+    }
+
+    fn next_to_release(&self) -> Option<GatewayId> {
+        let feeds =
+            self.feeds.iter().filter(|(gateway, feed)| !feed.held.is_empty() && self.has_room(**gateway));
+        feeds.min_by_key(|(_, feed)| feed.turn).map(|(&gateway, _)| gateway)
+    }
+
+    /// Lets the next held subscriber be shown its subject at once, and returns its feed and the key.
+    fn release(&mut self, subjects: &mut Subjects) -> Option<(GatewayId, Key)> {
         loop {
-            let feeds = self.feeds.iter_mut().filter(|(_, feed)| feed.can_release());
-            let (&gateway, feed) = feeds.min_by_key(|(_, feed)| feed.window.unconfirmed_bytes())?;
+            let gateway = self.next_to_release()?;
+            let feed = self.feeds.get_mut(&gateway)?;
+            self.turn = self.turn.max(feed.turn);
             let id = feed.held.pop_front()?;
             let Some(key) = feed.keys.get(&id) else { continue };
             let subject = subjects.all.get_mut(key).expect("a subscription goes with its subject");
             let subscribers = subject.subscribers.iter_mut();
             subscribers.filter(|it| (it.gateway, it.id) == (gateway, id)).for_each(|it| it.is_held = false);
             subject.next_at = Time(0);
-            return Some(key.clone());
+            return Some((gateway, key.clone()));
         }
     }
 
@@ -238,10 +258,8 @@ impl Publisher {
         for subscriber in &mut subject.subscribers {
             let is_owed = subject.has_changed || subscriber.answered != subscriber.confirmed;
             let Some(round) = subscriber.confirmed.filter(|_| is_owed) else { continue };
-            let feed =
-                self.feeds.get_mut(&subscriber.gateway).expect("subscribers are dropped with their feed");
-            if !subscriber.is_held && feed.window.is_full() {
-                feed.held.push_back(subscriber.id);
+            if !subscriber.is_held && !self.has_room(subscriber.gateway) {
+                self.feeds.entry(subscriber.gateway).and_modify(|feed| feed.held.push_back(subscriber.id));
                 // It misses this edit, so it will be owed the whole.
                 (subscriber.is_held, subscriber.answered) = (true, None);
             }
@@ -332,7 +350,6 @@ mod tests {
 
     use super::*;
     use crate::NodeId;
-    use crate::feed::WINDOW_BYTES;
     use crate::leader::testing::{A, B, Bench, x};
     use crate::packet::Body;
 
@@ -372,25 +389,26 @@ mod tests {
     const BLOBS: u64 = 20;
     const BLOB_BYTES: usize = 100_000;
 
-    /// Two gateways that have subscribed to the same blobs.
-    struct Scene {
+    /// Gateways of one node that have subscribed to the same blobs.
+    struct Scene<const N: usize> {
         bench: Bench,
         publisher: Publisher,
-        last_pushes: [u64; 2],
+        last_pushes: [u64; N],
         /// What each gateway has of each blob.
-        values: [BTreeMap<SubscriptionId, Vec<u8>>; 2],
+        values: [BTreeMap<SubscriptionId, Vec<u8>>; N],
     }
 
     fn blob(number: u64) -> Key {
         Key::new("blob", &format!("~0.{number}"))
     }
 
-    impl Scene {
-        fn new() -> Scene {
+    impl<const N: usize> Scene<N> {
+        fn new() -> Self {
             let (bench, publisher) = (Bench::new(A), Publisher::new(Arc::new(Handlers::new()), 1));
-            let mut scene = Scene { bench, publisher, last_pushes: [0; 2], values: Default::default() };
+            let mut scene =
+                Scene { bench, publisher, last_pushes: [0; N], values: [const { BTreeMap::new() }; N] };
             (0..BLOBS).for_each(|number| scene.write(number, 0));
-            (0..2).for_each(|shard| scene.confirm(shard));
+            (0..N).for_each(|shard| scene.confirm(shard));
             scene
         }
 
@@ -404,13 +422,16 @@ mod tests {
         fn confirm(&mut self, shard: usize) {
             let subscribe =
                 |it| Order::Subscribe { id: SubscriptionId(it), key: blob(it), lens: Lens::Stored };
-            let (confirms, orders) = (self.last_pushes[shard], (0..BLOBS).map(subscribe).collect());
+            self.order(shard, Round(1), (0..BLOBS).map(subscribe).collect(), self.last_pushes[shard]);
+        }
+
+        fn order(&mut self, shard: usize, round: Round, orders: Vec<Order>, confirms: u64) {
             let from = Connection {
                 gateway: GatewayId { node: NodeId(1), shard: shard as _ },
                 number: shard as u64,
             };
             let (now, subjects) = (self.bench.cx.now.time, self.bench.objects.subjects_mut());
-            self.publisher.handle_orders(now, subjects, from, Orders { round: Round(1), confirms, orders });
+            self.publisher.handle_orders(now, subjects, from, Orders { round, confirms, orders });
         }
 
         fn tick(&mut self) {
@@ -439,7 +460,7 @@ mod tests {
 
     #[test]
     fn a_feed_is_sent_only_a_window_more_than_it_has_confirmed_and_holds_up_no_other() {
-        let mut scene = Scene::new();
+        let mut scene = Scene::<2>::new();
         for _ in 0..20 {
             scene.tick();
             scene.confirm(0);
@@ -449,7 +470,7 @@ mod tests {
 
     #[test]
     fn a_slow_feed_gets_every_object_while_all_change_and_ends_on_the_latest() {
-        let mut scene = Scene::new();
+        let mut scene = Scene::<2>::new();
         for edition in 1..=100 {
             (0..BLOBS).for_each(|number| scene.write(number, edition));
             scene.tick();
@@ -464,5 +485,30 @@ mod tests {
         for value in scene.values.iter().flat_map(BTreeMap::values) {
             assert!(value.iter().enumerate().all(|(at, &byte)| byte == if at == 100 { 100 } else { 0 }));
         }
+    }
+
+    #[test]
+    fn the_feeds_to_one_node_share_a_window_and_take_turns_in_it() {
+        let mut scene = Scene::<16>::new();
+        (0..20).for_each(|_| scene.tick());
+        let shown = scene.values.iter().map(BTreeMap::len).sum::<usize>();
+        assert_eq!(shown, NODE_WINDOW_BYTES.div_ceil(BLOB_BYTES));
+        for edition in 1..=100 {
+            (0..BLOBS).for_each(|number| scene.write(number, edition));
+            (0..16).for_each(|shard| scene.confirm(shard));
+            scene.tick();
+        }
+        assert_eq!(scene.values.map(|it| it.len()), [BLOBS as usize; 16]);
+    }
+
+    #[test]
+    fn feeds_that_have_ended_without_confirming_leave_room_for_the_others() {
+        let mut scene = Scene::<3>::new();
+        scene.tick();
+        for shard in 0..2 {
+            scene.order(shard, Round(2), (0..BLOBS).map(|it| Order::Cancel(SubscriptionId(it))).collect(), 0);
+        }
+        (0..5).for_each(|_| scene.tick());
+        assert_eq!(scene.values[2].len(), WINDOW_BYTES.div_ceil(BLOB_BYTES));
     }
 }

@@ -2,8 +2,6 @@
 
 use std::collections::VecDeque;
 
-use crate::feed::WINDOW_BYTES;
-
 #[derive(Default)]
 pub(super) struct Window {
     /// The number and the bytes of each push, oldest first.
@@ -14,10 +12,6 @@ pub(super) struct Window {
 impl Window {
     pub fn unconfirmed_bytes(&self) -> usize {
         self.bytes
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.bytes >= WINDOW_BYTES
     }
 
     pub fn add(&mut self, push: u64, bytes: usize) {
