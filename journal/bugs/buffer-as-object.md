@@ -19,3 +19,7 @@ Nothing.
 ## Tests
 
 "bytes are sent as an array", in `clients/typescript/test/json.test.ts`, which failed before the fix.
+
+## Attempts to break it
+
+By reading only: the check is on the holder's own field, so it covers a `Buffer` at the top and in arrays too. The client's tests, the page's and the console's pass, with those in a browser.

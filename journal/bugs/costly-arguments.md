@@ -32,3 +32,15 @@ The gateway's part has `a_large_task_gets_in_and_then_counts_once_more_for_each_
 
 The first case was run again, in debug builds and with the limit on values alone. Honest players had 1,960 of 2,000 tasks answered, as many as with no attacker, and 99% within 13 ms.
 With fc20509 they had 280.
+
+## Attempts to break it
+
+One account sent Tidefall arguments just under each limit, on a `--secure` cluster of debug builds on a crowded machine. Honest players had 1,180 of 1,200 tasks answered with no attacker, with a median of 4 ms.
+
+| his tasks | connections | honest: answered | `busy` | median |
+|---|--:|--:|--:|--:|
+| 260,000 references | 16 | 1,160 | 0 | 7 ms |
+| 8,000 references | 16 | 1,140 | 19 | 27 ms |
+| 990 references | 48 | 1,164 | 0 | 24 ms |
+
+So he can still keep a cell's thread busy, since the rate is for each connection, but the others are served. By reading, the size is charged after a task is let in, so the largest gets in at any rate.

@@ -12,14 +12,14 @@ and asked for every value again, which overflowed the queue again.
 
 ## Fix
 
-A feed has a window. The gateway's orders name the last push that it has had, and it sends them as soon as it has had 128 KiB. While 512 KiB are unconfirmed, the leader
+A feed has a window. The gateway's orders name the last push that it has had, and it sends them as soon as it has had 16 KiB. While 512 KiB are unconfirmed, or 1 MiB of all that cell's feeds to the node, the leader
 only notes which of that feed's subscriptions are owed something. They are served in the order in which they began to wait, each with the whole of the latest value. Other feeds go on as before.
 
 ## What it cost
 
 One feed carries at most about 512 KiB for each round trip and commit. Orders between nodes have a new field.
 
-The windows of all the feeds between two nodes add up. With more than about 40 of them full at once (cells that one leads, times gateways of the other), they could still overflow the queue of 32 MiB. That was not tried.
+The windows of the cells that one node leads add up. With more than about 25 of them full at once, they could still overflow the queue of 32 MiB. By default a node leads at most 8.
 
 ## Tests
 
@@ -27,3 +27,12 @@ In `cell/src/leader/watch/mod.rs`, `a_feed_is_sent_only_a_window_more_than_it_ha
 and no edit. `small_pushes_are_confirmed_with_the_next_renewal_and_large_ones_at_once` is the gateway's side.
 
 The first case was run again: no feed broke, the links were idle within 15 s, and the bystander's slowest task took 223 ms.
+
+## Attempts to break it
+
+At first each feed had only its own window. The first case was run with 8 cells and 12 gateways on each node, which is 96 feeds on a link, and the watchers' node was paused for 6 s. The queue overflowed:
+feeds broke 1,498 times, and a bystander made 9 payments in 16 s. So a cell's feeds to one node now share a window, and take turns in it by bytes. In a rerun, feeds broke 203 times (the node has 288, and a pause so long makes them lapse). The bystander made 118 payments, and the links were idle within 15 s.
+
+`the_feeds_to_one_node_share_a_window_and_take_turns_in_it` failed before that. `feeds_that_have_ended_without_confirming_leave_room_for_the_others` failed with the first form of it.
+
+By reading, a lost confirmation is made good by the next orders, and a subscriber that misses an edit is owed the whole value. Listeners missed no message in the runs under faults in [late-resume](late-resume.md).

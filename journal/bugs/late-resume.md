@@ -30,8 +30,8 @@ Only the client knows in which order it sent its resumes, so it now says.
 
 This concerns only clients that do not number their resumes, and only when the guess in 4 is wrong.
 
-The cluster cannot tell a late resume from one that the client has only just sent: the bytes are the same. It takes it, and that connection is from then on the later one. A task
-that the client sends there *after* it has heard `busy` is a new wish, and runs, as after any resume.
+The cluster cannot tell a late resume from one that the client has only just sent: the bytes are the same. It takes it. A task
+that the client sends there *after* it has heard `busy` runs, as after any resume. By the letter, that too breaks promise 4.
 
 Nor does the old protocol have a client repeat anything that the node has said. So whatever it sends in answer to `busy`, it could also have sent
 beforehand. If it sent the same task twice on the connection that it gave up, and both copies reach the node after the late `opened` has left, the second passes for that answer,
@@ -54,3 +54,15 @@ A client without numbers gets one `busy`, and so a pause of 50 ms, at each resum
 - `cell/src/state/session.rs` has the order of numbers, and a session in the old form.
 
 The first case was run again on real processes: the earlier connection got `unavailable`, and nothing was bought. The 81 seeds pass, and also do with the numbers left off.
+
+## Attempts to break it
+
+The fix had reworded promise 4, so that what is left did not break it. The promise has its old words again, and the rest stands as an open bug. No fuller cure was found.
+
+On a `--secure` cluster, one session was resumed with numbers that were lower, equal, 2^64 - 1, negative and absent, at all three nodes, and by another account. Nobody was locked out:
+a resume without a number gets in even after 2^64 - 1. The protocol now says so, for a program that has lost its count.
+
+The TypeScript client of fc20509, which gives no numbers, played three games for 50 s each, under kills and pauses, through a proxy that holds and breaks connections. It made 115,000 commits,
+311 reconnections and 166 moves, and no call hung, ran twice or ran out of order.
+
+By reading, a session's epoch after its first resume is exactly 2, or 3 with hooks, and higher after any other.

@@ -33,3 +33,9 @@ Each of these failed without its part of the fix.
 - `gateway/src/tests/rates.rs`, and `a_sum_of_paths_has_no_more_names_than_each_may`.
 
 The first case was run again for 45 s: the node went from 31 to 33 MiB, kept one name, and answered about 500 repeats a second.
+
+## Attempts to break it
+
+48 connections of one account watched made-up keys of made-up kinds for 6 s, each at 500 a second. The node's table of names did not grow, and none became a label of the metrics.
+
+Now that repeats count against the rate, a client may get `busy` for old answers. The TypeScript client, and that of fc20509, played for 40 s with `--session-tasks-per-s 60`, under faults and through a proxy that breaks connections. No call hung or ran twice.

@@ -27,3 +27,7 @@ Each of these failed without the fix.
 - TypeScript: a reply, and a watched value, "that takes a minute to arrive".
 
 The first cases were run again. The Rust client had its reply in 5 s on one connection, and the TypeScript one in 26 s on four.
+
+## Attempts to break it
+
+The other direction was tried on real processes, at 100 kbit/s. The Rust client got a task of 120 KB through in 23 s, on four connections, and the TypeScript one 200 KB in 49 s, on five.

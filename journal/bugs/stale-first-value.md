@@ -16,7 +16,7 @@ so the `pong` comes after the last of the old watch and before the first of the 
 
 ## What it cost
 
-A ping and a pong for a watch that follows an `unwatch`, and no wait. When a second watcher joins a key, the first misses the values of one round trip, and then gets the latest.
+A ping and a pong for a watch that follows an `unwatch`, and no wait. In the Rust client, when a second watcher joins a key, the first misses the values of one round trip, and then gets the latest.
 
 ## Tests
 
@@ -25,3 +25,7 @@ In the simulator's seeds from 320,000,000,000, players watch a list again, and t
 With the wait for the `pong` taken out, 2 of the first 300 fail, each for two values within one tick.
 
 The first case was run again with the TypeScript client: none of 200 first values was too old, nor any of 200 for a second watcher.
+
+## Attempts to break it
+
+The fix had made a new bug in both clients: see [starved-by-newcomers](starved-by-newcomers.md).

@@ -20,3 +20,7 @@ While an object really is in a lost cell, its home is asked about it every five 
 ## Tests
 
 `a_subscription_that_was_sent_to_a_cell_which_is_then_lost_asks_the_home_again`, which failed before the fix.
+
+## Attempts to break it
+
+By reading only. A subscription that goes back to its home takes a new round, so nothing that the silent cell sends later can take a watcher backwards. A pause of the gateway itself costs only a detour.

@@ -26,3 +26,10 @@ A new watch behind 255 that are new and need a lost cell waits about 8 s for its
 `gateway/src/tests/asks.rs`. Four of its five tests failed before the fix. The fifth bounds what is sent to the lost cell.
 
 The first case was run again on five nodes: no value came later than 2 s after its right had ended, and the ninth watch had its value in 5 ms.
+
+## Attempts to break it
+
+Twenty connections each held 256 watches whose rights may lapse, on three loaded nodes, and four of the objects changed ten times a second. No watch ended. None waited more than 160 ms for a value,
+once all had started, even while a node was paused for 12 s, or killed. While handlers of 5 ms saturated the cells, 56 of 9,936 waits were over a second, and the longest was 4 s. That is the cost named above.
+
+Asks themselves could be made costly: see [watches-of-a-fat-session](watches-of-a-fat-session.md).

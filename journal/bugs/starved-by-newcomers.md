@@ -1,0 +1,22 @@
+# starved-by-newcomers: watchers that kept joining a key left its other watchers with nothing
+
+## How it showed
+
+It was suspected from the fix for [stale-first-value](stale-first-value.md), and tests of both clients showed it. If a program added a watcher to a key more often than once a round trip, no watcher of that key got a value.
+
+## Cause
+
+Each newcomer starts the watch afresh, and the client dropped all that came for the key before the newest `pong`. That `pong` was always still on its way.
+
+## Fix
+
+- **TypeScript:** each watcher waits only for its own `pong`. An earlier watch's values and its refusal go to the watchers that it was made for.
+- **Rust:** newcomers wait until the last start of the watch has shown something, and then start it afresh together. Values that the session had read and not yet handed over are dropped then.
+
+## What it cost
+
+In the Rust client, a watcher that joins a key whose watch is just starting waits one round trip more.
+
+## Tests
+
+`watchers_that_keep_joining_starve_none_and_get_nothing_older_than_themselves` in Rust, and "watchers that keep joining do not starve the earlier ones, nor share their refusal" in TypeScript. Both failed before the fix.
