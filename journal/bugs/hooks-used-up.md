@@ -23,11 +23,11 @@ The test kit does the same.
 
 ## What it cost
 
-- While a hook is stuck, its player cannot log in, resume or finish logging out.
+- While a hook is stuck, its player cannot log in or resume, and a logout gets the error `refused`.
 - That holds for a hook that ran away itself, too. It does so again after each restart of a node, and three accounts of those bar the hook for all, for ten minutes each time.
   A client whose `on_login` runs away keeps trying, and so uses up its account's three offences by itself.
 - A hook cannot simply be removed from a game, nor a game's first hooks be rolled back: sessions that logged in with them wait until an operator ends them. An empty function avoids that.
-- `cancel --end-sessions` ends the session even if its hook has run in the meantime, and skips its `on_leave`.
+- `cancel --end-sessions` skips the session's `on_leave`.
 - Stored sessions have a new state, and the set of their hooks at the end. Those of format 5 are still read. They name no hooks, so a build without a hook skips theirs as before.
 
 ## Tests
@@ -36,12 +36,19 @@ These failed without the fix:
 
 - In the simulator, `a_logout_whose_hook_the_runtime_refuses_takes_effect_later_though_the_player_has_gone`, `a_login_and_a_resume_wait_while_the_runtime_refuses_their_hooks`,
   an earlier form of `a_drop_or_an_expiry_that_the_runtime_refuses_is_listed_and_runs_later`, and `timers_and_hooks_run_once_under_random_faults_and_refusals`.
-- With a real process, `a_logout_waits_for_its_barred_hook_until_an_operator_ends_the_session`.
+- With a real process, an earlier form of `a_logout_whose_hook_is_barred_is_told_so_and_its_session_stays_until_an_operator_ends_it`.
 - In the kit, `hooks_that_meet_a_wider_number_run_later_and_in_order` and `a_session_waits_for_a_build_that_has_the_hooks_with_which_it_logged_in`.
 
 The review's cases were run again. The rolling upgrade on three real nodes loses none of the twelve, the hook that never settled runs once its bug is fixed, and the kit's case passes.
 
-Its case with a ban fails as it was written: it waits for the logouts of three players whose own `on_leave` loops, and those now wait for a fix. It was changed to give up on them,
-mend the game before the restart, and allow the alarm its 30 s. Then the sound player's `on_leave`, which the ban had refused, runs.
+Its case with a ban failed at first, and passes unchanged since the fixes below.
 
 `one_account_whose_logins_run_away_keeps_nobody_else_out` expected a barred login to end, and now waits for the account's three offences.
+
+## Attempts to break it
+
+Four bugs were found and fixed: [logout-never-answered](logout-never-answered.md), [sound-session-ended](sound-session-ended.md), [hidden-misfit](hidden-misfit.md) and
+[runaways-go-first](runaways-go-first.md). All the review's tests of timers and hooks were then run unchanged, and pass.
+
+The simulator's seeds with refusals look for a hook that runs twice, and for a task after a logout, through failovers. They found neither.
+A restore of a session that is `Leaving` was only read: its alarm is set again from the session, as any other's is.

@@ -30,7 +30,7 @@ The log's lines about rejected and stuck tasks now escape their reasons, and the
 
 - A timer that can never run stays until an operator cancels it, counts against its account's quota, and is tried about twice a minute.
 - A timer whose handler really does loop runs away again after each restart of a node, until the game is mended or the timer is cancelled.
-- The rule goes by the code. A handler that unwraps the runtime's error, or replaces it with its own, still uses its timer up.
+- The rule goes by the code. A handler that hides the runtime's error can still use its timer up: [hidden-misfit](hidden-misfit.md) says when. A game's own `reject!` with one of the runtime's codes leaves its timer stuck, and its login `unavailable`.
 - A debtor who keeps his quota full delays the collection for as long as he does so. Scheduled tasks are still held to the quota, or one that sets two timers would have no bound.
 - Timers no longer have `first_try_ms`. One that was stored with it is still read.
 
@@ -46,3 +46,12 @@ These failed without the fix:
 `an_outdated_timer_is_put_off_for_a_day_and_no_other_at_all` demanded the bug, and is gone.
 
 The review's five cases were run again and pass: two with bans and the debt on real processes, and the variant and the wider number in the kit.
+
+## Attempts to break it
+
+Three bugs were found and fixed: [hidden-misfit](hidden-misfit.md), [runaways-go-first](runaways-go-first.md) and [stuck-list-crowded](stuck-list-crowded.md).
+
+- One account left 100,000 timers stuck on a real node, for 150 s. Another account's timers ran within 0.1 s each time, and the log grew by under 1 KB.
+- A cell with 200 stuck timers, most of them on sheets, retires, and each then runs once: `a_cell_retires_while_its_timers_are_stuck_and_each_runs_once_afterwards`.
+- A code cannot be forged to repeat work. Codes are static strings of the game's, and a rejection changes nothing. That is from reading.
+- Also from reading: while a looping timer has copies with other arguments, three more of them run away every ten minutes, until they are cancelled or the game is mended.

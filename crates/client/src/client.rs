@@ -103,7 +103,8 @@ impl Client {
     }
 
     /// Ends the session for good, after the tasks that have been sent. Merely to drop the client leaves the
-    /// session to expire.
+    /// session to expire. If the game's `on_leave` has to wait, this fails with the code `refused`, and need not
+    /// be repeated.
     pub async fn log_out(&self) -> Result<(), Error> {
         _ = self.wishes.send(Wish::LogOut);
         self.wishes.closed().await;

@@ -87,6 +87,11 @@ impl Farewells {
         }
     }
 
+    /// Whether `logout` has been sent in this connection's session, on any connection.
+    pub fn has_logged_out(&self, line: LineId) -> bool {
+        self.calls.get(&line).and_then(|call| self.lives.get(&call.session)).is_some_and(|it| it.sent_logout)
+    }
+
     /// When any connection was first told that the session had ended.
     pub fn told_gone_at(&self, session: &Key) -> Option<Micros> {
         self.lives.get(session)?.told_gone_at

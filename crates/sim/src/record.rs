@@ -152,6 +152,9 @@ impl Record {
             ServerMessage::Error { code, message } => match code.as_str() {
                 code::UNAVAILABLE | code::SUPERSEDED | code::LOGIN_TIMEOUT | code::FORGOTTEN => return,
                 code::REFUSED if message == "not now" => return,
+                code::REFUSED if message.contains("`on_leave`") && self.farewells.has_logged_out(id) => {
+                    return;
+                }
                 code::UNKNOWN_SESSION if self.expiry_is_possible => return,
                 _ => panic!("session {session} got the error {code}: {message}"),
             },

@@ -52,7 +52,7 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
 
     /// The key's value, if it has one.
     pub fn get(&self, tx: &Tx, key: &K) -> Result<Option<V>> {
-        self.tree_at(tx, key)?.get(key)?.map(|bytes| self.handle.decode(&bytes)).transpose()
+        self.tree_at(tx, key)?.get(key)?.map(|bytes| tx.note_misfit(self.handle.decode(&bytes))).transpose()
     }
 
     /// Whether the key has a value.
@@ -122,7 +122,7 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
         let tree = self.tree_at(tx, key)?;
         let before = tree.get_to_change(key)?;
         let held = tx.updating.hold(&self.handle.key, key.clone());
-        let (outcome, after) = self.handle.change(before.as_ref(), change)?;
+        let (outcome, after) = tx.note_misfit(self.handle.change(before.as_ref(), change))?;
         drop(held);
         if before.is_none() && after.is_some() {
             check_key()?;
@@ -184,6 +184,6 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
         let tree = self.map.tree(tx, |key| (span.from, span.to).contains(key))?;
         let Page { entries, next } = scan::page(&tree, span, limit)?;
         let entries = entries.into_iter().map(|(key, bytes)| Ok((key, self.map.handle.decode(&bytes)?)));
-        Ok(Page { entries: entries.collect::<Result<_>>()?, next })
+        Ok(Page { entries: tx.note_misfit(entries.collect())?, next })
     }
 }

@@ -8,7 +8,8 @@ use unzoned_api::Key;
 
 use crate::{CellId, Now};
 
-/// How many one replica remembers.
+/// How many one replica remembers. Beyond that it has as many places again, one for each account, so that one
+/// account's timers cannot hide all others.
 const MAX_STUCK: usize = 1024;
 /// Twice the longest pause between two tries. One that has not been tried for so long is in another cell, or gone.
 const LAPSES_MS: u64 = 60_000;
@@ -30,6 +31,8 @@ pub struct Stuck {
 #[derive(Debug, Default)]
 pub(crate) struct StuckTasks {
     by_anchor: BTreeMap<Key, Stuck>,
+    /// By account, those that came when there were [`MAX_STUCK`] already.
+    latecomers: BTreeMap<SmolStr, Key>,
     /// How many tasks have got nowhere, players' among them.
     count: u64,
 }
@@ -41,9 +44,13 @@ impl StuckTasks {
             return;
         }
         self.complain(&stuck.task, &stuck.anchor, &format!("it is put off: {}", stuck.why));
-        if self.by_anchor.len() < MAX_STUCK {
-            self.by_anchor.insert(stuck.anchor.clone(), stuck);
+        if self.by_anchor.len() >= MAX_STUCK {
+            if self.latecomers.len() >= MAX_STUCK || self.latecomers.contains_key(&stuck.caller) {
+                return;
+            }
+            self.latecomers.insert(stuck.caller.clone(), stuck.anchor.clone());
         }
+        self.by_anchor.insert(stuck.anchor.clone(), stuck);
     }
 
     /// Logs the first few, and then the 32nd, 64th and so on, so that an outage cannot flood the log.
@@ -61,8 +68,29 @@ impl StuckTasks {
     /// The longest overdue first.
     pub fn list(&mut self, now: Now) -> Vec<Stuck> {
         self.by_anchor.retain(|_, stuck| stuck.tried_ms.abs_diff(now.wall_ms()) < LAPSES_MS);
+        self.latecomers.retain(|_, anchor| self.by_anchor.contains_key(anchor));
         let mut all = Vec::from_iter(self.by_anchor.values().cloned());
         all.sort_by_key(|stuck| stuck.due_ms);
         all
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn note(tasks: &mut StuckTasks, timer: usize, caller: &str) {
+        let (anchor, task, caller) = (Key::new("$timer", &timer.to_string()), "tick".into(), caller.into());
+        tasks.note(Stuck { anchor, task, caller, due_ms: 0, cell: CellId(0), tried_ms: 0, why: "".into() });
+    }
+
+    #[test]
+    fn one_accounts_stuck_timers_keep_no_other_account_off_the_list_which_stays_bounded() {
+        let mut tasks = StuckTasks::default();
+        (0..5000).for_each(|timer| note(&mut tasks, timer, "mallory"));
+        note(&mut tasks, 5000, "ann");
+        assert!(tasks.list(Now::default()).iter().any(|it| it.caller == "ann"));
+        (5001..9000).for_each(|timer| note(&mut tasks, timer, &timer.to_string()));
+        assert_eq!(tasks.list(Now::default()).len(), 2 * MAX_STUCK);
     }
 }

@@ -302,7 +302,7 @@ impl Session {
             ServerMessage::Error { code, message } => match code.as_str() {
                 code::OVER_QUOTA => self.end_with(Error::OverQuota(message)),
                 code::UNKNOWN_SESSION if self.logout == Logout::Sent => self.end_with(Error::LoggedOut),
-                code::REFUSED => self.end_with(Error::Refused(message)),
+                code::REFUSED if self.logout != Logout::Sent => self.end_with(Error::Refused(message)),
                 code::UNAVAILABLE | code::LOGIN_TIMEOUT | code::TOO_MANY_CONNECTIONS => self.leave(now),
                 code::SUPERSEDED if self.stray_resumes > 0 => {
                     self.stray_resumes -= 1;

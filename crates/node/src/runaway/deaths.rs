@@ -2,22 +2,30 @@
 //!
 //! One death proves nothing: anybody may be running when a node is killed. It makes the call a suspect.
 //! A suspect that runs to its end is cleared, and one that is running at another death is banned.
+//!
+//! The file also has the timers and hooks that ran away. A restart lifts their bans, and if they went first, they would
+//! have their task barred again before the sound ones had run.
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use anyhow::Context;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tracing::warn;
-use unzoned_cell::CellId;
+use unzoned_api::code;
+use unzoned_api::host::Rejection;
+use unzoned_cell::{CellId, Time};
 
 use super::bans::{Bans, Deed, MAX_BANS, Offence};
 use super::breadcrumb::Breadcrumb;
+use crate::clock;
 
 const FILE: &str = "deaths";
+/// Twice the longest pause between two tries at a stuck timer.
+const HOLD_BACK: Duration = Duration::from_secs(60);
 
 pub struct Deaths {
     /// Holds the file, and a breadcrumb for each cell.
@@ -25,6 +33,8 @@ pub struct Deaths {
     /// Spares every task of a healthy node the lock.
     any_suspects: AtomicBool,
     record: Mutex<Record>,
+    /// The last process's `runaways`, and until when they wait.
+    held_back: (Vec<Deed>, Time),
 }
 
 /// Each list has the oldest first, and forgets it beyond [`MAX_BANS`].
@@ -33,6 +43,7 @@ struct Record {
     build: String,
     suspects: Vec<Deed>,
     killers: Vec<(Offence, SystemTime)>,
+    runaways: Vec<Deed>,
 }
 
 impl Deaths {
@@ -57,11 +68,13 @@ impl Deaths {
                 push(&mut record.suspects, offence.deed);
             }
         }
+        let held_back = (std::mem::take(&mut record.runaways), clock::time() + HOLD_BACK);
         record.save(&dir).with_context(|| cannot_write(&dir))?;
         Ok(Deaths {
             dir,
             any_suspects: AtomicBool::new(!record.suspects.is_empty()),
             record: Mutex::new(record),
+            held_back,
         })
     }
 
@@ -77,9 +90,31 @@ impl Deaths {
         let mut record = self.record.lock();
         if record.clear(deed) {
             self.any_suspects.store(!record.suspects.is_empty(), Relaxed);
-            if let Err(error) = record.save(&self.dir) {
-                warn!("{}: {error}", cannot_write(&self.dir));
-            }
+            self.save(&record);
+        }
+    }
+
+    /// This timer or hook has run away itself.
+    pub fn note_runaway(&self, deed: Deed) {
+        let mut record = self.record.lock();
+        if !record.runaways.contains(&deed) {
+            push(&mut record.runaways, deed);
+            self.save(&record);
+        }
+    }
+
+    /// Fails for a while if this timer or hook ran away before the restart.
+    pub fn check_turn(&self, deed: Deed) -> Result<(), Rejection> {
+        let (deeds, until) = &self.held_back;
+        if deeds.is_empty() || clock::time() >= *until || !deeds.contains(&deed) {
+            return Ok(());
+        }
+        Err(Rejection::new(code::RUNAWAY, "this call ran away before the node restarted, so others go first"))
+    }
+
+    fn save(&self, record: &Record) {
+        if let Err(error) = record.save(&self.dir) {
+            warn!("{}: {error}", cannot_write(&self.dir));
         }
     }
 }

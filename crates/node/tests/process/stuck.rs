@@ -1,7 +1,7 @@
 //! A ban uses up no timer and no hook.
 
 use serde_json::{Value, json};
-use unzoned_client::{Client, Options};
+use unzoned_client::{Client, Error, Options};
 
 use crate::world::{World, count, until, within};
 
@@ -37,21 +37,42 @@ async fn timers_outlive_a_ban_on_their_task() {
 }
 
 #[tokio::test]
-async fn a_logout_waits_for_its_barred_hook_until_an_operator_ends_the_session() {
+async fn after_a_restart_a_sound_timer_goes_before_those_that_had_its_task_barred() {
+    let mut world = World::start(1).await;
+    for account in ["cursed1", "cursed2", "cursed3", "ann"] {
+        let player = open(&world, &format!("dev:{account}")).await;
+        let timer: String = within(player.call("count_later", &json!({}))).await.unwrap();
+        until(async || world.nodes[0].log().contains(&timer)).await;
+    }
+    world.nodes[0].signal("TERM");
+    world.nodes[0].ending().await;
+    world.nodes[0] = world.spawn(&world.configs[0]);
+    world.ready().await;
+    until(async || counter(&world, "timers_fired").await + counter(&world, "runaways").await > 0).await;
+    assert_eq!(counter(&world, "runaways").await, 0);
+    assert_eq!(count(&world.player().await).await, 2);
+}
+
+#[tokio::test]
+async fn a_logout_whose_hook_is_barred_is_told_so_and_its_session_stays_until_an_operator_ends_it() {
     let world = World::start_with(1, |config| config.cluster_name = crate::game::WITH_HOOKS.into()).await;
     let (operator, player) = (open(&world, "dev-operator:op").await, open(&world, "dev:cursed").await);
-    let end_it = async {
-        let mut session = None;
-        until(async || {
-            let log = world.nodes[0].log();
-            let line = log.lines().find(|line| line.contains("gets nowhere") && line.contains("on_leave"));
-            session = line.and_then(|line| Some(line.split_once("$s/")?.1.split_once(' ')?.0.to_owned()));
-            session.is_some()
-        })
-        .await;
-        assert!(cancel(&operator, json!({"session": session})).await);
-    };
-    tokio::join!(within(player.log_out()), end_it).0.unwrap();
+    let error = within(player.log_out()).await.unwrap_err();
+    assert!(matches!(&error, Error::SessionLost { code, .. } if code == "refused"), "{error}");
+    let log = world.nodes[0].log();
+    let line = log.lines().find(|line| line.contains("gets nowhere") && line.contains("on_leave"));
+    let session = line.and_then(|line| line.split_once("$s/")?.1.split(' ').next()).unwrap();
+    assert!(cancel(&operator, json!({"session": session})).await);
+    assert!(!cancel(&operator, json!({"session": session})).await);
+}
+
+#[tokio::test]
+async fn an_operator_cannot_end_a_session_whose_hooks_have_all_run() {
+    let world = World::start_with(1, |config| config.cluster_name = crate::game::WITH_HOOKS.into()).await;
+    let (operator, player) = (open(&world, "dev-operator:op").await, open(&world, "dev:ann").await);
+    let outcome = within(operator.call::<bool, _>("$cancel", &json!({"session": player.session()}))).await;
+    assert!(matches!(&outcome, Err(Error::Rejected(why)) if why.code == "rejected"), "{outcome:?}");
+    assert_eq!(count(&player).await, 1);
 }
 
 #[tokio::test]

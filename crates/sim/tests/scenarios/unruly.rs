@@ -212,3 +212,19 @@ fn an_account_that_has_left_too_many_alarms_on_disk_may_cancel_timers_but_set_no
         assert_eq!(answers, ["committed", "committed", "committed", "over_quota", "committed", "over_quota"]);
     });
 }
+
+#[test]
+fn a_cell_retires_while_its_timers_are_stuck_and_each_runs_once_afterwards() {
+    play_with(Config { alarms_in_memory: 64, ..Config::default() }, 4, 3, |stage| {
+        let (player, node) = (stage.player_in(D), stage.leader(D));
+        stage.cluster.refuse(100);
+        let flood = Unruly::Flood { timers: 200, after_ms: 100, spread_ms: 100 };
+        assert_eq!(answer(stage, player, flood), "committed");
+        stage.run_for(SECOND);
+        stage.apply(Fault::Resize(node, 0));
+        stage.until("the cell to go", |world| world.cluster.layout().is_gone(D));
+        stage.cluster.refuse(0);
+        stage.run_for(32 * SECOND);
+        assert_eq!(answer(stage, player, Unruly::Count(200)), "committed");
+    });
+}

@@ -27,7 +27,7 @@ pub(super) struct Cancel {
     /// Every timer that `stuck` lists with this task. --cluster then needs an admin address too
     #[arg(long, value_name = "NAME")]
     task: Option<String>,
-    /// Also take sessions, whose hooks are stuck. Each is ended at once, and no further hook of it runs
+    /// Also take sessions, whose hooks are stuck. Each is ended if it is still overdue, and no further hook of it runs
     #[arg(long)]
     end_sessions: bool,
     #[command(flatten)]

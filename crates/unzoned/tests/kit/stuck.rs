@@ -111,3 +111,44 @@ fn a_session_waits_for_a_build_that_has_the_hooks_with_which_it_logged_in() {
         assert_eq!(lines(&world), ["login", "drop", "Expired"]);
     }
 }
+
+fn purses() -> Map<String, u32> {
+    Map::named("purses")
+}
+
+/// Does not pass on the runtime's errors.
+#[task]
+fn note_carelessly(tx: &mut Tx, how: String) -> Result<()> {
+    match &*how {
+        "unwrap" => tx.write(ledger()).unwrap().lines.push(how),
+        "reject" => tx.write(ledger()).map_err(|_| reject!("there is no ledger"))?.lines.push(how),
+        _ => note(format!("{:?}", purses().get(tx, &how).unwrap())).run(tx)?,
+    }
+    Ok(())
+}
+
+#[test]
+fn a_timer_or_a_hook_that_hides_why_it_could_not_read_an_object_runs_once_it_can() {
+    let game = plain().scheduled(note_carelessly);
+    let world = World::new(game.on_leave(|tx, _, _| note_carelessly("unwrap".into()).run(tx)));
+    let ann = world.player("ann");
+    world.run(|tx| tx.schedule_after(MINUTE, note_carelessly("reject".into()))).unwrap();
+    with_a_wider_number(&world, || world.advance(2 * MINUTE));
+    world.advance(MINUTE);
+    assert_eq!(lines(&world), ["reject"]);
+    with_a_wider_number(&world, || ann.log_out());
+    world.advance(MINUTE);
+    assert_eq!(lines(&world), ["reject", "unwrap"]);
+}
+
+#[test]
+fn a_timer_that_hides_why_it_could_not_read_a_maps_value_runs_once_it_can() {
+    let world = World::new(plain().scheduled(note_carelessly));
+    let (wider, ann) = (Map::<String, u64>::named("purses"), String::from("ann"));
+    world.run(|tx| wider.insert(tx, &ann, 1 << 40)).unwrap();
+    world.run(|tx| tx.schedule(note_carelessly(ann.clone()))).unwrap();
+    world.advance(MINUTE);
+    world.run(|tx| wider.insert(tx, &ann, 5)).unwrap();
+    world.advance(MINUTE);
+    assert_eq!(lines(&world), ["Some(5)"]);
+}

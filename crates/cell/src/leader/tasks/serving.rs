@@ -76,16 +76,17 @@ impl Serving<'_> {
             _ => self.objects.here(),
         };
         let outcome = match (session, &request.work) {
-            (Some(session), _) if session.presence == Presence::Leaving => request.busy(),
-            (Some(session), Work::Resume { identity, recency, .. }) if session.identity == *identity => {
-                self.resume(request, *recency, key, session)?
+            (Some(session), Work::Resume { identity, .. }) if session.identity != *identity => {
+                Outcome::UnknownSession
             }
+            (Some(session), Work::Watch { .. }) if session.presence == Presence::Leaving => request.busy(),
+            (Some(session), _) if session.presence == Presence::Leaving => presence::still_leaving(),
+            (Some(session), Work::Resume { recency, .. }) => self.resume(request, *recency, key, session)?,
             (Some(session), Work::Tasks { epoch, .. }) if session.epoch == *epoch => {
                 return Ok(self.run_tasks(request, key, session, owner)?);
             }
             (Some(session), Work::Logout { epoch, .. }) if session.epoch == *epoch => {
-                presence::log_out(self, &key, session)?;
-                Outcome::LoggedOut
+                presence::log_out(self, &key, session)?
             }
             (Some(session), Work::Tasks { .. } | Work::Logout { .. }) => {
                 let is_dropped =
@@ -115,7 +116,7 @@ impl Serving<'_> {
         self.cx.counters.count(Event::SessionsOpened);
         let has_hooks = self.runner.patience.is_some() && !identity.operator;
         let presence = if has_hooks { Presence::Arriving } else { Presence::Ignored };
-        let ttl_ms = presence::allowance_ms(self, &presence);
+        let ttl_ms = presence::allowance_ms(self.cx, self.runner.patience, &presence);
         let mut session = Session::new(identity, request.connection, self.cx.now.wall_ms(), ttl_ms);
         session.presence = presence;
         let key = self.runner.mint.key(self.objects.draft.books(), SESSION_KIND);
