@@ -26,3 +26,8 @@ is 3.4 MB. Over that, the account can cancel timers but not set them, until midn
 `a_timer_that_is_renewed_again_and_again_leaves_no_alarms_behind` (54 sheets without the fix) and `an_account_that_has_left_too_many_alarms_on_disk_may_cancel_timers_but_set_none`. Both failed without it.
 
 The review's test of 100,000 renewals now fills no sheet. Its script was run with 100,000 pairs, and left a world of 675 bytes.
+
+## Attempts to break it
+
+The review's test was run again, and passes. From reading: an honest account meets the quota only if it cancels more than one distant timer a second, all day.
+That can happen if the world's own work is scheduled in a player's name. The quota is in `docs/handlers.md`, with that advice. No flag changes it.

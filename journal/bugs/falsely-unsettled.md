@@ -28,3 +28,8 @@ A handler that really never settles, and asks for a varying number of objects, t
 `a_long_task_is_not_unsettled_because_another_cell_elected_a_leader` in the simulator, and the first two tests in `job.rs`, failed without the fix.
 
 The review's cases on three real nodes were run again, once each, and pass: 900 objects through nine pauses, 200 members, and 300 as a scheduled task.
+
+## Attempts to break it
+
+On three real nodes, a handler asked for new objects in each attempt, one more each time, and began again after 3, 30, 300 or 1,000. Each got a final answer: `unsettled` after 0.9 s,
+and `unavailable` after 6, 6 and 12 s. So such a handler is stopped, but not always named as the cause. The review's cases were run again, unchanged, and pass.

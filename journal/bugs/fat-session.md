@@ -29,3 +29,7 @@ The review's test passes. Its script, with 16 connections, was run again in the 
 | late acknowledgements, in the review | 457 | 65.8 MB/s | 1.0 | 142 ms |
 | late acknowledgements, now | 1,885 | 2.5 MB/s | 0.6 | 27 ms |
 | prompt ones, now | 2,314 | 2.1 MB/s | 0.3 | 16 ms |
+
+## Attempts to break it
+
+The review's test was run again, and passes. `place_of_answer` was read against the session's fields, which have grown since: the new ones are at the end, so it still finds its place. Nothing else was tried.

@@ -19,10 +19,15 @@ What the handler touches in that run is only a guess. The id may have committed,
 
 ## What it cost
 
-A task with an id runs its handler once more. A repeat whose id is not at hand runs it too, to no effect.
+A task with an id runs its handler once more. A repeat whose id is not at hand runs it too. That changes no object, but a handler that loops then is convicted as usual.
 
 ## Tests
 
 `an_id_does_not_have_the_arguments_of_a_forbidden_task_decoded` (`runaway` without the fix) and `an_id_does_not_make_a_cell_fetch_what_the_handler_refuses_to_touch` (1,004 objects without it).
 
 The review's two tests were run again, and pass. Its script against Tidefall was not.
+
+## Attempts to break it
+
+Four ids committed on three real nodes, which were then restarted one by one. The handler now panicked, never settled, looped or aborted, and each id was repeated.
+All four got their first reply. The last two cost a change of leader each, as the same call would have without an id.

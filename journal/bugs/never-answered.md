@@ -28,3 +28,8 @@ One deadline for the whole task would have been simpler, but then a task within 
 `a_task_that_keeps_getting_further_outlasts_the_patience_of_its_gateway_and_its_session` failed without the fix. `a_long_task_is_given_twice_as_long_after_each_resume` is the client's part, and was run only with it.
 
 The review's case was run again on six real nodes: the task of 1,000 objects commits after 14.5 s, on its first connection.
+
+## Attempts to break it
+
+`Alive` does not keep a hopeless task going. Only a new record starts its deadline afresh, and the limit on objects bounds the records.
+The tasks that were tried for [falsely-unsettled](falsely-unsettled.md) all ended within 13 s.
