@@ -5,7 +5,7 @@ use std::time::Duration;
 use unzoned_api::{Key, SLOTS, Slot};
 use unzoned_cell::CellId;
 use unzoned_check::Answer;
-use unzoned_sim::{Damage, Fault, Latency, MS, SECOND, Setup};
+use unzoned_sim::{Damage, Fault, Latency, MS, SECOND, Setup, Weather};
 
 use crate::stage::{A, C, D, Stage, play_on};
 
@@ -97,6 +97,12 @@ fn await_move(stage: &mut Stage) {
     stage.until("the slot to move", |world| world.cluster.layout().homes.holder(Slot(CROWDED)) == D);
 }
 
+fn await_some_pieces(stage: &mut Stage) {
+    // Nothing else in this world logs so much.
+    let logged = stage.coverage().times("log_bytes");
+    stage.until("some keys to be logged", |world| world.coverage().times("log_bytes") > logged + (2 << 20));
+}
+
 fn restart_leader(stage: &mut Stage, cell: CellId) {
     let node = stage.leader(cell);
     stage.apply(Fault::Crash(node));
@@ -124,11 +130,7 @@ fn a_slot_with_more_keys_than_a_frame_holds_is_handed_over() {
 fn a_crowded_slot_arrives_whole_though_both_leaders_are_lost_among_its_pieces() {
     play_crowded(|stage| {
         stage.limit_packets(FRAME_BYTES);
-        // Nothing else in this world logs so much.
-        let logged = stage.coverage().times("log_bytes");
-        stage.until("some keys to be logged", |world| {
-            world.coverage().times("log_bytes") > logged + (2 << 20)
-        });
+        await_some_pieces(stage);
         restart_leader(stage, C);
         let last = stage.hold(C, &format!("..{SLOTS}, holder"));
         stage.until("the last piece", |world| world.held(last) > 0);
@@ -159,5 +161,62 @@ fn a_replica_is_rebuilt_though_its_books_are_larger_than_a_frame() {
         stage.apply(Fault::Start(follower));
         stage.settle();
         assert!(stage.coverage().times("snapshots_installed") > 0);
+    });
+}
+
+/// The fourth cell has large books and few objects, and one of its followers starts again with an empty disk.
+fn empty_a_follower_of_large_books(mut setup: Setup) -> Stage {
+    (setup.cell.snapshot_chunk_bytes, setup.cell.snapshot_bytes_per_s) = (50_000, 500_000);
+    let mut stage = Stage::new(setup);
+    crowd_and_grow(&mut stage);
+    await_move(&mut stage);
+    stage.run_for(SECOND);
+    let follower = stage.cluster.layout().replicas(D)[1];
+    stage.apply(Fault::Damage(follower, Damage::Empty));
+    stage.apply(Fault::Start(follower));
+    stage.run_for(SECOND);
+    stage
+}
+
+#[test]
+fn large_books_are_pulled_though_pieces_are_lost_and_repeated_and_the_leader_changes() {
+    let mut stage = empty_a_follower_of_large_books(with_a_spare(0));
+    stage.apply(Fault::Weather(Weather { loss: 0.05, repeat: 0.2, late: 0.05, ..Weather::FAIR }));
+    stage.run_for(2 * SECOND);
+    restart_leader(&mut stage, D);
+    stage.settle();
+    stage.finish();
+}
+
+#[test]
+fn the_log_is_kept_for_a_replica_while_it_pulls_large_books() {
+    let mut setup = with_a_spare(0);
+    setup.cell.checkpoint_bytes = 20_000;
+    let mut stage = empty_a_follower_of_large_books(setup);
+    let (player, list) = (stage.player_in(D), stage.list_in(D, "x"));
+    // Reading fills the log, and leaves the snapshot as large as it is.
+    let caught_up = (0..30_000).any(|_| {
+        stage.commit(player, &[&list], &[]);
+        stage.cluster.unhealthy().is_none()
+    });
+    assert!(caught_up, "{:?}", stage.cluster.unhealthy());
+    let layout = stage.cluster.layout();
+    let emptied = layout.cell_ids().filter(|&cell| layout.replicas(cell).contains(&layout.replicas(D)[1]));
+    let installed = stage.coverage().times("snapshots_installed");
+    assert!(installed <= emptied.count() as u64, "some of {installed} snapshots were in vain");
+}
+
+#[test]
+fn a_crowded_slot_stays_whole_at_home_when_its_move_is_called_off_among_its_pieces() {
+    play_crowded(|stage| {
+        await_some_pieces(stage);
+        let (leader, spare) = (stage.leader(C), stage.cluster.node_ids()[3]);
+        stage.apply(Fault::Crash(leader));
+        stage.apply(Fault::Resize(spare, 0));
+        stage.run_for(SECOND);
+        stage.apply(Fault::Start(leader));
+        stage.until("the fourth cell to go", |world| world.cluster.layout().is_gone(D));
+        assert_eq!(stage.cluster.layout().homes.holder(Slot(CROWDED)), C);
+        stage.check_backup();
     });
 }

@@ -44,6 +44,7 @@ pub(crate) fn attend(cx: &mut Context, objects: &mut Objects, placement: &mut Pl
         }
         for key in Vec::from_iter(objects.draft.books().copied_to(cell).cloned()) {
             objects.revoke(cx, &key, |holder| holder == cell);
+            objects.draft.seal_if_full();
         }
         objects.draft.close_line(cell);
         cx.counters.count(Event::Farewells);
@@ -56,8 +57,11 @@ pub(crate) fn attend(cx: &mut Context, objects: &mut Objects, placement: &mut Pl
 mod tests {
     use std::sync::Arc;
 
+    use unzoned_api::Key;
+
     use super::*;
-    use crate::leader::testing::{B, Bench};
+    use crate::Run;
+    use crate::leader::testing::{B, Bench, C};
 
     #[test]
     fn no_farewell_goes_to_a_cell_that_is_still_known_to_have_slots() {
@@ -65,5 +69,24 @@ mod tests {
         Arc::make_mut(&mut cx.layout).cells.get_mut(&B).unwrap().stage = Stage::Closing;
         assert!(!attend(cx, objects, &mut Placement::default()));
         assert!(!objects.draft.books().is_closed_to(B));
+    }
+
+    #[test]
+    fn the_copies_of_a_closing_cell_are_revoked_in_entries_of_the_usual_size() {
+        let mut bench = Bench::owner("value");
+        let slots = bench.objects.draft.books().homes().runs_of(B).next().unwrap().slots;
+        bench.objects.draft.record(Op::Learn(Run { slots, holder: C, version: 1 }));
+        for n in 0..10_000 {
+            bench.objects.draft.record(Op::Copy { key: Key::new("x", &format!("~0.{n:x<240}.{n}")), to: B });
+        }
+        bench.commit();
+        let Bench { cx, objects, .. } = &mut bench;
+        Arc::make_mut(&mut cx.layout).cells.get_mut(&B).unwrap().stage = Stage::Closing;
+        assert!(attend(cx, objects, &mut Placement::default()));
+        objects.draft.seal();
+        let sizes =
+            std::iter::from_fn(|| objects.draft.poll_entry(cx.now.time)).map(|(_, entry)| entry.len());
+        let largest = sizes.max().unwrap();
+        assert!(largest < 1 << 20, "an entry of {largest} bytes");
     }
 }

@@ -44,7 +44,7 @@ impl Books {
         self.homes.within(slots).all(|run| run.holder == self.here)
     }
 
-    /// Gives the keys that rest here the titles that they will need as guests. While we are their home, these change nothing.
+    /// Gives the keys that rest here the titles that they will need as guests. While we are their home, these change no tenure.
     pub(super) fn entitle(&mut self, keys: Vec<Key>) {
         for key in keys.into_iter().filter(|_| !planted::is(Bug::SlotsWithoutRecords)) {
             self.titles.entry(key).or_insert(Title::Guest);

@@ -90,6 +90,45 @@ fn a_slots_objects_stay_with_its_old_home_and_its_absent_keys_go_to_the_new() {
     assert_eq!([0, 2].map(|at| world.books[at].tenure(&absent) == Tenure::Owned), [false, true]);
 }
 
+/// So many keys, all in the slot of `x`.
+fn crowd(count: usize) -> Vec<Key> {
+    (0..count).map(|n| Key::new("y", &format!("~0.{n}"))).collect()
+}
+
+/// A new leader sends again, from its own books, the letters that the receiver lacks.
+#[test]
+fn books_that_were_read_from_a_checkpoint_cut_a_handover_into_the_same_letters() {
+    let mut world = World::new();
+    world.apply(A, Op::Entitle([vec![world.x.clone()], crowd(10_000)].concat()));
+    // Its title goes, which moves another.
+    for (from, to) in [(A, B), (B, A)] {
+        world.lend(from, to);
+        world.keep(to);
+        world.deliver(to, from);
+    }
+    let mut restarted = Books::decode(&world.books[0].encode()).unwrap();
+    let op = Op::HandOver { slots: 0..1, to: C, keys: vec![world.x.clone()] };
+    restarted.replay(op.clone(), &mut |_| {});
+    world.apply(A, op);
+    assert_eq!(restarted.channel(C).unwrap().last_posted(), LetterNo(3));
+    assert!(restarted.channel(C) == world.books[0].channel(C));
+}
+
+/// The leader answers nothing during a step, and its entry is lost if that outlasts an election timeout.
+#[test]
+#[should_panic(expected = "one step of a handover passes over")]
+fn no_step_of_a_handover_grows_with_its_slot() {
+    let mut world = World::new();
+    crowd(40_000).chunks(4000).for_each(|keys| _ = world.apply(A, Op::Entitle(keys.to_vec())));
+    let mut titles = 0;
+    world.books[0].apply(Op::HandOver { slots: 0..1, to: C, keys: Vec::new() }, &mut |effect| match effect {
+        Effect::Posted(_, _, Letter::Titles(some)) => titles += some.len(),
+        Effect::Posted(_, _, Letter::Slots(handover)) => titles += handover.titles.len(),
+        _ => {}
+    });
+    assert!(titles <= 10_000, "one step of a handover passes over {titles} keys");
+}
+
 #[test]
 fn news_of_a_keep_follows_the_slot() {
     let mut world = World::new();
