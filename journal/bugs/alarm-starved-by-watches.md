@@ -21,3 +21,7 @@ Nothing.
 ## Tests
 
 `another_cells_alarm_has_a_place_in_a_cell_that_is_full_of_watches` failed before the fix. The seed is in `failed-seeds.txt`, and passes.
+
+## Attempts to break it
+
+It was only read, and new seeds with watchers and timers all passed. The one place is shared by all work but watches, so players' tasks can still fill it. An alarm is then put off, as under any overload.

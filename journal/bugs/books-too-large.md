@@ -26,3 +26,9 @@ Two new messages between replicas, `PullBooks` and `Books`, and one more round t
 Every snapshot in the simulator now takes this path, in pieces of the size that its seed draws.
 
 The first case was run again on real processes, with 350,000 objects kept. The emptied node was ready after 10 s.
+
+## Attempts to break it
+
+- Pieces were lost, repeated and late, and the leader died among them. The replica caught up (`large_books_are_pulled_though_pieces_are_lost_and_repeated_and_the_leader_changes`).
+- Under load, the log was not kept while the books were pulled. That is `books-outlast-the-log`, and is fixed.
+- From reading, a backup fetches the books over HTTP, where a frame's limit does not apply.

@@ -25,3 +25,8 @@ Two copies of a key, for each object that has left and whose entry has not been 
 
 `a_deleted_object_does_not_come_back_with_its_slot_while_the_leaders_log_hangs`, in `sim/tests/scenarios/slots.rs`, is the case that first showed it.
 `an_object_that_has_left_is_not_read_back_before_the_overlay_knows_of_that` pins the rule in the cache alone. Both failed before the fix.
+
+## Attempts to break it
+
+The cache was read for an object that leaves, comes back and leaves again, and for one whose slot comes and is handed on while the store still lists it. The note of its leaving
+is dropped before any entry is evicted, so no stale bytes get through. New seeds with moving slots, deletions and a hanging disk all passed, also with a handover cut into pieces of one key.

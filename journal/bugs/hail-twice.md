@@ -37,3 +37,8 @@ The letter `Hailed` has one more field, on the wire and in the log.
 `sim/tests/scenarios/handovers.rs` has both forms. Both failed before the fix. The model now has a leader that starts again in its term:
 it is safe with the rule `answer-names-fence`, and without it a task reads an old value (`model/tests/models/advances/successor.rs`).
 The seeds from 300,000,000,000 lose or delay the word that ends a handover.
+
+## Attempts to break it
+
+The replica was read for another way to start two leaders in one term. There is only the handover, which waits until nothing is in flight, and a new leader waits until the whole log is applied.
+New seeds with advances, and with handovers that fail, all passed.

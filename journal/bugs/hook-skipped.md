@@ -33,3 +33,8 @@ Nothing. No encoding changed.
 `sim/tests/scenarios/instants.rs` has the drop and the logout, with a gateway's clock that stands still. Both failed before the fix.
 The case on real processes was run again, and all 200 sessions got their `on_drop`.
 The seed is in `failed-seeds.txt`. The seeds from 300,000,000,000 have clocks that move in steps, and players who leave right behind a task.
+
+## Attempts to break it
+
+The other kinds of work were read for two requests that could still share an identity, and none was found to be harmed by it. New seeds with coarse clocks,
+hasty players and rash logouts all passed: see the long runs in `docs/simulator.md`.

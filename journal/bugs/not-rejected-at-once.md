@@ -42,3 +42,13 @@ If every replica of a cell is down, nobody is left to tell. Until etcd has misse
 `the_first_task_to_need_a_cell_with_no_replica_left_is_rejected_at_once_without_etcd` shows that, and is expected to fail.
 
 Left to try: a replica of another cell that misses a node's heartbeats could tell all leaders of that node, and they would probe the cells that it led.
+
+## Attempts to break it
+
+Can a hint get the tasks of a sound cell rejected?
+
+- In 160 simulated failovers, by a crash or a pause, no task was rejected. They had 3, 4 or 5 replicas and two cells a node. In 120 of them most nodes were cut from etcd, so that the map showed their cells as lost.
+- With the votes held back, the first rejection came 1.2 s after the leader's death, and not 1.5 s. A replica allows for the longest that it may have taken to notice.
+- If the map calls a cell lost just as its leader dies, or one of five replicas has long been cut off and says so just then, it came after 0.5 to 0.6 s. So a slow failover at that moment gets tasks rejected that would have waited before.
+
+That is a cost of the fix, and was left: the error is explicit, and with more probes the rejections could not begin within 1.5 s of a real loss. The guarantee, which had been given an exception, reads as it did before.
