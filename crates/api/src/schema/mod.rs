@@ -97,11 +97,7 @@ fn decode<T: Storable, const CAREFUL: bool>(body: &[u8], notes: &Notes) -> Resul
 
 #[cold]
 fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Display) -> Result<Read<T>> {
-    let rewrite = |value: &T| {
-        let mut buffer = encoding::buffer(body.len());
-        encoding::append(&mut buffer, &Writer(value), what).map(|()| buffer)
-    };
-    let first_try = match first_try.map(|value| (rewrite(&value), value)) {
+    let first_try = match first_try.map(|value| (rewrite::<T, false>(&value, body, what), value)) {
         Some((Ok(understood), value)) if understood == body => return Ok((value, None)),
         Some((understood, value)) => Some((understood?, value)),
         None => None,
@@ -114,28 +110,45 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
             type_name::<T>()
         )
     };
-    // Serde names only the first field that is missing, so each pass learns of one more.
+    let reread = |body: &[u8]| {
+        let value =
+            decode::<T, false>(body, &Notes::default()).or_else(|_| decode_carefully(body).map(|it| it.0));
+        rewrite::<T, true>(&value.ok()?, body, what).ok()
+    };
+    let find = |understood: &[u8], notes| {
+        Unknown::find(body, understood, notes, &reread).map_err(|error| misfit(&error))
+    };
+    match (decode_carefully(body), first_try) {
+        (Ok((value, notes)), _) if !notes.has_doubts() => Ok((value, None)),
+        (Ok((value, notes)), _) => {
+            let unknown = find(&rewrite::<T, false>(&value, body, what)?, notes)?;
+            Ok((value, unknown.map(Box::new)))
+        }
+        // A struct's own tag looks like an unknown field, but is written again.
+        (Err(_), Some((understood, value))) if Unknown::is_nothing(body, &understood) == Ok(true) => {
+            find(&understood, Notes::default()).map(|_| (value, None))
+        }
+        (Err(error), _) => Err(misfit(&error)),
+    }
+}
+
+/// Serde names only the first field that is missing, so each pass learns of one more.
+fn decode_carefully<T: Storable>(body: &[u8]) -> Result<(T, Notes), Misfit> {
     let mut notes = Notes::default();
-    let value = loop {
+    loop {
         let lessons = notes.lessons();
         match decode::<T, true>(body, &notes) {
-            Ok(value) => break value,
+            Ok(value) => return Ok((value, notes)),
             Err(_) if notes.lessons() > lessons => notes = notes.for_next_pass(),
-            // A struct's own tag looks like an unknown field, but is written again.
-            Err(error) => match first_try {
-                Some((understood, value)) if Unknown::is_nothing(body, &understood) == Ok(true) => {
-                    Unknown::find(body, &understood, Notes::default()).map_err(|error| misfit(&error))?;
-                    return Ok((value, None));
-                }
-                _ => return Err(misfit(&error)),
-            },
+            Err(error) => return Err(error),
         }
-    };
-    if !notes.has_doubts() {
-        return Ok((value, None));
     }
-    let unknown = Unknown::find(body, &rewrite(&value)?, notes).map_err(|error| misfit(&error))?;
-    Ok((value, unknown.map(Box::new)))
+}
+
+/// Encodes a value that has been read from `body`, to compare the two.
+fn rewrite<T: Storable, const NOTING: bool>(value: &T, body: &[u8], what: &dyn Display) -> Result<Vec<u8>> {
+    let mut buffer = encoding::buffer(body.len());
+    encoding::append(&mut buffer, &Writer::<_, NOTING>(value), what).map(|()| buffer)
 }
 
 /// Encodes a value for storing, with what was `unknown` in the one that was there `before`.
@@ -152,7 +165,7 @@ pub(crate) fn write<T: Storable>(
         buffer.extend(STAMP.into_iter().chain(T::STORED_VERSION.to_be_bytes()));
     }
     let body_at = buffer.len();
-    encoding::append(&mut buffer, &Writer(value), what)?;
+    encoding::append(&mut buffer, &Writer::<_, false>(value), what)?;
     nesting::check(&buffer[body_at..], before.map(|bytes| unstamp(bytes).1), what)?;
     if let Some(unknown) = unknown {
         let body = buffer.split_off(body_at);

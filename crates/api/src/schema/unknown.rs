@@ -9,7 +9,7 @@ use std::fmt::Display;
 use rmpv::Value;
 use rmpv::decode::{Error as Unreadable, read_value_with_max_depth};
 
-use super::misread::Balance;
+use super::misread::{self, Balance, Reread};
 use super::reader::{Notes, Part};
 use crate::{Error, Result, code, reject};
 
@@ -31,9 +31,14 @@ struct Frozen {
 
 impl Unknown {
     /// Compares what is `stored` with what the type `understood` of it, wherever the notes have doubts.
-    pub(super) fn find(stored: &[u8], understood: &[u8], notes: Notes) -> Result<Option<Unknown>> {
+    pub(super) fn find(
+        stored: &[u8],
+        understood: &[u8],
+        notes: Notes,
+        reread: Reread<'_>,
+    ) -> Result<Option<Unknown>> {
         let (stored, understood) = (parse(stored)?, parse(understood)?);
-        Balance::of(&stored, &understood).check(&stored, &understood).map_err(|why| reject!("{why}"))?;
+        misread::check(&stored, &understood, reread).map_err(|why| reject!("{why}"))?;
         let unknown = Unknown::by_field(&stored, &understood, notes).unwrap_or_else(|| Unknown {
             fields: Vec::new(),
             frozen: Frozen::if_lossy(None, &stored, &understood).into_iter().collect(),
@@ -113,8 +118,8 @@ impl Frozen {
 }
 
 /// Goes as deep as the typed decoder, which stops at 1,024 levels. This one counts each level twice.
-fn parse(mut bytes: &[u8]) -> Result<Value, Unreadable> {
-    read_value_with_max_depth(&mut bytes, 2 * 1024 + 4)
+pub(super) fn parse(mut bytes: &[u8]) -> Result<Value, Unreadable> {
+    read_value_with_max_depth(&mut bytes, 2 * 1024 + 8)
 }
 
 fn would_lose(deed: &dyn Display, field: &str) -> Error {

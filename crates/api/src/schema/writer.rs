@@ -1,16 +1,22 @@
-//! Stands between a type and MessagePack, only so that integers of 128 bits keep [their signs](super::numbers).
+//! Stands between a type and MessagePack, so that integers of 128 bits keep [their signs](super::numbers).
+//!
+//! It can also note the fields that `skip_serializing_if` leaves out, for [a comparison](super::misread).
 
 use serde::ser::{self, Serialize, Serializer};
 
 use super::numbers::write_wide;
 
-/// Acts as any of the pieces that serde passes between a type and a format.
-pub(super) struct Writer<T>(pub T);
+/// Acts as any of the pieces that serde passes between a type and a format. If it is `NOTING`, each struct ends
+/// in one more field, which lists the names that it has skipped. That is never stored.
+pub(super) struct Writer<T, const NOTING: bool>(pub T);
 
-impl<T: Serialize + ?Sized> Serialize for Writer<&T> {
+/// The name of that field.
+pub(super) const SKIPPED: &str = "\0skipped";
+
+impl<T: Serialize + ?Sized, const NOTING: bool> Serialize for Writer<&T, NOTING> {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.0.serialize(Writer(serializer))
+        self.0.serialize(Writer::<_, NOTING>(serializer))
     }
 }
 
@@ -31,7 +37,7 @@ macro_rules! wrapping {
     ($($method:ident($($name:ident: $type:ty),*))*) => {$(
         #[inline]
         fn $method<T: Serialize + ?Sized>(self, $($name: $type,)* inside: &T) -> Result<S::Ok, S::Error> {
-            self.0.$method($($name,)* &Writer(inside))
+            self.0.$method($($name,)* &Writer::<_, NOTING>(inside))
         }
     )*};
 }
@@ -39,7 +45,7 @@ macro_rules! wrapping {
 /// Methods that begin a value with many inside.
 macro_rules! opening {
     ($($method:ident($($name:ident: $type:ty),*) -> $compound:ident)*) => {$(
-        type $compound = Writer<S::$compound>;
+        type $compound = Writer<S::$compound, NOTING>;
 
         #[inline]
         fn $method(self, $($name: $type),*) -> Result<Self::$compound, S::Error> {
@@ -48,7 +54,20 @@ macro_rules! opening {
     )*};
 }
 
-impl<S: Serializer> Serializer for Writer<S> {
+/// The same, where those have names.
+macro_rules! opening_fields {
+    ($($method:ident($($name:ident: $type:ty),*) -> $compound:ident)*) => {$(
+        type $compound = Fields<S::$compound, NOTING>;
+
+        #[inline]
+        fn $method(self, $($name: $type,)* length: usize) -> Result<Self::$compound, S::Error> {
+            let inner = self.0.$method($($name,)* length + usize::from(NOTING))?;
+            Ok(Fields { inner, skipped: Vec::new() })
+        }
+    )*};
+}
+
+impl<S: Serializer, const NOTING: bool> Serializer for Writer<S, NOTING> {
     type Ok = S::Ok;
     type Error = S::Error;
 
@@ -69,10 +88,13 @@ impl<S: Serializer> Serializer for Writer<S> {
         serialize_seq(length: Option<usize>) -> SerializeSeq
         serialize_map(length: Option<usize>) -> SerializeMap
         serialize_tuple(length: usize) -> SerializeTuple
-        serialize_struct(name: Name, length: usize) -> SerializeStruct
         serialize_tuple_struct(name: Name, length: usize) -> SerializeTupleStruct
         serialize_tuple_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeTupleVariant
-        serialize_struct_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeStructVariant
+    }
+
+    opening_fields! {
+        serialize_struct(name: Name) -> SerializeStruct
+        serialize_struct_variant(name: Name, index: u32, variant: Name) -> SerializeStructVariant
     }
 
     fn serialize_i128(self, number: i128) -> Result<S::Ok, S::Error> {
@@ -89,15 +111,15 @@ impl<S: Serializer> Serializer for Writer<S> {
 }
 
 macro_rules! compounds {
-    ($($compound:ident { $($method:ident($($name:ident)?))+ })*) => {$(
-        impl<S: ser::$compound> ser::$compound for Writer<S> {
+    ($($compound:ident { $($method:ident())+ })*) => {$(
+        impl<S: ser::$compound, const NOTING: bool> ser::$compound for Writer<S, NOTING> {
             type Ok = S::Ok;
             type Error = S::Error;
 
             $(
                 #[inline]
-                fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? part: &T) -> Result<(), S::Error> {
-                    self.0.$method($($name,)? &Writer(part))
+                fn $method<T: Serialize + ?Sized>(&mut self, part: &T) -> Result<(), S::Error> {
+                    self.0.$method(&Writer::<_, NOTING>(part))
                 }
             )+
 
@@ -113,8 +135,41 @@ compounds! {
     SerializeSeq { serialize_element() }
     SerializeMap { serialize_key() serialize_value() }
     SerializeTuple { serialize_element() }
-    SerializeStruct { serialize_field(name) }
     SerializeTupleStruct { serialize_field() }
     SerializeTupleVariant { serialize_field() }
-    SerializeStructVariant { serialize_field(name) }
 }
+
+pub(super) struct Fields<S, const NOTING: bool> {
+    inner: S,
+    skipped: Vec<Name>,
+}
+
+macro_rules! structs {
+    ($($compound:ident)*) => {$(
+        impl<S: ser::$compound, const NOTING: bool> ser::$compound for Fields<S, NOTING> {
+            type Ok = S::Ok;
+            type Error = S::Error;
+
+            #[inline]
+            fn serialize_field<T: Serialize + ?Sized>(&mut self, name: Name, part: &T) -> Result<(), S::Error> {
+                self.inner.serialize_field(name, &Writer::<_, NOTING>(part))
+            }
+
+            #[inline]
+            fn skip_field(&mut self, name: Name) -> Result<(), S::Error> {
+                self.skipped.extend(NOTING.then_some(name));
+                Ok(())
+            }
+
+            #[inline]
+            fn end(mut self) -> Result<S::Ok, S::Error> {
+                if NOTING {
+                    self.inner.serialize_field(SKIPPED, &self.skipped)?;
+                }
+                self.inner.end()
+            }
+        }
+    )*};
+}
+
+structs! { SerializeStruct SerializeStructVariant }

@@ -1,6 +1,7 @@
 //! Objects that one build of a game has stored, in the hands of another: `docs/changing-types.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde_json::{Value as Json, json};
@@ -210,16 +211,112 @@ fn a_renamed_field_in_a_tagged_enum_is_not_read_as_its_default() {
     assert_rejected(outcome, "wrong_type", "`weapon` is stored but unknown");
 }
 
-/// A known bug: `journal/bugs/renamed-out-of-sight.md`.
 #[test]
-#[should_panic(expected = "a renamed field is read as left out")]
 fn a_renamed_field_in_a_tagged_enum_is_not_read_as_one_that_was_skipped() {
+    parts! {
+        struct Belt { #[serde(skip_serializing_if = "Option::is_none")] sword: Option<u8> }
+        #[serde(untagged)] enum Untagged { Belt(Belt), Bare {} }
+    }
     heroes! {
         #[serde(tag = "is")]
         enum Tagged { Belt { #[serde(skip_serializing_if = "Option::is_none")] sword: Option<u8> } }
+        struct Within { belts: Vec<Untagged> }
     }
     let outcome = read::<Tagged>(&mut world_with(json!({"is": "Belt", "weapon": 7})));
-    assert!(outcome != Ok(Tagged::Belt { sword: None }), "a renamed field is read as left out");
+    assert_rejected(outcome, "wrong_type", "missing field `sword`, and `weapon` is stored");
+    let outcome = read::<Within>(&mut world_with(json!({"belts": [{"sword": 1, "gem": 1}, {"weapon": 7}]})));
+    assert_rejected(outcome, "wrong_type", "missing field `sword`, and `weapon` is stored");
+
+    let added = json!({"belts": [{}, {"sword": 1, "gem": 1}, {"sword": null, "gem": 1}]});
+    let belts = [None, Some(1), None].map(|sword| Untagged::Belt(Belt { sword })).into();
+    assert_eq!(read(&mut world_with(added)), Ok(Within { belts }));
+}
+
+#[test]
+fn a_renamed_field_that_serde_hides_is_not_read_as_a_default_that_resembles_it() {
+    fn stick() -> String {
+        "stick".into()
+    }
+    parts! {
+        struct Belt { #[serde(default = "stick")] sword: String }
+    }
+    heroes! {
+        #[serde(tag = "is")] enum Tagged { Belt(Belt) }
+        struct Flat { #[serde(flatten)] belt: Belt }
+    }
+    let outcome = read::<Tagged>(&mut world_with(json!({"is": "Belt", "weapon": "axe"})));
+    assert_rejected(outcome, "wrong_type", "`weapon` is stored but unknown");
+    let outcome = read::<Flat>(&mut world_with(json!({"weapon": "axe"})));
+    assert_rejected(outcome, "wrong_type", "`weapon` is stored but unknown");
+}
+
+/// A known bug: `journal/bugs/renamed-out-of-sight.md`.
+#[test]
+#[should_panic(expected = "a renamed field is read as left out")]
+fn a_renamed_field_in_a_flattened_struct_is_not_read_as_one_that_was_skipped() {
+    parts! {
+        struct Belt { #[serde(skip_serializing_if = "Option::is_none")] sword: Option<u8> }
+    }
+    heroes! {
+        struct Flat { #[serde(flatten)] belt: Belt }
+    }
+    let outcome = read::<Flat>(&mut world_with(json!({"weapon": 7})));
+    assert!(outcome != Ok(Flat { belt: Belt { sword: None } }), "a renamed field is read as left out");
+}
+
+/// A known bug: `journal/bugs/skipped-looks-renamed.md`.
+#[test]
+#[should_panic(expected = "an added field is taken for a rename")]
+fn an_older_build_reads_an_added_field_beside_one_that_was_skipped() {
+    heroes! {
+        struct Old { #[serde(skip_serializing_if = "Option::is_none")] sword: Option<u8> }
+    }
+    let outcome = read::<Old>(&mut world_with(json!({"title": "Sir"})));
+    assert!(outcome == Ok(Old { sword: None }), "an added field is taken for a rename");
+}
+
+#[test]
+fn a_field_that_is_only_read_or_only_written_or_converted_is_not_taken_for_a_rename() {
+    fn in_words<'de, D: serde::Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+        Json::deserialize(from).map(|it| it.as_str().map_or_else(|| it.to_string(), String::from))
+    }
+    parts! {
+        #[serde(tag = "is")]
+        enum Retired { Belt { #[serde(skip_serializing)] sword: Option<u8>, #[serde(default)] gem: u8 } }
+        #[serde(tag = "is")]
+        enum Converted { Belt { #[serde(alias = "sword", deserialize_with = "in_words")] weapon: String } }
+        struct Summed { sword: u8, #[serde(skip_deserializing)] sum: u8 }
+    }
+    heroes! {
+        struct A(Retired);
+        struct B(Converted);
+        struct C(Summed);
+    }
+    let world = || world_with(json!({"is": "Belt", "sword": 7}));
+    assert_eq!(read(&mut world()), Ok(A(Retired::Belt { sword: Some(7), gem: 0 })));
+    assert_eq!(read(&mut world()), Ok(B(Converted::Belt { weapon: "7".into() })));
+    assert_eq!(read(&mut world()), Ok(C(Summed { sword: 7, sum: 0 })));
+}
+
+#[test]
+fn keys_that_change_as_they_are_read_take_few_passes() {
+    static READS: AtomicUsize = AtomicUsize::new(0);
+    impl From<String> for Lower {
+        fn from(name: String) -> Lower {
+            READS.fetch_add(usize::from(name == "K0"), Relaxed);
+            Lower(name.to_lowercase())
+        }
+    }
+    parts! {
+        #[serde(from = "String")] struct Lower(String);
+    }
+    heroes! {
+        #[serde(tag = "is")] enum Tagged { Debts { to: BTreeMap<Lower, u8> } }
+    }
+    let to = BTreeMap::from_iter((0..1000).map(|number| (format!("K{number}"), 1)));
+    let Tagged::Debts { to } = read(&mut world_with(json!({"is": "Debts", "to": to}))).unwrap();
+    assert_eq!(to.len(), 1000);
+    assert!(READS.load(Relaxed) < 200, "{READS:?}");
 }
 
 #[test]
@@ -325,6 +422,16 @@ fn a_float_is_never_rounded_to_fit() {
     let mut world = with(json!(0.0));
     change::<Wide>(&mut world, |hero| hero.gold = f64::NAN).unwrap();
     assert!(read::<Narrow>(&mut world).unwrap().gold.is_nan());
+}
+
+#[test]
+fn an_integer_in_a_tagged_enum_is_not_rounded_to_fit_a_float() {
+    heroes! {
+        #[serde(tag = "is")] enum Tagged { Purse { gold: f32 } }
+    }
+    let with = |gold: i64| read::<Tagged>(&mut world_with(json!({"is": "Purse", "gold": gold})));
+    assert_rejected(with(1_000_000_031), "wrong_type", "rounded");
+    assert_eq!(with(-3), Ok(Tagged::Purse { gold: -3.0 }));
 }
 
 heroes! {
