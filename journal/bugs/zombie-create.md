@@ -24,7 +24,7 @@ every method fails, so it would never end. The same was already true of loops ov
 
 A task that creates many named objects waits once for each name that is elsewhere, unless it calls `prefetch` first. A thousand took
 6.6 s on three nodes in a debug build, where journal 92 measured 15 ms with the pretence. With `prefetch` it waits once, as before. The two handlers with which the tests create a thousand
-objects now call it. Their tests and limits are unchanged, and so are the tasks of the simulator's seeds. No encoding changed.
+objects now call it. Their limits are unchanged, and so are the tasks of the simulator's seeds. No encoding changed.
 
 ## Tests
 
@@ -39,3 +39,11 @@ The first case now gives `already_exists` on real nodes, with the name on disk a
 
 Ending the attempt at the next read, and pretending only for runs of `create`, keeps the speed. But a handler can loop over guards that it holds
 already, or rely on a name that is always taken. No pretence is safe for every correct handler.
+
+## Attempts to break it
+
+The two tests that create a thousand objects were run as they had been, without `prefetch`. Both tasks commit, and both tests fail on their counts of attempts: 1,001 in the simulator, where 8 are allowed.
+No safe runtime can pass them. To learn a handler's next name, it has to be run past a `create` whose answer is not yet known. They inject no fault, and measured just the pretence, so the change to them stands.
+The old workload is kept, in `a_thousand_objects_that_are_not_prefetched_are_created_with_at_most_an_attempt_for_each`.
+
+The collections, the tutorial and Tidefall's seeding create one name at a time, or look at the name first, so none of them relied on the pretence.

@@ -15,6 +15,8 @@ use crate::workload::Order;
 pub enum Unruly {
     /// Creates this many objects, named after a minted key, random numbers and the time.
     Christen(usize),
+    /// The same, and prefetches their names first.
+    ChristenAtOnce(usize),
     /// Asks for another object at each attempt.
     Wander,
     WanderLater,
@@ -42,7 +44,7 @@ struct Tally(u64);
 struct Leases(Vec<TimerHandle>);
 
 pub(crate) fn add_to(handlers: Handlers) -> Handlers {
-    let handlers = handlers.task(renew);
+    let handlers = handlers.task(renew).task(christen_at_once);
     handlers.task(christen).task(wander).task(wander_later).task(flood).task(count).scheduled(tick)
 }
 
@@ -54,6 +56,7 @@ pub(crate) fn may_be_rejected(task: &str, why: &str) -> bool {
 pub(crate) fn order(mark: Mark, task: Unruly) -> Order {
     match task {
         Unruly::Christen(names) => Order::new(mark, christen(mark, names), &[named("font", 0)]),
+        Unruly::ChristenAtOnce(names) => Order::new(mark, christen_at_once(mark, names), &[named("font", 0)]),
         Unruly::Wander => Order::new(mark, wander(mark), &[]),
         Unruly::WanderLater => Order::new(mark, wander_later(mark), &[]),
         Unruly::Flood { timers, after_ms, spread_ms } => {
@@ -74,6 +77,15 @@ impl World {
 /// If a minted key were ever given out twice, the second task would find its token's name taken.
 #[task]
 fn christen(tx: &mut Tx, mark: Mark, names: usize) -> Result<Reply> {
+    create_tokens(tx, mark, names, false)
+}
+
+#[task]
+fn christen_at_once(tx: &mut Tx, mark: Mark, names: usize) -> Result<Reply> {
+    create_tokens(tx, mark, names, true)
+}
+
+fn create_tokens(tx: &mut Tx, mark: Mark, names: usize, prefetches: bool) -> Result<Reply> {
     let minted = tx.insert(Token)?;
     let name = |n| match n % 3 {
         0 => format!("{n}-{}", minted.name()),
@@ -81,8 +93,7 @@ fn christen(tx: &mut Tx, mark: Mark, names: usize) -> Result<Reply> {
         _ => format!("{mark}-{n}-{}", tx.now_ms()),
     };
     let tokens = Vec::from_iter((0..names).map(name).map(Ref::<Token>::named));
-    // A few are found one by one, which is harder on the runtime.
-    if names > 10 {
+    if prefetches {
         tx.prefetch(tokens.iter().map(Ref::for_write))?;
     }
     tokens.iter().try_for_each(|token| tx.create(token, Token))?;

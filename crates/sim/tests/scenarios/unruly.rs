@@ -22,12 +22,21 @@ fn answer(stage: &mut Stage, player: usize, task: Unruly) -> String {
 fn a_thousand_objects_with_made_up_names_are_created_in_a_few_attempts() {
     play(5, 3, |stage| {
         let player = stage.player_in(A);
-        for names in [1, 2, 3, 1000] {
+        for task in [1, 2, 3].map(Unruly::Christen).into_iter().chain([Unruly::ChristenAtOnce(1000)]) {
             let before = stage.coverage().times("attempts_abandoned");
-            assert_eq!(answer(stage, player, Unruly::Christen(names)), "committed");
+            assert_eq!(answer(stage, player, task), "committed");
             let attempts = stage.coverage().times("attempts_abandoned") - before;
-            assert!(attempts <= 8, "{names} names took {attempts} attempts");
+            assert!(attempts <= 8, "{task:?} took {attempts} attempts");
         }
+    });
+}
+
+#[test]
+fn a_thousand_objects_that_are_not_prefetched_are_created_with_at_most_an_attempt_for_each() {
+    play(5, 3, |stage| {
+        let (player, before) = (stage.player_in(A), stage.coverage().times("attempts_abandoned"));
+        assert_eq!(answer(stage, player, Unruly::Christen(1000)), "committed");
+        assert!(stage.coverage().times("attempts_abandoned") - before <= 1008);
     });
 }
 
