@@ -26,3 +26,8 @@ In `crates/api/tests/handlers/limits.rs`, both of which failed before the fix:
 - `a_list_that_misstates_its_length_is_not_sent`
 
 The first case, with the Rust client and a real node, now passes.
+
+## Attempts to break it
+
+From reading, the Rust client's limit is for each reply, view or message by itself, so 1,000 levels fit. But the command `call` stopped at about 510, and said that the task had committed "with a bad reply".
+It now prints the deepest: `the_deepest_reply_is_printed` failed before.

@@ -40,12 +40,17 @@ impl Call {
                 ),
             }
         })?;
-        let reply =
-            rmpv::decode::read_value(&mut &reply.0[..]).context("the task committed, with a bad reply")?;
+        let reply = unpack(&reply.0)?;
         // A reader such as `head` may leave early.
         let _ = writeln!(std::io::stdout(), "{}", json(reply));
         Ok(())
     }
+}
+
+fn unpack(mut reply: &[u8]) -> anyhow::Result<rmpv::Value> {
+    // This decoder counts each level twice.
+    rmpv::decode::read_value_with_max_depth(&mut reply, 2 * unzoned_api::host::MAX_NESTING + 4)
+        .context("the task committed, with a bad reply")
 }
 
 pub(super) fn argument(text: &str) -> Result<(String, Value), &'static str> {
@@ -57,4 +62,19 @@ pub(super) fn argument(text: &str) -> Result<(String, Value), &'static str> {
 pub(super) fn json(value: rmpv::Value) -> String {
     let text = serde_json::to_string(&value);
     text.unwrap_or_else(|_| value.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use unzoned_api::host::MAX_NESTING;
+
+    use super::*;
+
+    #[test]
+    fn the_deepest_reply_is_printed() {
+        let print = || json(unpack(&[&[0x91; MAX_NESTING][..], b"\xa1a"].concat()).unwrap());
+        let as_the_main_thread = std::thread::Builder::new().stack_size(8 << 20);
+        let text = as_the_main_thread.spawn(print).unwrap().join().unwrap();
+        assert_eq!(text, format!("{}\"a\"{}", "[".repeat(MAX_NESTING), "]".repeat(MAX_NESTING)));
+    }
 }
