@@ -105,7 +105,7 @@ fn take_breadcrumbs(dir: &Path) -> io::Result<Vec<Offence>> {
     let mut running = Vec::new();
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
-        if !entry.file_name().to_string_lossy().starts_with(FILE) {
+        if entry.file_name().to_string_lossy().parse().map(CellId).is_ok() {
             running.extend(Breadcrumb::read(&entry.path()).filter(|offence| !running.contains(offence)));
             fs::remove_file(entry.path())?;
         }
@@ -166,6 +166,16 @@ mod tests {
         let data = tempfile::tempdir().unwrap();
         [1, 1, 2, 2, 3, 3].into_iter().for_each(|call| die_in(&data, &[call]));
         assert_eq!(barred(&data, "first"), [1, 2, 3, 4]);
+    }
+
+    #[test]
+    fn what_is_not_a_breadcrumb_is_left_alone() {
+        let data = tempfile::tempdir().unwrap();
+        let dir = data.path().join("breadcrumbs");
+        fs::create_dir_all(dir.join(".snapshot")).unwrap();
+        fs::write(dir.join("notes"), "").unwrap();
+        die_in(&data, &[1]);
+        assert!(dir.join("notes").exists());
     }
 
     #[test]
