@@ -32,3 +32,8 @@ The gateway's part has `a_large_task_gets_in_and_then_counts_once_more_for_each_
 
 The first case was run again, in debug builds and with the limit on values alone. Honest players had 1,960 of 2,000 tasks answered, as many as with no attacker, and 99% within 13 ms.
 With fc20509 they had 280.
+
+## Attempts to break it
+
+By reading only. Stored timers are decoded without the limit, both when they are set and when they run. Numbers do count within a tagged or untagged enum or a flattened struct, which the documents now say.
+They have to: serde buffers those before anybody knows whether a number is a reference.

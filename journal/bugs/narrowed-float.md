@@ -32,3 +32,11 @@ In `crates/api/tests/handlers/changing_types.rs`. The first two failed before th
 - `the_widest_integers_that_were_stored_without_a_sign_are_read_as_before`
 
 The first case, in the test kit, now passes.
+
+## Attempts to break it
+
+In a tagged or untagged enum or a flattened struct, the stored integer 1,000,000,031 was still read as the `f32` 1,000,000,000. The comparison now catches integers too:
+`an_integer_in_a_tagged_enum_is_not_rounded_to_fit_a_float` failed before. From reading, it is not made for an integer that is all there is of an untagged enum, nor for a field that is read through an alias there. Changing
+an integer to a float takes a new version in any case.
+
+The 17th byte reaches no client, since views and replies are encoded afresh.

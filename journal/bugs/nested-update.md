@@ -33,3 +33,8 @@ The first case, in the test kit, now passes.
 ## Wrong guesses
 
 Comparing the entry before and after the closure catches the writes, but not the stale reads.
+
+## Attempts to break it
+
+A closure filled a tree of tiny objects around its own entry, and another emptied it, for the first, a middle and the last key, with the entry kept and removed. The map was right each time.
+That is now `an_update_is_stored_however_its_closure_reshapes_the_tree`.

@@ -18,7 +18,7 @@ arguments are decoded ahead has no account, so three of those only stop the deco
 
 A broken task can cause seven failovers in ten minutes before it is barred for all, and not three. The frame in which nodes tell each other of an offence has one more field.
 
-Three accounts can still bar a task for all, which we prefer to failovers without end. A view has no caller, so three objects whose view runs away bar the views of that kind, whoever made them.
+Three accounts can still bar a task for all, which we prefer to failovers without end. A view has no caller, so three objects whose view runs away bar the views of that kind, whoever made them. That is [open](three-objects-bar-views.md).
 
 ## Tests
 
@@ -28,3 +28,7 @@ In `crates/node/tests/process/runaways.rs`, both of which failed before the fix:
 - `one_account_whose_logins_run_away_keeps_nobody_else_out`
 
 The unit tests of `runaway/bans.rs` have the rest.
+
+## Attempts to break it
+
+Three objects do bar the views of their kind, and an expected failure now shows it. Reading found no other way for one account's calls to count as another's.

@@ -18,7 +18,7 @@ its task, so an object that panics when dropped is `panicked` and is not stored.
 Two writes of a thread-local for each cached object that is dropped. No encoding changed.
 
 Rust aborts if a second part of one object panics while the first unwinds. Within a task that is a runaway, and nothing is stored. Such an object that another build
-has stored would still end the process when it left the cache.
+has stored [still ends the process](two-panics-in-drop.md) when it leaves the cache.
 
 ## Tests
 
@@ -28,3 +28,7 @@ In `crates/api/tests/handlers/attempts.rs`, both of which failed before the fix:
 - `a_panic_while_a_cached_object_is_dropped_goes_no_further`
 
 The first case, on a real node, now passes.
+
+## Attempts to break it
+
+A cached object with two parts that panic does end the process. That is [open](two-panics-in-drop.md).

@@ -16,11 +16,11 @@ A struct that has an unknown field is offered each of its names that is not stor
 missing, and the read is `wrong_type`. If it reports a duplicate, the name is only an alias of a field that is there.
 
 In tagged and untagged enums and in flattened structs, serde reads out of our sight. There the stored value is compared with what the type made of it,
-and a map that has lost a name and gained one with another value is refused (`schema/misread.rs`).
+and a struct that ignores a stored name and lacks one of its own is refused (`schema/misread.rs`).
 
 ## What it cost
 
-- An older build refuses an object that has an unknown field, if `skip_serializing_if` has left out one that it knows. The bytes are the same as after a rename.
+- An older build refuses an object that has an unknown field, if `skip_serializing_if` has left out one that it knows. The bytes are the same as after a rename. That is [open](skipped-looks-renamed.md).
 - So does a build whose type has dropped a field without a new version, and has gained an `Option`. The documents already said so. Listing the old field
   again makes such objects readable.
 - Reading an object with an unknown field takes one more pass for each alias, and one more comparison.
@@ -35,3 +35,16 @@ In `crates/api/tests/handlers/changing_types.rs`:
 - `an_alias_or_a_tag_is_not_taken_for_a_rename` guards against refusing too much.
 
 The first case, in the test kit, now passes.
+
+## Attempts to break it
+
+Twenty-five types, in five families, were each put in six shapes: a struct, a variant, three kinds of enum that serde buffers, and a flattened struct. Each read and changed what each other of its family had
+written, with fc20509 and with the fix, and the outcomes were compared. No type refused what it had written itself. Adding a field worked in both directions, but for [`skip_serializing_if`](skipped-looks-renamed.md).
+
+**The comparison refused three kinds of honest change that fc20509 read,** because it guessed from the values whether a name was an alias:
+
+- an alias whose value is converted as it is read,
+- a field that is still read but no longer written, beside a new one,
+- a field that is written but never read, beside an unknown one.
+
+It now [finds out by trial](renamed-out-of-sight.md). `a_field_that_is_only_read_or_only_written_or_converted_is_not_taken_for_a_rename` failed before that.

@@ -1,31 +1,45 @@
-# `renamed-out-of-sight`: inside a tagged enum, an older build can read a renamed field as left out
+# `renamed-out-of-sight`: where serde hides a struct, an older build could read a renamed field as left out
 
-**Open.** It is what is left of [`renamed-option`](renamed-option.md).
+It is what was left of [`renamed-option`](renamed-option.md). **Fixed for tagged and untagged enums, and for defaults. Open for a flattened struct's skipped fields.**
 
 ## How it showed
 
-A variant of a `#[serde(tag)]` enum has `sword: Option<u8>`, with `skip_serializing_if`. A newer build renames it `weapon`, with an alias. The older build reads a stored weapon as no sword.
-The stored value is kept, and a change to it is `outdated`, but the task may act on the wrong answer. Untagged enums and flattened structs are read in the same way. From reading, a field whose
-default is a string, a list or a struct that is not empty is misread there too.
+A variant of a `#[serde(tag)]` enum has `sword: Option<u8>`, with `skip_serializing_if`. A newer build renames it `weapon`, with an alias. The older build read a stored weapon as no sword.
+The stored value was kept, and a change to it was `outdated`, but the task could act on the wrong answer. Untagged enums and flattened structs did the same. So did a field whose
+default is a string, a list or a struct that is not empty.
 
 ## Cause
 
 Serde copies such a value into a buffer of its own, and the type reads it from there. So the runtime never learns the names of the type's fields. It can only compare what is stored with what
-the type writes. A field that is skipped leaves no trace in that, and the comparison is the same as for a field that has been added, which must work.
+the type writes. A field that is skipped left no trace in that, and whether a name was an alias was guessed from its value.
 
 ## Fix
 
-None yet. The comparison catches the fields that are always written and whose default is `None`, empty, a number or a `bool`. Left to try:
+- Serde does tell a serializer of each field that it skips. For the comparison, the writer notes them (`schema/writer.rs`).
+- Whether a struct reads a name is found by trial (`schema/misread.rs`). The value is decoded again, with that name added twice to that struct, and with nonsense for its value. A struct that ignores the name reads as before.
 
-- Refuse every unknown field in such a type. That is safe, but an older build could no longer read an enum to which a field has been added.
-- Have the build that has the alias mark what it stores. It cannot see its own aliases in these types either, so the derive would have to.
+With that, the rule is the one for structs that are in sight: one that ignores a stored field and lacks one of its own is `wrong_type`.
+
+## What is still open
+
+Serde does not pass on the skipped fields of a flattened struct, or of one that flattens another, and it never tells of a field with `skip_serializing`. Such a field is still read as left out after a rename.
+Nothing in the bytes, or in any call that serde makes, tells that from a field that has been added. Left to try:
+
+- Refuse every unknown field in such a struct. That is safe, but an older build could no longer read one to which a field has been added.
+- Have `#[derive(Object)]` refuse `skip_serializing_if` beside `flatten`. It sees only the outermost type.
 
 Until then, give the type a new version for a rename, which is always safe.
 
 ## What it cost
 
-Nothing.
+In tagged and untagged enums too, an older build now [refuses an added field beside a skipped one](skipped-looks-renamed.md). A value from which a name has been lost is decoded once more, and once for each trial.
+There are at most 64, after which a name is taken to be read. No encoding changed.
 
 ## Tests
 
-`a_renamed_field_in_a_tagged_enum_is_not_read_as_one_that_was_skipped`, in `crates/api/tests/handlers/changing_types.rs`, is expected to fail.
+In `crates/api/tests/handlers/changing_types.rs`. The first two failed before the fix.
+
+- `a_renamed_field_in_a_tagged_enum_is_not_read_as_one_that_was_skipped`
+- `a_renamed_field_that_serde_hides_is_not_read_as_a_default_that_resembles_it`
+- `keys_that_change_as_they_are_read_take_few_passes` guards the bound.
+- `a_renamed_field_in_a_flattened_struct_is_not_read_as_one_that_was_skipped` is expected to fail.

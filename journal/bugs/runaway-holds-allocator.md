@@ -27,3 +27,7 @@ In `crates/node/tests/process/runaways.rs`. Each stops six runaways, and after e
 - `a_handler_that_recurses_and_allocates_leaves_the_allocator_working`
 
 The first cases were run again: 40 worlds with four cells and a loop, 40 with a loop on one node or three, and 20 with a recursion. None hung.
+
+## Attempts to break it
+
+Its two tests were run again on a crowded machine, and passed. Reading found no way to be parked between the two flags. Other locks that a parked handler holds, such as that of `println!`, stay held, as the documents say.

@@ -38,3 +38,11 @@ No encoding changed. An object that an earlier build stored more than 1,024 deep
 any code that depends on them.
 
 The first case, on a real node that is restarted, and its two forms in collections now pass.
+
+## Attempts to break it
+
+Some twenty-five types were each written and read back in six shapes (see [`renamed-option`](renamed-option.md)), with hash maps, hash sets, NaN, and fields that are only read or only written.
+The only writes refused were of an `i128` in a tagged or untagged enum or a flattened struct, which serde cannot read.
+
+The other readers were checked by reading. A collection's value is encoded by itself, so it has all 1,000 levels. An upgraded value passes the same check when it is written. The inspector shows what is
+over 100 deep as hex. The stack was tried only in the dev profile.

@@ -26,3 +26,10 @@ The file remembers 256 suspects and 256 killers, and is not synced, so it may no
 - The unit tests of `runaway/deaths.rs`.
 
 The first case was run again: one node died 4 times and three died 12, and then served players.
+
+## Attempts to break it
+
+A node was killed twice from outside during one slow, harmless call. The call was barred, and a restart no longer lifts that. It is [open](innocent-killer.md).
+
+At each start the node removed everything else in `breadcrumbs/`, and would not start if that was a folder. It now takes only files that are named after a cell:
+`what_is_not_a_breadcrumb_is_left_alone` failed before.

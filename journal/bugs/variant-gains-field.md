@@ -26,3 +26,7 @@ In `crates/api/tests/handlers/changing_types.rs`, both of which failed before th
 - `an_older_build_keeps_the_fields_of_a_struct_that_had_none`
 
 The first case, in the test kit, now passes.
+
+## Attempts to break it
+
+Variants that have fields gained and lost more, in the comparison with fc20509 that [`renamed-option`](renamed-option.md) describes. They fared as structs do. Reading found nothing in the code for bare names.

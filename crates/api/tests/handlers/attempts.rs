@@ -1,6 +1,7 @@
 //! How an attempt ends early, and what it knows of its caller, the time and chance.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use serde_json::json;
@@ -149,6 +150,25 @@ fn a_panic_while_a_cached_object_is_dropped_goes_no_further() {
     world.put("escrow", json!(5));
     assert_eq!(world.eval(|tx| Ok(tx.read(Ref::<Escrow>::singleton())?.0)), Ok(5));
     world.objects.clear();
+}
+
+/// A known bug: `journal/bugs/two-panics-in-drop.md`. The test starts itself again, as the process that may end.
+#[test]
+#[should_panic(expected = "dropping a cached object has ended the process")]
+fn two_panics_while_one_cached_object_is_dropped_go_no_further() {
+    const IS_CHILD: &str = "UNZONED_TEST_DROPS_TWO_ESCROWS";
+    #[derive(Object, Serialize, Deserialize, Clone)]
+    struct Deal(Escrow, Escrow);
+    if std::env::var_os(IS_CHILD).is_some() {
+        let mut world = World::new();
+        world.put("deal", json!([5, 6]));
+        world.run(|tx| tx.read(Ref::<Deal>::singleton()).map(drop)).unwrap();
+        return world.objects.clear();
+    }
+    let mut child = Command::new("sh");
+    child.args(["-c", r#"ulimit -c 0; exec "$0" two_panics_while_one_cached_object"#]);
+    let ending = child.arg(std::env::current_exe().unwrap()).env(IS_CHILD, "").output().unwrap().status;
+    assert!(ending.code().is_some(), "dropping a cached object has ended the process");
 }
 
 #[test]

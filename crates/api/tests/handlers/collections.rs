@@ -205,6 +205,21 @@ fn other_entries_and_other_maps_can_be_used_within_an_update() {
 }
 
 #[test]
+fn an_update_is_stored_however_its_closure_reshapes_the_tree() {
+    let map = || sorted().with_tiny_objects();
+    for (key, kept) in [0, 37, 99].into_iter().flat_map(|key| [None, Some(7)].map(|kept| (key, kept))) {
+        let (mut world, others) = (World::default(), move || (0..100).filter(move |other| *other != key));
+        let entries = |world: &mut World| world.eval(move |tx| Ok(map().range(..).page(tx, 999)?.entries));
+        let grow = move |tx: &Tx| others().try_for_each(|other| map().insert(tx, &other, 1).map(drop));
+        world.eval(move |tx| map().update(tx, &key, |slot| grow(tx).map(|()| *slot = Some(1)))?).unwrap();
+        assert_eq!(entries(&mut world), Ok((0..100).map(|key| (key, 1)).collect()));
+        let shrink = move |tx: &Tx| others().try_for_each(|other| map().remove(tx, &other).map(drop));
+        world.eval(move |tx| map().update(tx, &key, |slot| shrink(tx).map(|()| *slot = kept))?).unwrap();
+        assert_eq!(entries(&mut world), Ok(Vec::from_iter(kept.map(|value| (key, value)))));
+    }
+}
+
+#[test]
 fn paying_oneself_within_an_update_makes_no_gold() {
     let (mut world, purses) = (World::default(), || Map::<u8, u64>::named("purses"));
     world.eval(move |tx| purses().insert(tx, &1, 100)).unwrap();

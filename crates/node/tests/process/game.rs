@@ -67,6 +67,16 @@ fn misbehave_later(tx: &mut Tx, hows: Vec<String>) -> Result<()> {
     hows.into_iter().try_for_each(|how| tx.schedule_after(Duration::from_secs(1), misbehave(how)).map(drop))
 }
 
+/// Does no harm, but is slow. It makes the file `begun`, and waits for the file `may_end`.
+#[task]
+fn dawdle(_tx: &mut Tx, begun: String, may_end: String) -> Result<()> {
+    std::fs::write(begun, "").unwrap();
+    while !std::fs::exists(&may_end).unwrap() {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    Ok(())
+}
+
 fn recurse(depth: u64) -> u64 {
     if black_box(depth) == u64::MAX { 0 } else { black_box([recurse(depth + 1); 100])[0] }
 }
@@ -208,7 +218,7 @@ fn node() {
         Handlers::default().task(count).task(shout).task(misbehave).task(misbehave_later).task(allocate);
     let game = game.on_new_world(|tx| tx.create(counter(), Counter(0)).map(drop));
     let config: unzoned_node::NodeConfig = serde_json::from_str(&settings).unwrap();
-    let game = game.task(echo).task(greet).operator(reset).scheduled(tick);
+    let game = game.task(dawdle).task(echo).task(greet).operator(reset).scheduled(tick);
     let game = game.task(count_later).scheduled(count_unless_cursed).task(grumble_later).scheduled(grumble);
     let game = game.task(refuse_all).scheduled(light);
     let game = if config.cluster_name == WITH_HOOKS { with_hooks(game) } else { game };

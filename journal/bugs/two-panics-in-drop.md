@@ -1,0 +1,24 @@
+# `two-panics-in-drop`: two panics while one cached object is dropped end the node
+
+**Open.**
+
+## How it showed
+
+It is what is left of [`panic-in-drop`](panic-in-drop.md). An object has two parts whose `Drop` panics. A task reads it, and the process aborts when it leaves the cache.
+The build that has those `Drop`s cannot store such an object, so an earlier one must have. Nothing is lost, and the node can be restarted.
+
+## Cause
+
+Rust aborts if a second panic begins while the first unwinds. That cannot be caught, and outside a task there is no call to bar.
+
+## Fix
+
+None yet. Left to try: drop a copy of each object within the task that decodes it. The abort would then be a runaway, but each object that is read from disk would be copied once more, and this one could not be read at all.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+`two_panics_while_one_cached_object_is_dropped_go_no_further`, in `crates/api/tests/handlers/attempts.rs`, is expected to fail.
