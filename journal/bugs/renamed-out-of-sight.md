@@ -33,7 +33,10 @@ Until then, give the type a new version for a rename, which is always safe.
 ## What it cost
 
 In tagged and untagged enums too, an older build now [refuses an added field beside a skipped one](skipped-looks-renamed.md). A value from which a name has been lost is decoded once more, and once for each trial.
-There are at most 64, after which a name is taken to be read. No encoding changed.
+There are at most 64, and fewer for a large value. After that a name is taken to be read, so a rename can be missed in a value that has many aliases. No encoding changed.
+
+In the dev profile, on a crowded machine, 720 KB of tagged variants that are all read through an alias took 340 ms of CPU, and 200 ms with fc20509. 890 KB of them with unknown fields took 260 ms, and 100 ms.
+So an object near the largest size, of that kind, may need a higher `--handler-cpu-ms` than the default of 250. One that fits its type took 20 ms in both.
 
 ## Tests
 

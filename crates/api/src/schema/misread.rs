@@ -11,9 +11,12 @@ use rmpv::Value;
 use super::numbers::would_be_rounded;
 use super::unknown::parse;
 use super::writer::SKIPPED;
+use crate::host::MAX_OBJECT_BYTES;
 
 /// A trial decodes the whole value. A type has few names, and only a map whose keys change on reading has more.
 const MAX_TRIALS: usize = 64;
+/// What they may decode in all, so that reading the largest object is not taken for a runaway.
+const MAX_TRIED_BYTES: usize = 2 * MAX_OBJECT_BYTES;
 
 type Field = (Value, Value);
 
@@ -24,7 +27,8 @@ pub(super) type Reread<'a> = &'a dyn Fn(&[u8]) -> Option<Vec<u8>>;
 pub(super) fn check(stored: &Value, understood: &Value, reread: Reread<'_>) -> Result<(), String> {
     let balance = Balance::of(stored, understood);
     let noted = balance.loss().and_then(|_| reread(&encode(stored))).unwrap_or_default();
-    let with_skipped = parse(&noted).ok().map(fill_in_skipped);
+    let mut with_skipped = parse(&noted).ok();
+    with_skipped.iter_mut().for_each(fill_in_skipped);
     let mut comparison =
         Comparison { whole: stored, balance, reread, reread_bytes: noted.len(), trials: Vec::new() };
     comparison.check(stored, with_skipped.as_ref().unwrap_or(understood))
@@ -96,10 +100,10 @@ impl<'a> Comparison<'a> {
         if have_same_names(stored, understood) {
             return stored.iter().zip(understood).try_for_each(|(stored, it)| self.check(&stored.1, &it.1));
         }
-        let mut unmatched = BTreeMap::from_iter(understood.iter().map(|field| (field.0.to_string(), field)));
+        let mut unmatched = BTreeMap::from_iter(understood.iter().map(|field| (spelling(&field.0), field)));
         let mut lost = Vec::new();
         for (name, value) in stored {
-            match unmatched.remove(&name.to_string()) {
+            match unmatched.remove(&spelling(name)) {
                 Some((_, understood)) => self.check(value, understood)?,
                 None => lost.extend(name.as_str().filter(|name| self.balance.has_lost(name))),
             }
@@ -122,7 +126,7 @@ impl<'a> Comparison<'a> {
         if let Some((.., reads)) = earlier {
             return *reads;
         }
-        if self.trials.len() == MAX_TRIALS {
+        if self.trials.len() == MAX_TRIALS || self.trials.len() * self.reread_bytes > MAX_TRIED_BYTES {
             return true;
         }
         let reread = (self.reread)(&encode(&with_nonsense(self.whole, stored, name)));
@@ -131,6 +135,11 @@ impl<'a> Comparison<'a> {
         self.trials.push((stored, name, reads));
         reads
     }
+}
+
+/// Any key, in a form that can be ordered.
+fn spelling(key: &Value) -> Result<&str, String> {
+    key.as_str().ok_or_else(|| key.to_string())
 }
 
 fn have_same_names(one: &[Field], other: &[Field]) -> bool {
@@ -161,19 +170,17 @@ fn with_nonsense(value: &Value, place: &[Field], name: &str) -> Value {
 }
 
 /// Replaces each struct's note with the fields that it names, as nil.
-fn fill_in_skipped(value: Value) -> Value {
+fn fill_in_skipped(value: &mut Value) {
     match value {
-        Value::Array(items) => Value::Array(items.into_iter().map(fill_in_skipped).collect()),
-        Value::Map(mut fields) => {
+        Value::Array(items) => items.iter_mut().for_each(fill_in_skipped),
+        Value::Map(fields) => {
             if let Some((_, Value::Array(names))) = fields.pop_if(|(name, _)| name.as_str() == Some(SKIPPED))
             {
                 fields.extend(names.into_iter().map(|name| (name, Value::Nil)));
             }
-            Value::Map(
-                fields.into_iter().map(|(key, it)| (fill_in_skipped(key), fill_in_skipped(it))).collect(),
-            )
+            fields.iter_mut().flat_map(|(key, it)| [key, it]).for_each(fill_in_skipped);
         }
-        other => other,
+        _ => {}
     }
 }
 

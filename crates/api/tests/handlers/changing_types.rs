@@ -313,10 +313,12 @@ fn keys_that_change_as_they_are_read_take_few_passes() {
     heroes! {
         #[serde(tag = "is")] enum Tagged { Debts { to: BTreeMap<Lower, u8> } }
     }
-    let to = BTreeMap::from_iter((0..1000).map(|number| (format!("K{number}"), 1)));
-    let Tagged::Debts { to } = read(&mut world_with(json!({"is": "Debts", "to": to}))).unwrap();
-    assert_eq!(to.len(), 1000);
-    assert!(READS.load(Relaxed) < 200, "{READS:?}");
+    for (keys, most_reads) in [(1000, 200), (80_000, 20)] {
+        let to = BTreeMap::from_iter((0..keys).map(|number| (format!("K{number}"), 1)));
+        let Tagged::Debts { to } = read(&mut world_with(json!({"is": "Debts", "to": to}))).unwrap();
+        let reads = READS.swap(0, Relaxed);
+        assert!(to.len() == keys && reads < most_reads, "{keys} keys were read {reads} times");
+    }
 }
 
 #[test]
