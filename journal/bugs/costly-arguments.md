@@ -44,3 +44,6 @@ One account sent Tidefall arguments just under each limit, on a `--secure` clust
 | 990 references | 48 | 1,164 | 0 | 24 ms |
 
 So he can still keep a cell's thread busy, since the rate is for each connection, but the others are served. By reading, the size is charged after a task is let in, so the largest gets in at any rate.
+
+By reading only. Stored timers are decoded without the limit, both when they are set and when they run. Numbers do count within a tagged or untagged enum or a flattened struct, which the documents now say.
+They have to: serde buffers those before anybody knows whether a number is a reference.
