@@ -266,6 +266,20 @@ fn damage_before_the_last_write_is_not_taken_for_a_tear_and_destroys_nothing() {
     }
 }
 
+/// No earlier batch then says which number the bad one had.
+#[test]
+fn damage_to_the_receipt_of_a_journals_first_batch_does_not_destroy_the_second() {
+    let [mut image] = images([checkpoint(1, &["a"], b"value")]);
+    let journal = image.file(JOURNAL);
+    let end = journal.windows(4).position(|bytes| bytes == b"FJL\x03").unwrap();
+    // The receipt is a batch's last item, and nine bytes follow it.
+    journal[end - 10] ^= 1;
+    let dir = image.restore();
+    assert!(Node::open(dir.path()).store.cells().is_empty());
+    let aside = std::fs::read(dir.path().join("damaged/objects/0.jnl")).unwrap();
+    assert!(aside == *image.file(JOURNAL), "the journal was cut");
+}
+
 /// An item in the journal gives the length of its value twice, and a sector may end between the two.
 #[test]
 fn a_tear_inside_the_header_of_a_journals_item_is_no_damage() {

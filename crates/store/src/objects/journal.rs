@@ -48,7 +48,10 @@ pub(crate) fn cut_torn_batch(dir: &Path, pair: u64) -> Result<()> {
         let writes = |bytes| writes_in::<Receipt>(bytes, pair, |write| Section::Receipt.key(write));
         let lost = writes(rest);
         let torn = writes(last).last().map(|kept| kept + 1).or(lost.first().copied());
-        if !is_last || lost.last().copied() > torn {
+        // If the journal's first batch has lost its number, the second could pass for it.
+        let is_whole_write =
+            |at| batch_length(&rest[at..]).is_some_and(|length| !writes(&rest[at..at + length]).is_empty());
+        if !is_last || lost.last().copied() > torn || last.is_empty() && (1..rest.len()).any(is_whole_write) {
             return Err(Trouble::Damaged(format!("{} has a bad batch before its last", path.display())));
         }
         tear = Some((file, bytes.len() - rest.len()));
