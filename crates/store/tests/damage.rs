@@ -304,6 +304,36 @@ fn a_torn_batch_before_a_journal_that_was_never_written_to_is_no_damage() {
     }
 }
 
+/// A power cut or a full disk can end a new table anywhere, and so within a player's object.
+#[test]
+fn an_unfinished_table_is_no_damage_whatever_it_ends_with() {
+    let [image] = images([checkpoint(1, &["a"], b"value")]);
+    let mut crashed = image.clone();
+    let looks_like_a_damaged_end = [&b"TOC!\xff\xff\xff\xff"[..], &[0; 504]].concat();
+    crashed.0.insert("data/objects/keyspaces/1/tables/7".into(), looks_like_a_damaged_end);
+    assert_same(&crashed, &image);
+}
+
+#[test]
+fn a_finished_table_whose_list_of_sections_is_damaged_is_set_aside_with_the_rest() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path());
+    let replica = node.replica(1).unwrap();
+    // A writer waits once two flushes are due.
+    (1..=4).for_each(|n| drop(replica.ask(checkpoint(n, &["a"], &[n as u8; 20_000])).unwrap()));
+    drop((replica, node));
+    let mut image = Image::of(dir.path());
+    for (_, table) in
+        image.0.iter_mut().filter(|(path, _)| path.starts_with("data/objects/keyspaces/1/tables"))
+    {
+        let list = table.windows(4).rposition(|bytes| bytes == b"TOC!");
+        list.inspect(|list| table[list + 7] = 0xff);
+    }
+    let dir = image.restore();
+    assert!(Node::open(dir.path()).store.cells().is_empty());
+    assert_ne!(std::fs::read_dir(dir.path().join("damaged/objects/doubtful")).unwrap().count(), 0);
+}
+
 #[test]
 fn damage_to_an_object_that_nobody_reads_is_found() {
     let dir = tempdir().unwrap();
