@@ -21,7 +21,12 @@ See the other entry.
 
 ## Tests
 
-`a_power_cut_loses_nothing_even_where_a_name_is_kept_only_if_its_folder_was_synced`, in `crates/store/tests/failures.rs`, is that model. It failed on the old store, at step 30. It needs `strace`, and says so if it is skipped.
+`a_power_cut_loses_nothing_even_where_a_name_is_kept_only_if_its_folder_was_synced`, in `crates/store/tests/failures.rs`, is that model. It failed on the old store, at step 30. It needs `strace`, which `make test` fetches, and it fails without that.
 The review's own form survived all of its 257 cuts on the strict model. Twelve seeds of ours, on both models, survived 3786 cuts.
 
 The model begins inside the store's folder, so no test covers the syncs above `--data`.
+
+## Attempts to break it
+
+The test used to skip itself on a machine without `strace`. Its tree is shallow, and never fills a journal, so it was also run by hand in two other forms. With tables of 1 KB it survived 4,215 cuts.
+With a journal that was about to pass 64 MB, and a cut at every call around the start of the next, it survived 858.

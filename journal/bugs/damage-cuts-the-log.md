@@ -32,3 +32,14 @@ that the disk is behind, and the replica catches up before it counts.
 
 `damage_before_the_last_write_is_not_taken_for_a_tear_and_destroys_nothing`, in `crates/store/tests/damage.rs`, damages the log and the journal all through one write. It failed on the old store. The review's own test now passes.
 The tests of torn writes and of [power cuts](blobs-folder-not-synced.md) show that a real tear is still not taken for damage.
+
+## Attempts to break it
+
+Two flaws were found by reading, and are fixed. Each has a test in `damage.rs` that failed first. Both tests stage the files, and neither case was met in a run.
+
+- **The fix could set sound data aside.** A full disk can refuse a batch half way, and a flush that was already due can then begin the next journal. The torn batch was then in a journal that was not the newest, which counted as damage.
+  Now an empty journal does not count as a later write. The test is `a_torn_batch_before_a_journal_that_was_never_written_to_is_no_damage`.
+- **One sound write could still be destroyed.** If a journal had two batches, and damage hit the number of the first, the second passed for the torn one. Now a whole batch after a bad first one proves damage.
+  The test is `damage_to_the_receipt_of_a_journals_first_batch_does_not_destroy_the_second`.
+
+The same search found [an older bug](unfinished-table-taken-for-damage.md). About 5,000 more [power cuts](blobs-folder-not-synced.md#attempts-to-break-it) set nothing aside.

@@ -20,3 +20,7 @@ Whoever reads the folder as another user must now be the node's user, or root.
 ## Tests
 
 `only_its_owner_can_enter_a_nodes_folder_whoever_made_it`, in `crates/node/tests/process/disks.rs`, and `only_its_owner_can_enter_the_folder_whoever_made_it`, in `crates/store/tests/opening.rs`. Both failed without the fix.
+
+## Attempts to break it
+
+Only by reading, and nothing was found. Data that is set aside stays inside the private folder.

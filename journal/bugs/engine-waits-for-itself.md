@@ -19,3 +19,8 @@ Nothing that we know of.
 ## Tests
 
 `thousands_of_small_batches_during_one_slow_flush_do_not_stop_the_engine`, in `crates/store/src/objects/tree.rs`, hung on the old store.
+
+## Attempts to break it
+
+The [runs against a model](store-halts-at-2gb.md#attempts-to-break-it) had memtables as small as 2 KB, with three cells writing and a sweep, and never hung.
+By reading, the engine can still ask itself to seal a memtable, but only once for each new journal.

@@ -41,4 +41,11 @@ Both are in `crates/store/tests/serving.rs`, with every size divided by 64.
 - `a_world_that_does_not_grow_does_not_fill_its_disk` allows twice the world. The old store, with those sizes, took 3.4 times. At full size, with `UNZONED_SHRINK=1`, 260 MB now take 372.
 - `an_erased_replica_gives_back_its_room_though_nothing_else_is_written` failed until tables were dropped.
 
-The first case was run again on a real node. All of its objects took 517 MiB, the callers' ids included, where they had taken 1,855. We have not run several gigabytes of large objects on three nodes.
+The first case was run again on a real node. All of its objects took 517 MiB, the callers' ids included, where they had taken 1,855.
+
+## Attempts to break it
+
+Three real nodes, in a debug build with `--memory 1GiB` and their files in memory, took 30,000 objects of 50,000 bytes, which is 1,430 MiB. Each was then written over five times, in random order, with a caller's id beside each write.
+A node's folder, looked at every two seconds, had at most 2,332 MiB, and its memory was at most 970 MiB. Both are within what [the sizing](../../docs/operations.md) allows.
+
+Dropping an erased replica's tables was part of the [runs against a model](store-halts-at-2gb.md#attempts-to-break-it).

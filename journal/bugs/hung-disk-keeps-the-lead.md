@@ -31,3 +31,14 @@ One more thread, and an atomic counter for each step. A node whose syncs take ov
 The stop after two minutes, and that a slow or idle thread is left alone, are covered only by the unit tests in `stalls.rs`.
 
 The first case was run again. The node had given up its lead within ten seconds. 11 tasks were rejected until then, and none afterwards.
+
+## Attempts to break it
+
+Four clusters of three real nodes were run, each with six players. None did anything wrong.
+
+| fault | what happened |
+|---|---|
+| All nodes were paused for 135 s, while their checkpoints hung | No stall was reported, and they went on |
+| On all nodes, each sync of objects took up to 7 s, for 140 s | Each reported 20 stalls. None stopped, no lead moved, and tasks went on |
+| The same, for the log | The same, but tasks were as slow as the log |
+| One node's syncs of objects hung for good | It handed over its lead, and stopped after two minutes with the reason. The others went on |

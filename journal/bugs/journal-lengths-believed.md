@@ -21,3 +21,7 @@ Nothing more.
 
 `a_tear_inside_the_header_of_a_journals_item_is_no_damage`, in `crates/store/tests/damage.rs`, and `a_damaged_length_in_the_journal_reserves_no_memory`, in `failures.rs`. Both failed on the old store.
 The fuzzer's target `folder` may now allocate 256 MiB, down from 9 GiB.
+
+## Attempts to break it
+
+About 5,000 more [power cuts](blobs-folder-not-synced.md#attempts-to-break-it) were run with debug assertions, and none was taken for damage. The fuzzer's corpus passes under its new limit.

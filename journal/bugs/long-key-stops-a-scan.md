@@ -19,3 +19,7 @@ Nothing.
 ## Tests
 
 `a_scan_may_begin_after_a_key_that_is_too_long_to_store`, in `crates/store/tests/serving.rs`, failed on the old store.
+
+## Attempts to break it
+
+Only by reading. A listing's bounds are slots, and a load checks its key's length, so no other read takes a key to the engine unchecked.

@@ -20,3 +20,8 @@ Nothing.
 ## Tests
 
 `a_flush_that_the_system_refuses_during_a_start_is_not_taken_for_damage`, in `crates/store/src/engines.rs`, failed on the old store. It blocks the flush with a folder in the place of a file, and not with a full disk.
+
+## Attempts to break it
+
+A compaction's errors are now judged one by one, so we tried to make a refusal pass for damage there. A store with tables of 8 KB ran into a full file system 300 times, and was starved of file descriptors 300 times, at random moments.
+Each time it was started again before the want had ended, and once more after. Nothing was called damaged, and no acknowledged write was lost.

@@ -24,3 +24,7 @@ Damage goes unnoticed for up to one pass. A restart begins the pass again. The l
 ## Tests
 
 `damage_to_an_object_that_nobody_reads_is_found`, in `crates/store/tests/damage.rs`. The old store failed its first form, which had one large object in place of six.
+
+## Attempts to break it
+
+A scrub that met a table as it was merged or dropped could raise a false alarm. It ran without a pause through the [runs against a model](store-halts-at-2gb.md#attempts-to-break-it), and [on full disks](refused-flush-taken-for-damage.md#attempts-to-break-it), and raised none.

@@ -28,3 +28,11 @@ checkpoint 126 never ended. `UNZONED_SHRINK=1` runs it at full size.
 
 The first cases were run again, in a debug build with the data in memory. The store alone took 3,000 MB. Three nodes with `--memory 1GiB` took three million objects of 900 bytes: the first had at most 1.1 GiB of memory, and 2.9 GiB
 on disk. They also took ten million of 100 bytes, with at most 944 MiB of memory, and 1.4 GiB on disk. We did not go on to the four million of the first case, for want of room.
+
+## Attempts to break it
+
+Three cells were written at once, with deletions, erasures, snapshots and restarts, in trees with tables of 512 bytes to 8 KB. Loads and scans were compared with a model all the while. Fifteen seeds found no difference.
+The simulated [power cuts](blobs-folder-not-synced.md) were also run on such a tree. Both reached the merge of the whole tree many times.
+
+That merge had no test. `checkpoints_go_on_and_lose_nothing_when_only_merging_the_whole_tree_can_help`, in `serving.rs`, hangs without it. A node now logs a warning when it comes to that, since checkpoints wait, and the merge
+needs room for a second copy of the objects. It did not come to that in the [run with real sizes](garbage-never-collected.md#attempts-to-break-it).

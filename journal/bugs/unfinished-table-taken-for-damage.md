@@ -1,0 +1,23 @@
+# What a player wrote could make an unfinished table look like damage
+
+## How it showed
+
+We found it by reading, while trying to break [another fix](damage-cuts-the-log.md), and staged it with a file that was made by hand. The store set all of its sound data aside.
+A power cut or a full disk can strike every replica at once. A player would have had to fill objects with the right bytes, and be lucky in where the file ended.
+
+## Cause
+
+Before the engine opens its tables, the store looks at the end of each, for a count that would make the engine allocate without bound. A bad count was damage.
+But a table that a crash has left unfinished can end within an object, whose bytes were then read as that count. Such a table is no part of the tree, and the engine only deletes it.
+
+## Fix
+
+A file with a bad count is moved to `objects/doubtful/`, and the engine judges. If the tree needs that table, it is missing, and the data is set aside, with the file. If not, the file is deleted.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+`an_unfinished_table_is_no_damage_whatever_it_ends_with`, in `crates/store/tests/damage.rs`, failed without the fix. `a_finished_table_whose_list_of_sections_is_damaged_is_set_aside_with_the_rest` shows that real damage is still found.
