@@ -50,5 +50,6 @@ Its case with a ban failed at first, and passes unchanged since the fixes below.
 Four bugs were found and fixed: [logout-never-answered](logout-never-answered.md), [sound-session-ended](sound-session-ended.md), [hidden-misfit](hidden-misfit.md) and
 [runaways-go-first](runaways-go-first.md). All the review's tests of timers and hooks were then run unchanged, and pass.
 
-The simulator's seeds with refusals look for a hook that runs twice, and for a task after a logout, through failovers. They found neither.
-A restore of a session that is `Leaving` was only read: its alarm is set again from the session, as any other's is.
+The simulator's seeds with refusals have neither reshaping nor backups. So 1,668 seeds of those kinds were run once by hand, with 5, 20 or 60 in a hundred of the tries refused.
+Hooks were put off nearly 30,000 times, and all passed: no timer or hook ran twice or was lost, and no task ran after a logout.
+The restore of a session that is `Leaving` has no test of its own. Its alarm is set again from the session, as any other's is.
