@@ -33,3 +33,5 @@ A node was killed twice from outside during one slow, harmless call. The call wa
 
 At each start the node removed everything else in `breadcrumbs/`, and would not start if that was a folder. It now takes only files that are named after a cell:
 `what_is_not_a_breadcrumb_is_left_alone` failed before.
+
+The fix had replaced the breadcrumb's unit tests, and none was left for an attempt that ends on a missing object, which must not clear a suspect. `only_an_attempt_that_had_all_its_objects_clears_a_suspect` is that test.
