@@ -1,0 +1,33 @@
+# The runbook promised a cold start without etcd, and `status` then blamed running nodes
+
+## How it showed
+
+docs/operations.md said that after all nodes were down, the world resumes "even without etcd". A review of fc20509 cut the power of all nodes and of etcd, and started
+only the nodes. Nothing committed, which is right. But of each cell's three replicas, only one said that it needed etcd. The others said that they waited for a node,
+and advised starting it or running `recover`. That node was running.
+
+## Cause
+
+The sentence was older than the roll, since which a muster needs etcd's grant. The runbook's table of troubles listed messages that no code printed any more.
+
+A replica that has joined a muster stops saying hello, and stops looking at who is missing. So it kept the last complaint that it had made before it joined.
+
+## Fix
+
+A replica that joins a muster drops its complaint. While the caller keeps it waiting for the grant, it says that it needs etcd. `/readyz` now repeats a cell's trouble too.
+The runbook says when etcd is needed, and its table lists what the code prints.
+
+The same review found other false statements, which were corrected: when a queue makes a cell say `busy`, how deeply a client's arguments may nest, and the longest
+wait that was measured with two nodes cut from two.
+
+## What it cost
+
+Nothing.
+
+## What is left
+
+Only wording. A replica that cannot reach its leader, such as a newcomer or one that is off the roll while etcd is down, says that the cell has lost its majority. The cell may be well.
+
+## Tests
+
+`every_replica_in_a_muster_says_that_it_needs_etcd_and_none_blames_a_node_that_runs`, in the simulator, and the independent check's stage `cold_start_without_etcd`.
