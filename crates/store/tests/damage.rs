@@ -266,6 +266,20 @@ fn damage_before_the_last_write_is_not_taken_for_a_tear_and_destroys_nothing() {
     }
 }
 
+/// No earlier batch then says which number the bad one had.
+#[test]
+fn damage_to_the_receipt_of_a_journals_first_batch_does_not_destroy_the_second() {
+    let [mut image] = images([checkpoint(1, &["a"], b"value")]);
+    let journal = image.file(JOURNAL);
+    let end = journal.windows(4).position(|bytes| bytes == b"FJL\x03").unwrap();
+    // The receipt is a batch's last item, and nine bytes follow it.
+    journal[end - 10] ^= 1;
+    let dir = image.restore();
+    assert!(Node::open(dir.path()).store.cells().is_empty());
+    let aside = std::fs::read(dir.path().join("damaged/objects/0.jnl")).unwrap();
+    assert!(aside == *image.file(JOURNAL), "the journal was cut");
+}
+
 /// An item in the journal gives the length of its value twice, and a sector may end between the two.
 #[test]
 fn a_tear_inside_the_header_of_a_journals_item_is_no_damage() {
@@ -288,6 +302,36 @@ fn a_torn_batch_before_a_journal_that_was_never_written_to_is_no_damage() {
         after.0.insert("data/objects/1.jnl".into(), vec![0; padding]);
         assert_same(&after, &before);
     }
+}
+
+/// A power cut or a full disk can end a new table anywhere, and so within a player's object.
+#[test]
+fn an_unfinished_table_is_no_damage_whatever_it_ends_with() {
+    let [image] = images([checkpoint(1, &["a"], b"value")]);
+    let mut crashed = image.clone();
+    let looks_like_a_damaged_end = [&b"TOC!\xff\xff\xff\xff"[..], &[0; 504]].concat();
+    crashed.0.insert("data/objects/keyspaces/1/tables/7".into(), looks_like_a_damaged_end);
+    assert_same(&crashed, &image);
+}
+
+#[test]
+fn a_finished_table_whose_list_of_sections_is_damaged_is_set_aside_with_the_rest() {
+    let dir = tempdir().unwrap();
+    let node = Node::open(dir.path());
+    let replica = node.replica(1).unwrap();
+    // A writer waits once two flushes are due.
+    (1..=4).for_each(|n| drop(replica.ask(checkpoint(n, &["a"], &[n as u8; 20_000])).unwrap()));
+    drop((replica, node));
+    let mut image = Image::of(dir.path());
+    for (_, table) in
+        image.0.iter_mut().filter(|(path, _)| path.starts_with("data/objects/keyspaces/1/tables"))
+    {
+        let list = table.windows(4).rposition(|bytes| bytes == b"TOC!");
+        list.inspect(|list| table[list + 7] = 0xff);
+    }
+    let dir = image.restore();
+    assert!(Node::open(dir.path()).store.cells().is_empty());
+    assert_ne!(std::fs::read_dir(dir.path().join("damaged/objects/doubtful")).unwrap().count(), 0);
 }
 
 #[test]

@@ -22,12 +22,21 @@ fn answer(stage: &mut Stage, player: usize, task: Unruly) -> String {
 fn a_thousand_objects_with_made_up_names_are_created_in_a_few_attempts() {
     play(5, 3, |stage| {
         let player = stage.player_in(A);
-        for names in [1, 2, 3, 1000] {
+        for task in [1, 2, 3].map(Unruly::Christen).into_iter().chain([Unruly::ChristenAtOnce(1000)]) {
             let before = stage.coverage().times("attempts_abandoned");
-            assert_eq!(answer(stage, player, Unruly::Christen(names)), "committed");
+            assert_eq!(answer(stage, player, task), "committed");
             let attempts = stage.coverage().times("attempts_abandoned") - before;
-            assert!(attempts <= 8, "{names} names took {attempts} attempts");
+            assert!(attempts <= 8, "{task:?} took {attempts} attempts");
         }
+    });
+}
+
+#[test]
+fn a_thousand_objects_that_are_not_prefetched_are_created_with_at_most_an_attempt_for_each() {
+    play(5, 3, |stage| {
+        let (player, before) = (stage.player_in(A), stage.coverage().times("attempts_abandoned"));
+        assert_eq!(answer(stage, player, Unruly::Christen(1000)), "committed");
+        assert!(stage.coverage().times("attempts_abandoned") - before <= 1008);
     });
 }
 
@@ -210,5 +219,21 @@ fn an_account_that_has_left_too_many_alarms_on_disk_may_cancel_timers_but_set_no
         let player = stage.player_in(A);
         let answers = [100, 100, 100, 100, 0, 1].map(|timers| answer(stage, player, Unruly::Renew(timers)));
         assert_eq!(answers, ["committed", "committed", "committed", "over_quota", "committed", "over_quota"]);
+    });
+}
+
+#[test]
+fn a_cell_retires_while_its_timers_are_stuck_and_each_runs_once_afterwards() {
+    play_with(Config { alarms_in_memory: 64, ..Config::default() }, 4, 3, |stage| {
+        let (player, node) = (stage.player_in(D), stage.leader(D));
+        stage.cluster.refuse(100);
+        let flood = Unruly::Flood { timers: 200, after_ms: 100, spread_ms: 100 };
+        assert_eq!(answer(stage, player, flood), "committed");
+        stage.run_for(SECOND);
+        stage.apply(Fault::Resize(node, 0));
+        stage.until("the cell to go", |world| world.cluster.layout().is_gone(D));
+        stage.cluster.refuse(0);
+        stage.run_for(32 * SECOND);
+        assert_eq!(answer(stage, player, Unruly::Count(200)), "committed");
     });
 }

@@ -69,23 +69,29 @@ impl Serving<'_> {
             // Orders go straight to the publisher, and are never a job.
             Work::Orders(_) => return Ok(()),
         };
-        let value = self.require(&key, Access::Write)?;
-        let session = value.as_ref().filter(|_| key.kind() == SESSION_KIND).and_then(Session::from_value);
+        let value = self.require(&key, Access::Write)?.filter(|_| key.kind() == SESSION_KIND);
         let owner = match self.objects.tenure(&key) {
             Tenure::Borrowed { from, .. } => from,
             _ => self.objects.here(),
         };
-        let outcome = match (session, &request.work) {
-            (Some(session), _) if session.presence == Presence::Leaving => request.busy(),
-            (Some(session), Work::Resume { identity, recency, .. }) if session.identity == *identity => {
-                self.resume(request, *recency, key, session)?
+        if let Work::Watch { key: watched, .. } = &request.work
+            && let Some(identity) = value.as_ref().and_then(Session::identity_in)
+        {
+            let verdict = rules::judge(self, &key, &identity, watched)?;
+            self.respond(request, owner, Outcome::Verdict(verdict));
+            return Ok(());
+        }
+        let outcome = match (value.as_ref().and_then(Session::from_value), &request.work) {
+            (Some(session), Work::Resume { identity, .. }) if session.identity != *identity => {
+                Outcome::UnknownSession
             }
+            (Some(session), _) if session.presence == Presence::Leaving => presence::still_leaving(),
+            (Some(session), Work::Resume { recency, .. }) => self.resume(request, *recency, key, session)?,
             (Some(session), Work::Tasks { epoch, .. }) if session.epoch == *epoch => {
                 return Ok(self.run_tasks(request, key, session, owner)?);
             }
             (Some(session), Work::Logout { epoch, .. }) if session.epoch == *epoch => {
-                presence::log_out(self, &key, session)?;
-                Outcome::LoggedOut
+                presence::log_out(self, &key, session)?
             }
             (Some(session), Work::Tasks { .. } | Work::Logout { .. }) => {
                 let is_dropped =
@@ -97,9 +103,6 @@ impl Serving<'_> {
                     presence::drop_out(self, &key, &mut session, None)?;
                 }
                 Outcome::Dropped
-            }
-            (Some(session), Work::Watch { key: watched, .. }) => {
-                Outcome::Verdict(rules::judge(self, &key, &session.identity, watched)?)
             }
             _ => Outcome::UnknownSession,
         };
@@ -115,7 +118,7 @@ impl Serving<'_> {
         self.cx.counters.count(Event::SessionsOpened);
         let has_hooks = self.runner.patience.is_some() && !identity.operator;
         let presence = if has_hooks { Presence::Arriving } else { Presence::Ignored };
-        let ttl_ms = presence::allowance_ms(self, &presence);
+        let ttl_ms = presence::allowance_ms(self.cx, self.runner.patience, &presence);
         let mut session = Session::new(identity, request.connection, self.cx.now.wall_ms(), ttl_ms);
         session.presence = presence;
         let key = self.runner.mint.key(self.objects.draft.books(), SESSION_KIND);
