@@ -19,7 +19,7 @@ One exception remains. If a muster has no majority without an empty disk, that d
 ## What it cost
 
 A newcomer gets its vote one round trip through etcd later, and not while etcd is down. A node that has rebooted or lost its disk is a holder already, and does not wait.
-A node stays a holder when its disk is emptied. So if power is lost just after `recover`, before the empty disks have caught up, the cell refuses again, and `recover` must be repeated. That is from reading.
+A node stays a holder when its disk is emptied, until the cell is seen to go on from a `recover`.
 The map and the nodes' reports have a new field each.
 
 ## Tests
@@ -31,4 +31,5 @@ The map and the nodes' reports have a new field each.
 ## Attempts to break it
 
 The review's own simulator test passes unchanged, and the unit test fails without the count of holders. 3,100 random runs in the simulator aimed reboots, restarts, cuts, snapshots and one old or empty disk at strikes and changes of voters, with 2 to 5 replicas.
-Two of them found a bug that this fix had caused: [dismissed-replica-taken-for-a-lost-disk](dismissed-replica-taken-for-a-lost-disk.md). The exception above was not staged, and stands.
+Two of them found a bug that this fix had caused: [dismissed-replica-taken-for-a-lost-disk](dismissed-replica-taken-for-a-lost-disk.md). It had caused [refused-again-after-recover](refused-again-after-recover.md) too.
+The exception above was not staged, and stands.

@@ -99,10 +99,10 @@ impl Planner {
         } else {
             self.tend(now, &survey, &mut next);
         }
-        rolls::keep(&survey, |node| map.opened && self.away_since.contains_key(&node), &mut next);
         for (cell, wish) in &mut next.cells {
             wish.era = survey.led.get(cell).map_or(wish.era, |led| wish.era.max(Era::of(led.term)));
         }
+        rolls::keep(&survey, |node| map.opened && self.away_since.contains_key(&node), &mut next);
         if next == *map {
             return None;
         }

@@ -3,7 +3,7 @@
 use unzoned_sim::{Cut, Damage, ETCD, Fault, SECOND};
 
 use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, reboot, status, with_a_spare};
-use crate::stage::{A, Stage, play_on};
+use crate::stage::{A, Stage, play, play_on};
 
 #[test]
 fn one_empty_disk_is_not_taken_for_two_if_its_process_restarts_in_the_muster() {
@@ -104,5 +104,20 @@ fn a_newcomer_gets_no_vote_until_etcd_knows_that_it_has_data() {
         assert!(!votes(stage), "it votes, and a muster would not know if its disk were emptied");
         stage.apply(Fault::Heal(cut));
         stage.until("its vote", votes);
+    });
+}
+
+#[test]
+fn disks_that_an_operator_has_given_up_are_not_missed_again_when_the_survivor_reboots() {
+    play(3, 3, |stage| {
+        all(stage, [N2, N3].map(|node| Fault::Damage(node, Damage::Empty)));
+        stage.run_for(SECOND);
+        assert!(stage.recovers_in_place(vec![N2, N3]));
+        let slow = [N2, N3].map(|node| keep_blank(stage, node, A));
+        all(stage, [N2, N3].map(Fault::Start));
+        stage.run_for(3 * SECOND);
+        reboot(stage, N1);
+        all(stage, slow.map(Fault::Heal));
+        must_go_on(stage, A, N1);
     });
 }
