@@ -46,6 +46,6 @@ The first case was run again on a real node. All of its objects took 517 MiB, th
 ## Attempts to break it
 
 Three real nodes, in a debug build with `--memory 1GiB` and their files in memory, took 30,000 objects of 50,000 bytes, which is 1,430 MiB. Each was then written over five times, in random order, with a caller's id beside each write.
-A node's folder, looked at every two seconds, had at most 2,332 MiB, and its memory was at most 970 MiB. Both are within what [the sizing](../../docs/operations.md) allows.
+A node's folder, looked at every two seconds, had at most 2,332 MiB, and its memory was at most 970 MiB. With 50,000 objects, which is 2,384 MiB, they were 3,964 MiB and 1,061 MiB. All are within what [the sizing](../../docs/operations.md) allows.
 
 Dropping an erased replica's tables was part of the [runs against a model](store-halts-at-2gb.md#attempts-to-break-it).

@@ -32,4 +32,6 @@ The first case was run again. The node stayed under 385 MiB through all 4,000 ta
 We looked for a way to stay ahead of the disk for good, by reading, and found none. Each of the two conditions needs a write that is already with the disk, and ends with its answer. So one entry beyond the limit does no harm.
 While a leader lists slots that are to move, it begins no checkpoint, and the limit on checkpoints does not apply. A listing that hangs is left to [the watching thread](hung-disk-keeps-the-lead.md).
 
-Three real nodes stayed within their memory through [9 GB of large writes](garbage-never-collected.md#attempts-to-break-it), though none of those got `busy`.
+Three real nodes stayed within the sizing of their memory through [15 GB of large writes](garbage-never-collected.md#attempts-to-break-it), with 1,900 answers of `busy`.
+
+The independent check found that the fix let [one slow disk stop its cells](slow-disk-keeps-the-lead.md).

@@ -53,6 +53,21 @@ fn a_leader_lends_nothing_while_its_checkpoint_is_far_behind() {
 }
 
 #[test]
+fn a_leader_that_stays_ahead_of_its_disk_hands_over_and_its_cell_goes_on() {
+    play_with(small_backlog(), 3, 3, |stage| {
+        let (player, leader) = (stage.player_in(A), stage.leader(A));
+        stage.apply(Fault::DiskHang(leader, Hang::Store, 40 * SECOND));
+        let end = stage.now() + 30 * SECOND;
+        for n in 0..300 {
+            let list = stage.list_in(A, &n.to_string());
+            stage.commit(player, &[], &[&list]);
+            assert!(stage.now() < end, "the cell waited for one slow disk");
+        }
+        assert_ne!(stage.leader(A), leader);
+    });
+}
+
+#[test]
 fn timers_wait_while_checkpoints_are_far_behind_and_all_run_afterwards() {
     play_with(small_backlog(), 1, 1, |stage| {
         let (player, list) = (stage.player_in(A), stage.list_in(A, "x"));

@@ -1,0 +1,22 @@
+# One slow disk stopped the cells that its node led
+
+## How it showed
+
+The independent check gave one node of three syncs of 300 ms, and wrote heavily for 30 s: `stage.py heavy_writes --how lagging --players 2 --seed 11137`. That node kept its leads, and its cells took no tasks
+and lent nothing for about 140 s after the load had ended. Other players' tasks were rejected as `unavailable`, while two sound replicas stood by. No answer was wrong.
+
+## Cause
+
+A leader that is [ahead of its disk](leader-outruns-its-disk.md) now refuses work. It gave up its lead only if [a thread had stopped](hung-disk-keeps-the-lead.md), and a slow disk keeps making steps.
+
+## Fix
+
+A replica that has been ahead of its disk for 5 s on end behaves like one on a stalled node. It hands the lead to a follower that has caught up, and takes none until it is no longer ahead.
+
+## What it cost
+
+A lead may move back and forth while such a load lasts, with at least 5 s between two handovers from that node. Tasks still wait for those 5 s.
+
+## Tests
+
+`a_leader_that_stays_ahead_of_its_disk_hands_over_and_its_cell_goes_on`, in `crates/sim/tests/scenarios/disks.rs`, failed without the fix. The first case has not been run again, and nobody else has tried to break this fix yet.
