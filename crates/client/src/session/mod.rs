@@ -181,6 +181,7 @@ impl Session {
 
     /// Watches an object, on this connection and all later ones. If it is watched already, its value comes again.
     pub fn watch(&mut self, key: &str) {
+        self.actions.retain(|action| !matches!(action, Action::Changed { key: other, .. } if other == key));
         let messages = self.watches.watch(key);
         if self.can_send() {
             self.actions.extend(messages.into_iter().map(Action::Send));
@@ -302,7 +303,7 @@ impl Session {
             ServerMessage::Error { code, message } => match code.as_str() {
                 code::OVER_QUOTA => self.end_with(Error::OverQuota(message)),
                 code::UNKNOWN_SESSION if self.logout == Logout::Sent => self.end_with(Error::LoggedOut),
-                code::REFUSED => self.end_with(Error::Refused(message)),
+                code::REFUSED if self.logout != Logout::Sent => self.end_with(Error::Refused(message)),
                 code::UNAVAILABLE | code::LOGIN_TIMEOUT | code::TOO_MANY_CONNECTIONS => self.leave(now),
                 code::SUPERSEDED if self.stray_resumes > 0 => {
                     self.stray_resumes -= 1;
