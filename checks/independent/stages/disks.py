@@ -98,6 +98,8 @@ class Disks(Stage):
         if drain:
             drain.cancel()
             await self.tool("drain", "--cancel", leaving.name)
+        await self.settle()
+        await asyncio.sleep(30)  # Timers that have waited may pause for so long.
 
     async def empty_and_restore(self, nodes):
         """Returns the cells that went on while the disks were empty."""
