@@ -1,6 +1,6 @@
 # `renamed-out-of-sight`: where serde hides a struct, an older build could read a renamed field as left out
 
-It is what was left of [`renamed-option`](renamed-option.md). **Fixed for tagged and untagged enums, and for defaults. Open for a flattened struct's skipped fields.**
+It is what was left of [`renamed-option`](renamed-option.md). **Fixed for tagged and untagged enums, and for defaults. Open for a flattened struct's skipped fields, and behind several aliases in a large object.**
 
 ## How it showed
 
@@ -46,3 +46,17 @@ In `crates/api/tests/handlers/changing_types.rs`. The first two failed before th
 - `a_renamed_field_that_serde_hides_is_not_read_as_a_default_that_resembles_it`
 - `keys_that_change_as_they_are_read_take_few_passes` guards the bound.
 - `a_renamed_field_in_a_flattened_struct_is_not_read_as_one_that_was_skipped` is expected to fail.
+
+## Attempts to break it
+
+**A player could use up the trials.** One was made for each set of stored names, and a variant with six optional fields has 64 of those. With an alias in it, a bag of such items broke the fix in two ways:
+
+- A renamed field behind them was read as left out.
+- Beside a removed field of 900 KB, the object was decoded 131 times, which took 2 s in the dev profile. That is a runaway, though this was not run on a node.
+
+A trial now counts for all values that are written with the same fields, skipped or not. So the type decides how many there are, except in flattened structs and in maps whose keys change on reading.
+`a_renamed_field_is_noticed_behind_items_of_many_shapes` and `a_large_field_that_was_removed_is_gone_over_in_few_passes` failed before.
+
+Two things are left. An object of 900 KB gets three trials, so three aliases hide a rename: `a_renamed_field_is_noticed_behind_three_aliases_in_a_large_object` is expected to fail.
+To refuse it would make sound objects unreadable, and more trials would make them runaways. Left to try: remember a type's trials from one read to the next.
+And, by reading, a removed field does not count towards that size, so a type with about eight aliases can still be too slow beside a large one.

@@ -108,8 +108,8 @@ impl<K: Serialize + DeserializeOwned, V: Storable> Map<K, V> {
         let after = after.map(|key| self.hash(&key)).transpose()?;
         let Page { entries, next } = self.by_hash().range(..).after(after).page(tx, limit)?;
         let entries = entries.into_iter().map(|(hashed, value)| Ok((self.unhash(&hashed)?, value)));
-        let next = next.map(|hashed| self.unhash(&hashed)).transpose()?;
-        Ok(Page { entries: entries.collect::<Result<_>>()?, next })
+        let next = tx.note_misfit(next.map(|hashed| self.unhash(&hashed)).transpose())?;
+        Ok(Page { entries: tx.note_misfit(entries.collect())?, next })
     }
 
     /// Removes a few thousand entries at most, and says whether it is now empty. If not, schedule a task

@@ -4,7 +4,7 @@
 //! The rule is that of [`fields`](super::fields): a struct that ignores a stored field, and lacks one of its own,
 //! looks renamed. Serde does not say which names such a struct reads, so that is found by trial.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rmpv::Value;
 
@@ -19,6 +19,8 @@ const MAX_TRIALS: usize = 64;
 const MAX_TRIED_BYTES: usize = 2 * MAX_OBJECT_BYTES;
 
 type Field = (Value, Value);
+/// The fields that a struct has, skipped or not. They stand for its type, whereas players may choose which are stored.
+type Shape<'a> = BTreeSet<&'a str>;
 
 /// Reads bytes as the type, and writes that again with notes of what is [`SKIPPED`]. `None` if they do not fit.
 pub(super) type Reread<'a> = &'a dyn Fn(&[u8]) -> Option<Vec<u8>>;
@@ -79,8 +81,8 @@ struct Comparison<'a> {
     reread: Reread<'a>,
     /// The length of what `reread` makes of the whole.
     reread_bytes: usize,
-    /// Whether a struct with those stored fields reads that name.
-    trials: Vec<(&'a [Field], &'a str, bool)>,
+    /// Whether a struct of that shape reads that name.
+    trials: Vec<(Shape<'a>, &'a str, bool)>,
 }
 
 impl<'a> Comparison<'a> {
@@ -108,21 +110,22 @@ impl<'a> Comparison<'a> {
                 None => lost.extend(name.as_str().filter(|name| self.balance.has_lost(name))),
             }
         }
-        if unmatched.is_empty() {
+        if unmatched.is_empty() || lost.is_empty() {
             return Ok(());
         }
+        let shape = Shape::from_iter(understood.iter().filter_map(|(name, _)| name.as_str()));
         let (aliases, strangers): (Vec<_>, Vec<_>) =
-            lost.into_iter().partition(|name| self.reads(stored, name));
+            lost.into_iter().partition(|name| self.reads(&shape, stored, name));
         let Some(stranger) = strangers.first() else { return Ok(()) };
         // Each alias accounts for one of the fields that are not stored under their own names.
         let unmatched = unmatched.into_values().filter_map(|(name, _)| name.as_str());
-        let missing = unmatched.filter(|name| self.reads(stored, name)).nth(aliases.len());
+        let missing = unmatched.filter(|name| self.reads(&shape, stored, name)).nth(aliases.len());
         missing.map_or(Ok(()), |field| Err(looks_renamed(field, stranger)))
     }
 
     /// Whether the struct that has these `stored` fields minds being given `name` twice, with nonsense for a value.
-    fn reads(&mut self, stored: &'a [Field], name: &'a str) -> bool {
-        let earlier = self.trials.iter().find(|trial| trial.1 == name && have_same_names(trial.0, stored));
+    fn reads(&mut self, shape: &Shape<'a>, stored: &'a [Field], name: &'a str) -> bool {
+        let earlier = self.trials.iter().find(|trial| trial.1 == name && trial.0 == *shape);
         if let Some((.., reads)) = earlier {
             return *reads;
         }
@@ -132,7 +135,7 @@ impl<'a> Comparison<'a> {
         let reread = (self.reread)(&encode(&with_nonsense(self.whole, stored, name)));
         // An untagged enum may not fail, but take another variant.
         let reads = reread.is_none_or(|bytes| bytes.len() != self.reread_bytes);
-        self.trials.push((stored, name, reads));
+        self.trials.push((shape.clone(), name, reads));
         reads
     }
 }

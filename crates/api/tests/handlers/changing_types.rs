@@ -321,6 +321,83 @@ fn keys_that_change_as_they_are_read_take_few_passes() {
     }
 }
 
+parts! {
+    #[serde(tag = "is")]
+    enum Item {
+        Ring {
+            #[serde(alias = "price")] worth: u8,
+            #[serde(skip_serializing_if = "Option::is_none")] a: Option<u8>,
+            #[serde(skip_serializing_if = "Option::is_none")] b: Option<u8>,
+            #[serde(skip_serializing_if = "Option::is_none")] c: Option<u8>,
+            #[serde(skip_serializing_if = "Option::is_none")] d: Option<u8>,
+            #[serde(skip_serializing_if = "Option::is_none")] e: Option<u8>,
+            #[serde(skip_serializing_if = "Option::is_none")] f: Option<u8>,
+        },
+        Belt { #[serde(skip_serializing_if = "Option::is_none")] sword: Option<u8> },
+    }
+}
+
+/// One for each choice of the optional fields, all with the old name of `worth`.
+fn rings() -> Vec<Json> {
+    let ring = |choice: u8| {
+        let mut ring = json!({"is": "Ring", "price": 1});
+        let chosen =
+            ["a", "b", "c", "d", "e", "f"].into_iter().zip(0..).filter(|(_, bit)| choice >> bit & 1 == 1);
+        chosen.for_each(|(name, _)| ring[name] = json!(1));
+        ring
+    };
+    (0..64).map(ring).collect()
+}
+
+#[test]
+fn a_renamed_field_is_noticed_behind_items_of_many_shapes() {
+    heroes! {
+        struct Bag { items: Vec<Item> }
+    }
+    let items = [rings(), vec![json!({"is": "Belt", "weapon": 7})]].concat();
+    let outcome = read::<Bag>(&mut world_with(json!({"items": items})));
+    assert_rejected(outcome, "wrong_type", "missing field `sword`, and `weapon` is stored");
+}
+
+/// A known bug: `journal/bugs/renamed-out-of-sight.md`.
+#[test]
+#[should_panic(expected = "a renamed field is read as left out")]
+fn a_renamed_field_is_noticed_behind_three_aliases_in_a_large_object() {
+    parts! {
+        #[serde(tag = "is")] enum Cloak { Plain { #[serde(alias = "hue", alias = "dye")] colour: u8 } }
+    }
+    heroes! {
+        struct Bag { lore: String, cloaks: Vec<Cloak>, items: Vec<Item> }
+    }
+    let outcome = read::<Bag>(&mut world_with(json!({
+        "lore": "x".repeat(900_000),
+        "cloaks": [{"is": "Plain", "hue": 1}, {"is": "Plain", "dye": 1}],
+        "items": [{"is": "Ring", "price": 1}, {"is": "Belt", "weapon": 7}],
+    })));
+    assert!(outcome.is_err(), "a renamed field is read as left out");
+}
+
+#[test]
+fn a_large_field_that_was_removed_is_gone_over_in_few_passes() {
+    static READS: AtomicUsize = AtomicUsize::new(0);
+    impl From<u8> for Counted {
+        fn from(number: u8) -> Counted {
+            READS.fetch_add(1, Relaxed);
+            Counted(number)
+        }
+    }
+    parts! {
+        #[serde(from = "u8")] struct Counted(u8);
+    }
+    heroes! {
+        struct Bag { gold: Counted, items: Vec<Item> }
+    }
+    let mut world = world_with(json!({"gold": 1, "items": rings(), "visited": vec![0; 900_000]}));
+    read::<Bag>(&mut world).unwrap();
+    let reads = READS.load(Relaxed);
+    assert!(reads < 20, "the trials go over a large object {reads} times");
+}
+
 #[test]
 fn an_alias_or_a_tag_is_not_taken_for_a_rename() {
     parts! {

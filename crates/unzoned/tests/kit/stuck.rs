@@ -152,3 +152,21 @@ fn a_timer_that_hides_why_it_could_not_read_a_maps_value_runs_once_it_can() {
     world.advance(MINUTE);
     assert_eq!(lines(&world), ["Some(5)"]);
 }
+
+#[task]
+fn count_tolls_carelessly(tx: &mut Tx) -> Result<()> {
+    let tolls = Map::<u32, u32>::named("tolls").page(tx, None, 10).unwrap();
+    note(format!("{} tolls", tolls.entries.len())).run(tx)
+}
+
+#[test]
+fn a_timer_that_hides_why_it_could_not_read_a_maps_key_runs_once_it_can() {
+    let world = World::new(plain().scheduled(count_tolls_carelessly));
+    let wider = Map::<u64, u32>::named("tolls");
+    world.run(|tx| wider.insert(tx, &(1 << 40), 5)).unwrap();
+    world.run(|tx| tx.schedule(count_tolls_carelessly())).unwrap();
+    world.advance(MINUTE);
+    world.run(|tx| wider.remove(tx, &(1 << 40))).unwrap();
+    world.advance(MINUTE);
+    assert_eq!(lines(&world), ["0 tolls"]);
+}
