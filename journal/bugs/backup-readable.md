@@ -23,3 +23,5 @@ Nothing. Whoever copies backups away as another user must now be given access.
 ## Attempts to break it
 
 Every place that creates a file was read. Only the empty file that claims the folder gets the usual mode. A trace has 600 too.
+
+A real cluster was backed up with the umask 0, into a folder of mode 777. Every file that was left had the mode 600, and so had a trace.

@@ -21,3 +21,7 @@ A leader may keep as many more bytes of log as the books have. No encoding chang
 ## Tests
 
 `the_log_is_kept_for_a_replica_while_it_pulls_large_books`, in `sim/tests/scenarios/slots.rs`, is the case that first showed it. Before the fix it failed, with two vain snapshots.
+
+## Attempts to break it
+
+It was read, and its test was run. No new case was staged, and nothing was found. A pull that starts again before its end does not double the allowance. A piece that is asked for twice counts twice, which only keeps more log.

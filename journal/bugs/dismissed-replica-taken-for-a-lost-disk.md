@@ -24,3 +24,8 @@ A map that is put back after etcd has lost its data can still name a holder that
 ## Tests
 
 `a_replica_that_its_cell_has_dismissed_is_not_taken_for_a_lost_disk` (simulator) failed before the fix.
+
+## Attempts to break it
+
+It was read, and its test was run. No new case was staged, and nothing was found. A node that leaves the roll and comes back does so under a later edition, so its old report does not count.
+While the edition keeps changing, a newcomer waits longer to become a holder.

@@ -20,3 +20,7 @@ Nothing.
 ## Tests
 
 `the_copies_of_a_closing_cell_are_revoked_in_entries_of_the_usual_size` failed before the fix.
+
+## Attempts to break it
+
+It was only read, and nothing was found. Each entry holds whole revocations, and a leader that takes over between two of them still finds the line open. All of them are still made in one step of the leader.

@@ -36,3 +36,6 @@ feeds broke 1,498 times, and a bystander made 9 payments in 16 s. So a cell's fe
 `the_feeds_to_one_node_share_a_window_and_take_turns_in_it` failed before that. `feeds_that_have_ended_without_confirming_leave_room_for_the_others` failed with the first form of it.
 
 By reading, a lost confirmation is made good by the next orders, and a subscriber that misses an edit is owed the whole value. Listeners missed no message in the runs under faults in [late-resume](late-resume.md).
+
+The shared window was then given 200 random runs in a unit test that is not kept: eight feeds to one node, with writes, late confirmations, cancellations and fresh subscriptions.
+Every edit applied, no value went back, and every subscriber ended on the latest. By reading, two gateways that stop confirming can fill the window, and hold up their node's others until their feeds lapse.

@@ -55,3 +55,6 @@ The map has a new field, `ancestry`, of up to 10 KiB. After two maps are joined,
   `a_node_with_a_damaged_map_keeps_a_cell_that_an_old_map_has_abandoned` and `a_node_with_a_damaged_map_keeps_a_cell_whose_number_was_given_out_again` failed before, on real processes. Their forks are made by editing the map.
 - Two clusters grew from three nodes to five and were drained again, under checked payments. Meanwhile etcd was given an earlier map 18 times, mostly edited past the real one: while cells were born, slots moved and cells retired.
   Both finished reshaping, all nodes became ready, and every wallet was right.
+- `map.copy` was tried on four real nodes. One that was killed and had its `map.json` damaged came back with both files sound. **One whose `map.copy` was damaged left it so, and said nothing.**
+  It is written again only when the map next changes, so until then the node has one map, as before the copy. That is open: `a_damaged_copy_is_mended_at_a_start` is expected to fail.
+  By reading, a copy is ignored unless it has the store's cluster and name, and etcd's cluster.

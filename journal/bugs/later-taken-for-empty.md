@@ -23,4 +23,6 @@ A node that stays busy holds up a recovery until it is stopped. No encoding chan
 
 ## Attempts to break it
 
-It was read, and nothing was found. A node that has not opened its store answers no query, so `recover` waits for it unless it is named as lost. No busy node was staged on real processes.
+It was read, and nothing was found. A node that has not opened its store answers no query, so `recover` waits for it unless it is named as lost.
+
+On four real nodes, two were killed and named as lost, and a third was paused. `recover --accept-data-loss` named the paused one, and changed nothing. No node that answers `Later` was staged on real processes.

@@ -23,3 +23,8 @@ The simulator allows that error only in a session that has sent `logout`.
 ## Tests
 
 `a_logout_whose_hook_is_barred_is_told_so_and_its_session_stays_until_an_operator_ends_it` waited 90 s in vain without the fix. It replaces the test that demanded the wait.
+
+## Attempts to break it
+
+It was read, and its test was run. No new case was staged, and nothing was found. The `refused` waits for the entry that makes the session `Leaving`, and a later leader gives the same answer.
+An answer that was lost before the logout cannot be fetched afterwards, as after any logout.

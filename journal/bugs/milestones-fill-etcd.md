@@ -23,3 +23,8 @@ Compaction is for all keys, so other users of an etcd of that size are left with
 
 `an_etcd_that_nobody_compacts_takes_twice_its_quota_in_writes` uses a real etcd, with smaller limits. By hand, a node's etcd was given 300 MB of history. Without the fix it stayed that size.
 With it, the planner compacted that history after ten minutes. etcd reports the smaller size only after its next writes, which was seen in a separate trial.
+
+## Attempts to break it
+
+A real etcd was compacted up to its latest revision 158 times, as fast as a loop could ask. Meanwhile a fourth node joined, nodes were killed and restarted, and one was drained. All of it finished, and the payments between were right.
+By reading, nothing reads an old revision, and a watch that compaction ends counts as news. A planner that never keeps its lease for five minutes never compacts.

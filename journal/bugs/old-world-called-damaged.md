@@ -23,3 +23,8 @@ Nothing.
 
 The rest of that trial went as documented. The old program's backup was restored by the new, with every wallet right. Each program refused the other's folder, without changing it, and the other's etcd.
 `cluster restart` with the new program put the old one back, under checked payments, and the old world could be started again afterwards.
+
+## Attempts to break it
+
+The new program's commands were run against three nodes of fc20509. `backup`, `recover` and `stuck` refused with the right advice, and `backup` made no folder. `status`, `top` and `inspect` worked.
+`record` could not read the old nodes' tasks. It said so, and called its trace incomplete. The old world went on serving.

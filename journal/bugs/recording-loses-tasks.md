@@ -37,3 +37,5 @@ One for each, in `crates/e2e/tests/cluster/recording.rs`. The review's own four 
 ## Attempts to break it
 
 The change was read, with an eye to resends and to tasks at either end of the trace. Nothing was found, and no new case was run.
+
+Later the independent check's stage `paused_recording` was run with another seed, over 84,550 commits, and passed. A node of fc20509, whose tasks the command could not read, was named in its report.

@@ -54,7 +54,7 @@ In `crates/api/tests/handlers/changing_types.rs`. The first two failed before th
 - A renamed field behind them was read as left out.
 - Beside a removed field of 900 KB, the object was decoded 131 times, which took 2 s in the dev profile. That is a runaway, though this was not run on a node.
 
-A trial now counts for all values that are written with the same fields, skipped or not. So the type decides how many there are, except in flattened structs and in maps whose keys change on reading.
+A trial now counts for all values that are written with the same fields, skipped or not. So the type decides how many there are, except in flattened structs and in maps whose keys change on reading. Two structs with the same fields share their trials, even if their aliases differ.
 `a_renamed_field_is_noticed_behind_items_of_many_shapes` and `a_large_field_that_was_removed_is_gone_over_in_few_passes` failed before.
 
 Two things are left. An object of 900 KB gets three trials, so three aliases hide a rename: `a_renamed_field_is_noticed_behind_three_aliases_in_a_large_object` is expected to fail.

@@ -37,3 +37,8 @@ A few bytes in each append and each answer, in a field that Raft leaves empty th
   `a_leader_that_is_resumed_after_an_election_does_not_take_its_new_entries_for_its_old_ones`. They run one seed twice, to have an earlier copy of a process. Nothing stages this on real processes.
 - **Expected to fail:** `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones`.
 - 3,000 random runs gave honest nodes a new lineage while they ran, leaders with tasks in flight among them, and lost nothing. That was a script, and is not kept.
+
+## Attempts to break it
+
+It was read, and its tests were run. No new case was staged. We looked for an honest replica that is refuted, or that drops an entry on which a commit has counted, and found none.
+A later leader can count on it only after it has taken an entry of the later term, and then it drops nothing. The store cuts the log, writes it again and saves the new identity in one batch.

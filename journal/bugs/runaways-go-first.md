@@ -20,3 +20,10 @@ A timer that was wrongly convicted runs up to a minute later after the restart. 
 ## Tests
 
 `after_a_restart_a_sound_timer_goes_before_those_that_had_its_task_barred` saw three runaways without the fix.
+
+## Attempts to break it
+
+A real node was killed twice, 8 s apart. After the first start the sound timer ran, and nothing ran away. **After the second, all three ran away at once.** A start empties the list, and a call that is only
+held back is not noted again. So if a node restarts twice before a sound timer has had its turn, that timer waits as it did before the fix. Nothing is lost.
+
+This is open. The expected failure is `a_runaway_is_held_back_after_two_quick_restarts`. Left to try: keep a call on the list until it has run to its end.

@@ -19,4 +19,11 @@ A lead may move back and forth while such a load lasts, with at least 5 s betwee
 
 ## Tests
 
-`a_leader_that_stays_ahead_of_its_disk_hands_over_and_its_cell_goes_on`, in `crates/sim/tests/scenarios/disks.rs`, failed without the fix. The first case has not been run again, and nobody else has tried to break this fix yet.
+`a_leader_that_stays_ahead_of_its_disk_hands_over_and_its_cell_goes_on`, in `crates/sim/tests/scenarios/disks.rs`, failed without the fix.
+
+## Attempts to break it
+
+In the simulator, a leader whose log hangs hands over too. When all three disks hang for 12 s, the cell goes on afterwards.
+
+**A disk that stalls for 4 s at a time broke it.** It catches up for a moment in between, which starts the 5 s afresh. The leader stayed, and its cell answered about 100 tasks in 32 s, against 600 in 9 s after a handover. No answer was wrong.
+This is open. The expected failure is `a_leader_whose_disk_stalls_again_and_again_hands_over`. Left to try: go by the share of recent time that it was ahead.

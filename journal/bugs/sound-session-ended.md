@@ -20,3 +20,9 @@ A session whose `on_drop` is stuck can be ended only after `drop_after`. One who
 ## Tests
 
 `an_operator_cannot_end_a_session_whose_hooks_have_all_run` failed without the fix.
+
+## Attempts to break it
+
+It was read, and its test was run. No new case was staged. The rule also holds where the operator's task runs in another cell, since that goes through the same runner.
+
+Overdue is not quite stuck. A sound session is overdue from when its time runs out until its alarm rings, which is a moment, or the length of an outage. An operator who names it just then still ends it.

@@ -23,4 +23,6 @@ Nothing. A leader that stalls for longer than an election timeout is now shown a
 
 ## Attempts to break it
 
-It was read. With one of four nodes killed under load, `status` named a live leader for every cell.
+With one of four nodes killed under load, `status` named a live leader for every cell.
+
+With three of four real nodes paused for 5 s, `status` saw no leader for any of the last one's 12 cells, and its metric was 0 for each.

@@ -31,3 +31,7 @@ Only wording. A replica that cannot reach its leader, such as a newcomer or one 
 ## Tests
 
 `every_replica_in_a_muster_says_that_it_needs_etcd_and_none_blames_a_node_that_runs`, in the simulator, and the independent check's stage `cold_start_without_etcd`.
+
+## Attempts to break it
+
+The stage `cold_start_without_etcd` was run on real processes, with another seed. Every trouble named etcd, and the world went on 1.7 s after etcd was back. Nothing was found.

@@ -20,3 +20,11 @@ In the Rust client, a watcher that joins a key whose watch is just starting wait
 ## Tests
 
 `watchers_that_keep_joining_starve_none_and_get_nothing_older_than_themselves` in Rust, and "watchers that keep joining do not starve the earlier ones, nor share their refusal" in TypeScript. Both failed before the fix.
+
+## Attempts to break it
+
+The TypeScript client watched an object that changed 40 times a second, on three real nodes, for 3 s at a time. With a newcomer every 100 ms or 16 ms, the first watcher got about 60 values, as it did alone.
+**With one every 8 ms it got one value, and with one every 4 ms none.** Each newcomer still starts the watch afresh at once, and the node needs about 10 ms to show a first value, or longer if the cell is slow.
+No value was out of order.
+
+This is open. The expected failure is "watchers that join faster than a node starts a watch do not starve the earlier ones". Left to try: have newcomers wait, as the Rust client does. That one was only read, and nothing was found.

@@ -19,3 +19,8 @@ The list can be twice as long. To cancel 100,000 timers by their task still take
 ## Tests
 
 `one_accounts_stuck_timers_keep_no_other_account_off_the_list_which_stays_bounded` failed without the fix.
+
+## Attempts to break it
+
+It was only read. The list stays within 2,048, whatever is forgotten and noted again. An account has one extra place, so its second stuck task can still be hidden, and 1,024 accounts can take all those places.
+A timer that is not listed is still kept and tried.

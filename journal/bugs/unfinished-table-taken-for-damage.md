@@ -21,3 +21,8 @@ Nothing.
 ## Tests
 
 `an_unfinished_table_is_no_damage_whatever_it_ends_with`, in `crates/store/tests/damage.rs`, failed without the fix. `a_finished_table_whose_list_of_sections_is_damaged_is_set_aside_with_the_rest` shows that real damage is still found.
+
+## Attempts to break it
+
+It was only read, with the engine's own recovery, and nothing was found. The engine refuses to open a tree that lacks one of its tables, and never reads a file that it does not list.
+So a crash between the move and the opening ends in the same way at the next start.

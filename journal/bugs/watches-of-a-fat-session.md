@@ -20,3 +20,8 @@ A session that has logged out, and whose `on_leave` has been put off, keeps its 
 ## Tests
 
 `a_watch_is_judged_without_reading_its_sessions_answers` failed before the fix. In a rerun of the attack, honest players had 1,495 tasks answered, with a median of 6 ms, and no `busy`.
+
+## Attempts to break it
+
+It was read, and nothing was found. A session that fc20509 stored also begins with its identity, and a key of another kind is never read as a session.
+The independent check's stage `fat_session` was run, and passed. The attack with watches was not repeated.

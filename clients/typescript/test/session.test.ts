@@ -252,6 +252,21 @@ test("watchers that keep joining do not starve the earlier ones, nor share their
   assert.deepEqual([seen, first.take()], [[[1, 2, "forbidden"], [2, "forbidden"], [3]], []]);
 });
 
+// A known bug, which this test expects: journal/bugs/starved-by-newcomers.md.
+test("watchers that join faster than a node starts a watch do not starve the earlier ones", async (t) => {
+  const { client, first } = await scene(t);
+  const seen: unknown[] = [];
+  client.watch("ship", 1, (value) => seen.push(value));
+  for (let step = 0; step < 10; step++) {
+    client.watch("ship", 1, () => {});
+    const sent = first.take();
+    sent.filter((type) => type === "ping").forEach(() => first.say("pong"));
+    // This node takes a step to show a watch its first value.
+    if (!sent.includes("watch")) first.say("changed", { key: "ship/1", value: step });
+  }
+  assert.throws(() => assert(seen.length > 0, "the first watcher starves"), /the first watcher starves/);
+});
+
 test("a watch that is made again does not wait for the pong of a connection that is lost", async (t) => {
   const { client, first, open } = await scene(t);
   const seen: unknown[] = [];

@@ -139,6 +139,18 @@ mod tests {
         settings
     }
 
+    /// A known bug: `journal/bugs/forked-map.md`.
+    #[tokio::test]
+    #[should_panic(expected = "the copy stays damaged")]
+    async fn a_damaged_copy_is_mended_at_a_start() {
+        let dir = tempfile::tempdir().unwrap();
+        let settings = saved(dir.path(), Backend::Etcd { endpoints: Vec::new(), prefix: "/".into() }).await;
+        assert!(Memory::load_copy(&settings).is_some());
+        fs::write(path(dir.path()).with_extension(COPY), "rot").unwrap();
+        Memory::load(&settings).unwrap().unwrap();
+        assert!(Memory::load_copy(&settings).is_some(), "the copy stays damaged");
+    }
+
     #[tokio::test]
     async fn a_flipped_bit_changes_nothing_or_has_the_map_set_aside() {
         let dir = tempfile::tempdir().unwrap();

@@ -196,6 +196,16 @@ mod tests {
         assert!(barred(&data, "second").is_empty());
     }
 
+    /// A known bug: `journal/bugs/runaways-go-first.md`.
+    #[test]
+    #[should_panic(expected = "the runaway goes first again")]
+    fn a_runaway_is_held_back_after_two_quick_restarts() {
+        let data = tempfile::tempdir().unwrap();
+        start(&data, "first").0.note_runaway(deed(1));
+        assert!(start(&data, "first").0.check_turn(deed(1)).is_err());
+        assert!(start(&data, "first").0.check_turn(deed(1)).is_err(), "the runaway goes first again");
+    }
+
     #[test]
     fn three_killers_bar_their_account_from_the_task() {
         let data = tempfile::tempdir().unwrap();

@@ -67,6 +67,25 @@ fn a_leader_that_stays_ahead_of_its_disk_hands_over_and_its_cell_goes_on() {
     });
 }
 
+/// See journal/bugs/slow-disk-keeps-the-lead.md.
+#[test]
+#[should_panic(expected = "the cell waited for one slow disk")]
+fn a_leader_whose_disk_stalls_again_and_again_hands_over() {
+    play_with(small_backlog(), 3, 3, |stage| {
+        let (player, leader) = (stage.player_in(A), stage.leader(A));
+        let (end, mut next_stall) = (stage.now() + 30 * SECOND, stage.now());
+        for n in 0..300 {
+            if stage.now() >= next_stall {
+                stage.apply(Fault::DiskHang(leader, Hang::Store, 4 * SECOND));
+                next_stall = stage.now() + 4 * SECOND + 20 * MS;
+            }
+            let list = stage.list_in(A, &n.to_string());
+            stage.commit(player, &[], &[&list]);
+            assert!(stage.now() < end, "the cell waited for one slow disk");
+        }
+    });
+}
+
 #[test]
 fn timers_wait_while_checkpoints_are_far_behind_and_all_run_afterwards() {
     play_with(small_backlog(), 1, 1, |stage| {
