@@ -41,7 +41,7 @@ bystanders' tasks committed at each of three looks. The slot's cell went from te
 
 ## Attempts to break it
 
-- Random seeds never post a `Titles`. So a build was made with one title in a letter, and one to three keys in an entry. It passed 800 seeds that grow and shrink, among them some with backups, recoveries, advances and hanging disks.
+- Random seeds never post a `Titles`. So a build was made with one title in a letter, and one to three keys in an entry. It passed 3,280 seeds that grow and shrink, among them some with backups, recoveries, advances and hanging disks.
 - The letters are the same in books that were read from a checkpoint (`books_that_were_read_from_a_checkpoint_cut_a_handover_into_the_same_letters`).
 - A move was called off among its pieces, and the audit and a backup were right (`a_crowded_slot_stays_whole_at_home_when_its_move_is_called_off_among_its_pieces`).
   From reading, the titles that had been logged stay in the books, each until its object or its slot next moves. They cost memory, and neither the census nor drift takes them for guests.
