@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each decision that mattered: the problem, what was tried, and why we chose as we did.
-[bugs.md](bugs.md) lists each bug in the runtime, and what found it.
+[bugs.md](bugs.md) lists the open bugs, and the older ones with what found each. The newer ones have a page each in [bugs/](bugs).
 
 ## The goal
 
@@ -80,6 +80,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [53](53-checking-messages.md) Checking messages without trusting their numbers
 - [26](26-covering-the-fast-paths.md) Covering the paths that were added for speed
 - [71](71-breaking-the-reshaping.md) Trying to break growing and shrinking
+- [110](110-what-the-fixes-cost.md) What the fixes since fc20509 cost
 
 ## Speed
 

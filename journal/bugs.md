@@ -1,5 +1,41 @@
 # Bugs found in the runtime
 
+## Open
+
+Each is in the README's [known issues](../README.md#known-issues). Its test runs with all the others, is expected to fail, and fails the build once it passes.
+
+| bug | its test |
+|---|---|
+| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on` |
+| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md) | `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones` |
+| [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
+| [forked-map](bugs/forked-map.md) | `a_node_that_has_lost_both_its_maps_keeps_a_cell_whose_number_was_given_out_again` |
+| [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
+| [same-era-twice](bugs/same-era-twice.md) | `a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock` |
+| [late-resume](bugs/late-resume.md) | `a_task_that_trails_a_late_resume_twice_does_not_run` |
+| [renamed-out-of-sight](bugs/renamed-out-of-sight.md) | `a_renamed_field_in_a_flattened_struct_is_not_read_as_one_that_was_skipped` |
+| [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once`, `a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies` |
+| [slot-stalls-its-leader](bugs/slot-stalls-its-leader.md) | `no_step_of_a_handover_grows_with_its_slot` |
+| [not-rejected-at-once](bugs/not-rejected-at-once.md) | `the_first_task_to_need_a_cell_with_no_replica_left_is_rejected_at_once_without_etcd` |
+| [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
+| [three-objects-bar-views](bugs/three-objects-bar-views.md) | `objects_whose_views_run_away_bar_no_other_objects_view` |
+| [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_while_one_cached_object_is_dropped_go_no_further` |
+| [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped` |
+
+**Suspected, and not staged.** Each is from reading, and the page that is named says more.
+
+- Links between nodes do not compare the histories of their maps ([forked-map](bugs/forked-map.md)).
+- A node that leads more than about 25 cells could still overflow a link with feeds ([feed-storm](bugs/feed-storm.md)).
+- A session of 2 MiB costs more processor time than its player is charged for ([fat-session](bugs/fat-session.md)).
+- A game with an allocator of its own can still hang after a runaway ([runaway-holds-allocator](bugs/runaway-holds-allocator.md)).
+- A task that reads hundreds of megabytes may cost its cell elections, and be barred as a runaway. It was seen once, on a crowded machine.
+- A drain need not end while players make keys faster than `--move-rate`, and a replica that is slower than its cell's log never catches up.
+
+## One page for each bug
+
+Since fc20509, each bug has a page in [bugs/](bugs): how it showed, its cause, its fix, what that cost, its tests, and the attempts to break it.
+[110](110-what-the-fixes-cost.md) sums up the costs. The older bugs are [below](#the-bugs).
+
 ## Tests that were replaced
 
 When a fault test fails, we fix the system. A test that is itself wrong is replaced by one as strict, and somebody who did not
@@ -82,6 +118,28 @@ write the change checks it. These verdicts come from reading the changes to test
 | `independent/losses.py`, `wipe_etcd` | It removes etcd's folder only if there is one (seed 8015). | **The old check was wrong, and the new one is as strict.** etcd had been killed before it made its folder. The seed was then run once more, and passed. |
 | `fairness.rs`, `vacant` | A node whose vote a muster took while it was away counts as faulty, so no second is killed for good until it has caught up (seed 80482). | **This narrows a promise, and is not as strict.** The guarantees did not clearly excuse that stall, and now do. The fault is withheld, so the seed no longer reaches that state: 20 deaths in 120 seeds, where there were 21. As the reader asked, a cell now counts as well only when no live node's vote is vacant. A scenario now stages that state, and checks that nothing is lost. It demands no progress there. |
 
+### Since fc20509
+
+| commit | change | verdict |
+|---|---|---|
+| `370b202` | `fairness.rs` no longer spares a node whose vote a muster took. | **Stricter.** It takes back the last row above, and seed 80482 passes because of [the cure](bugs/muster-takes-an-absent-vote.md). |
+| `370b202` | In `founding.rs`, the test of emptied disks takes holders, and that of votes sorts the voters. In `membership.rs`, a voter that is off the roll leaves in a joint step. | **Overtaken by the fixes, and as strict.** The first has the same four cases and verdicts. The last used to pin [a bug](bugs/two-voters.md). |
+| `370b202` | The simulator's `check_roll` excuses a roll that is doubted. | **Sound.** By reading, a roll is doubted only after etcd has lost data, which no older seed does. |
+| `2edba1f` | After a wiped etcd, the independent check's `blackout` waits for the dead node, and only then demands progress. | **The old demand was unsafe with three or five replicas, and the new one is gentler.** A reboot looks like an old disk that hides a commit which the dead node has. It is a cost of [the fix](bugs/wiped-etcd-old-roll.md). |
+| `6334690` | Four of the simulator's checks are strict: silence, reshaping, dead nodes and the expiry of sessions. The early write is left out where there are watchers. | **Stricter.** That write would freshen stale watches, and the audit's own write remains, with no excuses. |
+| `57caeca` | The new check of silence counts a cell as back only when a majority has caught up (seed 300000000453). | **The new check was wrong.** The cell could not commit until 14.506 s, and the task was rejected at 14.427 s. |
+| `6fbb648` | The simulator's minority is `(replicas - 1) / 2`. | **The same for odd numbers,** and right for 2 and 4, which it now draws. |
+| `1409de1` | `a_pull_outlasts_a_disk_...` pulls the books first. | **As strict.** |
+| `9176f21` | `found_clubs` and `christen` prefetch the names that they create. | **The old tests demanded [the bug](bugs/zombie-create.md).** They still commit, but in 1,001 attempts where they allowed 8. They inject no fault. `bb7c6a5` put back a test of creates without a prefetch. |
+| `6c56eff`, `7c38888`, `3dd2f35` | A test of debug builds runs in every build. The tests of bans are for each account. Those of breadcrumbs have moved. | **Stricter, as strict, and at first gentler:** the last had lost the case of a missed object, which is back in `guard.rs`. |
+| `f032973`, `f721edf` | The test that an outdated timer is put off for only a day is gone. A login that runs away is waited for, and not expected to be refused. | **The first demanded [the bug](bugs/timers-used-up.md),** and the kit's test of a week is stricter. The second is as strict about the other player's login. |
+| `8e4efd5` | The simulator's `finish` does not wait for players who have gone. | **Sound.** Only a scenario retires a player before then, so no seed changes. |
+| `87f063c`, `baac000`, `622592d` | Expected resumes have a `number`. The watchers' harness confirms pushes. The TypeScript harness defers `clearInterval`. | **As strict.** The first two follow deliberate changes, and the last works round Node's mock timers. |
+| `10db7bc` | The fault tests' watchers allow one pong for each ping. | **Overtaken, and as strict.** The client now pings when it watches again. A pong that nobody asked for still fails. |
+| `2fe7ddf` | `damage_to_a_value_that_has_been_replaced_is_found` damages a table, since there are no files of large values any more. The fuzzer's `folder` may allocate 256 MiB, not 9 GiB. | **Slightly narrower, and stricter.** The first checks one table, and the scrub's test covers the loop over all. |
+| `d0b1a8e` | The test of power cuts fails without `strace`, where it skipped itself. | **Stricter.** |
+| `3794c3d`, `f721edf`, `3353030` | Tests' nodes have a folder for each name, and `initial_nodes`. The recording's tests have two more fields. | **As strict.** No assertion was dropped. |
+
 ## Found by 100,800 seeds and by review, after the roll
 
 One lost data. Of the first 100,800 seeds 21 failed, and of the next 100,800 eight, all for want of progress.
@@ -117,26 +175,6 @@ One lost data. Of the first 100,800 seeds 21 failed, and of the next 100,800 eig
 | A cell was left with two voters, one of them dead (2750078507) | The leader removed a voter that was away, and counted on one that had died 200 ms before | It counts on nobody who has missed two heartbeats. **That makes the window 100 ms, and does not close it** |
 | A task was `busy` for good in a cell with one place (100500073170) | Watches that asked to be renewed came back sooner than the player did, and took the place each time | One more place is kept for tasks |
 | A recording lacked a task, and did not name its node (the independent check, seed 8028) | The node was paused as the recording began, and losses counted only from when all had begun | A node that begins a second after the first is named |
-
-## Open
-
-Within the promises, nothing is known that loses a commit or gives a wrong answer, and no seed is known to fail.
-
-**Two windows were written into [the guarantees](../docs/guarantees.md#what-keeps-working), and not closed.** In each, one node is away and a second dies for good, and the cell waits for an operator though the first comes back.
-One is after a muster that did without the first. The other is the moment between removing it and promoting its successor, which Raft's joint consensus would close. A new seed can still find that one.
-
-**Beyond the promises, two empty disks of three can go unnoticed.** The check goes by the voters that the remaining disk knows of, and it may have missed a promotion. The guarantees used to say that such a cell always refuses. This was found by reading.
-
-If etcd goes back to an older map than any node has, a replica may expect a vote that it will never count, and call no muster. That too is from reading, and may be unreachable.
-
-A recording can count tasks as missing that came before it began, if an earlier one is sent again.
-
-With most disks empty, `/readyz` says only that it waits for a replica to catch up. The log has the reason.
-
-**One answer during `lost_cells` took too long.** In `run.py --seed 3030 --seconds 80 --nodes 5 --faults lost_cells two_from_two`, a task for a new name was sent 8 s into the second outage, and got `unavailable` after 3.095 s.
-The limit is 3 s, and the median was 2 ms. Several other measured answers in that outage took 1.7 to 2.2 s. Another run shared the 8 cores. The cause is not known, and the run was not repeated.
-
-A newcomer to a cell that cannot commit says that it waits for nodes to be started, though they are running. It is only the message that is wrong.
 
 ## Faults of the simulator itself
 

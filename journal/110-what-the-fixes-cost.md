@@ -1,0 +1,49 @@
+# What the fixes since fc20509 cost
+
+A review of fc20509 found 59 bugs, and fixing them found more. Where safety and anything else conflicted, we chose safety. Each [bug's page](bugs) has its own
+costs, and this sums them up.
+
+## Speed
+
+    bench/play.sh 3 --scenario peak --players 10000 --warm-up 10 --seconds 20 --patience 3
+
+Three nodes and the players shared one 32-core machine that ran nothing else. The two builds took turns, three times each.
+
+| | fc20509 | 5c923a3 |
+|---|---|---|
+| tasks a second, of 50,000 offered | all | all |
+| CPU for each task, µs | 207, 197, 198 | 213, 218, 221 |
+| median, ms | 6.6, 6.3, 6.3 | 6.8, 7.1, 7.3 |
+| slowest 1%, ms | 22.7, 14.8, 14.5 | 20.3, 21.4, 22.9 |
+| log for each task, bytes | 1,897, 1,866, 1,860 | 1,889, 1,888, 1,889 |
+
+So a task costs about a tenth more CPU. We did not profile it. The likeliest causes are that [every write is read back](bugs/too-deep.md), and that
+[the allocator is wrapped](bugs/runaway-holds-allocator.md). Every run was within the tick, and passed its check and its audit. 5c923a3 has the fixes of the review's
+bugs, but not most of those that were found by attacking them. The highest rate that a cluster holds was not measured again.
+
+Measured once each, on a crowded machine:
+
+- The store writes about 1.5 times the bytes, since [large values stay in its tables](bugs/garbage-never-collected.md). It also [scrubs](bugs/rot-goes-unnoticed.md) at up to 8 MiB a second.
+- A `create` of a name that is not at hand [ends the attempt](bugs/zombie-create.md). A thousand of them take 6.6 s in a debug build, against 15 ms, unless they are prefetched.
+- A large object with renamed or unknown fields inside a tagged enum takes [about twice as long to read](bugs/renamed-out-of-sight.md).
+
+## Availability
+
+- After etcd has lost its data, [a muster waits for dead nodes too](bugs/wiped-etcd-old-roll.md), until a leader has struck them off again.
+- A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up.
+- A node whose map cannot be joined with etcd's [stops](bugs/forked-map.md), and needs an operator. So does a lone node with [a damaged log](bugs/damage-cuts-the-log.md).
+- A leader that is [far ahead of its disk](bugs/leader-outruns-its-disk.md) takes no work, and a node whose disk [hangs](bugs/hung-disk-keeps-the-lead.md) for two minutes stops.
+- A timer or a hook that the runtime refuses [waits](bugs/hooks-used-up.md), and a waiting hook holds up its player's resume or logout.
+- A failover that takes over 1.2 s, or at worst half a second, [has tasks rejected](bugs/not-rejected-at-once.md) that would have waited.
+- A watch [shows nothing](bugs/stuck-asks.md) while its right cannot be confirmed.
+- A node is [not ready](bugs/ready-too-early.md) while it takes on a replica, so a load balancer must not go by `/readyz`.
+
+## Compatibility
+
+- The format is 6 and the wire 7. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
+- `node` [founds a world](bugs/second-world.md) only with `--initial-nodes`.
+- Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.
+- Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each.
+- New limits: [8,192 values](bugs/costly-arguments.md) in a task's arguments, whose size also counts against the rate, [1,000 levels](bugs/too-deep.md) in an object, and
+  [100,000 distant timers](bugs/dead-alarms.md) that an account may cancel in a day.
+- An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one.
