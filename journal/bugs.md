@@ -13,9 +13,11 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
 | [same-era-twice](bugs/same-era-twice.md) | `a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock` |
 | [late-resume](bugs/late-resume.md) | `a_task_that_trails_a_late_resume_twice_does_not_run` |
-| [renamed-out-of-sight](bugs/renamed-out-of-sight.md) | `a_renamed_field_in_a_flattened_struct_is_not_read_as_one_that_was_skipped` |
+| [renamed-out-of-sight](bugs/renamed-out-of-sight.md) | `a_renamed_field_in_a_flattened_struct_is_not_read_as_one_that_was_skipped`, `a_renamed_field_is_noticed_behind_three_aliases_in_a_large_object` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once`, `a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies` |
 | [slot-stalls-its-leader](bugs/slot-stalls-its-leader.md) | `no_step_of_a_handover_grows_with_its_slot` |
+| [slow-disk-keeps-the-lead](bugs/slow-disk-keeps-the-lead.md) | `a_leader_whose_disk_stalls_again_and_again_hands_over` |
+| [starved-by-newcomers](bugs/starved-by-newcomers.md) | "watchers that join faster than a node starts a watch do not starve the earlier ones", in the TypeScript client |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `the_first_task_to_need_a_cell_with_no_replica_left_is_rejected_at_once_without_etcd` |
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [three-objects-bar-views](bugs/three-objects-bar-views.md) | `objects_whose_views_run_away_bar_no_other_objects_view` |
@@ -28,6 +30,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 - A node that leads more than about 25 cells could still overflow a link with feeds ([feed-storm](bugs/feed-storm.md)).
 - A session of 2 MiB costs more processor time than its player is charged for ([fat-session](bugs/fat-session.md)).
 - A game with an allocator of its own can still hang after a runaway ([runaway-holds-allocator](bugs/runaway-holds-allocator.md)).
+- An operator can end a sound session that is overdue, before its alarm has rung ([sound-session-ended](bugs/sound-session-ended.md)).
 - A task that reads hundreds of megabytes may cost its cell elections, and be barred as a runaway. It was seen once, on a crowded machine.
 - A drain need not end while players make keys faster than `--move-rate`, and a replica that is slower than its cell's log never catches up.
 
@@ -139,6 +142,12 @@ write the change checks it. These verdicts come from reading the changes to test
 | `2fe7ddf` | `damage_to_a_value_that_has_been_replaced_is_found` damages a table, since there are no files of large values any more. The fuzzer's `folder` may allocate 256 MiB, not 9 GiB. | **Slightly narrower, and stricter.** The first checks one table, and the scrub's test covers the loop over all. |
 | `d0b1a8e` | The test of power cuts fails without `strace`, where it skipped itself. | **Stricter.** |
 | `3794c3d`, `f721edf`, `3353030` | Tests' nodes have a folder for each name, and `initial_nodes`. The recording's tests have two more fields. | **As strict.** No assertion was dropped. |
+| `f64aba2` | The simulator allows `refused` after a `logout`, and the test of a logout whose hook is barred was replaced. | **It follows [a deliberate change](bugs/logout-never-answered.md), and is as strict.** The simulator does not check that the hook really was refused. |
+| `bb7c6a5` | `christen` has its old workload again, and its limit of 8 attempts is held against a twin that prefetches. | **Right.** The seeds are unchanged. |
+| `91bc015`, `41ff6a2`, `37c9f1a` | The independent check's excuses for damage and for late timers are narrower, and it waits for a node that its audit stopped. | **Stricter.** |
+| `038bdc4`, `b7e409e` | Its timed sessions do not dial nodes that it has paused, and it does not demand a resume after the grace period. | **The old checks were wrong.** The first timed its own dialling, and the limits are the same. The second is lenient by the time of one login. |
+| `dd4f917` | It judges a trace from when the command prints `Recording`, and not from 3 s after its start. | **Right, but gentler:** nothing bounded how late that was printed. |
+| `35c0e46`, `6805a0a` | Two new stages take a refused logout for an end, and give timers 30 s after an outage. | **Both match the documents.** The second followed a failure, seed 20186, whose record could not say whether a timer was late or lost. With the wait, it rang. |
 
 ## Found by 100,800 seeds and by review, after the roll
 

@@ -56,5 +56,5 @@ The map has a new field, `ancestry`, of up to 10 KiB. After two maps are joined,
 - Two clusters grew from three nodes to five and were drained again, under checked payments. Meanwhile etcd was given an earlier map 18 times, mostly edited past the real one: while cells were born, slots moved and cells retired.
   Both finished reshaping, all nodes became ready, and every wallet was right.
 - `map.copy` was tried on four real nodes. One that was killed and had its `map.json` damaged came back with both files sound. **One whose `map.copy` was damaged left it so, and said nothing.**
-  It is written again only when the map next changes, so until then the node has one map, as before the copy. That is open: `a_damaged_copy_is_mended_at_a_start` is expected to fail.
+  A start now writes it again, and says so. `a_damaged_copy_is_mended_at_a_start` failed before.
   By reading, a copy is ignored unless it has the store's cluster and name, and etcd's cluster.

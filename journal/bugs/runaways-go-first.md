@@ -23,7 +23,7 @@ A timer that was wrongly convicted runs up to a minute later after the restart. 
 
 ## Attempts to break it
 
-A real node was killed twice, 8 s apart. After the first start the sound timer ran, and nothing ran away. **After the second, all three ran away at once.** A start empties the list, and a call that is only
-held back is not noted again. So if a node restarts twice before a sound timer has had its turn, that timer waits as it did before the fix. Nothing is lost.
+A real node was killed twice, 8 s apart. After the first start the sound timer ran, and nothing ran away. **After the second, all three ran away at once.** A start emptied the list, and a call that was only
+held back was not noted again.
 
-This is open. The expected failure is `a_runaway_is_held_back_after_two_quick_restarts`. Left to try: keep a call on the list until it has run to its end.
+A call now stays on the list until it has run to its end, or another build runs. `a_runaway_is_held_back_after_two_quick_restarts` failed before.

@@ -23,6 +23,7 @@ Any node with an empty folder founded a world once three had registered. And a r
 A new cluster that is started by hand needs `--initial-nodes`, which used to default to 3. `dev` and `cluster up` are one command as before. A first start waits 0.3 s for each time that it found etcd down.
 
 Nodes that have the flag and empty folders still found a world in an empty etcd, if no real node reaches it first. They cannot tell that from a first start. The real nodes then refuse it, and keep their data.
+That is open, and `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` is expected to fail. Left to try: found a world by a command that is run once, and by no flag.
 
 ## Tests
 

@@ -56,6 +56,9 @@ impl Memory {
         if memory.name != settings.profile.name {
             return Err(ControlError::OtherNode { dir, owner: memory.name });
         }
+        if !is_only_copy && let Err(error) = mend_copy(&path, &settings.profile.build) {
+            warn!("the cluster map has no sound copy: {error}");
+        }
         Ok(Some(memory))
     }
 
@@ -87,6 +90,16 @@ impl Memory {
 /// Whether a node has joined a cluster from this folder, even if its map is damaged now.
 pub fn has_joined(dir: &Path) -> bool {
     path(dir).exists() || path(dir).with_extension(ASIDE).exists()
+}
+
+/// Otherwise it would be written only when the map next changes. A sound copy may be the newer, so it stays.
+fn mend_copy(path: &Path, build: &Build) -> Result<(), ControlError> {
+    let copy = path.with_extension(COPY);
+    if let Ok(None) | Err(ControlError::Damaged { .. }) = read(&copy, build) {
+        warn!("{} is missing or damaged, and is written again", copy.display());
+        files::write(&copy, &files::read::<Value>(path)?)?;
+    }
+    Ok(())
 }
 
 fn read(path: &Path, build: &Build) -> Result<Option<Memory>, ControlError> {
@@ -139,9 +152,7 @@ mod tests {
         settings
     }
 
-    /// A known bug: `journal/bugs/forked-map.md`.
     #[tokio::test]
-    #[should_panic(expected = "the copy stays damaged")]
     async fn a_damaged_copy_is_mended_at_a_start() {
         let dir = tempfile::tempdir().unwrap();
         let settings = saved(dir.path(), Backend::Etcd { endpoints: Vec::new(), prefix: "/".into() }).await;

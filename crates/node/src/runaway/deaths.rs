@@ -33,7 +33,7 @@ pub struct Deaths {
     /// Spares every task of a healthy node the lock.
     any_suspects: AtomicBool,
     record: Mutex<Record>,
-    /// The last process's `runaways`, and until when they wait.
+    /// The `runaways` of earlier processes, and until when they wait.
     held_back: (Vec<Deed>, Time),
 }
 
@@ -68,7 +68,7 @@ impl Deaths {
                 push(&mut record.suspects, offence.deed);
             }
         }
-        let held_back = (std::mem::take(&mut record.runaways), clock::time() + HOLD_BACK);
+        let held_back = (record.runaways.clone(), clock::time() + HOLD_BACK);
         record.save(&dir).with_context(|| cannot_write(&dir))?;
         Ok(Deaths {
             dir,
@@ -99,6 +99,18 @@ impl Deaths {
         let mut record = self.record.lock();
         if !record.runaways.contains(&deed) {
             push(&mut record.runaways, deed);
+            self.save(&record);
+        }
+    }
+
+    /// This timer or hook has run to its end, so the next restart need not hold it back.
+    pub fn forgive(&self, deed: Deed) {
+        if !self.held_back.0.contains(&deed) {
+            return;
+        }
+        let mut record = self.record.lock();
+        if let Some(place) = record.runaways.iter().position(|runaway| *runaway == deed) {
+            record.runaways.remove(place);
             self.save(&record);
         }
     }
@@ -196,14 +208,14 @@ mod tests {
         assert!(barred(&data, "second").is_empty());
     }
 
-    /// A known bug: `journal/bugs/runaways-go-first.md`.
     #[test]
-    #[should_panic(expected = "the runaway goes first again")]
     fn a_runaway_is_held_back_after_two_quick_restarts() {
         let data = tempfile::tempdir().unwrap();
         start(&data, "first").0.note_runaway(deed(1));
         assert!(start(&data, "first").0.check_turn(deed(1)).is_err());
         assert!(start(&data, "first").0.check_turn(deed(1)).is_err(), "the runaway goes first again");
+        start(&data, "first").0.forgive(deed(1));
+        assert!(start(&data, "first").0.check_turn(deed(1)).is_ok());
     }
 
     #[test]
