@@ -21,6 +21,8 @@ import judge_features
 from history import History, load, mix
 
 STOP_WITHIN, LONGEST_PAUSE = 20, 7
+# The command waits 3 s for a node. The other second is for starting its process, finding the nodes, and a round trip.
+RECORDS_WITHIN = 3 + 1
 
 
 def inspector(h):
@@ -63,6 +65,13 @@ def recordings(h):
             if task.committed and start < task.sent and task.answered < end and task.tag not in tags:
                 if not any(link.node in doubted for _, link in task.copies):
                     yield f"{task} is not in the trace, which said {said!r}"
+
+
+def prompt_recordings(h):
+    """The command says `Recording` in time, whichever nodes are away, so `recordings` cannot be left with nothing to judge."""
+    for _, said, trace in h.events["trace"]:
+        if (waited := trace["announced"] - trace["began"]) > RECORDS_WITHIN:
+            yield f"the recording of {trace['began']:.1f} s began only after {waited:.1f} s, and said {said!r}"
 
 
 def mistakes(h):
@@ -206,7 +215,7 @@ def hooks_go_on(s):
                     yield f"{session} went {lines}, and in the first world {old[session]}"
 
 
-CHECKS = [inspector, recordings, mistakes, graceful_stops, whole_backups]
+CHECKS = [inspector, recordings, prompt_recordings, mistakes, graceful_stops, whole_backups]
 SEQUEL_CHECKS = [holds_the_acknowledged, one_moment, sessions_go_on, closed_until_whole, hooks_go_on]
 
 

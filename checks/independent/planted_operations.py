@@ -44,8 +44,13 @@ def trace_reordered(h):
 
 
 def silently_untraced(h):
-    start = h.events["trace"][0][2]["began"] + 3
+    start = h.events["trace"][0][2]["announced"]
     traced(h).remove(next(t for t in traced(h) if h.by_tag[t[0]].committed and h.by_tag[t[0]].sent > start))
+
+
+def announced_late(h):
+    trace = h.events["trace"][0][2]
+    trace["announced"] = trace["began"] + checks.RECORDS_WITHIN + 0.001
 
 
 def mistake_obeyed(h):
@@ -170,6 +175,7 @@ def answered_by_a_survivor(s, task):
 PLANTS = {
     checks.inspector: [uncommitted_look, stale_look],
     checks.recordings: [traced_twice, trace_reordered, silently_untraced],
+    checks.prompt_recordings: [announced_late],
     checks.mistakes: [mistake_obeyed, admin_port_open],
     checks.graceful_stops: [stop_fails, stop_hangs],
     checks.whole_backups: [backup_unreadable],

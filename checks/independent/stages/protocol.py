@@ -17,6 +17,7 @@ from client import Connection, Unrecorded, frame
 from fleet import amended
 from fleet import run as command
 from history import PLANNED
+from judge_operations import RECORDS_WITHIN
 from stages.clocks import Clocks
 
 
@@ -139,6 +140,29 @@ class Protocol(Clocks):
             self.say(f"{node.name} was paused. Of {len(done)} tasks, the trace lacks {len(lost)} from after its first. The command said", repr(said))
             if lost and node.name not in said.partition("INCOMPLETE")[2]:
                 self.broken(f"a trace lacks {len(lost)} committed tasks, and {node.name} is not named", repr(said))
+
+    async def absent_recording(self, how):
+        """Each node in turn is paused for the whole of a recording. The command must begin without it in time, and name it.
+        In the control, the command is given only the address of a node that runs."""
+        for node in self.nodes:
+            await self.settle()
+            node.send(signal.SIGSTOP)
+            path, began, waits = f"{self.options.out}/trace", time.monotonic(), []
+
+            def note(so_far):
+                if b"Recording " in so_far:
+                    waits.append(time.monotonic() - began)
+
+            listed = [other for other in self.nodes if other is not node][:1] if how == "control" else self.nodes
+            cluster = ",".join(f"http://{other.ip}:7002" for other in listed)
+            _, said = await command([self.options.binary, "record", "--cluster", cluster, "--out", path, "--seconds", "2"], 60, note)
+            node.send(signal.SIGCONT)
+            pathlib.Path(path).unlink(missing_ok=True)
+            waited = min(waits, default=float("inf"))
+            self.say(f"{node.name} was paused. The recording began after {waited:.2f} s, and the command said", repr(said))
+            if waited > RECORDS_WITHIN or node.name not in said.partition("INCOMPLETE")[2]:
+                self.broken(f"a recording without {node.name} began after {waited:.1f} s, or does not name it", repr(said))
+            await asyncio.sleep(11)  # The node wakes to the request, and records for nobody for 10 s.
 
     async def late_resume(self, how):
         """A resume and a purchase go to a node that is paused. The player resumes at another, and is told that the purchase has not
