@@ -9,7 +9,7 @@ On 297e47e, with a paused node's address in `--cluster`, it took 5.1 to 5.2 s, a
 
 ## Cause
 
-Not confirmed in the code. From outside, it seems to wait 2 s for each address that it was given to answer, and only then to start its clock.
+`Nodes::find` waits up to 2 s for the addresses that it was given, and only then does `Record::record` start its clock. fc20509 did the same.
 
 ## Fix
 
@@ -22,3 +22,5 @@ Nothing so far.
 ## Tests
 
 `make promises ONLY=absent_recording` runs the stage, which is marked as open, and its control.
+
+`a_recording_begins_without_a_paused_node_after_three_seconds`, in `crates/e2e/tests/cluster/recording.rs`, is expected to fail.
