@@ -23,6 +23,8 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 pub fn drop_proof(proof_dir: &Path, identity: &Identity) -> io::Result<()> {
     let path = note_path(proof_dir, identity);
     match fs::remove_file(&path) {
+        // If there is one by now, a twin has made it since.
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         // Another user's file would never be believed.
         Err(error) if fs::symlink_metadata(&path).is_ok_and(|it| it.is_file() && it.uid() == user()) => {
             Err(about(&path, format_args!("must be removed, and cannot be: {error}")))
@@ -132,6 +134,20 @@ mod tests {
     use std::time::{Duration, SystemTime};
 
     use super::*;
+
+    #[test]
+    fn a_proof_is_dropped_though_twins_keep_making_new_ones() {
+        let dir = tempfile::tempdir().unwrap();
+        let identity = Identity { cluster: "c".into(), node: "n".into() };
+        make_private(&own_folder(dir.path())).unwrap();
+        let twin = || {
+            for _ in 0..5000 {
+                drop_proof(dir.path(), &identity).unwrap();
+                File::create(note_path(dir.path(), &identity)).unwrap();
+            }
+        };
+        std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(twin))));
+    }
 
     #[test]
     fn the_oldest_notes_are_swept_away_unless_their_nodes_are_running() {
