@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rustc_hash::{FxHashMap, FxHashSet};
 use unzoned_cell::packet::LeaderNews;
 use unzoned_cell::request::{self, Outcome, Response};
-use unzoned_cell::{CellId, GatewayId, Latencies, Layout, Now, Time};
+use unzoned_cell::{CellId, GatewayId, Latencies, Layout, Now, Takeovers, Time};
 use unzoned_protocol::{ClientMessage, Malformed, Numbers, code};
 use unzoned_recording::Tape;
 
@@ -132,10 +132,17 @@ impl Gateway {
         self.leaving = is_leaving.then(|| self.leaving.take().unwrap_or(Leaving::new(now.time)));
     }
 
+    /// For a connection of which it is not known when it was made.
     pub fn handle_connected(&mut self, now: Now, id: ConnectionId) {
+        self.handle_connected_after(now, id, Takeovers::default());
+    }
+
+    /// The node must have `heard` of these before it answered the client's handshake.
+    pub fn handle_connected_after(&mut self, now: Now, id: ConnectionId, heard: Takeovers) {
         self.context.counters.count(Event::Connections);
         let name = request::Connection { gateway: self.id, number: self.first_number.wrapping_add(id.0) };
-        let scheduled = Scheduled { connection: Connection::new(now, id, name), alarm: None, is_due: false };
+        let scheduled =
+            Scheduled { connection: Connection::new(now, id, name, heard), alarm: None, is_due: false };
         assert!(self.connections.insert(id, scheduled).is_none(), "the driver gave two connections {id:?}");
         let is_full = self.connections.len() > self.context.config.max_connections;
         let (is_cut_off, is_leaving) = (self.is_cut_off, self.leaving.is_some());

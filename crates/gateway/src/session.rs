@@ -30,7 +30,8 @@ pub(crate) struct Session {
     pub is_leaving: bool,
     /// `None` for an operator.
     pub pace: Option<Pace>,
-    /// The resume may have come after a later one, whose answer said that what was sent here would never run.
+    /// The cell knows that the handshake was answered after the last resume. But behind a proxy that answers it sooner, this
+    /// resume may still be older than that one, whose answer said that what was sent here would never run.
     /// So the next new task gets `busy`, which holds back all behind it. Only a client that still wants it sends it again.
     pub may_be_stale: bool,
 }

@@ -15,6 +15,8 @@ pub enum Event {
     SessionsOpened,
     /// A connection resumed a session.
     SessionsResumed,
+    /// Their connections could not be shown to be newer than their sessions' last resumes.
+    ResumesOvertaken,
     /// A new session was refused, because its account had opened too many.
     SessionsOverQuota,
     /// A player's token was not accepted.

@@ -54,6 +54,10 @@ impl Router {
                 self.gateways.iter().for_each(|mailbox| mailbox.push_news(news));
                 true
             }
+            Body::Takeover(takeover) => {
+                self.gateways.iter().for_each(|mailbox| mailbox.note_takeover(takeover));
+                true
+            }
         };
         if !fitted {
             self.board.count("packets_dropped_inbound");

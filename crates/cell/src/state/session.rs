@@ -10,6 +10,7 @@ use unzoned_api::Key;
 use unzoned_api::host::{HookSet, Value};
 
 use super::delta::Delta;
+use crate::Takeover;
 use crate::finding::SessionRecord;
 use crate::planted::{self, Bug};
 use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, Recency, Seq, answer_size};
@@ -18,20 +19,17 @@ use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, 
 const MAX_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
 /// Above this size, a search for a session's delta could be led astray at some cost.
 const SMALL_BYTES: usize = 2048;
-/// A connection that was made up to this long before the present one is taken to have been overtaken.
-/// Beyond that, the gateways' clocks are more likely to disagree.
-const OVERTAKEN_WITHIN_US: u64 = 30_000_000;
 
 /// The fields that every task changes come near the end, which keeps its delta short.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Session {
     pub identity: Identity,
     pub connection: Connection,
-    /// That of the last resume that took the session over.
-    connected_us: u64,
-    /// The highest that a resume has had. Older backups lack it, so it is stored after all else, with `hooks`.
+    /// Older backups have a time here.
+    unused: u64,
+    /// Older backups lack it, so it is stored after all else, with `hooks`.
     #[serde(skip)]
-    resume_number: u64,
+    last_resume: Option<LastResume>,
     /// Raised by each resume and drop, which shuts out the connections before it.
     pub epoch: u64,
     /// The one alarm that counts.
@@ -41,9 +39,18 @@ pub(crate) struct Session {
     /// Those of the tasks just before `next`.
     answers: VecDeque<Answer>,
     pub presence: Presence,
-    /// Those of the build that logged it in. They are stored after all else, with `resume_number`, unless both are 0.
+    /// Those of the build that logged it in. They are stored after all else, with `last_resume`, unless both are empty.
     #[serde(skip)]
     pub hooks: HookSet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct LastResume {
+    /// Its own, or a later one.
+    takeover: Takeover,
+    was_numbered: bool,
+    /// Of all the session's resumes.
+    highest_number: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -66,8 +73,8 @@ impl Session {
         Session {
             identity,
             connection,
-            connected_us: 0,
-            resume_number: 0,
+            unused: 0,
+            last_resume: None,
             epoch: 1,
             alarm_ms,
             used_ms,
@@ -80,9 +87,9 @@ impl Session {
 
     pub fn from_value(value: &Value) -> Option<Session> {
         let (session, rest) = postcard::take_from_bytes(value.bytes()).ok()?;
-        let (hooks, resume_number) =
-            if rest.is_empty() { (0, 0) } else { postcard::from_bytes(rest).ok()? };
-        Some(Session { hooks: HookSet(hooks), resume_number, ..session })
+        let (hooks, last_resume) =
+            if rest.is_empty() { (0, None) } else { postcard::from_bytes(rest).ok()? };
+        Some(Session { hooks: HookSet(hooks), last_resume, ..session })
     }
 
     /// It is stored first, so this costs the same however many answers the session holds.
@@ -92,8 +99,8 @@ impl Session {
 
     pub fn to_value(&self) -> Value {
         let mut bytes = postcard::to_io(self, Vec::with_capacity(96 + self.unacknowledged_bytes()));
-        let trailer = (self.hooks.0, self.resume_number);
-        if trailer != (0, 0) {
+        let trailer = (self.hooks.0, self.last_resume);
+        if trailer != (0, None) {
             bytes = bytes.and_then(|bytes| postcard::to_io(&trailer, bytes));
         }
         Value::new(bytes.expect("a session is plain data").into())
@@ -116,24 +123,35 @@ impl Session {
         SessionRecord { identity, node, presence, epoch, used_ms, next, answers }
     }
 
-    /// What to say to a resume from a connection that the player has already given up. A number settles that.
-    /// Without one it is a guess by two clocks, and the gateway takes care that a wrong guess runs no old task.
-    pub fn outcome_if_late(&self, connection: Connection, recency: Recency) -> Option<Outcome> {
-        let older_by_us = self.connected_us.saturating_sub(recency.connected_us);
+    /// What to say to a resume that the player may have sent before the last one, and given up. Two numbers settle
+    /// that. Otherwise its connection must have been made after the last one was taken.
+    pub fn outcome_if_late(&self, connection: Connection, recency: &Recency) -> Option<Outcome> {
+        let last = self.last_resume.filter(|_| connection != self.connection)?;
         match recency.number {
-            _ if connection == self.connection => None,
-            Some(number) => (number <= self.resume_number).then_some(Outcome::Superseded),
-            None => (1..OVERTAKEN_WITHIN_US).contains(&older_by_us).then_some(Outcome::Busy { seq: 0 }),
+            Some(number) if number <= last.highest_number => Some(Outcome::Superseded),
+            Some(_) if last.was_numbered => None,
+            _ => (!recency.heard.includes(last.takeover)).then_some(Outcome::Overtaken),
         }
     }
 
+    /// A connection that was made after this takeover was also made after the last resume.
+    pub fn renew_takeover(&mut self, takeover: Takeover) {
+        self.last_resume.iter_mut().for_each(|last| last.takeover = takeover);
+    }
+
     /// Returns the connection that this shuts out. The same resume may come twice.
-    pub fn resume(&mut self, connection: Connection, recency: Recency) -> Option<Connection> {
+    pub fn resume(
+        &mut self,
+        connection: Connection,
+        number: Option<u64>,
+        takeover: impl FnOnce() -> Takeover,
+    ) -> Option<Connection> {
         if connection == self.connection {
             return None;
         }
-        self.connected_us = recency.connected_us;
-        self.resume_number = recency.number.unwrap_or(self.resume_number);
+        let highest_number = number.unwrap_or(self.last_resume.map_or(0, |last| last.highest_number));
+        self.last_resume =
+            Some(LastResume { takeover: takeover(), was_numbered: number.is_some(), highest_number });
         self.epoch += u64::from(!planted::is(Bug::TaskAfterResume));
         Some(std::mem::replace(&mut self.connection, connection))
     }
@@ -190,7 +208,7 @@ fn place_of_answer(session: &[u8], seq: Seq) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{GatewayId, NodeId};
+    use crate::{CellId, GatewayId, NodeId};
 
     fn connection(number: u64) -> Connection {
         Connection { gateway: GatewayId { node: NodeId(1), shard: 0 }, number }
@@ -256,22 +274,45 @@ mod tests {
     #[test]
     fn a_resume_that_comes_twice_raises_the_epoch_once() {
         let mut session = after_tasks(0);
-        let recency = Recency { number: Some(1), connected_us: 5 };
-        assert_eq!(session.resume(connection(2), recency), Some(connection(1)));
-        assert_eq!(session.outcome_if_late(connection(2), recency), None);
-        assert_eq!(session.resume(connection(2), recency), None);
+        assert_eq!(session.resume(connection(2), Some(1), || takeover(0, 1, 1)), Some(connection(1)));
+        assert_eq!(session.outcome_if_late(connection(2), &recency(Some(1), &[])), None);
+        assert_eq!(session.resume(connection(2), Some(1), || takeover(0, 1, 2)), None);
         assert_eq!(session.epoch, 2);
     }
 
+    fn takeover(cell: u32, term: u64, count: u64) -> Takeover {
+        Takeover { cell: CellId(cell), term, count }
+    }
+
+    fn recency(number: Option<u64>, heard: &[Takeover]) -> Recency {
+        let mut recency = Recency { number, ..Recency::default() };
+        heard.iter().for_each(|&takeover| recency.heard.note(takeover));
+        recency
+    }
+
     #[test]
-    fn numbered_resumes_are_ordered_whatever_the_clocks_say() {
+    fn numbered_resumes_are_ordered_whatever_their_nodes_have_heard() {
         let mut session = after_tasks(1);
-        session.resume(connection(2), Recency { number: Some(300), connected_us: 5 });
+        session.resume(connection(2), Some(300), || takeover(0, 1, 5));
         let session = Session::from_value(&session.to_value()).unwrap();
-        let outcomes = [(299, 9), (300, 9), (301, 1)].map(|(number, connected_us)| {
-            session.outcome_if_late(connection(3), Recency { number: Some(number), connected_us })
+        let outcomes = [(299, 9), (300, 9), (301, 1)].map(|(number, count)| {
+            session.outcome_if_late(connection(3), &recency(Some(number), &[takeover(0, 1, count)]))
         });
         assert_eq!(outcomes, [Some(Outcome::Superseded), Some(Outcome::Superseded), None]);
+    }
+
+    #[test]
+    fn unless_both_have_numbers_a_resume_needs_a_connection_that_was_made_after_the_last() {
+        for (last, next) in [(None, None), (Some(1), None), (None, Some(1))] {
+            let mut session = after_tasks(1);
+            session.resume(connection(2), last, || takeover(0, 3, 5));
+            let session = Session::from_value(&session.to_value()).unwrap();
+            let outcome = |heard: &[_]| session.outcome_if_late(connection(3), &recency(next, heard));
+            let too_little = [takeover(0, 3, 4), takeover(0, 2, 9), takeover(1, 9, 9)];
+            assert_eq!([outcome(&[]), outcome(&too_little)], [const { Some(Outcome::Overtaken) }; 2]);
+            assert_eq!(outcome(&[takeover(0, 3, 5), takeover(0, 3, 4)]), None);
+            assert_eq!(outcome(&[takeover(0, 4, 1)]), None);
+        }
     }
 
     #[test]
@@ -279,10 +320,7 @@ mod tests {
         let stored: &[u8] = &[1, b'7', 0, 1, 0, 1, 5, 2, 9, 8, 2, 1, 0, 1, b'1', 0];
         let session = Session::from_value(&Value::new(stored.into())).unwrap();
         assert_eq!((session.connection, session.epoch, session.next), (connection(1), 2, 2));
-        assert_eq!(
-            session.outcome_if_late(connection(2), Recency { number: Some(1), connected_us: 0 }),
-            None
-        );
+        assert_eq!(session.outcome_if_late(connection(2), &recency(Some(1), &[])), None);
         assert_eq!(session.to_value().bytes(), stored);
     }
 }

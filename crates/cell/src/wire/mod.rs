@@ -9,3 +9,4 @@ pub(crate) mod postmark;
 pub mod query;
 pub mod request;
 pub(crate) mod routes;
+pub(crate) mod takeover;

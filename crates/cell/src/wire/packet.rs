@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::request::{Request, Response};
 use crate::wire::mail::Mail;
-use crate::{CellId, NodeId, Postmark, replication};
+use crate::{CellId, NodeId, Postmark, Takeover, replication};
 
 /// `to` may equal `from`: a driver delivers such a packet without encoding it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub enum Body {
     Gateway { shard: u16, responses: Vec<Response> },
     /// For every replica and gateway on the node.
     News(LeaderNews),
+    /// For every gateway on the node: the latest resume that a cell has taken.
+    Takeover(Takeover),
 }
 
 /// A cell has a leader that is ready for work.

@@ -15,7 +15,7 @@ use unzoned_api::host::Rejection;
 pub use unzoned_api::host::SESSION_KIND;
 
 use crate::feed::{Orders, Push, Update, Verdict};
-use crate::{CellId, GatewayId, Path};
+use crate::{CellId, GatewayId, Path, Takeovers};
 
 /// A session with this many answers unacknowledged runs no more tasks.
 pub const MAX_UNACKNOWLEDGED: usize = 1024;
@@ -38,12 +38,12 @@ pub struct Identity {
 }
 
 /// What tells a resume from one that the player has given up, and that comes late.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Recency {
     /// The client's own count of its resumes, if it keeps one.
     pub number: Option<u64>,
-    /// The gateway's wall clock when the connection was made. It is only a hint.
-    pub connected_us: u64,
+    /// What the node had heard before it answered the connection's handshake.
+    pub heard: Takeovers,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,8 +60,8 @@ pub struct Request {
 pub enum Work {
     /// Answered by `Opened`, `Made` or `Busy`. The session is made in the cell that is asked.
     Open { identity: Identity },
-    /// Answered by `Opened`, `Refused`, `Dropped`, `Superseded`, `UnknownSession` or `Busy`. Best sent to the
-    /// session's home.
+    /// Answered by `Opened`, `Refused`, `Dropped`, `Superseded`, `Overtaken`, `UnknownSession` or `Busy`. Best
+    /// sent to the session's home.
     Resume { identity: Identity, session: Key, recency: Recency },
     /// Tasks in rising order, and the client's `ack`. Each is answered by `Finished` or `Forgotten`, until a
     /// `Busy`, `Superseded`, `Dropped` or `UnknownSession` ends the request. With no tasks, it keeps the session
@@ -144,6 +144,8 @@ pub enum Outcome {
     Verdict(Verdict),
     /// Also sent unasked. `session_at` is the cell that sends it.
     Push(Box<Push>),
+    /// The resume may have been sent before the session's last one. A new connection can show that it was not.
+    Overtaken,
 }
 
 impl Request {
@@ -151,6 +153,7 @@ impl Request {
     pub(crate) fn size(&self) -> usize {
         match &self.work {
             Work::Tasks { tasks, .. } => 64 + tasks.iter().map(|task| 64 + task.args.len()).sum::<usize>(),
+            Work::Resume { recency, .. } => 128 + recency.heard.size(),
             _ => 128,
         }
     }

@@ -75,7 +75,17 @@ impl Connection {
             Outcome::Alive if asked.is_some() => {
                 self.flight.iter_mut().for_each(|flight| flight.progressed_at = now.time)
             }
-            Outcome::Busy { .. } | Outcome::Alive | Outcome::Verdict(_) | Outcome::Push(_) => {}
+            Outcome::Overtaken if matches!(self.phase, Phase::Opening { .. }) => {
+                context.counters.count(Event::ResumesOvertaken);
+                let message =
+                    "this connection may be older than the session's last resume; connect and resume again";
+                self.close(code::UNAVAILABLE, message, context);
+            }
+            Outcome::Busy { .. }
+            | Outcome::Alive
+            | Outcome::Overtaken
+            | Outcome::Verdict(_)
+            | Outcome::Push(_) => {}
             Outcome::Superseded => {
                 self.close(code::SUPERSEDED, "the session has been resumed on another connection", context);
             }

@@ -87,6 +87,7 @@ impl Scene {
                     ["forgotten", seq] => Outcome::Forgotten { seq: n(seq) },
                     ["busy", seq] => Outcome::Busy { seq: n(seq) },
                     ["alive"] => Outcome::Alive,
+                    ["overtaken"] => Outcome::Overtaken,
                     ["superseded"] => Outcome::Superseded,
                     ["unknown"] => Outcome::UnknownSession,
                     _ => panic!("what is `{input}`?"),
@@ -397,6 +398,11 @@ transcripts! {
         #1 opened 1 epoch 4     =>
         task 1                  => c0 #3 [1] epoch 2"
 
+    check nothing_runs_behind_a_resume_that_has_been_overtaken "
+        resume, task 1              => c0 #1 resume
+        #1 overtaken                => error unavailable, close
+        task 1, wait 100, task 1    =>"
+
     check messages_out_of_place_get_errors_and_change_nothing "
         task 1          => error not_open
         watch           => error not_open
@@ -435,16 +441,4 @@ transcripts! {
     check nobody_gets_in_before_the_world_is_made "unopened, open dev:1 => error unavailable, close"
     check an_unknown_session_is_never_a_fresh_start "resume => c0 #1 resume \n #1 unknown => error unknown_session, close"
     check_open a_resume_elsewhere_closes_the_connection "#0 superseded => error superseded, close"
-}
-
-/// Both copies were sent before the client had heard anything, but they look like a copy that follows `busy`.
-/// See journal/bugs/late-resume.md.
-#[test]
-#[should_panic(expected = "after `task 1, wait 100, task 1`")]
-fn a_task_that_trails_a_late_resume_twice_does_not_run() {
-    check(
-        "resume                     => c0 #1 resume
-        #1 opened 1 epoch 3         => opened 1
-        task 1, wait 100, task 1    => busy 1, busy 1",
-    );
 }

@@ -72,7 +72,7 @@ impl Links {
         let is_urgent = match &packet.body {
             Body::Cell { message, .. } => message.is_replication(),
             Body::Gateway { .. } => false,
-            Body::News(_) => true,
+            Body::News(_) | Body::Takeover(_) => true,
         };
         SCRATCH.with_borrow_mut(|scratch| {
             let framed = frame::write(scratch, Kind::Packet, |body| packet.encode(body));

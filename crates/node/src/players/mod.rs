@@ -29,6 +29,7 @@ use tokio_tungstenite::tungstenite::http::header::{CONTENT_LENGTH, SEC_WEBSOCKET
 use tokio_tungstenite::tungstenite::http::{HeaderValue, StatusCode};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tracing::warn;
+use unzoned_cell::Takeovers;
 use unzoned_protocol::Encoding;
 
 pub use self::mailbox::Mailbox;
@@ -68,6 +69,8 @@ pub struct Door {
 /// A connection whose handshakes are done.
 pub struct Arrival {
     greeted: Greeted,
+    /// Before the handshakes began.
+    heard: Takeovers,
     seat: Option<Seat<IpAddr>>,
     place: Place,
 }
@@ -101,11 +104,12 @@ pub async fn serve(listener: TcpListener, door: Door) {
         let mut place = strangers.enter().await;
         let (tls, board) = (login.tls(), board.clone());
         greeter.spawn(async move {
+            let heard = gateway.takeovers();
             tokio::select! {
                 biased;
                 greeted = timeout(HANDSHAKE_TIMEOUT, greet(stream, tls, drop_after)) => {
                     if let Ok(Some(greeted)) = greeted {
-                        gateway.push_connection(Arrival { greeted, seat, place });
+                        gateway.push_connection(Arrival { greeted, heard, seat, place });
                     }
                 }
                 () = place.forfeited() => board.count("strangers_evicted"),

@@ -153,7 +153,7 @@ impl Shard {
 
     fn handle_mail(&mut self, now: Now, mail: Mail) {
         match mail {
-            Mail::Connection(Arrival { greeted: Greeted { stream, tls, encoding }, seat, place }) => {
+            Mail::Connection(Arrival { greeted: Greeted { stream, tls, encoding }, heard, seat, place }) => {
                 self.last_id += 1;
                 let (mut stream, id) = (TcpStream::from_std(stream), ConnectionId(self.last_id));
                 let interest = Interest::READABLE | Interest::WRITABLE;
@@ -161,7 +161,7 @@ impl Shard {
                     self.connections
                         .insert(id, Connection::new(Socket::new(stream, tls), encoding, seat, place));
                     self.strangers.push(id);
-                    self.gateway.handle_connected(now, id);
+                    self.gateway.handle_connected_after(now, id, heard);
                 }
             }
             Mail::Verdict(id, verdict, seat) => {

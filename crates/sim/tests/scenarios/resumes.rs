@@ -1,6 +1,6 @@
 //! Resumes that reach their session in another order than the player sent them in.
 
-use unzoned_sim::{Fault, MS, SECOND, World};
+use unzoned_sim::{Cut, Fault, MS, SECOND, World};
 
 use crate::stage::{A, B, C, Stage, play};
 
@@ -47,4 +47,62 @@ fn nor_does_it_if_its_nodes_clock_is_ahead_or_the_resumes_have_no_numbers() {
 #[test]
 fn a_resume_that_is_read_late_does_no_harm_with_no_task_behind_it() {
     play(3, 3, |stage| resume_at_a_paused_node(stage, false));
+}
+
+/// The same, but two more copies of the task trail the resume, and reach its node only after that has had time to answer it.
+#[test]
+fn a_task_that_trails_a_late_resume_twice_does_not_run() {
+    for (late_is_numbered, last_is_numbered) in [(false, false), (false, true), (true, false)] {
+        play(3, 3, |stage| {
+            let (player, list) = (stage.player_in(A), stage.list_in(A, "shop"));
+            let (slow, good) = (stage.leader(B), stage.leader(C));
+            stage.apply(Fault::ClockJump(slow, 10 * SECOND as i64));
+            let session = stage.session_name(player).unwrap().to_owned();
+            stage.stall_requests(player, 3600 * SECOND);
+            let mark = stage.send(player, &[], &[&list], None);
+            stage.cluster.setup.strains.eagerness = 1.0;
+            stage.cluster.setup.strains.omits_numbers = !late_is_numbered;
+            let connections = |world: &World| world.coverage().times("gateway_connections");
+            let before = connections(stage);
+            stage.move_player(player, slow);
+            stage.run_while(1, |world| (connections(world) == before).then(|| "no connection".into()));
+            stage.apply(Fault::Pause(slow));
+            stage.run_for(20 * MS);
+            for delay in [5 * SECOND, 6 * SECOND] {
+                stage.stall_requests(player, delay);
+                stage.send_again(player);
+            }
+            stage.cluster.setup.strains.eagerness = 0.0;
+            stage.cluster.setup.strains.omits_numbers = !last_is_numbered;
+            stage.move_player_to_give_up(player, good);
+            stage.until("a new session", |world| {
+                world.session_name(player).is_some_and(|name| name != session)
+            });
+            stage.apply(Fault::Resume(slow));
+            stage.run_for(8 * SECOND);
+            assert_eq!(stage.answer(mark), None, "{:?}", unzoned_check::check(&stage.history()));
+        });
+    }
+}
+
+#[test]
+fn resumes_without_numbers_are_served_at_once_and_at_the_second_try_by_a_node_that_has_missed_the_last() {
+    play(3, 3, |stage| {
+        stage.cluster.setup.strains.omits_numbers = true;
+        let (player, list) = (stage.player_in(A), stage.list_in(A, "shop"));
+        let (second, third) = (stage.leader(B), stage.leader(C));
+        let refusals_after_going_to = |stage: &mut Stage, node| {
+            stage.move_player(player, node);
+            stage.commit(player, &[], &[&list]);
+            stage.coverage().times("gateway_resumes_overtaken")
+        };
+        for node in [second, third, second] {
+            assert_eq!(refusals_after_going_to(stage, node), 0);
+        }
+        let cut =
+            stage.cut(Cut { only: Some("Takeover(".into()), ..Cut::one_way(&stage.others(third), &[third]) });
+        assert_eq!(refusals_after_going_to(stage, second), 0);
+        stage.apply(Fault::Heal(cut));
+        assert_eq!(refusals_after_going_to(stage, third), 1);
+    });
 }

@@ -10,7 +10,7 @@ use crate::packet::{Body, CellMessage, Input, LeaderNews, Packet};
 use crate::request::{Request, Response};
 use crate::state::books::LetterNo;
 use crate::wire::mail::{Dateline, Hint, Load, Mail, Parcel, Unnumbered};
-use crate::{CellId, Event, GatewayId, Layout, Routes, Stage, Time, Wish};
+use crate::{CellId, Event, GatewayId, Layout, Routes, Stage, Takeover, Time, Wish};
 
 const FIRST_RESEND: Duration = Duration::from_millis(150);
 const LAST_RESEND: Duration = Duration::from_millis(1200);
@@ -35,6 +35,8 @@ const RESEND_BYTES: usize = 4 * FULL_PACKET_BYTES;
 #[derive(Debug)]
 pub(crate) struct Peers {
     here: LeaderNews,
+    /// The latest, until the nodes have been told of it.
+    takeover: Option<Takeover>,
     routes: Routes,
     peers: BTreeMap<CellId, Peer>,
     /// Includes every peer that is not [settled](Peer::is_settled), so that a sweep need not look at the others.
@@ -92,7 +94,7 @@ impl Peers {
         let (routes, peers) = (cx.routes.fork(seed), BTreeMap::from_iter(peers));
         let unsettled = peers.keys().copied().collect();
         let (doubted, bags, responses) = Default::default();
-        let mut peers = Peers { here, routes, peers, unsettled, doubted, bags, responses };
+        let mut peers = Peers { here, takeover: None, routes, peers, unsettled, doubted, bags, responses };
         peers.suspect_the_lost(cx, None);
         peers
     }
@@ -119,6 +121,12 @@ impl Peers {
 
     pub fn term(&self) -> u64 {
         self.here.term
+    }
+
+    /// Counts a resume. Every node is told now, so that as a rule it knows before the player does.
+    pub fn count_takeover(&mut self, cx: &mut Context) -> Takeover {
+        cx.takeovers += 1;
+        *self.takeover.insert(Takeover { cell: self.here.cell, term: self.here.term, count: cx.takeovers })
     }
 
     /// Sends a hint now.
@@ -390,6 +398,11 @@ impl Peers {
                     break;
                 }
             }
+        }
+        if let Some(takeover) = self.takeover.take() {
+            let packets =
+                cx.layout.nodes.iter().map(|&to| Packet { from, to, body: Body::Takeover(takeover) });
+            cx.output.packets.extend(packets);
         }
         while let Some((GatewayId { node, shard }, mut all)) = self.responses.pop_first() {
             while !all.is_empty() {

@@ -86,7 +86,7 @@ impl Serving<'_> {
                 Outcome::UnknownSession
             }
             (Some(session), _) if session.presence == Presence::Leaving => presence::still_leaving(),
-            (Some(session), Work::Resume { recency, .. }) => self.resume(request, *recency, key, session)?,
+            (Some(session), Work::Resume { recency, .. }) => self.resume(request, recency, key, session)?,
             (Some(session), Work::Tasks { epoch, .. }) if session.epoch == *epoch => {
                 return Ok(self.run_tasks(request, key, session, owner)?);
             }
@@ -133,11 +133,16 @@ impl Serving<'_> {
     fn resume(
         &mut self,
         request: &Request,
-        recency: Recency,
+        recency: &Recency,
         key: Key,
         mut session: Session,
     ) -> Result<Outcome, Halt> {
         if let Some(refusal) = session.outcome_if_late(request.connection, recency) {
+            if refusal == Outcome::Overtaken {
+                // The node may have missed the last one, whose cell may be gone. It hears of this.
+                session.renew_takeover(self.peers.count_takeover(self.cx));
+                self.write(key, &session);
+            }
             return Ok(refusal);
         }
         let is_login = session.presence == Presence::Arriving;
@@ -145,7 +150,8 @@ impl Serving<'_> {
             return Ok(refusal);
         }
         self.cx.counters.add(Event::SessionsResumed, (!is_login).into());
-        if let Some(shut_out) = session.resume(request.connection, recency) {
+        let takeover = || self.peers.count_takeover(self.cx);
+        if let Some(shut_out) = session.resume(request.connection, recency.number, takeover) {
             self.notify(shut_out, Outcome::Superseded);
         }
         let outcome = self.opened(&key, &session);
@@ -277,6 +283,10 @@ impl Serving<'_> {
     pub fn save(&mut self, key: Key, session: &mut Session) {
         session.used_ms = self.cx.now.wall_ms();
         self.objects.note_use(self.cx.now.time, &key, Access::Write);
+        self.write(key, session);
+    }
+
+    fn write(&mut self, key: Key, session: &Session) {
         self.objects
             .write_with(self.cx.now.time, key, Some(session.to_value()), |old, new| session.delta(old, new));
     }
