@@ -13,9 +13,20 @@ export interface Watcher {
   onRefused(rejection: Rejection): void;
 }
 
-export class Watches {
+interface Watch {
   /** With each watcher, how many pongs must have come before anything is new enough for it. */
-  readonly #byKey = new Map<string, Map<Watcher, number>>();
+  readonly served: Map<Watcher, number>;
+  /**
+   * They need the watch to start afresh, which shows the others nothing for a while. So they wait until its last start
+   * has shown something, or a stream of them would starve all.
+   */
+  readonly newcomers: Set<Watcher>;
+  /** Until then, how many pongs come before that. */
+  startsAfter: number | undefined;
+}
+
+export class Watches {
+  readonly #byKey = new Map<string, Watch>();
   /** On the present connection. */
   #pings = 0;
   #pongs = 0;
@@ -30,51 +41,68 @@ export class Watches {
   /** Returns the function that takes the watcher off again. */
   add(key: string, watcher: Watcher): () => void {
     if (byteLength(key) > MAX_KEY_BYTES) throw new RangeError(`a key has at most ${MAX_KEY_BYTES} bytes`);
-    // If the key is watched already, this starts it afresh, and so fetches the newcomer's first value.
+    const watch = this.#byKey.get(key) ?? { served: new Map(), newcomers: new Set(), startsAfter: undefined };
+    watch.newcomers.add(watcher);
+    if (this.#byKey.has(key)) this.#restartOrStop(key, watch);
+    else this.#start(key, watch);
+    return () => {
+      if (watch.served.delete(watcher) || watch.newcomers.delete(watcher)) this.#restartOrStop(key, watch);
+    };
+  }
+
+  opened(): void {
+    [this.#pings, this.#pongs, this.#hasUnwatched] = [0, 0, false];
+    for (const [key, watch] of this.#byKey) {
+      for (const watcher of watch.served.keys()) watch.served.set(watcher, 0);
+      this.#start(key, watch);
+    }
+  }
+
+  changed(key: string, value: unknown): void {
+    const watch = this.#byKey.get(key);
+    if (!watch) return;
+    const told = this.#heard(watch);
+    this.#restartOrStop(key, watch);
+    // A callback may stop other watchers, or add some.
+    for (const watcher of told) if (watch.served.has(watcher)) tell(watcher.onValue, value);
+  }
+
+  refused(key: string, code: string, message: string): void {
+    const watch = this.#byKey.get(key);
+    if (!watch) return;
+    const told = this.#heard(watch);
+    for (const watcher of told) watch.served.delete(watcher);
+    this.#restartOrStop(key, watch);
+    for (const { onRefused } of told) tell(onRefused, new Rejection(code, message));
+  }
+
+  /** Something has come for this watch. Returns those for whom it is new enough. */
+  #heard(watch: Watch): Watcher[] {
+    if ((watch.startsAfter ?? 0) <= this.#pongs) watch.startsAfter = undefined;
+    return [...watch.served].filter(([, pongs]) => pongs <= this.#pongs).map(([watcher]) => watcher);
+  }
+
+  #restartOrStop(key: string, watch: Watch): void {
+    const { served, newcomers, startsAfter } = watch;
+    if (served.size > 0 && (newcomers.size === 0 || startsAfter !== undefined)) return;
+    this.#unwatch(key);
+    if (newcomers.size > 0) this.#start(key, watch);
+    else this.#byKey.delete(key);
+  }
+
+  /** Fetches the newcomers' first value. */
+  #start(key: string, watch: Watch): void {
     const frame = stringify({ type: "watch", key });
-    if (this.#byKey.has(key)) this.#unwatch(key);
     if (this.#hasUnwatched) {
       this.#hasUnwatched = false;
       this.#pings++;
       this.ping(() => this.#pongs++);
     }
     this.send(frame);
-    const watchers = this.#byKey.get(key) ?? new Map<Watcher, number>();
-    this.#byKey.set(key, watchers.set(watcher, this.#pings));
-    return () => {
-      if (watchers.delete(watcher) && watchers.size === 0) this.#forget(key);
-    };
-  }
-
-  opened(): void {
-    [this.#pings, this.#pongs, this.#hasUnwatched] = [0, 0, false];
-    for (const [key, watchers] of this.#byKey) {
-      for (const watcher of watchers.keys()) watchers.set(watcher, 0);
-      this.send(stringify({ type: "watch", key }));
-    }
-  }
-
-  changed(key: string, value: unknown): void {
-    const watchers = this.#byKey.get(key);
-    // A callback may stop other watchers, or add some.
-    for (const watcher of this.#waitingFor(key)) if (watchers?.has(watcher)) tell(watcher.onValue, value);
-  }
-
-  refused(key: string, code: string, message: string): void {
-    const [watchers, told] = [this.#byKey.get(key), this.#waitingFor(key)];
-    for (const watcher of told) watchers?.delete(watcher);
-    if (watchers?.size === 0) this.#forget(key);
-    for (const { onRefused } of told) tell(onRefused, new Rejection(code, message));
-  }
-
-  #waitingFor(key: string): Watcher[] {
-    const watchers = [...(this.#byKey.get(key) ?? [])];
-    return watchers.filter(([, pongs]) => pongs <= this.#pongs).map(([watcher]) => watcher);
-  }
-
-  #forget(key: string): void {
-    this.#byKey.delete(key);
-    this.#unwatch(key);
+    for (const watcher of watch.newcomers) watch.served.set(watcher, this.#pings);
+    watch.newcomers.clear();
+    watch.startsAfter = this.#pings;
+    this.#byKey.set(key, watch);
   }
 
   #unwatch(key: string): void {

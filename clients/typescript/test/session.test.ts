@@ -241,10 +241,12 @@ test("watchers that keep joining do not starve the earlier ones, nor share their
       ({ code }) => mine.push(code),
     );
   };
-  for (let watchers = 0; watchers < 3; watchers++) join();
+  join();
+  join();
   first.say("changed", { key: "ship/1", value: 1 });
   first.say("pong");
   first.say("changed", { key: "ship/1", value: 2 });
+  join();
   first.take();
   first.say("error", { key: "ship/1", code: "forbidden" });
   first.say("pong");
@@ -252,19 +254,20 @@ test("watchers that keep joining do not starve the earlier ones, nor share their
   assert.deepEqual([seen, first.take()], [[[1, 2, "forbidden"], [2, "forbidden"], [3]], []]);
 });
 
-// A known bug, which this test expects: journal/bugs/starved-by-newcomers.md.
 test("watchers that join faster than a node starts a watch do not starve the earlier ones", async (t) => {
   const { client, first } = await scene(t);
   const seen: unknown[] = [];
+  const waits: number[] = [];
   client.watch("ship", 1, (value) => seen.push(value));
   for (let step = 0; step < 10; step++) {
-    client.watch("ship", 1, () => {});
+    client.watch("ship", 1, (value) => (waits[step] ??= Number(value) - step));
     const sent = first.take();
     sent.filter((type) => type === "ping").forEach(() => first.say("pong"));
     // This node takes a step to show a watch its first value.
     if (!sent.includes("watch")) first.say("changed", { key: "ship/1", value: step });
   }
-  assert.throws(() => assert(seen.length > 0, "the first watcher starves"), /the first watcher starves/);
+  assert(seen.length > 0, "the first watcher starves");
+  assert.deepEqual(waits.slice(0, 8), [3, 2, 3, 2, 3, 2, 3, 2]);
 });
 
 test("a watch that is made again does not wait for the pong of a connection that is lost", async (t) => {

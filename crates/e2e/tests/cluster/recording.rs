@@ -120,9 +120,7 @@ async fn tasks_before_a_lull_reach_the_file_while_it_lasts() {
     until("the tasks to be written", async || recording.entries() == [1, 2, 3, 4, 5]).await;
 }
 
-/// A known bug: `journal/bugs/recording-begins-late.md`.
 #[tokio::test]
-#[should_panic(expected = "it waited for the paused node twice")]
 async fn a_recording_begins_without_a_paused_node_after_three_seconds() {
     let cluster = cluster(&[]).await;
     cluster.signal(cluster.node(1).pid, "STOP").await;
