@@ -16,6 +16,8 @@ use crate::{Config, ConnectionId, Event, Pace};
 
 /// Against a player's rate, this much of arguments counts as one more task.
 const BYTES_FOR_A_TASK: usize = 1024;
+/// So does this much of unacknowledged answers, each time that a cell has to go through them.
+const SESSION_BYTES_FOR_A_TASK: usize = 64 << 10;
 
 pub(crate) struct Session {
     pub key: Key,
@@ -127,6 +129,12 @@ impl Session {
         }
         pace.charge(bytes / BYTES_FOR_A_TASK, rate);
         None
+    }
+
+    pub fn charge_for_size(&mut self, session_bytes: usize, config: &Config) {
+        if let (Some(rate), Some(pace)) = (config.task_rate, &mut self.pace) {
+            pace.charge(session_bytes / SESSION_BYTES_FOR_A_TASK, rate);
+        }
     }
 
     fn must_wait(&mut self, now: Time, is_stalled: bool, context: &mut Context) -> Option<Event> {

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use unzoned_api::Handlers;
-use unzoned_api::host::Patience;
+use unzoned_api::host::{CANCEL_TASK, Patience};
 use unzoned_api::prelude::*;
+use unzoned_cell::NodeId;
 use unzoned_check::hooks::{self, Event, Seen};
 use unzoned_check::{Answer, Key, Mark, Reply};
-use unzoned_protocol::{ClientMessage, ServerMessage};
+use unzoned_client::Call;
+use unzoned_protocol::{ClientMessage, ServerMessage, Task};
 
+use crate::cluster::Cluster;
 use crate::dice::Dice;
 use crate::env::{MS, Micros, SECOND};
 use crate::lines::Up;
@@ -153,6 +156,21 @@ impl Visits {
 }
 
 impl World {
+    /// An operator at this node tries to end a session, and does not wait for the answer.
+    pub fn cancel_session(&mut self, node: NodeId, session: &str) {
+        let deaf = self.add_player(Some(node));
+        self.players[deaf].vanish();
+        let Cluster { lines, env, .. } = &mut self.cluster;
+        let line = lines.dial(env, deaf, 0, node);
+        let args =
+            Call::new(CANCEL_TASK, &BTreeMap::from([("session", session)])).expect("it is plain data").args;
+        let cancel = Task { seq: 1, name: CANCEL_TASK.into(), args, ack: 0, id: None };
+        let open = ClientMessage::Open { token: "dev-operator:op".into(), moves: false };
+        for message in [open, ClientMessage::Task(cancel)] {
+            lines.send_up(env, line, Up::Message(message));
+        }
+    }
+
     /// The account's diary, as a reader finds it now. Tasks are put down to the sessions that sent them.
     pub fn diary(&mut self, reader: usize, account: usize) -> Vec<(Key, Event)> {
         let end = self.now() + PATIENCE;

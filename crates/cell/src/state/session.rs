@@ -39,9 +39,13 @@ pub(crate) struct Session {
     /// Those of the tasks just before `next`.
     answers: VecDeque<Answer>,
     pub presence: Presence,
-    /// Those of the build that logged it in. They are stored after all else, with `last_resume`, unless both are empty.
+    /// Those of the build that logged it in. They are stored after all else, with `last_resume` and `is_stuck`,
+    /// unless all three are empty.
     #[serde(skip)]
     pub hooks: HookSet,
+    /// The runtime has refused the hook that its alarm was to run, and it has not been used since.
+    #[serde(skip)]
+    pub is_stuck: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,14 +86,15 @@ impl Session {
             answers: VecDeque::new(),
             presence: Presence::Ignored,
             hooks: HookSet::default(),
+            is_stuck: false,
         }
     }
 
     pub fn from_value(value: &Value) -> Option<Session> {
         let (session, rest) = postcard::take_from_bytes(value.bytes()).ok()?;
-        let (hooks, last_resume) =
-            if rest.is_empty() { (0, None) } else { postcard::from_bytes(rest).ok()? };
-        Some(Session { hooks: HookSet(hooks), last_resume, ..session })
+        let (hooks, last_resume, is_stuck) =
+            if rest.is_empty() { (0, None, false) } else { postcard::from_bytes(rest).ok()? };
+        Some(Session { hooks: HookSet(hooks), last_resume, is_stuck, ..session })
     }
 
     /// It is stored first, so this costs the same however many answers the session holds.
@@ -99,8 +104,8 @@ impl Session {
 
     pub fn to_value(&self) -> Value {
         let mut bytes = postcard::to_io(self, Vec::with_capacity(96 + self.unacknowledged_bytes()));
-        let trailer = (self.hooks.0, self.last_resume);
-        if trailer != (0, None) {
+        let trailer = (self.hooks.0, self.last_resume, self.is_stuck);
+        if trailer != (0, None, false) {
             bytes = bytes.and_then(|bytes| postcard::to_io(&trailer, bytes));
         }
         Value::new(bytes.expect("a session is plain data").into())
@@ -180,7 +185,7 @@ impl Session {
         self.next += 1;
     }
 
-    fn unacknowledged_bytes(&self) -> usize {
+    pub fn unacknowledged_bytes(&self) -> usize {
         self.answers.iter().map(answer_size).sum()
     }
 

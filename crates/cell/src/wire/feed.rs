@@ -35,6 +35,8 @@ pub const LEASE: Duration = Duration::from_secs(5);
 pub const WINDOW_BYTES: usize = 512 << 10;
 /// The same for all of a cell's feeds to one node together, since they share a link and its queue.
 pub const NODE_WINDOW_BYTES: usize = 2 * WINDOW_BYTES;
+/// The cells that one node leads share that link too. If they are many, each gets a part of this instead.
+pub const LINK_WINDOW_BYTES: usize = 8 * NODE_WINDOW_BYTES;
 
 /// A gateway's name for one of its subscriptions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

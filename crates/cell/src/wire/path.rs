@@ -19,6 +19,8 @@ pub struct Path {
     pub commit_us: u32,
     /// A task has just finished, and the game has one of that name. A repeat is answered whatever its name.
     pub is_of_known_task: bool,
+    /// The answers that the cell had to decode with the session. Only in the first response of each go at a request.
+    pub session_bytes: u32,
     #[serde(skip)]
     step: Option<(Step, Time)>,
 }

@@ -25,6 +25,9 @@ impl Connection {
                 session.at = session_at;
             }
         }
+        if let Phase::Open(session) = &mut self.phase {
+            session.charge_for_size(path.session_bytes as usize, &context.config);
+        }
         // A late answer to earlier tasks must not pass for the answer to a keep-alive.
         let may_land = asked.is_some() || self.has_tasks_out();
         let is_logging_out = matches!(&self.phase, Phase::Open(session) if session.is_logging_out());

@@ -24,6 +24,7 @@ struct Scene {
     /// The request and the answer, while answers are held up.
     held: Option<Vec<(Request, Verdict)>>,
     asks: usize,
+    ships_are_lost: bool,
     feed: Option<Feed>,
     last_value_ms: Option<u64>,
 }
@@ -42,7 +43,8 @@ impl Scene {
     fn new() -> Scene {
         let (gateway, verdict) = (gateway(Config::default()), Some(ALLOWED));
         let (held, asks, feed, last_value_ms) = Default::default();
-        let mut scene = Scene { gateway, now_ms: 1000, verdict, held, asks, feed, last_value_ms };
+        let mut scene =
+            Scene { gateway, now_ms: 1000, verdict, held, asks, ships_are_lost: true, feed, last_value_ms };
         scene.gateway.handle_connected(at_ms(1000), ID);
         let open = ClientMessage::Open { token: "dev:1".into(), moves: false };
         scene.gateway.handle_message(at_ms(1000), ID, open);
@@ -56,7 +58,7 @@ impl Scene {
 
     /// Their rule reads the ship, which is in a lost cell.
     fn watch_lost_ships(&mut self, count: usize) {
-        (0..count).for_each(|ship| self.watch(&format!("ship/{ship}")));
+        (0..count).for_each(|ship| self.watch(&format!("ship/~0.{ship}")));
     }
 
     /// Returns how many values the client was sent. It is 20 a second while all is well.
@@ -90,7 +92,8 @@ impl Scene {
         let outcome = match &request.work {
             Work::Watch { key, .. } => {
                 self.asks += 1;
-                let Some(verdict) = self.verdict.clone().filter(|_| key.as_str() == VAULT) else { return };
+                let is_answered = key.as_str() == VAULT || !self.ships_are_lost;
+                let Some(verdict) = self.verdict.clone().filter(|_| is_answered) else { return };
                 if let Some(held) = &mut self.held {
                     return held.push((request, verdict));
                 }
@@ -167,6 +170,26 @@ fn unanswered_asks_are_sent_again_a_few_at_a_time_and_do_not_keep_a_right_from_b
     scene.asks = 0;
     assert_eq!(scene.run(20), 400);
     assert!((100..200).contains(&scene.asks), "{} asks in 20 s", scene.asks);
+}
+
+#[test]
+fn a_right_is_renewed_in_time_behind_new_asks_that_are_never_answered() {
+    let mut scene = watching_the_vault();
+    scene.watch_lost_ships(255);
+    assert_eq!(scene.run(20), 400);
+}
+
+#[test]
+fn a_right_is_renewed_in_time_behind_renewals_that_are_never_answered() {
+    let mut scene = Scene::new();
+    scene.ships_are_lost = false;
+    scene.watch_lost_ships(255);
+    scene.run(1);
+    scene.watch(VAULT);
+    scene.run(1);
+    (scene.ships_are_lost, scene.asks) = (true, 0);
+    assert_eq!(scene.run(20), 400);
+    assert!(scene.asks < 2 * 255 + 100, "{} asks in 20 s", scene.asks);
 }
 
 #[test]

@@ -29,13 +29,18 @@ fn send(gateway: &mut Gateway, ms: u64, seq: Seq, name: &str, bytes: usize) -> b
 }
 
 fn serve(gateway: &mut Gateway, ms: u64) -> bool {
+    serve_with(gateway, ms, 0)
+}
+
+fn serve_with(gateway: &mut Gateway, ms: u64, session_bytes: u32) -> bool {
     let Some((_, request)) = gateway.take_requests(at_ms(ms)).pop() else { return false };
     let outcome = match request.work {
         Work::Tasks { tasks, .. } => Outcome::Finished { seq: tasks[0].seq, answer: Ok(Bytes::new()) },
         _ => Outcome::Opened { session: Key::new(SESSION_KIND, "~0.1"), epoch: 1, next: 1, heartbeat: None },
     };
     let (connection, ticket) = (request.connection.number, request.ticket);
-    let response = Response { connection, ticket, session_at: CellId(0), outcome, path: Path::default() };
+    let mut response = Response { connection, ticket, session_at: CellId(0), outcome, path: Path::default() };
+    response.path.session_bytes = session_bytes;
     gateway.handle_responses(at_ms(ms), vec![response]);
     true
 }
@@ -51,6 +56,16 @@ fn a_large_task_gets_in_and_then_counts_once_more_for_each_kib() {
     let mut gateway = player();
     assert!(send(&mut gateway, 1000, 2, "pay", 200 << 10));
     assert_eq!([1000, 2019, 2020].map(|ms| send(&mut gateway, ms, 3, "pay", 1)), [false, false, true]);
+}
+
+#[test]
+fn a_task_of_a_session_with_2_mib_unacknowledged_counts_32_times_more() {
+    let mut gateway = player();
+    let is_served = |gateway: &mut Gateway| {
+        gateway.handle_message(at_ms(1000), ID, super::task(1, 0));
+        serve_with(gateway, 1000, 2 << 20)
+    };
+    assert_eq!((0..1000).filter(|_| is_served(&mut gateway)).count(), 100usize.div_ceil(33));
 }
 
 #[test]

@@ -136,7 +136,10 @@ impl Driver {
                 tally.post_latencies(&self.shared.router.board.commit_latencies, replica.commit_latencies());
                 self.progress.advance();
                 replica.set_stalled(self.shared.router.board.stalls.any());
-                replica.set_cache_bytes(self.cache_bytes());
+                let leaders = self.leaders_here();
+                // Only leaders have caches, so they share all the memory that is set aside for them.
+                replica.set_cache_bytes(self.shared.config.cell_cache_bytes(leaders));
+                replica.set_leaders_here(leaders);
                 if self.shared.router.board.stopping.load(Relaxed) {
                     replica.set_stopping();
                 }
@@ -151,12 +154,8 @@ impl Driver {
         }
     }
 
-    /// Only leaders have caches, so they share all the memory that is set aside for them.
-    fn cache_bytes(&self) -> usize {
-        let Shared { config, router, .. } = &*self.shared;
-        let leading =
-            router.board.replicas.lock().values().filter(|status| status.role == Role::Leader).count();
-        config.cell_cache_bytes(leading)
+    fn leaders_here(&self) -> usize {
+        self.shared.router.board.replicas.lock().values().filter(|status| status.role == Role::Leader).count()
     }
 
     fn post(&self, status: Status) {

@@ -61,3 +61,24 @@ async fn a_small_task_logs_little_however_many_answers_are_unacknowledged() {
     let logged = (world.status(0).await.wal_bytes - before) / 50;
     assert!(logged < 16 << 10, "each task of 1 KiB logged {logged} bytes");
 }
+
+#[tokio::test]
+async fn a_session_of_2_mb_counts_against_its_players_rate_at_every_task() {
+    const RATE: u32 = 200;
+    let world = World::start_with(1, |config| config.task_rate = Some(RATE)).await;
+    let mut player = log_in(&world).await;
+    for seq in 1..=10 {
+        assert_eq!(
+            finish(&mut player, json!({"type": "task", "seq": seq, "name": "shout"})).await["seq"],
+            seq
+        );
+    }
+    let (began, mut served) = (std::time::Instant::now(), 0);
+    for seq in 11..=25 {
+        let answer = finish(&mut player, json!({"type": "task", "seq": seq, "name": "count"})).await;
+        served += u32::from(answer["type"] == "committed");
+    }
+    // Each but the last has been paid for, at 31 tasks.
+    let paid = f64::from(RATE) * (1.0 + began.elapsed().as_secs_f64());
+    assert!(served == 15 && paid >= 14.0 * 31.0, "{served} were served for the price of {paid} small tasks");
+}

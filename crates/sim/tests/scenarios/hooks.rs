@@ -129,6 +129,47 @@ fn a_logout_whose_hook_the_runtime_refuses_takes_effect_later_though_the_player_
     });
 }
 
+/// Returns the hooks that have run in the end, for a player at node 1 whose session an operator at node 3 has cancelled.
+fn cancel_between(before: impl Fn(&mut World), after: impl Fn(&mut World, usize)) -> Vec<Event> {
+    let (drop_after, grace) = (Duration::from_micros(DROP_AFTER), Duration::from_micros(GRACE));
+    let hooks = Some(Patience { drop_after, grace_period: Some(grace) });
+    let mut world = World::new(Setup { hooks, ..Setup::quiet(0, 3, 3) });
+    world.settle();
+    let [player, _, reader] = [1, 2, 2].map(|node| world.add_player(Some(NodeId(node))));
+    world.run_while(MS, |world| world.session_name(player).is_none().then(|| "no login".into()));
+    let session = world.session_name(player).unwrap().to_owned();
+    before(&mut world);
+    world.cancel_session(NodeId(3), &session);
+    world.run_for(SECOND);
+    after(&mut world, player);
+    world.run_for(32 * SECOND + GRACE);
+    world.diary(reader, 0).into_iter().filter(|(name, _)| *name == session).map(|(_, event)| event).collect()
+}
+
+/// It is overdue by the clock of the operator's cell, and its alarm is in another.
+#[test]
+fn an_operator_cannot_end_a_sound_session_that_is_overdue_before_its_alarm_has_rung() {
+    let life = cancel_between(
+        |world| world.cluster.apply(Fault::ClockJump(NodeId(3), 2 * DROP_AFTER as i64)),
+        |world, player| world.log_out(player),
+    );
+    assert_eq!(life, [Event::Login, Event::Logout]);
+}
+
+#[test]
+fn an_operator_can_end_a_session_whose_drop_or_expiry_has_been_refused() {
+    for (from, steps) in [(0, 1), (DROP_AFTER + SECOND, 2)] {
+        let get_stuck = |world: &mut World| {
+            world.cluster.apply(Fault::PowerCut(NodeId(1)));
+            world.run_for(from);
+            world.cluster.refuse(100);
+            world.run_for(2 * GRACE);
+        };
+        let life = cancel_between(get_stuck, |world, _| world.cluster.refuse(0));
+        assert_eq!(life, [Event::Login, Event::Drop][..steps]);
+    }
+}
+
 #[test]
 fn a_login_and_a_resume_wait_while_the_runtime_refuses_their_hooks() {
     play(|world, player, life| {

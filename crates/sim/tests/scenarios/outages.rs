@@ -1,6 +1,8 @@
 //! What must go on working while a fault lasts. Random seeds demand progress only after it.
 
-use unzoned_cell::{CellId, Config, Status};
+use std::collections::BTreeSet;
+
+use unzoned_cell::{CellId, Config, NodeId, Status};
 use unzoned_check::Answer;
 use unzoned_sim::{Cut, Damage, Fault, Latency, MS, Micros, SECOND};
 
@@ -43,14 +45,20 @@ fn a_lost_cell_stops_little_more_than_its_share_and_keeps_nobody_waiting() {
 /// `is_new` or not.
 fn first_need_of_a_lost_cell(stage: &mut Stage, deaths: usize, later: Micros, is_new: bool) {
     let layout = stage.cluster.layout();
-    let is_apart = |&cell: &CellId| layout.replicas(cell).iter().all(|it| !layout.replicas(A).contains(it));
+    first_need_after_the_death_of(stage, &layout.replicas(A)[..deaths], later, is_new);
+}
+
+fn first_need_after_the_death_of(stage: &mut Stage, dead: &[NodeId], later: Micros, is_new: bool) {
+    let layout = stage.cluster.layout();
+    let is_involved = |node| layout.replicas(A).contains(node) || dead.contains(node);
+    let is_apart = |&cell: &CellId| !layout.replicas(cell).iter().any(is_involved);
     let home = layout.cell_ids().find(is_apart).expect("some cell shares no node with A");
     let (asker, lost, leader) = (stage.player_in(home), stage.list_in(A, "lost"), stage.leader(home));
     let follower = *layout.replicas(home).iter().find(|&&node| node != leader).expect("it has one");
     stage.move_player(asker, follower);
     stage.commit(asker, &[], &[]);
 
-    layout.replicas(A)[..deaths].iter().for_each(|&node| stage.apply(Fault::PowerCut(node)));
+    dead.iter().for_each(|&node| stage.apply(Fault::PowerCut(node)));
     stage.run_for(later);
     if is_new {
         stage.apply(Fault::Crash(leader));
@@ -84,11 +92,24 @@ fn the_first_task_to_need_a_cell_with_no_replica_left_is_rejected_at_once_when_t
 }
 
 #[test]
-#[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
 fn the_first_task_to_need_a_cell_with_no_replica_left_is_rejected_at_once_without_etcd() {
     play(9, 3, |stage| {
         stage.apply(Fault::EtcdDown(true));
         first_need_of_a_lost_cell(stage, 3, 8 * SECOND, false);
+    });
+}
+
+/// A known bug: `journal/bugs/not-rejected-at-once.md`.
+#[test]
+#[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
+fn nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either() {
+    play(12, 3, |stage| {
+        stage.apply(Fault::EtcdDown(true));
+        let layout = stage.cluster.layout();
+        let is_shared = |node: &&NodeId| layout.replicas(A).contains(node);
+        let close = layout.cells.values().filter(|wish| wish.seats.iter().filter(is_shared).count() >= 2);
+        let dead = BTreeSet::from_iter(close.flat_map(|wish| wish.seats.iter().copied()));
+        first_need_after_the_death_of(stage, &Vec::from_iter(dead), 8 * SECOND, false);
     });
 }
 

@@ -172,6 +172,7 @@ impl Serving<'_> {
         owner: CellId,
     ) -> Result<(), Needs> {
         let Work::Tasks { ack, tasks, .. } = &mut request.work else { unreachable!("it has tasks") };
+        let mut session_bytes = session.unacknowledged_bytes() as u32;
         session.acknowledge(*ack);
         let mut tasks = std::mem::take(tasks);
         let (first, mut blocked) = (session.next, None);
@@ -184,7 +185,9 @@ impl Serving<'_> {
                 }
                 let is_busy = matches!(outcome, Outcome::Busy { .. });
                 self.cx.counters.count(if is_busy { Event::RequestsRefused } else { Event::AnswersRepeated });
-                self.respond(request, owner, outcome);
+                let mut response = request.response(owner, outcome);
+                response.path.session_bytes = std::mem::take(&mut session_bytes);
+                self.objects.draft.respond(request.connection.gateway, response);
                 tasks.drain(..if is_busy { tasks.len() } else { 1 });
                 continue;
             }
@@ -200,6 +203,7 @@ impl Serving<'_> {
                     let (outcome, mut path) =
                         (Outcome::Finished { seq: task.seq, answer }, self.path.finish(self.cx.now.time));
                     path.is_of_known_task = self.runner.logic.has_task(&task.name);
+                    path.session_bytes = std::mem::take(&mut session_bytes);
                     let response = Response { path, ..request.response(owner, outcome) };
                     let early = Released::forged(Bug::ReadWithoutConfirming, |early| {
                         early
@@ -281,12 +285,13 @@ impl Serving<'_> {
     }
 
     pub fn save(&mut self, key: Key, session: &mut Session) {
-        session.used_ms = self.cx.now.wall_ms();
+        (session.used_ms, session.is_stuck) = (self.cx.now.wall_ms(), false);
         self.objects.note_use(self.cx.now.time, &key, Access::Write);
         self.write(key, session);
     }
 
-    fn write(&mut self, key: Key, session: &Session) {
+    /// Unlike a save, this does not count as a use.
+    pub fn write(&mut self, key: Key, session: &Session) {
         self.objects
             .write_with(self.cx.now.time, key, Some(session.to_value()), |old, new| session.delta(old, new));
     }

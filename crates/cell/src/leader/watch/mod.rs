@@ -23,8 +23,8 @@ use super::objects::subjects::{Absence, Subject, Subjects};
 use super::peers::Peers;
 use super::placement::Placement;
 use crate::feed::{
-    Content, Delta, LEASE, Lens, NODE_WINDOW_BYTES, Order, Orders, Push, Round, SubscriptionId, TICK, Update,
-    WINDOW_BYTES,
+    Content, Delta, LEASE, LINK_WINDOW_BYTES, Lens, NODE_WINDOW_BYTES, Order, Orders, Push, Round,
+    SubscriptionId, TICK, Update, WINDOW_BYTES,
 };
 use crate::planted::{self, Bug};
 use crate::request::{Connection, Outcome, Response};
@@ -52,6 +52,7 @@ pub(crate) struct Publisher {
     spent: (usize, usize),
     /// That of the feed which went last. One that has been idle goes on from here.
     turn: u64,
+    node_window_bytes: usize,
 }
 
 #[derive(Default)]
@@ -75,7 +76,16 @@ struct Feed {
 impl Publisher {
     pub fn new(logic: Arc<dyn Logic>, seed: u64) -> Publisher {
         let (feeds, has_orders, next_pass, spent, turn) = Default::default();
-        Publisher { logic, feeds, last_incarnation: seed, has_orders, next_pass, spent, turn }
+        Publisher {
+            logic,
+            feeds,
+            last_incarnation: seed,
+            has_orders,
+            next_pass,
+            spent,
+            turn,
+            node_window_bytes: NODE_WINDOW_BYTES,
+        }
     }
 
     pub fn handle_orders(&mut self, now: Time, subjects: &mut Subjects, from: Connection, orders: Orders) {
@@ -139,6 +149,7 @@ impl Publisher {
         peers: &mut Peers,
         placement: &Placement,
     ) {
+        self.node_window_bytes = NODE_WINDOW_BYTES.min(LINK_WINDOW_BYTES / cx.leaders_here.max(1));
         if self.wake_at(objects).is_none_or(|at| cx.now.time < at) {
             return;
         }
@@ -181,7 +192,8 @@ impl Publisher {
         // A gateway forgets a feed that has no subscriptions left, and confirms no more of it.
         let to_node = to_node.filter(|(_, feed)| !feed.keys.is_empty());
         self.feeds[&gateway].window.unconfirmed_bytes() < WINDOW_BYTES
-            && to_node.map(|(_, feed)| feed.window.unconfirmed_bytes()).sum::<usize>() < NODE_WINDOW_BYTES
+            && to_node.map(|(_, feed)| feed.window.unconfirmed_bytes()).sum::<usize>()
+                < self.node_window_bytes
     }
 
     fn next_to_release(&self) -> Option<GatewayId> {
@@ -510,5 +522,16 @@ mod tests {
         }
         (0..5).for_each(|_| scene.tick());
         assert_eq!(scene.values[2].len(), WINDOW_BYTES.div_ceil(BLOB_BYTES));
+    }
+
+    #[test]
+    fn the_feeds_of_a_node_that_leads_many_cells_fit_into_half_of_a_links_queue() {
+        for leaders in [8, 32, 64] {
+            let mut scene = Scene::<16>::new();
+            scene.bench.cx.leaders_here = leaders;
+            (0..20).for_each(|_| scene.tick());
+            let bytes = leaders * BLOB_BYTES * scene.values.iter().map(BTreeMap::len).sum::<usize>();
+            assert!((1..16 << 20).contains(&bytes), "{leaders} cells have {bytes} bytes on their way");
+        }
     }
 }
