@@ -65,7 +65,7 @@ async fn a_small_task_logs_little_however_many_answers_are_unacknowledged() {
 #[tokio::test]
 async fn a_session_of_2_mb_counts_against_its_players_rate_at_every_task() {
     const RATE: u32 = 200;
-    let world = World::start_with(1, |config| config.task_rate = Some(RATE)).await;
+    let world = World::start_with(1, |config| config.session_tasks_per_s = Some(RATE)).await;
     let mut player = log_in(&world).await;
     for seq in 1..=10 {
         assert_eq!(

@@ -1,6 +1,6 @@
 //! Resumes that reach their session in another order than the player sent them in.
 
-use unzoned_sim::{Cut, Fault, MS, SECOND, World};
+use unzoned_sim::{Cut, FIRST_SEED_WITH_STRAINS, Fault, MS, SECOND, Setup, World};
 
 use crate::stage::{A, B, C, Stage, play};
 
@@ -105,4 +105,17 @@ fn resumes_without_numbers_are_served_at_once_and_at_the_second_try_by_a_node_th
         stage.apply(Fault::Heal(cut));
         assert_eq!(refusals_after_going_to(stage, third), 1);
     });
+}
+
+#[test]
+fn players_that_give_no_numbers_are_served_in_order_under_random_faults() {
+    let mut coverage = unzoned_sim::Coverage::default();
+    for seed in FIRST_SEED_WITH_STRAINS..FIRST_SEED_WITH_STRAINS + 8 {
+        let mut setup = Setup::draw(seed);
+        setup.strains.omits_numbers = true;
+        let outcome = unzoned_sim::run(setup);
+        assert_eq!(outcome.failure, None, "seed {seed}");
+        coverage.merge(&outcome.coverage);
+    }
+    assert!(coverage.times("gateway_resumes_overtaken") > 0);
 }
