@@ -35,6 +35,7 @@ Measured once each, on a crowded machine:
 - A leader that is [far ahead of its disk](bugs/leader-outruns-its-disk.md) takes no work, and a node whose disk [hangs](bugs/hung-disk-keeps-the-lead.md) for two minutes stops.
 - A timer or a hook that the runtime refuses [waits](bugs/hooks-used-up.md), and a waiting hook holds up its player's resume or logout.
 - A failover that takes over 1.2 s, or at worst half a second, [has tasks rejected](bugs/not-rejected-at-once.md) that would have waited.
+- A node that leads over eight cells gives each [a smaller window](bugs/feed-storm.md) for its watchers.
 - A watch [shows nothing](bugs/stuck-asks.md) while its right cannot be confirmed.
 - A node is [not ready](bugs/ready-too-early.md) while it takes on a replica, so a load balancer must not go by `/readyz`.
 
@@ -43,7 +44,9 @@ Measured once each, on a crowded machine:
 - The format is 6 and the wire 7. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
 - `node` [founds a world](bugs/second-world.md) only with `--initial-nodes`.
 - Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.
-- Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each.
+- Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each, and may have to connect twice to a node that has just started or been cut off.
+- Each resume is [announced to every node](bugs/late-resume.md), and carries up to 16 bytes for each cell.
+- A session's [unacknowledged answers](bugs/fat-session.md) count against its player's rate.
 - New limits: [8,192 values](bugs/costly-arguments.md) in a task's arguments, whose size also counts against the rate, [1,000 levels](bugs/too-deep.md) in an object, and
   [100,000 distant timers](bugs/dead-alarms.md) that an account may cancel in a day.
 - An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one.

@@ -12,26 +12,20 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [forked-map](bugs/forked-map.md) | `a_node_that_has_lost_both_its_maps_keeps_a_cell_whose_number_was_given_out_again` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
 | [same-era-twice](bugs/same-era-twice.md) | `a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock` |
-| [late-resume](bugs/late-resume.md) | `a_task_that_trails_a_late_resume_twice_does_not_run` |
 | [renamed-out-of-sight](bugs/renamed-out-of-sight.md) | `a_renamed_field_in_a_flattened_struct_is_not_read_as_one_that_was_skipped`, `a_renamed_field_is_noticed_behind_three_aliases_in_a_large_object` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once`, `a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies` |
 | [slot-stalls-its-leader](bugs/slot-stalls-its-leader.md) | `no_step_of_a_handover_grows_with_its_slot` |
 | [slow-disk-keeps-the-lead](bugs/slow-disk-keeps-the-lead.md) | `a_leader_whose_disk_stalls_again_and_again_hands_over` |
-| [starved-by-newcomers](bugs/starved-by-newcomers.md) | "watchers that join faster than a node starts a watch do not starve the earlier ones", in the TypeScript client |
-| [not-rejected-at-once](bugs/not-rejected-at-once.md) | `the_first_task_to_need_a_cell_with_no_replica_left_is_rejected_at_once_without_etcd` |
+| [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [three-objects-bar-views](bugs/three-objects-bar-views.md) | `objects_whose_views_run_away_bar_no_other_objects_view` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_while_one_cached_object_is_dropped_go_no_further` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped` |
-| [recording-begins-late](bugs/recording-begins-late.md) | `a_recording_begins_without_a_paused_node_after_three_seconds` |
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
 - Links between nodes do not compare the histories of their maps ([forked-map](bugs/forked-map.md)).
-- A node that leads more than about 25 cells could still overflow a link with feeds ([feed-storm](bugs/feed-storm.md)).
-- A session of 2 MiB costs more processor time than its player is charged for ([fat-session](bugs/fat-session.md)).
 - A game with an allocator of its own can still hang after a runaway ([runaway-holds-allocator](bugs/runaway-holds-allocator.md)).
-- An operator can end a sound session that is overdue, before its alarm has rung ([sound-session-ended](bugs/sound-session-ended.md)).
 - A task that reads hundreds of megabytes may cost its cell elections, and be barred as a runaway. It was seen once, on a crowded machine.
 - A drain need not end while players make keys faster than `--move-rate`, and a replica that is slower than its cell's log never catches up.
 

@@ -15,12 +15,14 @@ For a session of over 2 KiB there is no search. `Session::delta` finds where the
 
 ## What it cost
 
-Nothing that was measured. What remains is that each task still decodes and encodes its whole session, of up to 2 MiB, and that is not counted against the player's rate.
+Nothing that was measured. Each request still decodes and encodes its whole session, of up to 2 MiB. So the cell tells the gateway how much that was, and each 64 KiB counts against the player's rate
+as one more task. That price is an estimate. A player who is far behind with large answers now gets `busy` sooner.
 A session that moves to another cell is logged whole.
 
 ## Tests
 
 `a_small_task_logs_little_however_many_answers_are_unacknowledged` logged 177 KB for each task without the fix. `a_large_sessions_delta_has_only_the_new_answer_whatever_is_in_the_others` checks the delta itself.
+`a_task_of_a_session_with_2_mib_unacknowledged_counts_32_times_more` fails without the charge, and `a_session_of_2_mb_counts_against_its_players_rate_at_every_task` checks it on a real node.
 
 The review's test passes. Its script, with 16 connections, was run again in the dev profile on a crowded machine:
 

@@ -19,7 +19,8 @@ only notes which of that feed's subscriptions are owed something. They are serve
 
 One feed carries at most about 512 KiB for each round trip and commit. Orders between nodes have a new field.
 
-The windows of the cells that one node leads add up. With more than about 25 of them full at once, they could still overflow the queue of 32 MiB. By default a node leads at most 8.
+The windows of the cells that one node leads add up, so above eight of them they share 8 MiB, and each carries less. One value may go beyond a window. So 128 cells on one node, each with a value of
+256 KiB on its way to the same node, would still fill the queue of 32 MiB. By default a node leads at most 8.
 
 ## Tests
 
@@ -39,3 +40,5 @@ By reading, a lost confirmation is made good by the next orders, and a subscribe
 
 The shared window was then given 200 random runs in a unit test that is not kept: eight feeds to one node, with writes, late confirmations, cancellations and fresh subscriptions.
 Every edit applied, no value went back, and every subscriber ended on the latest. By reading, two gateways that stop confirming can fill the window, and hold up their node's others until their feeds lapse.
+
+At first each cell had 1 MiB, however many its node led. `the_feeds_of_a_node_that_leads_many_cells_fit_into_half_of_a_links_queue` then counted 35 MB on their way from 32 cells. That was not run on real nodes.

@@ -23,33 +23,38 @@ Only the client knows in which order it sent its resumes, so it now says.
    first that comes after it, since that may have been sent long ago too. `busy` holds back all later tasks. A client that has given the connection up sends nothing again. This needs
    no clock either. A session's first resume is spared: no other can have been answered before it.
 3. **A connection keeps its first epoch.**
-4. For resumes without numbers, the guess by the clocks now uses the moment at which the connection was made, which a later pause does not move. So as a rule the
-   late one is refused altogether. That is only a hint, and 2 does not rely on it.
+4. **Unless both have numbers, a resume needs a connection that was made after the session's last resume was taken.** That is proved without a clock. A leader counts
+   the resumes that it takes, stores `(cell, term, count)` in the session, and tells every node at once. Before a node answers a handshake, it notes the latest that it has heard from each cell, and the
+   resume carries that. If it includes the session's own, the last resume had been taken before the client could send anything on this connection. If not, the connection gets `unavailable`.
+   A refusal stores and announces a new count, so a node that has missed the old one, whose cell may even be gone, refuses only once.
 
-## What is left
+Lost or late news can only cause a refusal. A node that has heard of a later term knows enough, since an earlier leader can commit nothing that it takes after that.
 
-This concerns only clients that do not number their resumes, and only when the guess in 4 is wrong.
+## Wrong guesses
 
-The cluster cannot tell a late resume from one that the client has only just sent: the bytes are the same. It takes it. A task
-that the client sends there *after* it has heard `busy` runs, as after any resume. By the letter, that too breaks promise 4.
+The first fix had, in place of 4, a guess by two gateways' wall clocks. With a clock that was ahead, a task that had been sent twice still ran, since its second copy passed for the answer to `busy`.
+We then argued that a late resume cannot be told from a new one, since the bytes are the same. But the handshake is not: the node answers it, and so knows something that came before all that the client has sent.
 
-Nor does the old protocol have a client repeat anything that the node has said. So whatever it sends in answer to `busy`, it could also have sent
-beforehand. If it sent the same task twice on the connection that it gave up, and both copies reach the node after the late `opened` has left, the second passes for that answer,
-and runs. No rule at the node can separate the two cases. These were considered:
+A WebSocket ping after `opened` would not have done. A library answers pings on a connection that its program has given up, and a bare client answers none.
 
-- A WebSocket ping after `opened` would prove that the client had heard it. But a bare client that answers no pings is served today, and would get `busy` for ever.
-- Connections could be ordered without a clock if each asked one counter before its handshake. Then every login would depend on one cell.
+## Limits
 
-`a_task_that_trails_a_late_resume_twice_does_not_run` is the expected failure.
+A connection counts from when a node answers its handshake. If a proxy answers that itself, and reaches the node only after a later resume, the node sees exactly what a new connection would show it. Only numbers
+can order those. Rule 2 was kept for that case, and stops a task that was sent once.
 
 ## What it cost
 
 A client without numbers gets one `busy`, and so a pause of 50 ms, at each resume but its first. It gets two if it sends tasks ahead of `opened`, as in a move.
-`resume` has a new optional field, and `Work::Resume` has changed between nodes. A stored session has the number at its end, unless that is 0, so older backups read as before.
+It must connect again if its node has missed the last resume, or if it had connected before that. In 600 simulated runs under faults, with all numbers left off, 2,443 resumes were refused and 20,329 were taken.
+
+Each resume costs a small packet to every node, unless it shares one, and carries up to 16 bytes for each cell. That was not measured. `resume` has a new optional field, and the wire between nodes has changed.
+A stored session has its last resume at its end, if it has had one, so older backups read as before.
 
 ## Tests
 
 - `sim/tests/scenarios/resumes.rs` has the first case, which failed before the fix. It also has it without numbers and with a clock that is ahead, which fails without 2.
+- `a_task_that_trails_a_late_resume_twice_does_not_run`, there too, fails without 4, and also has one of the two resumes numbered. It was an expected failure among the gateway's transcripts, where the test itself
+  played the cell and took the late resume. Now real cells decide. Two more tests show that clients without numbers are served.
 - `gateway/src/tests/transcripts.rs` has tasks before and after a late `opened`, and the late copy. Those three fail without 2 and 3.
 - `cell/src/state/session.rs` has the order of numbers, and a session in the old form.
 
@@ -57,7 +62,7 @@ The first case was run again on real processes: the earlier connection got `unav
 
 ## Attempts to break it
 
-The fix had reworded promise 4, so that what is left did not break it. The promise has its old words again, and the rest stands as an open bug. No fuller cure was found.
+These were made before 4 had its present form.
 
 On a `--secure` cluster, one session was resumed with numbers that were lower, equal, 2^64 - 1, negative and absent, at all three nodes, and by another account. Nobody was locked out:
 a resume without a number gets in even after 2^64 - 1. The protocol now says so, for a program that has lost its count.

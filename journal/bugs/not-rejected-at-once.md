@@ -1,6 +1,6 @@
 # not-rejected-at-once: each cell waited anew for one that was lost long ago
 
-**Fixed while any replica of the lost cell runs, or the map shows its nodes as away. Open otherwise:** see the end.
+**Fixed while any replica runs of the lost cell, or of one that shares a majority of its nodes, or the map shows its nodes as away. Open otherwise:** see the end.
 
 ## How it showed
 
@@ -16,19 +16,20 @@ A leader began to probe a cell only when something of its own had gone unanswere
 A leader now also probes a cell that is said to be lost, and counts the time that has already passed (`Peers::suspect`). It hears that in two ways.
 
 - A replica that has had no leader for an election timeout tells every cell's leader, again at doubling intervals, and each new leader when it hears of it (`cell/src/replica/leaderless.rs`).
+  The leader then also probes each cell that has half or more of its seats on that replica's fellows, since such a cell may have nobody left to tell.
 - The map shows that half or more of the cell's nodes are away.
 
 Both are hints. The cell must still miss four of the leader's own probes, so a replica that is merely cut from its fellows gets no task rejected.
 
 ## What it cost
 
-A new message between nodes, `Leaderless`. While a cell is lost, every leader probes it ten times a second, and not only those that have needed it.
+A new message between nodes, `Leaderless`. While a cell is lost, every leader probes it ten times a second, and not only those that have needed it. Its neighbours get a probe at each such message.
 Two leaders that a partial cut keeps apart may now find each other silent before either needs the other. A new leader takes 0.4 s to confirm what it is told.
 
 ## Tests
 
 In `sim/tests/scenarios/outages.rs`, the first task to need a lost cell must be rejected within 50 ms: 1.5 s after the loss with etcd down, under a new leader, and
-with no replica left. Both tests failed before the fix. Another cuts one replica from its cell, and demands that every task commits.
+with no replica left. Both tests failed before the fix. So did the one with neither a replica nor etcd, until neighbours were probed. Another cuts one replica from its cell, and demands that every task commits.
 
 The first case was run again on five real nodes: of 300 tasks, the slowest took 0.03 s.
 
@@ -38,10 +39,10 @@ The first plan was for each leader to keep probing the next cell, in a ring. Tha
 
 ## What is still open
 
-If every replica of a cell is down, nobody is left to tell. Until etcd has missed their nodes, which takes about 5 s, or for as long as etcd is down too, each cell's first task for it still waits 1.7 s.
-`the_first_task_to_need_a_cell_with_no_replica_left_is_rejected_at_once_without_etcd` shows that, and is expected to fail.
+If every replica is down of a cell, and of all that share a majority of its nodes, nobody is left to tell. With three replicas in a row of nodes, that takes five neighbours dead at once. Until etcd has missed their nodes, which takes about 5 s, or for as long as etcd is down too, each cell's first task for it still waits 1.7 s.
+`nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` shows that, and is expected to fail.
 
-Left to try: a replica of another cell that misses a node's heartbeats could tell all leaders of that node, and they would probe the cells that it led.
+Wider hints would only move this edge. A group of nodes that shares no cell with the others can die without any of them missing a message, so a full cure needs traffic between idle cells, which `sim/tests/scale.rs` forbids.
 
 ## Attempts to break it
 

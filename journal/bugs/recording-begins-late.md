@@ -1,6 +1,6 @@
 # recording-begins-late: `record` waits 5 s for a paused node, and not 3
 
-**Open.** No task is lost, and no answer is wrong.
+No task is lost, and no answer is wrong.
 
 ## How it showed
 
@@ -13,14 +13,14 @@ On 297e47e, with a paused node's address in `--cluster`, it took 5.1 to 5.2 s, a
 
 ## Fix
 
-None yet. Left to try: start the clock before the nodes are looked for.
+The clock starts before the nodes are looked for.
 
 ## What it cost
 
-Nothing so far.
+If the search takes its whole 2 s, the other nodes have only 1 s left to answer before the trace begins. One that is later is named in the report.
 
 ## Tests
 
-`make promises ONLY=absent_recording` runs the stage, which is marked as open, and its control.
+`make promises ONLY=absent_recording` runs the stage and its control.
 
-`a_recording_begins_without_a_paused_node_after_three_seconds`, in `crates/e2e/tests/cluster/recording.rs`, is expected to fail.
+`a_recording_begins_without_a_paused_node_after_three_seconds`, in `crates/e2e/tests/cluster/recording.rs`, was an expected failure until the fix.

@@ -11,18 +11,20 @@ The command came with the fix of [hooks-used-up](hooks-used-up.md), and deleted 
 
 ## Fix
 
-The cell rejects it unless the session is overdue: it is `Leaving`, or has outstayed `drop_after` or its grace period. A hook that runs starts that time afresh.
+The cell rejects it unless the session is `Leaving`, or is marked as stuck. Its alarm sets that mark when the runtime refuses the hook that is due, and any use of the session clears it.
 
 ## What it cost
 
-A session whose `on_drop` is stuck can be ended only after `drop_after`. One whose `on_resume` is stuck is left to expire.
+A session whose `on_drop` is stuck can be ended only after `drop_after`. One whose `on_resume` is stuck is left to expire. A stored session may have one more byte.
 
 ## Tests
 
-`an_operator_cannot_end_a_session_whose_hooks_have_all_run` failed without the fix.
+`an_operator_cannot_end_a_session_whose_hooks_have_all_run` failed without the fix. `an_operator_cannot_end_a_sound_session_that_is_overdue_before_its_alarm_has_rung` failed with its first form, and
+`an_operator_can_end_a_session_whose_drop_or_expiry_has_been_refused` shows that the command still does its job.
 
 ## Attempts to break it
 
-It was read, and its test was run. No new case was staged. The rule also holds where the operator's task runs in another cell, since that goes through the same runner.
+The fix at first asked only whether the session was overdue. But a sound one is too, until its alarm rings. The simulator showed it with a clock that was ahead in the operator's cell: a player who was
+present lost his session. Hence the mark, which needs no clock.
 
-Overdue is not quite stuck. A sound session is overdue from when its time runs out until its alarm rings, which is a moment, or the length of an outage. An operator who names it just then still ends it.
+A session stays marked between a release that mends its hook and its alarm's next ring. An operator who names it then still ends it, as he would have a moment earlier.

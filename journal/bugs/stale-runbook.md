@@ -26,7 +26,8 @@ Nothing.
 
 ## What is left
 
-Only wording. A replica that cannot reach its leader, such as a newcomer or one that is off the roll while etcd is down, says that the cell has lost its majority. The cell may be well.
+Only wording. A replica that has data and is cut off from its fellows says that the cell has lost its majority. It cannot tell that from their death, and the cell may be well. A newcomer said so too. It now says that it
+is not counted yet and hears nobody, which `a_newcomer_that_hears_nobody_does_not_say_that_a_sound_cell_has_lost_its_majority` checks, and failed before.
 
 ## Tests
 

@@ -10,12 +10,12 @@ Each newcomer starts the watch afresh, and the client dropped all that came for 
 
 ## Fix
 
-- **TypeScript:** each watcher waits only for its own `pong`. An earlier watch's values and its refusal go to the watchers that it was made for.
+- **TypeScript:** each watcher waits only for its own `pong`. An earlier watch's values and its refusal go to the watchers that it was made for. Newcomers also wait, as in Rust.
 - **Rust:** newcomers wait until the last start of the watch has shown something, and then start it afresh together. Values that the session had read and not yet handed over are dropped then.
 
 ## What it cost
 
-In the Rust client, a watcher that joins a key whose watch is just starting waits one round trip more.
+In both clients, a watcher that joins a key whose watch is just starting waits one round trip more.
 
 ## Tests
 
@@ -27,4 +27,5 @@ The TypeScript client watched an object that changed 40 times a second, on three
 **With one every 8 ms it got one value, and with one every 4 ms none.** Each newcomer still starts the watch afresh at once, and the node needs about 10 ms to show a first value, or longer if the cell is slow.
 No value was out of order.
 
-This is open. The expected failure is "watchers that join faster than a node starts a watch do not starve the earlier ones". Left to try: have newcomers wait, as the Rust client does. That one was only read, and nothing was found.
+So now its newcomers wait too. "watchers that join faster than a node starts a watch do not starve the earlier ones" fails without that, and also bounds each newcomer's wait. The older test had three watchers join at once, and
+expected a start for each. Its third now joins after the second has had a value, and all must see what they had to before. The Rust client was read again, and nothing was found.

@@ -15,15 +15,16 @@ A connection also had eight places for asks, and one that was never answered kep
 - **An answer that may lapse is a lease.** It is good for five seconds from when it was first asked for, so a slow answer does not lengthen it. The next ask goes after four.
   Without a lease the watcher is sent nothing. The watch is not ended, and gets the latest value when the rules allow it again.
 - **An ask that goes unanswered for 250 ms gives up its place.** Such asks take turns in eight places of their own, so a lost cell is sent no more than before, or twice that at first.
+- **A renewal needs no place while some ask has met silence,** unless a cell has said `busy`. At first it waited its turn, for up to 8 s, and a sound watch was shown nothing meanwhile.
 
 ## What it cost
 
 The rules run a quarter more often. If they cannot be asked for more than a second, as in a long election or an overload, the values of such watches pause.
-A new watch behind 255 that are new and need a lost cell waits about 8 s for its turn, and so may a renewal.
+A new watch behind 255 that are new and need a lost cell waits about 8 s for its turn. When a cell is lost, each right that may lapse is asked for once more, and those asks may come together.
 
 ## Tests
 
-`gateway/src/tests/asks.rs`. Four of its five tests failed before the fix. The fifth bounds what is sent to the lost cell.
+`gateway/src/tests/asks.rs`. Six of its seven tests fail without their part of the fix. The other bounds what is sent to the lost cell.
 
 The first case was run again on five nodes: no value came later than 2 s after its right had ended, and the ninth watch had its value in 5 ms.
 
