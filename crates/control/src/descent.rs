@@ -1,7 +1,8 @@
 //! Which map comes from which.
 //!
 //! Versions cannot say: an etcd that has gone back gives them out again, and cells' numbers and nodes' ids with them.
-//! So every write to etcd leaves a random mark in the map, and so does every birth of cells.
+//! So every write to etcd leaves a random mark in the map, and so does every birth of cells. It may also go back to
+//! when a cell was being founded, and have that founded again on empty disks. So the map notes which founding has lived.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +11,7 @@ use unzoned_cell::{CellId, Stage};
 
 use crate::{ClusterMap, Member, Unknown};
 
-/// So many of the latest writes are remembered, and so many of the latest births.
+/// So many of the latest writes are remembered. No birth is forgotten: a replica may be away for any time.
 const KEPT: usize = 256;
 
 /// What a map knows of the maps that it was made from.
@@ -21,10 +22,28 @@ pub struct Ancestry {
     writes: BTreeSet<(u64, u32)>,
     /// The first number that each write gave to a new cell, and that write's mark.
     births: BTreeSet<(u32, u32)>,
+    /// For each cell that has lived, the nonce of the last muster before it began to.
+    foundings: BTreeMap<CellId, u32>,
     /// The cells that were given up while they were being founded. In another history they may have lived.
     pub(crate) abandoned: BTreeSet<CellId>,
     #[serde(flatten)]
     unknown: Unknown,
+}
+
+/// Tells a cell from those that other histories have given its number to. Of two for one cell, the greater says more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Birth {
+    mark: u32,
+    /// `None` while the cell may yet be founded again.
+    founding: Option<u32>,
+}
+
+impl Birth {
+    /// Whether the two cannot be of one cell.
+    pub fn excludes(self, other: Birth) -> bool {
+        self.mark != other.mark
+            || self.founding.zip(other.founding).is_some_and(|(ours, theirs)| ours != theirs)
+    }
 }
 
 /// How far a cell has come. It only rises, but for a cell that is abandoned in one history and lives in another.
@@ -40,11 +59,25 @@ enum Age {
 impl ClusterMap {
     /// Marks a map that is about to be written. The cells from number `first_new` on are born by that write.
     pub(crate) fn mark(&mut self, first_new: u32, mark: u32) {
-        let Ancestry { writes, births, .. } = &mut self.ancestry;
+        let Ancestry { writes, births, foundings, .. } = &mut self.ancestry;
         writes.insert((self.version, mark));
         births.extend((first_new < self.births).then_some((first_new, mark)));
-        keep_latest(writes);
-        keep_latest(births);
+        for (&cell, wish) in self.cells.iter().filter(|(_, it)| self.opened && it.stage > Stage::Founding) {
+            foundings.entry(cell).or_insert(wish.granted.unwrap_or(0) as u32);
+        }
+        while writes.len() > KEPT {
+            writes.pop_first();
+        }
+    }
+
+    /// `None` if the map has never heard of the cell, or is a lone node's.
+    pub fn birth(&self, cell: CellId) -> Option<Birth> {
+        let &(_, mark) = self.ancestry.births.range(..=(cell.0, u32::MAX)).next_back()?;
+        (cell.0 < self.births).then(|| Birth { mark, founding: self.ancestry.foundings.get(&cell).copied() })
+    }
+
+    pub fn abandoned(&self) -> impl Iterator<Item = CellId> {
+        self.ancestry.abandoned.iter().copied()
     }
 
     /// Whether this map was made from `other`, or is it. Of a map that is older than all the writes that it remembers,
@@ -85,14 +118,15 @@ impl ClusterMap {
             map.opened |= other.opened;
             map.terms.format = map.terms.format.max(other.terms.format);
             map.ancestry.writes.extend(&other.ancestry.writes);
+            map.ancestry.foundings.extend(&other.ancestry.foundings);
         }
         Ok(map.put_back(Some(other)))
     }
 
     fn born_twice(&self, other: &ClusterMap) -> Option<CellId> {
-        let theirs = BTreeMap::from_iter(other.ancestry.births.iter().copied());
-        let mut ours = self.ancestry.births.iter();
-        ours.find(|(first, mark)| theirs.get(first).is_some_and(|it| it != mark)).map(|it| CellId(it.0))
+        let is_twice =
+            |&cell: &CellId| self.birth(cell).zip(other.birth(cell)).is_some_and(|(a, b)| a.excludes(b));
+        (0..self.births).map(CellId).find(is_twice)
     }
 
     fn age(&self, cell: CellId) -> Age {
@@ -132,6 +166,9 @@ impl ClusterMap {
     }
 
     /// Each cell is as far on as in either map, and whoever may hold its commits in either is on its roll.
+    ///
+    /// But `recover` has given up the nodes of an earlier era. If that map had seated one that the new era counts, the
+    /// best log names it, as after any map that is put back.
     fn take_cells(&mut self, other: &ClusterMap) {
         for cell in (0..other.births).map(CellId) {
             let is_behind = self.age(cell) < other.age(cell);
@@ -142,12 +179,18 @@ impl ClusterMap {
                 self.ancestry.abandoned.extend(other.ancestry.abandoned.get(&cell));
             }
             let Some(mut wish) = wish else { continue };
-            if let Some(older) = older {
-                let known = older.seats.iter().chain(&older.leaving).chain(&older.roll.nodes).copied();
-                wish.leaving
-                    .extend(known.filter(|id| self.member(*id).is_some() && !wish.seats.contains(id)));
-                wish.holders.extend(older.holders);
-                wish.era = wish.era.max(older.era);
+            if let Some(mut older) = older {
+                if older.era > wish.era {
+                    older.stage = wish.stage;
+                    std::mem::swap(&mut wish, &mut older);
+                }
+                if older.era == wish.era {
+                    let known = older.seats.iter().chain(&older.leaving).chain(&older.roll.nodes).copied();
+                    wish.leaving
+                        .extend(known.filter(|id| self.member(*id).is_some() && !wish.seats.contains(id)));
+                    wish.holders.extend(older.holders);
+                }
+                wish.mustered = wish.mustered.max(older.mustered);
                 wish.roll.edition = wish.roll.edition.max(older.roll.edition);
             }
             self.cells.insert(cell, wish);
@@ -161,15 +204,9 @@ impl ClusterMap {
     }
 }
 
-fn keep_latest<T: Ord>(set: &mut BTreeSet<T>) {
-    while set.len() > KEPT {
-        set.pop_first();
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use unzoned_cell::{NodeId, Time, Wish};
+    use unzoned_cell::{Era, NodeId, Time, Wish};
 
     use super::*;
     use crate::{ClusterId, Health, Planner, Policy, Profile, Report};
@@ -248,6 +285,26 @@ mod tests {
     }
 
     #[test]
+    fn what_an_operator_has_given_up_does_not_come_back_with_a_map_of_an_earlier_era() {
+        let (cell, nodes) = (CellId(0), |ids: &[u16]| BTreeSet::from_iter(ids.iter().copied().map(NodeId)));
+        let saved = write(&join(&join(&opened(), "n4"), "n5"), |map| {
+            map.cells.get_mut(&cell).unwrap().holders = nodes(&[1, 2, 3]);
+        });
+        let recovered = write(&saved, |map| {
+            let wish = Wish::new([1, 4, 5].map(NodeId).into(), Stage::Open);
+            map.cells.insert(cell, Wish { era: Era(7), holders: nodes(&[1]), ..wish });
+        });
+        let retiring = write(&saved, |map| map.cells.get_mut(&cell).unwrap().stage = Stage::Retiring);
+        for old in [edit(&saved, 1), edit(&saved, 25), retiring] {
+            reconciled(&recovered, &old, |map| {
+                let Wish { era, holders, roll, stage, doubted, .. } = map.cells[&cell].clone();
+                assert_eq!((era, holders, roll.nodes), (Era(7), nodes(&[1]), nodes(&[1, 4, 5])));
+                assert_eq!((stage, doubted), (old.cells[&cell].stage, true));
+            });
+        }
+    }
+
+    #[test]
     fn a_cell_that_the_old_map_has_abandoned_is_not_taken_for_retired() {
         let saved = bear(&join(&opened(), "n4"), [4, 1, 2], Stage::Founding);
         let health = Health::from([1, 2, 3].map(|id| (NodeId(id), Report::default())));
@@ -270,6 +327,30 @@ mod tests {
             assert!(!stored.descends_from(&real));
             assert_eq!(real.reconcile(&stored), Err("each has a cell 3 of its own".into()));
         }
+    }
+
+    #[test]
+    fn two_cells_of_one_number_are_refused_however_many_are_born_after_them() {
+        let saved = opened();
+        let [real, other] = [(); 2].map(|()| bear(&saved, [1, 2, 3], Stage::Open));
+        let grown = (0..2 * KEPT).fold(other, |map, _| bear(&map, [1, 2, 3], Stage::Open));
+        assert_eq!(real.reconcile(&grown), Err("each has a cell 3 of its own".into()));
+    }
+
+    #[test]
+    fn a_cell_that_has_lived_in_both_histories_is_one_only_if_one_muster_founded_it() {
+        let saved = bear(&opened(), [1, 2, 3], Stage::Founding);
+        let live = |nonce| {
+            write(&saved, |map| {
+                let wish = map.cells.get_mut(&NEW).unwrap();
+                (wish.granted, wish.stage) = (Some(nonce), Stage::Filling);
+            })
+        };
+        let real = write(&live(7), |map| map.cells.get_mut(&NEW).unwrap().granted = Some(9));
+        for same in [live(7), edit(&saved, 25)] {
+            reconciled(&real, &same, |map| assert_eq!(map.birth(NEW), real.birth(NEW)));
+        }
+        assert_eq!(real.reconcile(&live(8)), Err("each has a cell 3 of its own".into()));
     }
 
     #[test]

@@ -23,6 +23,12 @@ pub enum ControlError {
     )]
     OtherCluster { dir: PathBuf, ours: ClusterId, theirs: ClusterId },
 
+    #[error(
+        "{path} belongs to another cluster ({theirs}) than the data beside it ({ours}). Keep the folder, and move \
+         only that file aside"
+    )]
+    OtherMap { path: PathBuf, ours: ClusterId, theirs: ClusterId },
+
     #[error("the data folder {dir} belongs to node {owner}. Start it under that name, or use another folder")]
     OtherNode { dir: PathBuf, owner: String },
 

@@ -23,7 +23,7 @@ mod versions;
 
 pub use admission::{Credentials, Trust};
 pub use control::{Backend, Control, Owner, Settings};
-pub use descent::Ancestry;
+pub use descent::{Ancestry, Birth};
 pub use error::{ControlError, DrainError};
 pub use map::{ClusterId, ClusterMap, Member, Profile};
 pub use memory::has_joined;

@@ -56,17 +56,33 @@ impl Memory {
         if memory.name != settings.profile.name {
             return Err(ControlError::OtherNode { dir, owner: memory.name });
         }
-        if !is_only_copy && let Err(error) = mend_copy(&path, &settings.profile.build) {
-            warn!("the cluster map has no sound copy: {error}");
+        if let Some(owner) = settings.owner.as_ref().filter(|owner| owner.cluster != memory.map.cluster) {
+            return Err(ControlError::OtherMap { path, ours: owner.cluster, theirs: memory.map.cluster });
         }
         Ok(Some(memory))
     }
 
     /// The copy, if it is sound, and goes with the data in the folder.
     pub fn load_copy(settings: &Settings) -> Option<Memory> {
-        let copy = read(&path(&settings.dir).with_extension(COPY), &settings.profile.build).ok()??;
+        let copy = read(&path(&settings.dir).with_extension(COPY), &settings.profile.build);
+        let copy = copy.inspect_err(|error| warn!("the cluster map's copy is of no use: {error}")).ok()??;
         let owner = settings.owner.as_ref()?;
         (copy.name == owner.name && copy.map.cluster == owner.cluster).then_some(copy)
+    }
+
+    /// Otherwise it would be written only when the map next changes. Call it only once the folder has been accepted.
+    pub fn mend_copy(&self, settings: &Settings) {
+        let copy = path(&settings.dir).with_extension(COPY);
+        let mended = match read(&copy, &settings.profile.build) {
+            // It may be the newer, and so may one that cannot be read.
+            Ok(Some(it)) if it.name == self.name && it.map.cluster == self.map.cluster => Ok(()),
+            Ok(_) | Err(ControlError::Damaged { .. }) => {
+                warn!("{} is missing, damaged or another node's, and is written again", copy.display());
+                files::write(&copy, &self.sealed())
+            }
+            Err(error) => Err(error),
+        };
+        mended.unwrap_or_else(|error| warn!("the cluster map has no sound copy: {error}"));
     }
 
     pub fn new(settings: &Settings, id: NodeId, map: ClusterMap) -> Memory {
@@ -76,8 +92,7 @@ impl Memory {
 
     /// Syncs on another thread, as the caller's may be serving players.
     pub async fn save(&self, dir: &Path) -> Result<(), ControlError> {
-        let (path, mut memory) = (path(dir), serde_json::to_value(self).expect("it is plain data"));
-        memory[CHECKSUM] = checksum(&mut memory);
+        let (path, memory) = (path(dir), self.sealed());
         // The copy is first, so that it is never the older.
         let paths = if self.embedded { vec![path] } else { vec![path.with_extension(COPY), path] };
         match tokio::task::spawn_blocking(move || files::write_each(&paths, &memory)).await {
@@ -85,21 +100,17 @@ impl Memory {
             Err(stopped) => Err(ControlError::File { path: dir.into(), cause: stopped.into() }),
         }
     }
+
+    fn sealed(&self) -> Value {
+        let mut memory = serde_json::to_value(self).expect("it is plain data");
+        memory[CHECKSUM] = checksum(&mut memory);
+        memory
+    }
 }
 
 /// Whether a node has joined a cluster from this folder, even if its map is damaged now.
 pub fn has_joined(dir: &Path) -> bool {
     path(dir).exists() || path(dir).with_extension(ASIDE).exists()
-}
-
-/// Otherwise it would be written only when the map next changes. A sound copy may be the newer, so it stays.
-fn mend_copy(path: &Path, build: &Build) -> Result<(), ControlError> {
-    let copy = path.with_extension(COPY);
-    if let Ok(None) | Err(ControlError::Damaged { .. }) = read(&copy, build) {
-        warn!("{} is missing or damaged, and is written again", copy.display());
-        files::write(&copy, &files::read::<Value>(path)?)?;
-    }
-    Ok(())
 }
 
 fn read(path: &Path, build: &Build) -> Result<Option<Memory>, ControlError> {
@@ -158,8 +169,22 @@ mod tests {
         let settings = saved(dir.path(), Backend::Etcd { endpoints: Vec::new(), prefix: "/".into() }).await;
         assert!(Memory::load_copy(&settings).is_some());
         fs::write(path(dir.path()).with_extension(COPY), "rot").unwrap();
-        Memory::load(&settings).unwrap().unwrap();
+        let memory = Memory::load(&settings).unwrap().unwrap();
+        assert!(Memory::load_copy(&settings).is_none(), "a folder that may yet be refused was written to");
+        memory.mend_copy(&settings);
         assert!(Memory::load_copy(&settings).is_some(), "the copy stays damaged");
+    }
+
+    #[tokio::test]
+    async fn another_clusters_map_is_refused_and_not_copied() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut settings =
+            saved(dir.path(), Backend::Etcd { endpoints: Vec::new(), prefix: "/".into() }).await;
+        settings.owner.as_mut().unwrap().cluster = ClusterId(1);
+        fs::remove_file(path(dir.path()).with_extension(COPY)).unwrap();
+        let loaded = Memory::load(&settings);
+        assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1, "the map was copied");
+        assert!(loaded.unwrap_err().to_string().contains("another cluster"));
     }
 
     #[tokio::test]

@@ -4,9 +4,9 @@ use std::path::Path;
 
 use tokio::io::{join, sink};
 use unzoned_cell::NodeId;
-use unzoned_cell::packet::Packet;
 use unzoned_control::{Build, ClusterId, ClusterMap};
 
+use crate::births::Births;
 use crate::login::{Rules, Tokens};
 use crate::peers::frame::{self, Kind, MAX_BODY_BYTES, Reader};
 use crate::peers::hello::{self, Call, Card};
@@ -42,7 +42,7 @@ async fn peer_frames(mut stream: &[u8]) -> anyhow::Result<()> {
             match kind {
                 Kind::Offence => drop(postcard::from_bytes::<Offence>(&body)?),
                 Kind::Probe | Kind::Echo => drop(postcard::from_bytes::<u64>(&body)?),
-                _ => drop(Packet::decode(&body)?),
+                _ => drop(Births::default().decode(&body)?),
             }
         }
     }

@@ -146,6 +146,8 @@ async fn serve(
     };
     let board = admin.board.clone();
     let links = Links::new(caller, process::reactor("peers-out")?, board.clone());
+    links.births.read(&store);
+    links.births.follow(&control.map())?;
     let router = Arc::new(Router { id: control.id(), links, gateways, replicas: Default::default(), board });
     admin.router.get_or_init(|| router.clone());
     let bans = Arc::new(Bans::new(cluster));

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use unzoned_cell::disk::{DiskReply, Milestone, Recovered};
 use unzoned_cell::{CellId, Latencies};
@@ -138,6 +139,11 @@ impl Store {
     /// The cells that have data here, in order.
     pub fn cells(&self) -> Vec<CellId> {
         self.engines.cells()
+    }
+
+    /// The last state that was written to the cell's log.
+    pub fn state(&self, cell: CellId) -> Option<Bytes> {
+        self.engines.log.state(cell)
     }
 
     /// Starts a replica's use of the disk. Blocks until the writes of the cell's previous [`Disk`] are

@@ -100,6 +100,19 @@ impl CellMessage {
 pub struct Malformed(#[from] postcard::Error);
 
 impl Packet {
+    /// The cell that it is for or about, and the one whose mail it carries.
+    pub fn cells(&self) -> impl Iterator<Item = CellId> {
+        let cells = match &self.body {
+            Body::Cell {
+                cell,
+                message: CellMessage(Message::ForLeader { input: Input::Mail(_, mail), .. }),
+            } => [Some(*cell), Some(mail.from.cell)],
+            Body::Cell { cell, .. } | Body::News(LeaderNews { cell, .. }) => [Some(*cell), None],
+            Body::Gateway { .. } => [None, None],
+        };
+        cells.into_iter().flatten()
+    }
+
     /// Appends the packet to `buffer`. Framing is the driver's business.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         *buffer = postcard::to_extend(self, std::mem::take(buffer)).expect("a packet is plain data");

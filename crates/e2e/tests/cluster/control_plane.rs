@@ -179,14 +179,118 @@ async fn a_node_with_a_damaged_map_keeps_a_cell_whose_number_was_given_out_again
     assert_lists_are_whole(&cluster).await;
 }
 
-/// See `journal/bugs/forked-map.md`.
-#[tokio::test]
-#[should_panic(expected = "a replica was erased for another cell of its number")]
-async fn a_node_that_has_lost_both_its_maps_keeps_a_cell_whose_number_was_given_out_again() {
+/// Only the first node's replicas can show that etcd's map is of another history. Afterwards the node is given its
+/// real map again, and must have everything.
+async fn survives_a_fork_without_either_map(edit: fn(&mut Value), meanwhile: impl AsyncFnOnce(&Cluster)) {
     let cluster = cluster(&["--nodes", "1"]).await;
-    let _etcd = lose_the_map_beside_a_fork(&cluster, |it| it["ancestry"]["births"] = json!([[0, 1]])).await;
-    fs::write(cluster.node(0).data.join("map.copy"), "noise").unwrap();
-    assert_fork_is_refused(&cluster).await;
+    let _etcd = lose_the_map_beside_a_fork(&cluster, edit).await;
+    let [map, copy] = ["map.json", "map.copy"].map(|file| cluster.node(0).data.join(file));
+    let real = fs::read(&copy).unwrap();
+    fs::write(copy, "noise").unwrap();
+    meanwhile(&cluster).await;
+
+    ask_etcd(&cluster, "kv/deleterange", map_key()).await.unwrap();
+    fs::write(map, real).unwrap();
+    cluster.up(&[]).await;
+    assert_lists_are_whole(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_lost_both_its_maps_keeps_a_cell_whose_number_was_given_out_again() {
+    survives_a_fork_without_either_map(
+        |fork| fork["ancestry"]["births"] = json!([[0, 1]]),
+        async |cluster| {
+            assert_fork_is_refused(cluster).await;
+            // It has saved etcd's map by now.
+            assert_fork_is_refused(cluster).await;
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_lost_both_its_maps_keeps_a_cell_that_an_old_map_has_abandoned() {
+    survives_a_fork_without_either_map(
+        |fork| fork["ancestry"]["abandoned"] = json!([1]),
+        async |cluster| {
+            let mut node = cluster.start_by_hand(0);
+            until("the node to judge its replica", async || {
+                let log = fs::read_to_string(cluster.log("n1")).unwrap();
+                assert!(!log.contains("is erased"), "a cell that has lived was erased as abandoned");
+                log.contains("its data here is kept")
+            })
+            .await;
+            node.kill().await.unwrap();
+        },
+    )
+    .await;
+}
+
+/// etcd goes back to before the cells had leaders, and nodes with empty folders found them again: the same cluster, and
+/// the same births. Then everything stops, and the first node gets its real folder back.
+async fn found_the_cells_twice(cluster: &Cluster) {
+    append(&cluster.client(0, 1).await, "l", 7).await;
+    cluster.down().await;
+    let (data, real) = (cluster.node(0).data, cluster.dir().join("real"));
+    fs::rename(&data, &real).unwrap();
+    cluster.file().nodes.iter().skip(1).for_each(|node| fs::remove_dir_all(&node.data).unwrap());
+    let mut etcd = start_etcd(cluster).await;
+    let mut old = map_in_etcd(cluster).await;
+    (old["opened"], old["ancestry"]) = (json!(false), json!({"births": old["ancestry"]["births"]}));
+    put_in_etcd(cluster, &old).await;
+    etcd.kill().await.unwrap();
+
+    cluster.up(&[]).await;
+    append(&cluster.client(0, 1).await, "l", 8).await;
+    cluster.down().await;
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(real, data).unwrap();
+    fs::remove_file(cluster.log("n1")).unwrap();
+}
+
+#[tokio::test]
+async fn a_node_stops_and_changes_nothing_if_its_cells_have_been_founded_again_on_empty_disks() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    found_the_cells_twice(&cluster).await;
+    let copy = cluster.node(0).data.join("map.copy");
+    fs::write(&copy, "noise").unwrap();
+    let (_etcd, mut node) = (start_etcd(&cluster).await, cluster.start_by_hand(0));
+    until("the node to stop", async || {
+        assert!(fs::read(&copy).unwrap() == b"noise", "the folder was written to");
+        node.try_wait().unwrap().is_some()
+    })
+    .await;
+    cluster.until_logged("n1", "parted ways").await;
+    assert_eq!(fs::read(&copy).unwrap(), b"noise");
+
+    ask_etcd(&cluster, "kv/deleterange", map_key()).await.unwrap();
+    cluster.up(&[]).await;
+    assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
+}
+
+/// etcd is down, so only the links can tell.
+#[tokio::test]
+async fn a_replica_does_not_follow_the_leader_of_another_cell_of_its_number() {
+    let cluster = cluster(&[]).await;
+    found_the_cells_twice(&cluster).await;
+    let _nodes = [0, 1, 2].map(|node| cluster.start_by_hand(node));
+    let status = async |node| {
+        let (admin, url) = (cluster.admin(), cluster.node(node).admin);
+        admin.fetch::<Value>(&url, "status", unzoned_e2e::PATIENCE).await.unwrap_or_default()
+    };
+    let leaders = |status: &Value| {
+        status["replicas"].as_array().into_iter().flatten().filter(|it| !it["leader"].is_null()).count()
+    };
+    until("the other cells to have leaders", async || leaders(&status(1).await) == 6).await;
+    let dropped = |status: &Value| status["counters"]["packets_of_another_history"].as_u64().unwrap_or(0);
+    let before = dropped(&status(0).await);
+    until("the first node to hear them", async || {
+        let status = status(0).await;
+        assert_eq!(leaders(&status), 0, "a replica follows another cell of its number");
+        dropped(&status) > before + 100
+    })
+    .await;
+    cluster.until_logged("n1", "another history").await;
 }
 
 /// As docs/operations.md has it. Here the nodes are no newer than the backup, so nothing else could tell them.

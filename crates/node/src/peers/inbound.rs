@@ -13,7 +13,6 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 use unzoned_cell::NodeId;
-use unzoned_cell::packet::Packet;
 
 use super::arrivals::{Arrival, Arrivals};
 use super::frame::{Kind, MAX_BODY_BYTES, Reader};
@@ -171,7 +170,16 @@ async fn read_frames(
         while let Some((kind, body)) = reader.next(MAX_BODY_BYTES)? {
             match kind {
                 Kind::Packet => {
-                    let packet = Packet::decode(&body)?;
+                    let Some(packet) = router.links.births.decode(&body)? else {
+                        router.board.count("packets_of_another_history");
+                        if COMPLAINTS.allows() {
+                            warn!(
+                                "node {from} has cells of another history, whose packets are dropped: see \"When etcd \
+                                 has lost its data\" in docs/operations.md"
+                            );
+                        }
+                        continue;
+                    };
                     ensure!((packet.from, packet.to) == (from, router.id), "it sent another link's packet");
                     batch.add(Arrival::Packet(packet, body.len()));
                 }

@@ -15,6 +15,7 @@ use super::Caller;
 use super::frame::{self, Kind};
 use super::link::Link;
 use super::outbox::Outbox;
+use crate::births::Births;
 use crate::board::Board;
 use crate::runaway::Offence;
 
@@ -37,6 +38,7 @@ fn report_too_long(packet: &Packet) {
 
 /// This node's links to all the others.
 pub struct Links {
+    pub births: Births,
     pub(super) caller: Arc<Caller>,
     reactor: Handle,
     outboxes: Arc<Outboxes>,
@@ -45,7 +47,7 @@ pub struct Links {
 
 impl Links {
     pub fn new(caller: Caller, reactor: Handle, board: Arc<Board>) -> Links {
-        Links { caller: caller.into(), reactor, outboxes: Arc::default(), board }
+        Links { births: Births::default(), caller: caller.into(), reactor, outboxes: Arc::default(), board }
     }
 
     /// Sends packets, with one write for each link. Returns how many were dropped at once. More may be later.
@@ -61,21 +63,21 @@ impl Links {
             });
             let (_, outbox, replicates) = &mut used[at];
             *replicates |= matches!(&packet.body, Body::Cell { message, .. } if message.is_replication());
-            dropped += usize::from(!Self::push(outbox, packet));
+            dropped += usize::from(!self.push(outbox, packet));
         }
         used.iter().filter(|(.., replicates)| !replicates).for_each(|(_, outbox, _)| outbox.flush());
         used.iter().filter(|(.., replicates)| *replicates).for_each(|(_, outbox, _)| outbox.flush_now());
         dropped
     }
 
-    fn push(outbox: &Outbox, packet: &Packet) -> bool {
+    fn push(&self, outbox: &Outbox, packet: &Packet) -> bool {
         let is_urgent = match &packet.body {
             Body::Cell { message, .. } => message.is_replication(),
             Body::Gateway { .. } => false,
             Body::News(_) => true,
         };
         SCRATCH.with_borrow_mut(|scratch| {
-            let framed = frame::write(scratch, Kind::Packet, |body| packet.encode(body));
+            let framed = frame::write(scratch, Kind::Packet, |body| self.births.encode(packet, body));
             if !framed {
                 report_too_long(packet);
             }

@@ -14,6 +14,7 @@ use super::Shared;
 use super::congestion::Congestion;
 use super::inbox::{Inbox, Input};
 use super::questions::Questions;
+use crate::births::Label;
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
 use crate::queries::Askers;
@@ -39,7 +40,7 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// Returns once the replica's data is erased, or with an error that must stop the node.
+    /// Returns once the replica is no longer needed, or with an error that must stop the node.
     pub fn run(mut self) -> anyhow::Result<()> {
         let Driver { cell, probe, .. } = self;
         let shared = self.shared.clone();
@@ -52,14 +53,22 @@ impl Driver {
             probe,
             cell,
         )?;
-        let (disk, recovered) =
+        let (disk, mut recovered) =
             shared.store.recover(cell, move |reply| inbox.push_certain(Input::Disk(reply)))?;
         let config = shared.config.cell(self.layout.cells_on(id).count());
         let (seed, layout) = (rand::random(), self.layout.clone());
-        let replica = Replica::new(clock::now(), id, cell, seed, config, layout, Arc::new(guard), recovered);
-        let ending = replica.and_then(|replica| self.drive(replica, &disk));
+        let ending = Label::peel(cell, &mut recovered).and_then(|label| {
+            let replica =
+                Replica::new(clock::now(), id, cell, seed, config, layout, Arc::new(guard), recovered)?;
+            self.drive(replica, &disk, label)
+        });
         self.progress.rest();
         match ending {
+            // Unless the map is an old one, that is only a few entries.
+            Ok(()) if self.layout.is_gone(cell) && shared.router.links.births.was_abandoned(cell) => {
+                info!("the map has given the cell up before it opened, and its data here is kept");
+                return Ok(());
+            }
             Ok(()) => info!("the cell has moved on without this node, so its data here is erased"),
             Err(damaged) => {
                 let copied = self.layout.replicas(cell).iter().any(|&node| node != id);
@@ -72,7 +81,7 @@ impl Driver {
     }
 
     /// Returns when the replica is dismissed.
-    fn drive(&mut self, mut replica: Replica, disk: &Disk) -> Result<(), Damaged> {
+    fn drive(&mut self, mut replica: Replica, disk: &Disk, mut label: Label) -> Result<(), Damaged> {
         let (mut batch, mut output) = (Vec::new(), Output::default());
         let (mut congestion, mut tally) = (Congestion::default(), Tally::default());
         let mut complaint = Complaint::default();
@@ -113,7 +122,10 @@ impl Driver {
                 drop(self.shared.store.withdraw(lineage));
             }
             let poll_at = replica.poll(now, &mut output);
-            output.disk.drain(..).for_each(|request| disk.submit(request));
+            for mut request in output.disk.drain(..) {
+                label.attach(&self.shared.router.links.births, &mut request);
+                disk.submit(request);
+            }
             if has_turn {
                 disk.end_turn();
             }

@@ -108,6 +108,10 @@ impl Log {
         self.ledger.lock().outlines().keys().copied().collect()
     }
 
+    pub(crate) fn state(&self, cell: CellId) -> Option<Bytes> {
+        self.ledger.lock().outlines().get(&cell)?.state.clone()
+    }
+
     pub(crate) fn stats(&self) -> Stats {
         self.meter.stats()
     }
