@@ -110,6 +110,7 @@ def found(stage, nodes):
     assert not nodes[0].passes("readiness")
     nodes[0].stop()
     start([stage.pod(f"etcd-{ordinal}") for ordinal in range(3)])
+    nodes[0].exec("game", "found", "--nodes", "3")
     start(nodes)
     start_prometheus(nodes[0], stage.folder)
     assert "3 of 3 nodes are ready" in nodes[0].exec("game", "status", "--cluster", FOUNDERS)

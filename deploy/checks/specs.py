@@ -51,12 +51,7 @@ def pod(stateful_set, ordinal, zone=""):
 
     for variable in container["env"]:
         source = variable.get("valueFrom")
-        if source and "configMapKeyRef" in source:
-            # It is deleted once the first pods have made the world.
-            if ordinal < stateful_set["spec"]["replicas"]:
-                env[variable["name"]] = str(stateful_set["spec"]["replicas"])
-        else:
-            env[variable["name"]] = fields[source["fieldRef"]["fieldPath"]] if source else expand(variable["value"])
+        env[variable["name"]] = fields[source["fieldRef"]["fieldPath"]] if source else expand(variable["value"])
     base = Launch(container["command"], {}) if "command" in container else image()
     return Launch(base.command + [expand(word) for word in container["args"]], base.env | env)
 

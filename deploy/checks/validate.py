@@ -107,6 +107,10 @@ class Manifests(unittest.TestCase):
         given = [*pod.env, *specs.unit("n").env, *(f"UNZONED_{name.upper()}" for name in settings)]
         self.assertEqual({name for name in given if name.startswith("UNZONED_")} - known, set())
 
+    def test_no_standing_configuration_lets_a_node_make_a_world(self):
+        for file in [DEPLOY / "Dockerfile", *DEPLOY.glob("kubernetes/*.yaml"), *DEPLOY.glob("systemd/*")]:
+            self.assertIsNone(re.search("initial.nodes", file.read_text(), re.I), file.name)
+
     def test_the_dockerfile_passes_hadolint(self):
         run("hadolint", DEPLOY / "Dockerfile")
 

@@ -72,10 +72,6 @@ spec:
             - {name: UNZONED_PEER_ADVERTISE, value: "$(HOST):7003"}
             - name: UNZONED_ETCD
               value: https://etcd-0.etcd:2379,https://etcd-1.etcd:2379,https://etcd-2.etcd:2379
-            # Only while this ConfigMap exists may a new world be made. ../README.md says when that is.
-            - name: UNZONED_INITIAL_NODES
-              valueFrom:
-                configMapKeyRef: {name: new-world, key: nodes, optional: true}
 
             # These three go with the resources below.
             - {name: UNZONED_CELLS_PER_NODE, value: "4"}

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use unzoned_cell::{CellId, Stage};
+use unzoned_cell::{CellId, Era, Stage};
 
 use crate::{ClusterMap, Member, Unknown};
 
@@ -167,8 +167,8 @@ impl ClusterMap {
 
     /// Each cell is as far on as in either map, and whoever may hold its commits in either is on its roll.
     ///
-    /// But `recover` has given up the nodes of an earlier era. If that map had seated one that the new era counts, the
-    /// best log names it, as after any map that is put back.
+    /// But not those that the first `recover` has given up. If their map had seated a node that the new era counts, the
+    /// best log names it, as after any map that is put back. Of two recoveries, the higher need not be the later.
     fn take_cells(&mut self, other: &ClusterMap) {
         for cell in (0..other.births).map(CellId) {
             let is_behind = self.age(cell) < other.age(cell);
@@ -184,10 +184,12 @@ impl ClusterMap {
                     older.stage = wish.stage;
                     std::mem::swap(&mut wish, &mut older);
                 }
-                if older.era == wish.era {
+                if older.era == wish.era || older.era > Era(0) {
                     let known = older.seats.iter().chain(&older.leaving).chain(&older.roll.nodes).copied();
                     wish.leaving
                         .extend(known.filter(|id| self.member(*id).is_some() && !wish.seats.contains(id)));
+                }
+                if older.era == wish.era {
                     wish.holders.extend(older.holders);
                 }
                 wish.mustered = wish.mustered.max(older.mustered);
@@ -206,7 +208,7 @@ impl ClusterMap {
 
 #[cfg(test)]
 mod tests {
-    use unzoned_cell::{Era, NodeId, Time, Wish};
+    use unzoned_cell::{NodeId, Time, Wish};
 
     use super::*;
     use crate::{ClusterId, Health, Planner, Policy, Profile, Report};
@@ -302,6 +304,11 @@ mod tests {
                 assert_eq!((stage, doubted), (old.cells[&cell].stage, true));
             });
         }
+        let rival = write(&saved, |map| map.cells.get_mut(&cell).unwrap().era = Era(6));
+        reconciled(&recovered, &rival, |map| {
+            let Wish { holders, roll, .. } = map.cells[&cell].clone();
+            assert_eq!((holders, roll.nodes), (nodes(&[1]), nodes(&[1, 2, 3, 4, 5])));
+        });
     }
 
     #[test]

@@ -63,6 +63,12 @@ pub enum ControlError {
     )]
     Drained { dir: PathBuf },
 
+    #[error("no node has been started in {dir}. Start one there first, or give another --data")]
+    NoNode { dir: PathBuf },
+
+    #[error("the node in {dir} has a world already, so nothing was done")]
+    HasWorld { dir: PathBuf },
+
     #[error("{0:?} is not an etcd address. Write it like https://10.0.0.1:2379")]
     EtcdAddress(String),
 

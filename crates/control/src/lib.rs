@@ -11,6 +11,7 @@ mod embedded;
 mod error;
 mod etcd;
 mod files;
+mod founding;
 #[doc(hidden)]
 pub mod fuzzing;
 pub mod local;
@@ -25,6 +26,7 @@ pub use admission::{Credentials, Trust};
 pub use control::{Backend, Control, Owner, Settings};
 pub use descent::{Ancestry, Birth};
 pub use error::{ControlError, DrainError};
+pub use founding::order_world;
 pub use map::{ClusterId, ClusterMap, Member, Profile};
 pub use memory::has_joined;
 pub use planner::{Planner, Policy};

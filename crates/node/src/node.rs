@@ -124,6 +124,11 @@ async fn serve(
     hand_over(admin_port, "admin", |port| guarded.serve(port, files.lobby, admin::routes(admin.clone())))?;
 
     let contents = Contents::of(&config)?;
+    if config.initial_nodes.is_some() && !config.etcd.is_empty() && contents.owner().is_some() {
+        warn!(
+            "take --initial-nodes away: with it, empty folders and an empty etcd would make a second world"
+        );
+    }
     let credentials = security::credentials::follow(&config, certificate.clone())?;
     let settings = Settings { credentials, ..control_settings(&config, profile.clone(), contents.owner()) };
     let control = Control::join(settings).await?;

@@ -29,7 +29,7 @@ use tracing::{error, info, warn};
 
 use crate::control::{Link, Order};
 use crate::memory::Memory;
-use crate::{ClusterMap, ControlError, Settings};
+use crate::{ClusterMap, ControlError, Policy, Settings, founding};
 use client::{Client, Guard, Hiccup};
 use presence::Presence;
 use registry::Registry;
@@ -146,17 +146,26 @@ async fn attend(
         let (reports, founded) = (link.reports.clone(), Notify::new());
         let plan = async {
             // A planner that will not found a world must not keep out one that will.
-            tokio::select! {
-                () = founded.notified() => {}
-                () = tokio::time::sleep(wait), if settings.policy.nodes > 0 => {}
-            }
-            planning::run(etcd, settings, presence.lease).await
+            let told = async {
+                tokio::time::sleep(wait).await;
+                match settings.policy.nodes {
+                    0 => founding::await_order(&settings.dir).await,
+                    nodes => Ok(nodes),
+                }
+            };
+            let nodes = tokio::select! {
+                () = founded.notified() => 0,
+                nodes = told => nodes?,
+            };
+            let settings =
+                Settings { policy: Policy { nodes, ..settings.policy.clone() }, ..settings.clone() };
+            Ok(planning::run(etcd, &settings, presence.lease).await?)
         };
         tokio::select! {
             ended = registry.follow(id, link, &founded) => ended,
             ended = draining::run(etcd, orders) => Ok(ended?),
             ended = presence.report(reports) => Ok(ended?),
-            ended = plan => Ok(ended?),
+            ended = plan => ended,
         }
     };
     tokio::select! {

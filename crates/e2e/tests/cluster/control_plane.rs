@@ -348,6 +348,61 @@ async fn nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world()
     assert_eq!(entries(&client, "l").await, [7], "a player reads from a second world");
 }
 
+/// As deploy/ has it: the node's command is the same at every start.
+#[tokio::test]
+async fn an_order_to_make_a_world_is_good_for_only_one() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    cluster.down().await;
+    fs::remove_dir_all(cluster.etcd().data).unwrap();
+    let _etcd = start_etcd(&cluster).await;
+    let found = || cluster.command(&["found", "--nodes", "1", "--data", "DIR/another-new"]);
+    found().fails_saying(&["no node has been started"]).await;
+    let mut node = another_node(&cluster, "new").start(&cluster.log("new"));
+    cluster.until_logged("new", "etcd has no world").await;
+    found().succeeds().await;
+    cluster.until_logged("new", "players connect to ").await;
+    found().fails_saying(&["has a world already"]).await;
+
+    node.kill().await.unwrap();
+    let data = cluster.dir().join("another-new");
+    assert!(!data.join("found").exists(), "the order outlives its use");
+    fs::remove_dir_all(data).unwrap();
+    ask_etcd(&cluster, "kv/deleterange", map_key()).await.unwrap();
+    let _emptied = another_node(&cluster, "new").start(&cluster.log("emptied"));
+    cluster.until_logged("emptied", "etcd has no world").await;
+    assert_eq!(map_in_etcd(&cluster).await["births"], 0);
+}
+
+/// Neither is the other's to touch, whichever has etcd.
+#[tokio::test]
+async fn a_second_world_and_the_real_one_both_keep_what_they_have_committed() {
+    let (real, second) = tokio::join!(cluster(&["--nodes", "1"]), cluster(&["--nodes", "1"]));
+    for (world, entry) in [(&real, 7), (&second, 8)] {
+        append(&world.client(0, 1).await, "l", entry).await;
+        world.down().await;
+    }
+    let [ours, theirs] = [&real, &second].map(|world| world.saved_map(0));
+    for (world, entry, foreign) in [(&real, 7, theirs), (&second, 8, ours)] {
+        let _etcd = start_etcd(world).await;
+        put_in_etcd(world, &foreign).await;
+        let refuses = async || Program::new(world.node(0).command).fails_saying(&["another cluster"]).await;
+        refuses().await;
+        let [map, copy] = ["map.json", "map.copy"].map(|file| world.node(0).data.join(file));
+        let (kept, memory) =
+            (fs::read(&copy).unwrap(), json!({"name": "n1", "id": 1, "embedded": false, "map": foreign}));
+        fs::write(&map, memory.to_string()).unwrap();
+        refuses().await;
+        fs::remove_file(&map).unwrap();
+        refuses().await;
+        assert!(fs::read(&copy).unwrap() == kept, "the last copy of a world's map was overwritten");
+
+        ask_etcd(world, "kv/deleterange", map_key()).await.unwrap();
+        fs::copy(copy, map).unwrap();
+        world.up(&[]).await;
+        assert_eq!(entries(&world.client(0, 1).await, "l").await, [entry]);
+    }
+}
+
 #[tokio::test]
 async fn a_node_of_cluster_up_makes_no_new_world_when_both_etcd_and_its_folder_are_empty() {
     let cluster = cluster(&["--nodes", "1"]).await;

@@ -9,6 +9,7 @@ mod dev;
 mod disaster;
 mod drain;
 mod folder;
+mod found;
 mod inspect;
 mod login;
 mod output;
@@ -44,6 +45,8 @@ enum Command {
     Dev(dev::Dev),
     /// Run one node of a cluster
     Node(Box<NodeArgs>),
+    /// Have nodes that wait for a world make a new one
+    Found(found::Found),
     /// Run a cluster of processes on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -87,6 +90,7 @@ pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
             node.0.only_joins = node.0.initial_nodes.is_none();
             unzoned_node::run(node.0, logic)
         }
+        Command::Found(found) => found.run(),
         Command::Cluster(command) => command.run(&*logic),
         Command::Status(status) => status.run(),
         Command::Drain(drain) => drain.run(),

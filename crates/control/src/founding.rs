@@ -1,0 +1,45 @@
+//! An operator's order to make a new world, given once, to one node.
+//!
+//! It lies in the node's folder, and is gone when the node has a world. So unlike a flag it cannot be left in a
+//! configuration, where nodes with empty folders would find it again after etcd has lost its data.
+
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tracing::info;
+
+use crate::{ControlError, files, has_joined};
+
+const PAUSE: Duration = Duration::from_millis(250);
+
+/// Has the node that runs in `dir` make a world once so many nodes have joined, unless etcd has one.
+pub fn order_world(dir: &Path, nodes: NonZeroUsize) -> Result<(), ControlError> {
+    if !dir.join("node.lock").exists() {
+        Err(ControlError::NoNode { dir: dir.into() })
+    } else if has_joined(dir) {
+        Err(ControlError::HasWorld { dir: dir.into() })
+    } else {
+        files::write(&path(dir), &nodes)
+    }
+}
+
+/// Returns how many nodes to wait for.
+pub(crate) async fn await_order(dir: &Path) -> Result<usize, ControlError> {
+    loop {
+        if let Some(nodes) = files::read::<NonZeroUsize>(&path(dir))? {
+            info!("told to make a new world, once {nodes} nodes have registered");
+            return Ok(nodes.get());
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+}
+
+/// One that stays does no harm, since it lies beside a map.
+pub(crate) fn forget_order(dir: &Path) {
+    drop(std::fs::remove_file(path(dir)));
+}
+
+fn path(dir: &Path) -> PathBuf {
+    dir.join("found")
+}
