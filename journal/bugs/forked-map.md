@@ -23,22 +23,36 @@ and ranks below one that has lived. Of two nodes with one id, the one without re
 If both maps have a cell of one number from different births, or a node with replicas under one id, they cannot be joined. The node stops, and changes nothing. A replica is erased only when its own node's
 map no longer needs it, so it is no longer erased for another cell of its number.
 
-A map remembers 256 writes and 256 births. A node that has been away for longer takes a map only if no cell, roll or era in it is behind its own.
+A map remembers 256 writes, and every birth. A node that has been away for more writes takes a map only if no cell, roll or era in it is behind its own.
 
 A node now registers before it reports or plans. [operations.md](../../docs/operations.md#when-etcd-has-lost-its-data) has a way to restore etcd that the nodes always notice: delete the cluster's keys first.
 
+### The birth stays with the data
+
+That left three cases, which were all staged on real processes, and all lost or mixed data:
+
+- A node that had lost both `map.json` and `map.copy` took etcd's map on trust, and erased a cell that this had abandoned, or had retired under the same number.
+- Links did not compare histories. With etcd down, a replica followed the leader of another cell of its number, and took that one's entries on top of its own. Its node then panicked: "only posted letters are acknowledged".
+- A mark of birth is not enough. If etcd goes back to when a cell was being founded, and all its first seats now have empty disks, it is founded again under the *same* mark.
+
+So a cell's *birth* is now two numbers: the mark, and the nonce of the muster after which the cell began to live. A new random number would not do for the second, since one cell that is taken past founding in both
+histories would then look like two. The birth is in the map, in each replica's log, and on each packet that is from or for the cell (`node/src/births.rs`).
+
+- A node reads the births in its log before any replica starts. It stops at a map that has another, and no replica sees that map.
+- A packet with another birth is dropped, and counted in `packets_of_another_history`. This is by packet and not at the handshake, because a connection can be older than the fork.
+- The data of an abandoned cell is never erased. The map cannot prove that the cell did not live in another history, and if it did not, the data is a few entries. A retired cell's is, since the cell itself said that it had closed.
+
 ## What it cost
 
-The map has a new field, `ancestry`, of up to 10 KiB. After two maps are joined, a muster also waits for the nodes that only the older one had seated. Maps that cannot be joined need an operator, even if the cell in question was still empty.
+The map has a new field, `ancestry`: up to 5 KiB for the writes, and about 20 bytes for each cell that there has ever been. A packet is up to 13 bytes longer for each cell that it names. The state in a replica's log has a new encoding.
+
+After two maps are joined, a muster also waits for the nodes that only the older one had seated. Maps that cannot be joined need an operator, even if the cell in question was still empty.
 
 ## What is left
 
-- An old map passes for current if no node that reaches etcd has seen a later one. That is `etcd-goes-back-unnoticed`.
-- The marks of births are in `map.json` and `map.copy`, and not in a replica's log. A node that has lost **both** takes etcd's map on trust, and relies on the other nodes to have corrected it.
-  While it runs, and has a cell that the map has never heard of, no cell is born. If it comes after that number has been given out again, or the cell abandoned, its replica can still be erased.
-  The expected failure is `a_node_that_has_lost_both_its_maps_keeps_a_cell_whose_number_was_given_out_again`. What is left to try is to keep the mark with each replica's data.
-- Links between nodes do not compare marks. A node that reaches the other history's nodes, but not etcd, does not erase a cell that its own map needs. From reading, its replica could still take
-  another cell of its number for its own, if one node has a seat in both and was emptied in between. That was not staged. The mark in each replica would cure it too.
+- An old map passes for current if no node that reaches etcd has seen a later one. That is [etcd-goes-back-unnoticed](etcd-goes-back-unnoticed.md).
+- A node that has lost both its maps saves etcd's before it has read its log. If it then stops, those two files must be moved aside by hand, as it says.
+- If every node with a later map has lost it, a cell that the old map has abandoned keeps its data, but does not run.
 
 ## Tests
 
@@ -46,6 +60,9 @@ The map has a new field, `ancestry`, of up to 10 KiB. After two maps are joined,
 - `nodes_notice_a_restored_etcd_from_which_the_map_was_deleted` follows the documented way. With fc20509's binary it fails, since the rolls are believed.
 - `a_node_stops_and_keeps_its_data_if_etcd_has_other_cells_of_the_same_numbers`, and six tests in `descent.rs`, for code that is new.
 - `no_cell_is_born_while_a_node_has_data_of_one_that_the_map_has_forgotten`, which failed before its part of the fix.
+- On real processes, and each failed before the births were kept with the data: `a_node_that_has_lost_both_its_maps_keeps_a_cell_whose_number_was_given_out_again`, which was an expected failure,
+  `a_node_that_has_lost_both_its_maps_keeps_a_cell_that_an_old_map_has_abandoned`, `a_replica_does_not_follow_the_leader_of_another_cell_of_its_number`, and
+  `a_node_stops_and_changes_nothing_if_its_cells_have_been_founded_again_on_empty_disks`. In the last two, both histories are played by real nodes. There are three more in `births.rs`, and two in `descent.rs`, for code that is new.
 - Seed 32060 was run again, and passed with 56,575 commits. The old map had been edited to version 34, against the real one's 32, and cells 6 and 7 kept their seats.
 
 ## Attempts to break it
@@ -58,3 +75,7 @@ The map has a new field, `ancestry`, of up to 10 KiB. After two maps are joined,
 - `map.copy` was tried on four real nodes. One that was killed and had its `map.json` damaged came back with both files sound. **One whose `map.copy` was damaged left it so, and said nothing.**
   A start now writes it again, and says so. `a_damaged_copy_is_mended_at_a_start` failed before.
   By reading, a copy is ignored unless it has the store's cluster and name, and etcd's cluster.
+- **That mending had three flaws,** found by reading. It wrote `map.copy` before the folder had been accepted, it copied a `map.json` of another cluster than the store's, and it passed over a copy that could not be read in silence.
+  Now the copy is mended only when the node is admitted, such a `map.json` is refused before anything is written, and an unreadable copy is reported and left alone, since it may be the newer.
+  `another_clusters_map_is_refused_and_not_copied` failed before, and so did the test of cells that are founded again, with "the folder was written to". The two warnings have no test.
+  A `map.json` that is damaged is still renamed to `map.damaged` before etcd is asked.

@@ -15,8 +15,21 @@ The planner forgets a cell's holders when it sees a leader in a new era. Those t
 
 ## What it cost
 
-For one round trip through etcd after a `recover` the cell has no holders, and only the disks can show that two have been lost. If the survivor reboots before etcd has heard of the new era, the cell still refuses.
+After a `recover` a survivor is no holder until it has said so again. That takes one round trip through etcd if it is up, and **lasts until it returns if it is down**. Meanwhile only the other disks can show that it had data.
+They do as long as the seats have not moved, since every survivor with data is a voter in the membership that `recover` founded.
+
+To keep the leader's voters as holders was considered, and would bring the bug back: an emptied disk may be among them. If the survivor reboots before etcd has heard of the new era, the cell still refuses.
 
 ## Tests
 
 `disks_that_an_operator_has_given_up_are_not_missed_again_when_the_survivor_reboots` (simulator) failed before the fix.
+
+## Attempts to break it
+
+**Joining two maps broke it,** as was found by reading. After etcd had [gone back](forked-map.md) to before the `recover`, the join put together the holders and the rolls of both maps, whatever their eras. So the disks that had been given up
+were missed again, and their nodes waited for.
+
+Now the seats and the holders are those of the higher era. The other map's nodes are left off the roll only if it is from before any `recover`. That is as safe as putting the later map back into an empty etcd: the roll is doubted,
+so a muster hears every node that the best log names. If both maps have been through a `recover`, the higher era [need not be the later](same-era-twice.md). Then both rolls count, and the cell may need the command again.
+
+`what_an_operator_has_given_up_does_not_come_back_with_a_map_of_an_earlier_era` failed before. It tests the join alone: the simulator does not join maps.
