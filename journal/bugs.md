@@ -11,7 +11,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [forked-map](bugs/forked-map.md) | `a_node_that_has_lost_both_its_maps_keeps_a_cell_whose_number_was_given_out_again` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
-| [same-era-twice](bugs/same-era-twice.md) | `a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock` |
 | [late-resume](bugs/late-resume.md) | `a_task_that_trails_a_late_resume_twice_does_not_run` |
 | [renamed-out-of-sight](bugs/renamed-out-of-sight.md) | `a_renamed_field_in_a_flattened_struct_is_not_read_as_one_that_was_skipped`, `a_renamed_field_is_noticed_behind_three_aliases_in_a_large_object` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once`, `a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies` |

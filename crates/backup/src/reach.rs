@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use unzoned_cell::query::{Order, Query, Reply, Summary};
-use unzoned_cell::{CellId, Layout, NodeId, Stage};
+use unzoned_cell::{CellId, Layout, NodeId, Stage, Uptime};
 
 /// The wait before a question is asked again.
 pub(crate) const RETRY: Duration = Duration::from_millis(100);
@@ -34,6 +34,10 @@ pub trait Reach {
     /// Seconds since 1970, or 0 if there is no such clock.
     fn unix_s(&self) -> u64 {
         0
+    }
+    /// `None` if the machine does not say.
+    fn uptime(&self) -> Option<Uptime> {
+        None
     }
     /// What an operator calls the node.
     fn name(&self, node: NodeId) -> String;

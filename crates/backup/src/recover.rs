@@ -15,7 +15,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use unzoned_cell::planted::{self, Bug};
 use unzoned_cell::query::{Decree, Looks, Order, Query, Reply};
-use unzoned_cell::{CellId, Era, NodeId, Wish};
+use unzoned_cell::{CellId, Era, NodeId, Origin, Wish};
 
 use crate::Reach;
 use crate::reach::{AT_ONCE, Cluster, RETRY};
@@ -36,7 +36,7 @@ pub struct Wreck {
     pub survivors: Vec<NodeId>,
     /// Whether the survivors are most of its seats. Then they have every commit, unless a disk is an old copy.
     pub is_whole: bool,
-    era: Era,
+    origin: Origin,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -173,8 +173,10 @@ fn judge(
     );
     let newest =
         survivors.values().map(|looks| Era::of(looks.term)).chain(wish.map(|it| it.era)).fold(era, Era::max);
-    let era = newest.next().max(Era::at(reach.unix_s()));
-    Ok(Some(Wreck { cell, survivors: survivors.into_keys().collect(), is_whole, era }))
+    let survivors = Vec::from_iter(survivors.into_keys());
+    let era = newest.next(reach.unix_s(), survivors.first().copied().unwrap_or(NodeId(0)));
+    let origin = Origin { era, after: wish.iter().map(|it| it.era).collect(), at: reach.uptime() };
+    Ok(Some(Wreck { cell, survivors, is_whole, origin }))
 }
 
 /// Gives up the other replicas of these cells for good. It also finishes what an earlier run began.
@@ -190,9 +192,9 @@ pub async fn recover(reach: &impl Reach, wrecks: &[Wreck], patience: Duration) -
     }
 
     // The first round fences nothing, so that if it fails the lost replicas could still be of use, should they return.
-    let mut held = Vec::new();
+    let (mut held, mut eras) = (Vec::new(), Vec::new());
     for _ in 0..2 {
-        let fences = Order::Fence(held.clone());
+        let fences = Order::Fence(eras);
         let (layout, summaries) = loop {
             let (layout, cells) = (cluster.layout(), cluster.cells());
             let summaries = cluster.order_all(&cells, fences.clone()).await?;
@@ -204,6 +206,8 @@ pub async fn recover(reach: &impl Reach, wrecks: &[Wreck], patience: Duration) -
         if !tears.is_empty() && !planted::is(Bug::TrustSurvivors) {
             return Ok(Verdict::Torn(tears));
         }
+        // Not only those of the held cells: survivors may have missed an earlier fence.
+        eras = summaries.iter().map(|(&cell, it)| (cell, it.era)).filter(|&(_, era)| era > Era(0)).collect();
         let found = summaries.iter().filter(|(_, it)| it.held_at.is_some()).map(|(&cell, it)| (cell, it.era));
         let fenced = std::mem::replace(&mut held, found.collect());
         ensure!(
@@ -228,7 +232,7 @@ pub async fn recover(reach: &impl Reach, wrecks: &[Wreck], patience: Duration) -
 
 /// Returns when the cell has a leader, even if that is because its majority has come back.
 async fn refound<R: Reach>(cluster: &Cluster<'_, R>, wreck: &Wreck) -> Result<()> {
-    let query = Query::Refound(Decree { survivors: wreck.survivors.clone(), era: wreck.era });
+    let query = Query::Refound(Decree { survivors: wreck.survivors.clone(), origin: wreck.origin.clone() });
     let began = cluster.reach.now();
     loop {
         future::join_all(wreck.survivors.iter().map(|&node| cluster.ask(node, wreck.cell, &query))).await;

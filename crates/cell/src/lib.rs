@@ -19,7 +19,7 @@ mod state;
 mod wire;
 
 pub use config::Config;
-pub use era::Era;
+pub use era::{Era, Origin, Uptime};
 pub use ids::{CellId, GatewayId, NodeId, Now, Time};
 pub use layout::{Layout, Move, Stage, Wish};
 pub use observe::census::Census;

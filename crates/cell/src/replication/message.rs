@@ -10,8 +10,8 @@ use super::founding::Founding;
 use super::log::Position;
 use super::membership::ReplicaId;
 use super::report::{Likeness, Report};
-use crate::Era;
 use crate::disk::Stored;
+use crate::{Era, Uptime};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -36,7 +36,7 @@ pub(crate) enum Message {
     },
     Found {
         nonce: u64,
-        founding: Founding,
+        founding: Box<Founding>,
     },
     /// Asks for the next piece of the books of the checkpoint at `index`.
     PullBooks {
@@ -66,6 +66,10 @@ pub(crate) enum Message {
     Stopping,
     /// The cell has gone on from its survivors, in this era.
     Succeeded(Era),
+    /// The sender has gone on from survivors too, and asks whether that was given up.
+    Contest(Era, Option<Uptime>),
+    /// It was.
+    GivenUp(Era),
 }
 
 impl Message {

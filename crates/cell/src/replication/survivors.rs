@@ -7,12 +7,15 @@
 //! A held cell has a leader in a new [`Era`], which commits notes and nothing else. The other cells must
 //! first be shown to have acted on nothing that it has lost. From the release on, a replica of an earlier era
 //! that turns up is told to erase itself. Its log may differ from ours in entries that both call committed.
+//!
+//! A replica that has been through a recovery of its own may have the later work, whatever the eras' numbers say. So it
+//! only stops, and asks. Unless the other era's [`Origin`](crate::Origin) proves that it came after, that one stops too.
 
 use super::recovery::is_leaderless;
 use super::{Message, Position, Replication, Setting};
 use crate::planted::{self, Bug};
 use crate::query::{Decree, Looks};
-use crate::{Era, NodeId};
+use crate::{Era, NodeId, Uptime};
 
 /// In election timeouts. The operator's tool repeats its decree for as long as it means it.
 const DECREE_LASTS: u32 = 20;
@@ -40,16 +43,49 @@ impl Replication {
         }
     }
 
-    /// The cell has been released in this era.
-    pub fn handle_successor(&mut self, era: Era) {
-        if Era::of(self.term()) < era
-            && self.last_index() > 0
-            && !self.dismissed
-            && !planted::is(Bug::WelcomeTheLost)
-        {
+    /// The cell has been released in this era, as that node knows.
+    pub fn handle_successor(&mut self, node: NodeId, era: Era) {
+        let own = Era::of(self.term());
+        if own >= era || self.last_index() == 0 || planted::is(Bug::WelcomeTheLost) {
+            return;
+        }
+        self.rival = Some(node);
+        self.handle_given_up(Era(0));
+    }
+
+    pub(super) fn handle_given_up(&mut self, era: Era) {
+        if self.rival.is_some() && Era::of(self.term()) == era && !self.dismissed {
             tracing::warn!("an operator has let the cell go on without this replica");
             self.dismissed = true;
         }
+    }
+
+    /// Repeated for as long as this replica has a rival.
+    pub(super) fn contest(&mut self, rival: NodeId) {
+        let (era, origin) = (Era::of(self.term()), &self.group.membership().origin);
+        let at = origin.at.clone().filter(|_| origin.era == era);
+        self.group.outbox.push((rival, Message::Contest(era, at)));
+    }
+
+    pub(super) fn handle_contest(&mut self, setting: &Setting, from: NodeId, era: Era, at: Option<Uptime>) {
+        let origin = &self.group.membership().origin;
+        if era >= origin.era {
+            return;
+        }
+        if !origin.follows(era, at.as_ref()) {
+            self.rival.get_or_insert(from);
+        } else if setting.released >= origin.era {
+            self.group.outbox.push((from, Message::GivenUp(era)));
+        }
+    }
+
+    pub(super) fn rivalry(&self) -> Option<String> {
+        let rival = self.rival.filter(|_| !self.dismissed)?;
+        Some(format!(
+            "`recover` has gone on both from this replica and from that of the node with id {rival}, and nothing shows \
+             which was the later. Each may have tasks that the other lacks, so it has stopped, and keeps its data. Stop \
+             all nodes, move the folders of one side away, and start them again"
+        ))
     }
 
     /// A replica has spoken, in this term.

@@ -10,7 +10,7 @@ use unzoned_api::Key;
 
 use crate::disk::{Checkpoint, Stored};
 use crate::state::books::Books;
-use crate::{CellId, Era, NodeId, Position, SlotMap, Stuck};
+use crate::{CellId, Era, NodeId, Origin, Position, SlotMap, Stuck};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
@@ -50,7 +50,7 @@ pub enum Order {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Decree {
     pub survivors: Vec<NodeId>,
-    pub era: Era,
+    pub origin: Origin,
 }
 
 /// How far a cell has come with a restore.

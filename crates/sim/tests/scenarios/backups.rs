@@ -1,8 +1,9 @@
 //! Backups by a tool whose layout lacks a cell.
 
 use unzoned_cell::{CellId, Era, NodeId, Role, Stage::Closing, Stage::Open, Status};
-use unzoned_sim::{Cut, Fault, MS, Setup};
+use unzoned_sim::{Cut, Damage, Fault, MS, SECOND, Setup};
 
+use crate::one_death::{all, must_go_on};
 use crate::stage::{A, D, Stage, play};
 
 fn grow(stage: &mut Stage) {
@@ -78,22 +79,10 @@ fn survivors_that_lack_what_another_cell_has_read_remotely_do_not_go_on_in_place
 
 #[test]
 fn a_second_recovery_outranks_a_first_of_which_its_survivor_knows_nothing() {
-    recover_twice(false);
-}
-
-/// The simulator's tools have no clock. See `journal/bugs/same-era-twice.md`.
-#[test]
-#[should_panic(expected = "both led in one term")]
-fn a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock() {
-    recover_twice(true);
-}
-
-fn recover_twice(is_etcd_down: bool) {
     let mut stage = Stage::new(Setup::quiet(0, 3, 3));
     let [n1, n2, n3] = [1, 2, 3].map(NodeId);
     let era = |stage: &Stage| Era::of(stage.cluster.statuses().map(|(_, it)| it.term).max().unwrap());
     stage.run_for(500 * MS);
-    stage.apply(Fault::EtcdDown(is_etcd_down));
     [n2, n3].into_iter().for_each(|node| stage.apply(Fault::PowerCut(node)));
     assert!(stage.recovers_in_place(vec![n2, n3]));
     let first = era(&stage);
@@ -108,4 +97,36 @@ fn recover_twice(is_etcd_down: bool) {
         world.cluster.statuses().filter(|(node, it)| *node == n1 && is_current(it)).count() == 3
     });
     assert_eq!(stage.coverage().times("sim_replicas_dismissed"), 3);
+}
+
+/// The simulator's tools have no clock. The first recovery has the higher era in one order, and the lower in the other.
+#[test]
+fn two_recoveries_that_share_neither_etcd_nor_a_clock_both_stop_and_keep_their_data() {
+    for (first, second, has_etcd_at_last) in [(1, 2, false), (2, 1, false), (1, 2, true), (2, 1, true)] {
+        let mut stage = Stage::new(Setup::quiet(0, 3, 3));
+        let ([first, second, third], x) = ([first, second, 3].map(NodeId), &stage.list_in(A, "x"));
+        stage.run_for(500 * MS);
+        all(&mut stage, [Fault::EtcdDown(true), Fault::PowerCut(second), Fault::PowerCut(third)]);
+        assert!(stage.recovers_in_place(vec![second, third]));
+        all(&mut stage, [Fault::Crash(first), Fault::Start(second)]);
+        assert!(stage.recovers_in_place(vec![first, third]));
+        let player = stage.add_player(Some(second));
+        stage.commit(player, &[], &[x]);
+
+        all(&mut stage, [Fault::Start(first), Fault::EtcdDown(!has_etcd_at_last)]);
+        stage.run_for(20 * SECOND);
+        assert_eq!(stage.cluster.statuses().count(), 6);
+        for (_, it) in stage.cluster.statuses() {
+            let has_stopped = it.trouble.as_ref().is_some_and(|it| it.contains("which was the later"));
+            assert!(has_stopped && it.leader.is_none() && it.has_data, "{it:?}");
+        }
+
+        // The operator does as the message says, and the history must then hold the second's task.
+        all(&mut stage, [Fault::Crash(second), Fault::Damage(first, Damage::Empty)]);
+        all(&mut stage, [Fault::Damage(third, Damage::Empty), Fault::EtcdDown(false)]);
+        stage.run_for(SECOND);
+        all(&mut stage, [first, second, third].map(Fault::Start));
+        must_go_on(&mut stage, A, first);
+        stage.finish();
+    }
 }

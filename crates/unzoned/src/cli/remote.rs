@@ -9,7 +9,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use unzoned_backup::Reach;
 use unzoned_cell::query::{Query, Reply};
-use unzoned_cell::{CellId, Layout, NodeId};
+use unzoned_cell::{CellId, Layout, NodeId, Uptime};
 use unzoned_control::local::Addresses;
 use unzoned_control::{Build, ClusterId, ClusterMap};
 use unzoned_node::{AdminAccess, AdminError, WorldView};
@@ -130,6 +130,12 @@ impl Reach for Remote {
 
     fn unix_s(&self) -> u64 {
         UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs())
+    }
+
+    fn uptime(&self) -> Option<Uptime> {
+        let read = |path| std::fs::read_to_string(path).ok();
+        let seconds: f64 = read("/proc/uptime")?.split(' ').next()?.parse().ok()?;
+        Some(Uptime { boot: read("/proc/sys/kernel/random/boot_id")?, ms: (seconds * 1000.0) as u64 })
     }
 
     fn now(&self) -> Duration {
