@@ -52,6 +52,27 @@ fn a_leader_lends_nothing_while_its_checkpoint_is_far_behind() {
     the_log_stops_growing(Hang::Store, B);
 }
 
+/// Each heartbeat that it answers lets the leader send it more.
+#[test]
+fn a_follower_whose_log_hangs_takes_no_more_entries_than_its_backlog_allows() {
+    play_with(Config { max_backlog_bytes: 20_000, ..Config::default() }, 3, 3, |stage| {
+        let (player, list) = (stage.player_in(A), stage.list_in(A, "x"));
+        let follower = stage.others(stage.leader(A))[0];
+        stage.apply(Fault::DiskHang(follower, Hang::Log, 20 * SECOND));
+        let end = stage.now() + 18 * SECOND;
+        while stage.now() < end {
+            stage.commit(player, &[], &[&list]);
+            stage.run_for(10 * MS);
+        }
+        // The first long write is of what has gathered. Later ones catch up.
+        stage.run_while(MS / 10, |world| {
+            (world.cluster.longest_append(follower, A) < 20).then(|| "the log hangs".into())
+        });
+        let gathered = stage.cluster.longest_append(follower, A);
+        assert!(gathered < 200, "{gathered} entries gathered behind one write");
+    });
+}
+
 #[test]
 fn a_leader_that_stays_ahead_of_its_disk_hands_over_and_its_cell_goes_on() {
     play_with(small_backlog(), 3, 3, |stage| {
