@@ -132,12 +132,17 @@ impl Gateway {
         self.leaving = is_leaving.then(|| self.leaving.take().unwrap_or(Leaving::new(now.time)));
     }
 
+    /// Whether the next connection would be sent away.
+    pub fn is_full(&self) -> bool {
+        self.connections.len() >= self.context.config.max_connections
+    }
+
     pub fn handle_connected(&mut self, now: Now, id: ConnectionId) {
+        let is_full = self.is_full();
         self.context.counters.count(Event::Connections);
         let name = request::Connection { gateway: self.id, number: self.first_number.wrapping_add(id.0) };
         let scheduled = Scheduled { connection: Connection::new(now, id, name), alarm: None, is_due: false };
         assert!(self.connections.insert(id, scheduled).is_none(), "the driver gave two connections {id:?}");
-        let is_full = self.connections.len() > self.context.config.max_connections;
         let (is_cut_off, is_leaving) = (self.is_cut_off, self.leaving.is_some());
         self.with(now, id, |connection, context| {
             if is_cut_off {

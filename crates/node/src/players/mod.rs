@@ -87,11 +87,15 @@ pub async fn serve(listener: TcpListener, door: Door) {
     let mut strangers = Strangers::new(max_strangers);
     for (gateway, greeter) in gateways.into_iter().zip(greeters).cycle() {
         let (stream, from) = process::accept(&listener).await;
-        let Ok(stream) = stream.into_std() else { continue };
+        let Ok(mut stream) = stream.into_std() else { continue };
         // A new file gets the lowest free number, so all below this one are taken.
-        if stream.as_raw_fd() as u64 >= max_files {
-            turn_away(&stream, max_files);
-            continue;
+        let fits = |stream: &std::net::TcpStream| (stream.as_raw_fd() as u64) < max_files;
+        if !fits(&stream) {
+            let Some(renumbered) = strangers.make_room(|| stream.try_clone().ok().filter(fits)).await else {
+                turn_away(&stream, max_files);
+                continue;
+            };
+            stream = renumbered;
         }
         let Ok(seat) = login.admit(from.ip()).map_err(|excess| limit(&stream, from.ip(), excess)) else {
             board.count("connections_limited");

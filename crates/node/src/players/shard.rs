@@ -18,6 +18,7 @@ use super::conduct::Lane;
 use super::connection::{Connection, Received};
 use super::mailbox::{Mail, Mailbox};
 use super::socket::{Gone, Socket};
+use super::strangers::Place;
 use super::{Arrival, Greeted};
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
@@ -133,7 +134,7 @@ impl Shard {
                 post_at = now.time + POST_INTERVAL;
                 progress.advance();
                 self.shed_laggards(now);
-                self.evict_strangers(now);
+                self.evict_strangers(now, Place::is_forfeit);
                 self.to_read.append(&mut self.flooding);
                 tally.post(&self.router.board, self.gateway.counters().iter());
                 tally.post_latencies(&self.router.board.task_latencies, self.gateway.latencies());
@@ -154,6 +155,9 @@ impl Shard {
     fn handle_mail(&mut self, now: Now, mail: Mail) {
         match mail {
             Mail::Connection(Arrival { greeted: Greeted { stream, tls, encoding }, seat, place }) => {
+                if self.gateway.is_full() && self.may_have_idle_strangers(now) {
+                    self.evict_strangers(now, Place::has_had_grace);
+                }
                 self.last_id += 1;
                 let (mut stream, id) = (TcpStream::from_std(stream), ConnectionId(self.last_id));
                 let interest = Interest::READABLE | Interest::WRITABLE;
@@ -333,13 +337,19 @@ impl Shard {
         }
     }
 
-    /// Makes room for the newcomers who wait at the door, if there are any.
-    fn evict_strangers(&mut self, now: Now) {
+    /// Goes by the oldest, so that a flood at a full gateway does not have it walk them all each time.
+    fn may_have_idle_strangers(&self, now: Now) -> bool {
+        let place = |id| self.connections.get(id)?.place.as_ref();
+        self.strangers.first().is_some_and(|id| place(id).is_none_or(|it| it.has_had_grace(now.time)))
+    }
+
+    /// Makes room for newcomers.
+    fn evict_strangers(&mut self, now: Now, must_go: fn(&Place, Time) -> bool) {
         // All are chosen first, since the first to go ends the wait at the door.
         let mut going = Vec::new();
         self.strangers.retain(|id| {
             let place = self.connections.get(id).and_then(|it| it.place.as_ref());
-            going.extend(place.filter(|place| place.is_forfeit(now.time)).map(|_| *id));
+            going.extend(place.filter(|place| must_go(place, now.time)).map(|_| *id));
             place.is_some()
         });
         going.retain(|&id| self.gateway.proof(id) == Proof::Missing);

@@ -3,8 +3,10 @@
 //! Each needs one of a fixed number of places. If they could keep those until their deadlines, whoever took
 //! them all would lock players out. So while a newcomer waits, all who have had their place for two seconds
 //! must leave. Nobody leaves sooner, or a dead node's players, who come all at once, would evict each other.
+//! The same goes for a newcomer who finds the node out of files or connections.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
@@ -16,15 +18,19 @@ use crate::clock;
 pub const MAX_BYTES: usize = 16 << 10;
 /// Enough for the four round trips of a login over TLS, from the other side of the world.
 const GRACE: Duration = Duration::from_secs(2);
+/// A gateway looks at its strangers several times in this long.
+const EVICTION: Duration = Duration::from_millis(500);
 
 pub struct Strangers {
     places: Arc<Semaphore>,
+    /// With the end of its grace, oldest first. Some have been given back.
+    taken: VecDeque<(Time, Weak<OwnedSemaphorePermit>)>,
     is_crowded: watch::Sender<bool>,
 }
 
 /// It is given back when dropped.
 pub struct Place {
-    _permit: OwnedSemaphorePermit,
+    _permit: Arc<OwnedSemaphorePermit>,
     safe_until: Time,
     is_crowded: watch::Receiver<bool>,
 }
@@ -32,7 +38,7 @@ pub struct Place {
 impl Strangers {
     pub fn new(places: usize) -> Strangers {
         let places = Semaphore::new(places.min(Semaphore::MAX_PERMITS)).into();
-        Strangers { places, is_crowded: watch::Sender::new(false) }
+        Strangers { places, taken: VecDeque::new(), is_crowded: watch::Sender::new(false) }
     }
 
     pub async fn enter(&mut self) -> Place {
@@ -45,13 +51,39 @@ impl Strangers {
                 permit.expect("the semaphore is never closed")
             }
         };
-        Place { _permit: permit, safe_until: clock::time() + GRACE, is_crowded: self.is_crowded.subscribe() }
+        let (permit, safe_until) = (Arc::new(permit), clock::time() + GRACE);
+        self.forget_the_gone();
+        self.taken.push_back((safe_until, Arc::downgrade(&permit)));
+        Place { _permit: permit, safe_until, is_crowded: self.is_crowded.subscribe() }
+    }
+
+    /// Has those leave who have had their grace, if there are any, until a newcomer finds what it lacks.
+    pub async fn make_room<T>(&mut self, find: impl Fn() -> Option<T>) -> Option<T> {
+        self.forget_the_gone();
+        let now = clock::time();
+        self.taken.front().filter(|(safe_until, _)| now >= *safe_until)?;
+        self.is_crowded.send_replace(true);
+        let mut found = None;
+        while found.is_none() && clock::time() < now + EVICTION {
+            tokio::time::sleep(EVICTION / 100).await;
+            found = find();
+        }
+        self.is_crowded.send_replace(false);
+        found
+    }
+
+    fn forget_the_gone(&mut self) {
+        while self.taken.pop_front_if(|(_, permit)| permit.strong_count() == 0).is_some() {}
     }
 }
 
 impl Place {
+    pub fn has_had_grace(&self, now: Time) -> bool {
+        now >= self.safe_until
+    }
+
     pub fn is_forfeit(&self, now: Time) -> bool {
-        now >= self.safe_until && *self.is_crowded.borrow()
+        self.has_had_grace(now) && *self.is_crowded.borrow()
     }
 
     /// Returns when [`Place::is_forfeit`].

@@ -40,6 +40,18 @@ impl Raw {
     }
 }
 
+/// Logs players in until one is turned away at the door.
+pub async fn fill_with_players(world: &World) -> Vec<Raw> {
+    let mut players = Vec::new();
+    while let Ok((socket, _)) = within(connect_async(world.url(0))).await {
+        let mut player = Raw(socket);
+        let open = json!({"type": "open", "token": format!("dev:{}", 100 + players.len())});
+        assert_eq!(player.ask(open.to_string()).await["type"], "opened");
+        players.push(player);
+    }
+    players
+}
+
 /// Sends bytes, and returns all that comes back before the node hangs up.
 pub async fn exchange(address: SocketAddr, bytes: &[u8]) -> String {
     let mut stream = TcpStream::connect(address).await.unwrap();
@@ -163,10 +175,7 @@ async fn dev_tokens_are_refused_without_the_insecure_flag() {
 async fn more_players_than_the_node_has_files_for_are_turned_away_and_leave_it_some() {
     let world = World::start(1).await;
     let player = world.player().await;
-    let mut crowd = Vec::new();
-    while let Ok((socket, _)) = within(connect_async(world.url(0))).await {
-        crowd.push(socket);
-    }
+    let crowd = fill_with_players(&world).await;
     assert!(exchange(world.configs[0].listen, b"").await.contains("503"));
     assert!(crowd.len() < OPEN_FILES as usize * 3 / 4);
     assert_eq!(count(&player).await, 1);
@@ -177,10 +186,7 @@ async fn more_players_than_the_node_has_files_for_are_turned_away_and_leave_it_s
 async fn strangers_at_every_port_leave_the_node_files_of_its_own() {
     let world = World::start(1).await;
     let (player, config) = (world.player().await, &world.configs[0]);
-    let (mut players, mut strangers) = (Vec::new(), Vec::new());
-    while let Ok((socket, _)) = within(connect_async(world.url(0))).await {
-        players.push(socket);
-    }
+    let (_players, mut strangers) = (fill_with_players(&world).await, Vec::new());
     for _ in 0..OPEN_FILES / 4 {
         for port in [config.admin_listen, config.peer_listen] {
             strangers.push(tokio::net::TcpStream::connect(port).await.unwrap());

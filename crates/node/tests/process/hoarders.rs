@@ -2,12 +2,13 @@
 
 use bytesize::ByteSize;
 use futures_util::future::{join_all, select_all};
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{FutureExt, SinkExt, StreamExt};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_tungstenite::connect_async;
 
-use crate::bad_input::{Raw, exchange};
+use crate::bad_input::{Raw, exchange, fill_with_players};
 use crate::world::{World, count, until, within};
 
 /// So many bytes of a text frame that is to have 256 KiB.
@@ -71,6 +72,47 @@ async fn strangers_who_have_every_place_make_room_for_a_player_before_or_after_t
     assert_eq!(count(&world.player().await).await, 1);
     assert!(counter(&world, "strangers_evicted").await >= 2);
     assert_eq!(count(&first).await, 2);
+}
+
+/// Players keep coming until the stranger is told to leave. That must be for one of them, and not because its time is up.
+async fn make_room(world: &World, mut stranger: Raw) {
+    let (mut players, mut farewell) = (Vec::new(), None);
+    until(async || {
+        if let Ok((mut socket, _)) = within(connect_async(world.url(0))).await {
+            drop(socket.send(json!({"type": "open", "token": "dev:2"}).to_string().into()).await);
+            let answer = within(socket.next()).await;
+            players.extend(
+                matches!(answer, Some(Ok(it)) if it.to_string().contains("opened")).then_some(socket),
+            );
+        }
+        farewell = farewell.take().or_else(|| stranger.0.next().now_or_never().flatten());
+        farewell.is_some() && !players.is_empty()
+    })
+    .await;
+    let farewell = farewell.unwrap().unwrap().to_string();
+    assert!(farewell.contains("others are waiting"), "{farewell}");
+}
+
+#[tokio::test]
+async fn strangers_who_have_every_connection_make_room_for_a_player() {
+    let world = World::start_with(1, |config| config.max_connections = 1).await;
+    let mut stranger = Raw::connect(&world).await;
+    assert_eq!(stranger.ask(r#"{"type":"ping"}"#).await["type"], "pong");
+    make_room(&world, stranger).await;
+}
+
+#[tokio::test]
+async fn a_stranger_who_has_the_last_file_makes_room_for_a_player() {
+    let world = World::start(1).await;
+    let mut players = fill_with_players(&world).await;
+    players.pop();
+    let mut stranger = None;
+    until(async || {
+        stranger = within(connect_async(world.url(0))).await.ok();
+        stranger.is_some()
+    })
+    .await;
+    make_room(&world, Raw(stranger.unwrap().0)).await;
 }
 
 #[tokio::test]
