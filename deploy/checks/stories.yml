@@ -62,6 +62,12 @@ stories:
     fires: [UnzonedCellsWithoutLeader]
   - {name: only one replica has lost sight of its leader, a: {'cell_has_leader{cell="7"}': 0x200}, fires: []}
   - {name: a muster is refused, a: {'cell_trouble{cell="7"}': 1x200}, fires: [UnzonedCellNeedsOperator]}
+  - name: a cell waits for a node that is gone
+    all: {'cell_has_leader{cell="7"}': 0x200, 'cell_trouble{cell="7"}': 1x200}
+    fires: [UnzonedCellsWithoutLeader, UnzonedCellNeedsOperator]
+  - name: one replica hears no leader, and takes the cell for lost
+    a: {'cell_has_leader{cell="7"}': 0x200, 'cell_trouble{cell="7"}': 1x200, ready: 0x200}
+    fires: [UnzonedNodeNotReady]
   - name: a replica never catches up
     a: {ready: 0x200, 'cell_recovering{cell="0"}': 1x200}
     fires: [UnzonedNodeNotReady, UnzonedCellsShortOfReplicas]

@@ -20,7 +20,10 @@ groups:
           summary: "Cells without a leader: {{ $value }}. Most tasks may be failing."
 
       - alert: UnzonedCellNeedsOperator
-        expr: max by (job, cell) (unzoned_cell_trouble) == 1
+        # A replica that hears no leader is believed only if no other hears one.
+        expr: |
+          max by (job, cell) (unzoned_cell_trouble * unzoned_cell_has_leader) == 1
+          or (max by (job, cell) (unzoned_cell_trouble) == 1 unless max by (job, cell) (unzoned_cell_has_leader) == 1)
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -26,7 +26,7 @@ Nothing.
 
 ## What is left
 
-Only wording. A replica that cannot reach its leader, such as a newcomer or one that is off the roll while etcd is down, says that the cell has lost its majority. The cell may be well.
+Nothing. A replica that cannot reach its leader still took the cell for lost, which is [another bug](sound-cell-called-lost.md).
 
 ## Tests
 

@@ -72,6 +72,14 @@ pub struct Status {
     pub census: Option<Arc<Census>>,
 }
 
+impl Status {
+    /// Its trouble, for whoever knows whether the cell has a leader. A replica that hears none cannot know that.
+    pub fn trouble_given(&self, is_led: bool) -> Option<&str> {
+        let astray = "it does not hear the cell's leader: look at its links to the others, and to etcd";
+        self.trouble.as_deref().map(|own| if is_led && self.leader.is_none() { astray } else { own })
+    }
+}
+
 /// What the planner must know of a cell to move slots and retire cells. It seldom changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Estate {

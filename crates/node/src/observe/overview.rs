@@ -268,8 +268,9 @@ fn cell_row(cell: CellId, stage: Stage, accounts: &[Account], names: &Names) -> 
     let mut troubles = Vec::from_iter(is_missed.then(|| missing.to_string()));
     let unheard = voters.iter().filter(|&&node| !names.is_heard(node));
     troubles.extend(unheard.map(|&node| format!("no word from {}", names.of(node))));
+    let is_led = best.is_some_and(|best| best.role == Role::Leader);
     troubles.extend(
-        accounts.iter().filter_map(|(node, status)| Some(format!("{node}: {}", status.trouble.as_ref()?))),
+        accounts.iter().filter_map(|(node, it)| Some(format!("{node}: {}", it.trouble_given(is_led)?))),
     );
     let (tasks_per_s, waiting, cached_bytes) =
         best.map(|best| (best.tasks_per_s, best.waiting, best.cached_bytes)).unwrap_or_default();

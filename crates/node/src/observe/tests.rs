@@ -93,6 +93,27 @@ fn a_node_that_falls_silent_is_named_keeps_its_past_and_is_asked_only_once() {
 }
 
 #[test]
+fn a_replica_that_hears_no_leader_is_believed_only_if_the_cell_has_none() {
+    let advice = |is_led: bool| {
+        let mut cluster = Cluster::new(3);
+        let leader = cluster.map.layout().replicas(CellId(0))[0];
+        for node in cluster.map.layout().nodes {
+            let mut digest = cluster.digest(node, 0);
+            let replica = &mut digest.status.replicas[0];
+            if node != leader || !is_led {
+                (replica.role, replica.leader) = (Role::Follower, None);
+                replica.trouble = Some("see `recover`".into());
+            }
+            cluster.gathered.ask(node);
+            cluster.gathered.hear(cluster.now().time, node, Ok(digest), true);
+        }
+        cluster.gathered.overview(cluster.now(), &cluster.map, "n1").cells[0].troubles.join("; ")
+    };
+    assert!(advice(false).contains("recover"), "{}", advice(false));
+    assert!(!advice(true).contains("recover") && advice(true).contains("does not hear"), "{}", advice(true));
+}
+
+#[test]
 fn whatever_the_planner_has_begun_is_a_migration() {
     let mut cluster = Cluster::new(4);
     cluster.round(&[]);

@@ -166,7 +166,8 @@ fn cells(nodes: &[Node]) -> Vec<Cell> {
         troubles.extend(unseen.map(|&id| format!("no word from {}", label(id))));
         for (node, replica) in &replicas {
             let recovering = (!replica.is_counted).then_some("catching up");
-            troubles.extend(replica.trouble.as_deref().or(recovering).map(|text| format!("{node}: {text}")));
+            let trouble = replica.trouble_given(best.role == Role::Leader);
+            troubles.extend(trouble.or(recovering).map(|text| format!("{node}: {text}")));
         }
         let mut voters: Vec<String> = best.voters.iter().copied().map(label).collect();
         voters.sort();

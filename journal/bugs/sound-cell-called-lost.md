@@ -1,0 +1,29 @@
+# sound-cell-called-lost: one replica that heard no leader had the operator paged, and advised `recover`
+
+## How it showed
+
+From reading, and from [an earlier fix](stale-runbook.md). A replica that is cut off, or is off the roll while etcd is down, hears no leader and no hello. It said that the cell had lost its majority, and advised starting nodes that were running, or `recover`.
+`status` and the console repeated that beside the cell's leader, and it raised the critical alert `UnzonedCellNeedsOperator`. No data was at risk, since `recover` refuses a cell that has a leader.
+
+## Cause
+
+Such a replica cannot tell its own trouble from the cell's. Those who hear all the replicas can, and did not.
+
+## Fix
+
+- If a leader speaks for itself, `status` and the console say that the replica does not hear it, and where to look (`Status::trouble_given`).
+- The alert believes a replica that hears no leader only if no other hears one. The node is still not ready, which has its own alert.
+- The replica's own words, in its log and at `/readyz`, say that the nodes may be running.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+`a_replica_that_hears_no_leader_is_believed_only_if_the_cell_has_none`, in `crates/node/src/observe/tests.rs`, failed without the fix. `deploy/checks/stories.yml` has a story for a lost cell, and one for a lone replica.
+`status` shares the console's function, and has no test of its own for this.
+
+## Attempts to break it
+
+None yet.
