@@ -101,43 +101,66 @@ test("a bad token, an unreachable cluster and a forbidden watch each say so", li
   assert.equal(await new Promise((seen) => client.watch("ship", 9_999, seen)), null);
 });
 
-test(
-  "players follow their sessions to the boss, and tasks, watches and messages carry on",
-  limit,
-  async (t) => {
-    const urls = (await nodes()).map((node) => node.url);
-    const speaker = await player(t, 11);
-    await speaker.call("sail", { sector: 0, x: 0, y: 0 });
-    let [said, hasMoved] = [0, false];
-    const raiders = await Promise.all(
-      urls.map(async (url, nth) => {
-        const client = await connect<Game>({ urls: [url], movesTo: urls, token: `dev:${12 + nth}` });
-        t.after(() => client.close());
-        const [heard, revs]: [number[], number[]] = [[], []];
-        await client.listen((it) => it.type === "message" && heard.push(Number(it.body.text)));
-        await client.call("sail", { sector: 0, x: 0, y: 0, chat: true });
-        client.watch("boss", 0, (boss) => revs.push(Number(boss?.rev)));
-        return { client, url, heard, revs };
-      }),
-    );
-    const round = async () => {
-      const hits = raiders.map(({ client }) => client.call("hit_boss", { boss: 0 }));
-      await Promise.all([...hits, speaker.call("say", { text: `${++said}` })]);
-    };
-    while (!hasMoved) {
-      await round();
-      hasMoved = raiders.some(
-        ({ client: { status }, url }) => status.state === "connected" && status.url !== url,
+for (const [kills, first] of [
+  [false, 11],
+  [true, 15],
+] as const) {
+  test(
+    `players follow their sessions to the boss${kills ? ", whose node is killed" : ""}, and tasks, watches and messages carry on`,
+    limit,
+    async (t) => {
+      const urls = (await nodes()).map((node) => node.url);
+      const speaker = await player(t, first);
+      await speaker.call("sail", { sector: 0, x: 0, y: 0 });
+      let [said, movedTo] = [0, undefined as string | undefined];
+      const raiders = await Promise.all(
+        urls.map(async (url, nth) => {
+          const client = await connect<Game>({
+            urls: kills ? [url, ...urls.filter((it) => it !== url)] : [url],
+            movesTo: urls,
+            token: `dev:${first + 1 + nth}`,
+          });
+          t.after(() => client.close());
+          const [heard, revs]: [number[], number[]] = [[], []];
+          await client.listen((it) => it.type === "message" && heard.push(Number(it.body.text)));
+          await client.call("sail", { sector: 0, x: 0, y: 0, chat: true });
+          client.watch("boss", 0, (boss) => revs.push(Number(boss?.rev)));
+          return { client, url, heard, revs };
+        }),
       );
-    }
-    await round();
-    const [last, boss] = [said, await new Promise<any>((seen) => speaker.watch("boss", 0, seen))];
-    for (const { client, heard, revs } of raiders) {
-      while (heard.length < last || revs.at(-1) !== Number(boss.rev)) await client.call("gather");
-      assert.deepEqual([heard, revs], [upTo(last), [...revs].sort((a, b) => a - b)]);
-    }
-  },
-);
+      // A failover that is slow may have a task rejected, which changes nothing.
+      const insist = (call: () => Promise<unknown>): Promise<unknown> =>
+        call().catch((error) =>
+          kills && error.code === "unavailable" ? insist(call) : Promise.reject(error),
+        );
+      const round = async () => {
+        const text = `${++said}`;
+        const hits = raiders.map(({ client }) => insist(() => client.call("hit_boss", { boss: 0 })));
+        await Promise.all([...hits, insist(() => speaker.call("say", { text }))]);
+      };
+      while (!movedTo) {
+        await round();
+        for (const { client, url } of raiders) {
+          const { status } = client;
+          if (status.state === "connected" && status.url !== url) movedTo = status.url;
+        }
+      }
+      if (kills) {
+        t.after(up);
+        const { pid } = (await nodes()).find((node) => node.url === movedTo)!;
+        const underWay = round();
+        process.kill(pid, "SIGKILL");
+        await underWay;
+      }
+      await round();
+      const [last, boss] = [said, await new Promise<any>((seen) => speaker.watch("boss", 0, seen))];
+      for (const { client, heard, revs } of raiders) {
+        while (heard.length < last || revs.at(-1) !== Number(boss.rev)) await client.call("gather");
+        assert.deepEqual([heard, revs], [upTo(last), [...revs].sort((a, b) => a - b)]);
+      }
+    },
+  );
+}
 
 for (const [fault, signal, speaker] of [
   ["killed", "SIGKILL", 6],

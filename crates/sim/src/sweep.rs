@@ -34,3 +34,17 @@ pub fn sweep(
         let _ = outcomes.into_iter().try_for_each(|(seed, outcome)| report(seed, outcome));
     });
 }
+
+/// At most one seed in 180 catches these planted bugs, and none some of them. Each has a scenario instead.
+pub const LEFT_TO_SCENARIOS: &[Bug] = &[
+    Bug::CountOffRoll,
+    Bug::ForgetVote,
+    Bug::TrustOldRoll,
+    Bug::GrantOldPetition,
+    Bug::HeedOldWish,
+    Bug::StrikeOnOldReport,
+    Bug::AdvanceUnsettled,
+    Bug::AdvanceOnNewLine,
+    Bug::ForgetOrphans,
+    Bug::ReadRemotelyWithoutConfirming,
+];

@@ -141,20 +141,7 @@ fn every_planted_bug_is_caught() {
     use unzoned_cell::planted::Bug;
     use unzoned_sim::Menace;
 
-    // At most one seed in 180 catches these, and none some of them. Each has a scenario instead.
-    let staged = [
-        Bug::CountOffRoll,
-        Bug::ForgetVote,
-        Bug::TrustOldRoll,
-        Bug::GrantOldPetition,
-        Bug::HeedOldWish,
-        Bug::StrikeOnOldReport,
-        Bug::AdvanceUnsettled,
-        Bug::AdvanceOnNewLine,
-        Bug::ForgetOrphans,
-        Bug::ReadRemotelyWithoutConfirming,
-    ];
-    for bug in Bug::iter().filter(|bug| !staged.contains(bug)) {
+    for bug in Bug::iter().filter(|bug| !unzoned_sim::LEFT_TO_SCENARIOS.contains(bug)) {
         // Few seeds catch this one, so time is not spent on those that hardly could.
         let is_apt =
             |&seed: &u64| bug != Bug::KeepUnsettled || Setup::draw(seed).temper.has(Menace::SlowNotice);

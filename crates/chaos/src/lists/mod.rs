@@ -144,7 +144,7 @@ impl Round {
         Ok(replies.into_iter().flat_map(|reply| reply.reads).collect())
     }
 
-    /// Sends each order until it commits. The replies are in no particular order.
+    /// Sends each order until it commits, for as long as it is `unavailable`. The replies are in no particular order.
     async fn insist(&self, mut orders: Vec<Order>, node: Option<usize>) -> Result<Vec<unzoned_check::Reply>> {
         let (mut wire, mut replies) = (Wire::new(&self.table, 0, node), Vec::new());
         while !orders.is_empty() {
@@ -155,7 +155,8 @@ impl Round {
                     for (order, answer) in std::mem::take(&mut batch).into_iter().zip(answers) {
                         match answer {
                             Answer::Committed(reply) => replies.push(reply),
-                            _ => batch.push(order),
+                            Answer::Rejected { code, .. } if code == "unavailable" => batch.push(order),
+                            other => anyhow::bail!("a sound task got {other:?}"),
                         }
                     }
                 }

@@ -15,7 +15,7 @@ mod watching;
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use unzoned_cell::{CellId, Layout};
 use unzoned_chaos::game::{Order, list};
 use unzoned_chaos::judge::judge;
@@ -63,8 +63,13 @@ async fn conclude(rig: &Rig, mut round: Round) -> Result<History> {
 /// Asks at `node` until the task commits, since `unavailable` is a fair answer on a slow machine.
 async fn commit(round: &Round, order: &Order, node: usize) -> Result<()> {
     let insist = async {
-        while !matches!(round.ask(order, Some(node)).await?, Answer::Committed(_)) {}
-        Ok(())
+        loop {
+            match round.ask(order, Some(node)).await? {
+                Answer::Committed(_) => return Ok(()),
+                Answer::Rejected { code, .. } if code == "unavailable" => {}
+                other => bail!("a sound task got {other:?}"),
+            }
+        }
     };
     within("a task to commit", insist).await?
 }

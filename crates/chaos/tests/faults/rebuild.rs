@@ -25,6 +25,21 @@ struct Cast {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn after_power_cuts_during_a_rebuild_a_cell_goes_on_without_its_lost_node_and_loses_nothing() {
+    cut_power_during_a_rebuild(0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_outlives_a_power_cut_at_one_of_the_nodes_that_stay() {
+    cut_power_during_a_rebuild(1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rebuild_outlives_a_power_cut_at_every_node_that_is_left() {
+    cut_power_during_a_rebuild(2).await;
+}
+
+/// Makes the cuts from this one on. Only the first that is made is sure to come before the rebuild is over.
+async fn cut_power_during_a_rebuild(first: usize) {
     on_cluster(4, FLAGS, async |rig| {
         let (round, Cast { lost, staying, newcomer, ids }) = begin(rig).await?;
         // With this disk the rebuild starts, but is nowhere near its end when the disk hangs altogether.
@@ -40,7 +55,7 @@ async fn after_power_cuts_during_a_rebuild_a_cell_goes_on_without_its_lost_node_
         ensure!(!votes, "the rebuild was over before the first power cut");
 
         let cuts = [&[staying[0], newcomer][..], &[staying[1]], &[staying[0], staying[1], newcomer]];
-        for (turn, nodes) in cuts.into_iter().enumerate() {
+        for (turn, nodes) in cuts.into_iter().enumerate().skip(first) {
             rig.crash(nodes, Crash::PowerCut).await?;
             rig.shims[newcomer].set(Dial::SyncDelayMs, 0);
             rig.restart(nodes)?;

@@ -44,6 +44,42 @@ async fn players_follow_their_sessions_over_tls_and_their_tasks_and_watches_carr
     within("two players to move", async { tokio::join!(join_all(players.iter().map(watch)), write) }).await;
 }
 
+/// The node dies as the first player reaches it, so others may be on their way there.
+#[tokio::test]
+async fn players_lose_nothing_when_the_node_that_they_move_to_is_killed() {
+    let cluster = cluster(&[]).await;
+    let (arrivals, mut arrived) = tokio::sync::mpsc::unbounded_channel();
+    let urls = Vec::from_iter(cluster.file().nodes.into_iter().map(|node| node.url));
+    let open = async |player: usize| {
+        let arrivals = arrivals.clone();
+        let listener = move |event| {
+            if let Event::Moved { node } = event {
+                _ = arrivals.send(node);
+            }
+        };
+        let options = cluster.options(player % 3, &format!("dev:{player}"));
+        Client::open_with(Options { moves_to: Some(urls.clone().into()), ..options }, listener).await.unwrap()
+    };
+    let (players, is_dead) = (join_all((0..9).map(open)).await, AtomicBool::new(false));
+    let write = async |(nth, player): (u64, &Client)| {
+        let (mut written, mut left) = (Vec::new(), 20);
+        while left > 0 {
+            left -= u32::from(is_dead.load(Relaxed));
+            let entry = nth << 32 | written.len() as u64;
+            written.push((append(player, "ours", entry).await, entry));
+        }
+        written
+    };
+    let kill = async {
+        cluster.kill(arrived.recv().await.unwrap()).await;
+        is_dead.store(true, Relaxed);
+    };
+    let both = async { tokio::join!(join_all((0..).zip(&players).map(write)), kill) };
+    let mut written = within("a move, and tasks after it", both).await.0.concat();
+    written.sort();
+    assert_eq!(Vec::from_iter((1..).zip(entries(&players[0], "ours").await)), written);
+}
+
 /// Sends a task, and returns the hint that came before its answer, if one did.
 async fn hint_on_the_way(socket: &mut Socket, seq: u64) -> Option<Value> {
     let task = json!({"type": "task", "seq": seq, "ack": seq - 1, "name": "recite", "args": {"bytes": 1}});

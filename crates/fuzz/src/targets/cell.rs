@@ -36,7 +36,7 @@ pub fn recovered(input: &[u8]) -> bool {
     let state = parts.next().filter(|state| !state.is_empty()).map(Bytes::copy_from_slice);
     let checkpoint = parts.next().and_then(|checkpoint| postcard::from_bytes(checkpoint).ok());
     let entries = parts.filter_map(|entry| Entry::parse_from_bytes(entry).ok()).collect();
-    let mut disk = Recovered { lineage: 0, checkpoint, state, entries };
+    let disk = Recovered { lineage: 0, checkpoint, state, entries };
     let (node, cell, layout) = (NodeId(1), CellId(0), rig::layout(3, true));
     let start =
         |disk| Replica::new(rig::START, node, cell, 1, Config::default(), layout.clone(), GAME.clone(), disk);
@@ -44,10 +44,17 @@ pub fn recovered(input: &[u8]) -> bool {
         return false;
     }
     // The first poll believes the ops of entries that are known to have committed. `log` has their decoding.
-    disk.entries.iter_mut().filter(|entry| entry.context.is_empty()).for_each(|entry| entry.data.clear());
-    let mut replica = start(disk).expect("a start does not look at ops");
-    replica.poll(rig::START, &mut Output::default());
-    replica.status();
+    let poll_without_ops_through = |index| {
+        let mut disk = disk.clone();
+        let believed =
+            disk.entries.iter_mut().filter(|entry| entry.context.is_empty() && entry.index <= index);
+        believed.for_each(|entry| entry.data.clear());
+        let mut replica = start(disk).expect("a start does not look at ops");
+        replica.poll(rig::START, &mut Output::default());
+        replica.status().applied
+    };
+    let applied = poll_without_ops_through(u64::MAX);
+    assert_eq!(poll_without_ops_through(applied), applied);
     true
 }
 

@@ -141,10 +141,22 @@ impl Scene {
     }
 }
 
-/// No task is sent early, as when a connection has many in flight.
+/// It reads the same whether or not tasks may be sent early.
 #[track_caller]
 fn check(transcript: &str) {
     check_with(1, transcript);
+    check_with(Config::default().early_below, transcript);
+}
+
+/// No task is sent early, as when a connection has many in flight.
+#[track_caller]
+fn check_queued(transcript: &str) {
+    check_with(1, &format!("{OPEN}{transcript}"));
+}
+
+#[track_caller]
+fn check_default(transcript: &str) {
+    check_with(Config::default().early_below, &format!("{OPEN}{transcript}"));
 }
 
 #[track_caller]
@@ -232,7 +244,49 @@ transcripts! {
         task 1              => c0 #2 [1]
         wait 50, task 2     =>"
 
-    check_open tasks_that_arrive_during_a_request_go_together_in_the_next_up_to_its_limit "
+    check_default tasks_that_come_together_go_early_together_up_to_the_limit_of_a_request "
+        task 1                => c0 #2 [1]
+        task 2 3 4 5 6 7      => busy 7, c0 #3 [2 3 4]
+        #2 finished 1         => committed 1, c0 #4 [5]"
+
+    check_default an_early_task_sent_twice_is_forwarded_once_and_answered_twice "
+        task 1 1        => c0 #2 [1]
+        task 2 2        => c0 #3 [2]
+        #2 finished 1   => committed 1, committed 1
+        #3 finished 2   => committed 2, committed 2"
+
+    check_default an_early_task_acknowledges_what_has_been_fetched_again "
+        task 1          => c0 #2 [1]
+        #2 finished 1   => committed 1
+        task 2 1        => c0 #3 [1 2]
+        #3 finished 1   => committed 1
+        task 3 ack 1    => c0 #4 [3] ack 1
+        task 1          => error forgotten"
+
+    check_default an_early_tasks_ack_cannot_run_ahead_of_the_answers "
+        task 1 ack 9    => c0 #2 [1]
+        task 2 ack 9    => c0 #3 [2]
+        #2 finished 1   => committed 1
+        task 3 ack 9    => c0 #4 [3] ack 1
+        #3 finished 2   => committed 2"
+
+    check_default busy_from_a_cell_waits_for_an_early_request_and_then_holds_back_all_that_follows "
+        task 1 2 3      => c0 #2 [1 2 3]
+        task 4          => c0 #3 [4]
+        #2 busy 2       =>
+        #3 busy 4       =>
+        #2 finished 1   => committed 1, c0 #4 [2 3 4]
+        #4 busy 2       => busy 2, busy 3, busy 4
+        task 3 5        => busy 3, busy 5
+        task 2 3        => c0 #5 [2 3]"
+
+    check_default a_task_that_was_late_goes_early_when_it_comes_in_time "
+        late 1, late 2, late 3, late 4  => busy 3, busy 4, c0 #2 [1 2]
+        late 2                          =>
+        skimmed 3                       => c0 #3 [3]
+        #2 finished 1, #2 finished 2    => committed 1, committed 2, committed 2"
+
+    check_queued tasks_that_arrive_during_a_request_go_together_in_the_next_up_to_its_limit "
         task 1                => c0 #2 [1]
         task 2 3 4 5 6 7      => busy 7
         #2 finished 1         => committed 1, c0 #3 [2 3 4 5]"
@@ -248,13 +302,13 @@ transcripts! {
         wait 250                     => c0 #3 [2]
         #2 finished 2, #3 finished 2 => committed 2, committed 3"
 
-    check_open a_task_sent_twice_is_forwarded_once_and_answered_twice "
+    check_queued a_task_sent_twice_is_forwarded_once_and_answered_twice "
         task 1 1        => c0 #2 [1]
         task 2 2        =>
         #2 finished 1   => committed 1, committed 1, c0 #3 [2]
         #3 finished 2   => committed 2, committed 2"
 
-    check_open a_finished_task_is_fetched_again_until_it_is_acknowledged "
+    check_queued a_finished_task_is_fetched_again_until_it_is_acknowledged "
         task 1          => c0 #2 [1]
         #2 finished 1   => committed 1
         task 2 1        => c0 #3 [1 2]
@@ -262,7 +316,7 @@ transcripts! {
         task 3 ack 1    =>
         task 1          => error forgotten"
 
-    check_open an_ack_cannot_run_ahead_of_the_answers "
+    check_queued an_ack_cannot_run_ahead_of_the_answers "
         task 1 ack 9    => c0 #2 [1]
         task 2 ack 9    =>
         #2 finished 1   => committed 1, c0 #3 [2]
@@ -273,7 +327,7 @@ transcripts! {
         task 2 18446744073709551615 => busy 2, busy 18446744073709551615
         task 1 2                    => c0 #2 [1 2]"
 
-    check_open busy_from_a_cell_holds_back_all_that_follows_until_it_is_sent_again "
+    check_queued busy_from_a_cell_holds_back_all_that_follows_until_it_is_sent_again "
         task 1 2 3      => c0 #2 [1 2 3]
         task 4          =>
         #2 busy 2       => busy 2, busy 3, busy 4
@@ -359,7 +413,7 @@ transcripts! {
         skimmed 4 ack 1         => busy 4
         skimmed 2               => c0 #3 [2] ack 1"
 
-    check_open only_a_few_late_tasks_are_let_in_and_none_that_may_run_gets_busy "
+    check_queued only_a_few_late_tasks_are_let_in_and_none_that_may_run_gets_busy "
         late 1, late 2, late 3, late 4  => busy 3, busy 4, c0 #2 [1 2]
         late 2                          =>
         skimmed 3                       =>

@@ -1,5 +1,6 @@
 //! Loans that leave before their entries commit, from a leader that is about to be lost.
 
+use unzoned_cell::planted::{self, Bug};
 use unzoned_cell::{Config, NodeId};
 use unzoned_check::Answer;
 use unzoned_sim::{Cut, Fault, MS};
@@ -37,7 +38,7 @@ fn cast(stage: &mut Stage) -> (usize, usize, String) {
 }
 
 #[test]
-fn a_task_on_an_advance_survives_the_leader_that_never_committed_the_loan() {
+pub fn a_task_on_an_advance_survives_the_leader_that_never_committed_the_loan() {
     play(|stage| {
         let (owner, borrower, x) = cast(stage);
         lend(stage, borrower, 3);
@@ -49,12 +50,13 @@ fn a_task_on_an_advance_survives_the_leader_that_never_committed_the_loan() {
         stage.run_for(1500 * MS);
         stage.apply(Fault::Heal(returns));
         assert!(matches!(stage.await_answer(read), Answer::Committed(_)));
-        assert_eq!(stage.coverage().times("orphans_taken"), 1);
+        // Without the rule, it is for the checkers to object.
+        assert!(stage.coverage().times("orphans_taken") == 1 || planted::is(Bug::SkipFreeze));
     });
 }
 
 #[test]
-fn a_write_that_has_not_committed_is_not_advanced() {
+pub fn a_write_that_has_not_committed_is_not_advanced() {
     play(|stage| {
         let (owner, borrower, x) = cast(stage);
         lend(stage, borrower, 3);
@@ -69,7 +71,7 @@ fn a_write_that_has_not_committed_is_not_advanced() {
 }
 
 #[test]
-fn nothing_is_advanced_on_a_line_that_the_next_leader_would_not_know_of() {
+pub fn nothing_is_advanced_on_a_line_that_the_next_leader_would_not_know_of() {
     play(|stage| {
         let (_, borrower, x) = cast(stage);
         let (other, y) = (stage.player_in(B), stage.list_in(A, "y"));
@@ -87,7 +89,7 @@ fn nothing_is_advanced_on_a_line_that_the_next_leader_would_not_know_of() {
 }
 
 #[test]
-fn a_backup_has_what_was_done_to_an_advance_whose_return_is_still_on_its_way() {
+pub fn a_backup_has_what_was_done_to_an_advance_whose_return_is_still_on_its_way() {
     play(|stage| {
         let (_, borrower, x) = cast(stage);
         lend(stage, borrower, 3);
@@ -100,15 +102,28 @@ fn a_backup_has_what_was_done_to_an_advance_whose_return_is_still_on_its_way() {
     });
 }
 
-#[cfg(debug_assertions)]
+/// The new leader cannot know what the lost cell has done with its advances, so it must wait. That costs only time.
 #[test]
-fn these_scenarios_fail_without_the_rules_of_advances() {
-    use unzoned_cell::planted::Bug;
+fn a_cell_that_elects_a_leader_just_as_its_borrower_is_lost_goes_on_when_that_is_back() {
+    play(|stage| {
+        let (owner, borrower, x) = cast(stage);
+        lend(stage, borrower, 3);
+        let (leader, layout) = (stage.leader(A), stage.cluster.layout());
+        let mut lost = layout.replicas(B).to_vec();
+        lost.sort_by_key(|node| layout.replicas(A).contains(node));
+        stage.move_player(owner, leader);
+        [lost[0], lost[1], leader].into_iter().for_each(|node| stage.apply(Fault::Crash(node)));
+        stage.apply(Fault::Start(leader));
+        let task = stage.send(owner, &[], &[&x], None);
+        stage.run_for(20_000 * MS);
+        assert!(
+            stage.cluster.leader(A).is_some() && !matches!(stage.answer(task), Some(Answer::Committed(_)))
+        );
 
-    use crate::stage::fails_with;
-
-    fails_with(Bug::SkipFreeze, a_task_on_an_advance_survives_the_leader_that_never_committed_the_loan);
-    fails_with(Bug::AdvanceUnsettled, a_write_that_has_not_committed_is_not_advanced);
-    fails_with(Bug::AdvanceOnNewLine, nothing_is_advanced_on_a_line_that_the_next_leader_would_not_know_of);
-    fails_with(Bug::ForgetOrphans, a_backup_has_what_was_done_to_an_advance_whose_return_is_still_on_its_way);
+        lost.into_iter().for_each(|node| stage.apply(Fault::Start(node)));
+        stage.await_answer(task);
+        stage.settle();
+        stage.run_for(600 * MS);
+        stage.commit(owner, &[], &[&x]);
+    });
 }

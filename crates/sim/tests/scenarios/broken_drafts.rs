@@ -13,7 +13,7 @@ fn court(stage: &mut Stage, player: usize, x: &str) {
 }
 
 #[test]
-fn a_slow_notice_of_a_keep_does_not_let_the_object_come_round_to_its_old_owner() {
+pub fn a_slow_notice_of_a_keep_does_not_let_the_object_come_round_to_its_old_owner() {
     play(4, 3, |stage| {
         let (x, heavy) = (&stage.list_in(D, "x"), &stage.list_in(A, "heavy"));
         let [a, b, c] = [A, B, C].map(|cell| stage.player_in(cell));
@@ -35,7 +35,7 @@ fn a_slow_notice_of_a_keep_does_not_let_the_object_come_round_to_its_old_owner()
 }
 
 #[test]
-fn a_slow_notice_of_a_keep_does_not_leave_the_home_pointing_at_a_former_owner() {
+pub fn a_slow_notice_of_a_keep_does_not_leave_the_home_pointing_at_a_former_owner() {
     play(4, 3, |stage| {
         let x = &stage.list_in(D, "x");
         let [a, b, c] = [A, B, C].map(|cell| stage.player_in(cell));
@@ -99,7 +99,7 @@ fn a_recall_that_overtakes_its_copy_waits_for_it_and_so_does_a_loan() {
 }
 
 #[test]
-fn an_entry_outlives_a_replica_that_acknowledged_it_late_and_then_lost_it() {
+pub fn an_entry_outlives_a_replica_that_acknowledged_it_late_and_then_lost_it() {
     for damage in [Damage::Empty, Damage::OldCopy, Damage::ShortLog] {
         play(3, 3, |stage| {
             let x = &stage.list_in(A, "x");
@@ -152,23 +152,4 @@ fn a_paused_leader_does_not_answer_a_resume_from_what_it_remembers() {
         stage.run_for(SECOND);
         stage.apply(Fault::Heal(wall));
     });
-}
-
-/// A change of placement or timing could otherwise leave a scenario passing without reaching its point.
-#[cfg(debug_assertions)]
-#[test]
-fn the_scenarios_fail_without_the_rules_that_they_guard() {
-    use unzoned_cell::planted::{Bug, plant};
-
-    let guards: [(Bug, fn()); 3] = [
-        (Bug::KeepUnsettled, a_slow_notice_of_a_keep_does_not_let_the_object_come_round_to_its_old_owner),
-        (Bug::BelieveOldNews, a_slow_notice_of_a_keep_does_not_leave_the_home_pointing_at_a_former_owner),
-        (Bug::SkipFloor, an_entry_outlives_a_replica_that_acknowledged_it_late_and_then_lost_it),
-    ];
-    let fails = guards.map(|(bug, scenario)| {
-        plant(Some(bug));
-        std::panic::catch_unwind(scenario).is_err()
-    });
-    plant(None);
-    assert_eq!(fails, [true; 3]);
 }

@@ -111,6 +111,24 @@ fn a_replica_that_is_cut_from_its_own_cell_gets_no_task_rejected() {
     });
 }
 
+/// The simulator has no relays, so no third node joins the two.
+#[test]
+fn leaders_that_cannot_reach_each_other_refuse_what_needs_both_and_commit_the_rest() {
+    play(9, 3, |stage| {
+        let far = CellId(4);
+        let (player, own, theirs) = (stage.player_in(A), stage.list_in(A, "x"), stage.list_in(far, "x"));
+        let layout = stage.cluster.layout();
+        let cut = stage.cut(Cut::between(layout.replicas(A), layout.replicas(far)));
+        let doomed = stage.send(player, &[], &[&own, &theirs], None);
+        assert!(matches!(stage.await_answer(doomed), Answer::Rejected { code, .. } if code == "unavailable"));
+        stage.commit(player, &[], &[&own]);
+
+        stage.apply(Fault::Heal(cut));
+        stage.run_for(600 * MS);
+        stage.commit(player, &[], &[&own, &theirs]);
+    });
+}
+
 #[test]
 fn what_is_lent_to_a_silent_cell_is_refused_at_once_wherever_it_is_asked_for() {
     play(7, 3, |stage| {

@@ -6,7 +6,7 @@ use unzoned_sim::{Cut, Fault, MS, SECOND, Setup};
 use crate::stage::{A, B, C, D, play, play_on};
 
 #[test]
-fn a_task_that_was_under_way_on_the_old_connection_does_not_run_after_a_resume() {
+pub fn a_task_that_was_under_way_on_the_old_connection_does_not_run_after_a_resume() {
     play(3, 3, |stage| {
         let x = &stage.list_in(B, "x");
         let player = stage.player_in(A);
@@ -23,7 +23,7 @@ fn a_task_that_was_under_way_on_the_old_connection_does_not_run_after_a_resume()
 }
 
 #[test]
-fn a_task_does_not_overtake_one_that_was_refused() {
+pub fn a_task_does_not_overtake_one_that_was_refused() {
     let setup = |seed| {
         let mut setup = Setup::quiet(seed, 3, 3);
         setup.gateway.connection_tasks = 2;
@@ -44,7 +44,7 @@ fn a_task_does_not_overtake_one_that_was_refused() {
 }
 
 #[test]
-fn an_id_that_comes_again_in_another_session_does_not_run_again() {
+pub fn an_id_that_comes_again_in_another_session_does_not_run_again() {
     play(3, 3, |stage| {
         let x = &stage.list_in(A, "x");
         // The first two players share an account.
@@ -56,7 +56,7 @@ fn an_id_that_comes_again_in_another_session_does_not_run_again() {
 }
 
 #[test]
-fn a_deposed_leader_cannot_give_the_receipt_for_a_copy_that_its_successor_holds() {
+pub fn a_deposed_leader_cannot_give_the_receipt_for_a_copy_that_its_successor_holds() {
     play(4, 3, |stage| {
         let x = &stage.list_in(A, "x");
         let [writer, reader] = [A, B].map(|cell| stage.player_in(cell));
@@ -89,7 +89,7 @@ fn a_deposed_leader_cannot_give_the_receipt_for_a_copy_that_its_successor_holds(
 }
 
 #[test]
-fn a_deposed_leader_cannot_answer_a_remote_read() {
+pub fn a_deposed_leader_cannot_answer_a_remote_read() {
     play(6, 3, |stage| {
         let [x, y] = &["x", "y"].map(|family| stage.list_in(A, family));
         let [writer, reader] = [A, D].map(|cell| stage.player_in(cell));
@@ -114,7 +114,7 @@ fn a_deposed_leader_cannot_answer_a_remote_read() {
 }
 
 #[test]
-fn objects_that_are_on_their_way_to_the_store_go_with_their_slots() {
+pub fn objects_that_are_on_their_way_to_the_store_go_with_their_slots() {
     let setup = |seed| {
         let mut setup = Setup { late_listings: true, ..Setup::quiet(seed, 3, 3) };
         (setup.cell.cache_bytes, setup.cell.checkpoint_bytes, setup.cell.handover_keys) = (200, 2000, 1);
@@ -130,32 +130,4 @@ fn objects_that_are_on_their_way_to_the_store_go_with_their_slots() {
             stage.run_for(2 * MS);
         }
     });
-}
-
-/// The failure must be a checker's verdict on what the players heard, and not an assertion in the runtime.
-#[cfg(debug_assertions)]
-#[test]
-fn without_its_rule_each_scenario_breaks_a_promise() {
-    use unzoned_cell::planted::{Bug, plant};
-    use unzoned_check::Concern::*;
-
-    let guards: [(Bug, fn()); 6] = [
-        (Bug::TaskAfterResume, a_task_that_was_under_way_on_the_old_connection_does_not_run_after_a_resume),
-        (Bug::TaskOutOfTurn, a_task_does_not_overtake_one_that_was_refused),
-        (Bug::ForgetIds, an_id_that_comes_again_in_another_session_does_not_run_again),
-        (
-            Bug::ReceiptBeforeCommit,
-            a_deposed_leader_cannot_give_the_receipt_for_a_copy_that_its_successor_holds,
-        ),
-        (Bug::ReadRemotelyWithoutConfirming, a_deposed_leader_cannot_answer_a_remote_read),
-        (Bug::CheckpointWhileListing, objects_that_are_on_their_way_to_the_store_go_with_their_slots),
-    ];
-    for (bug, scenario) in guards {
-        plant(Some(bug));
-        let outcome = unzoned_sim::trace::catch(scenario);
-        plant(None);
-        let words = outcome.err().unwrap_or_else(|| panic!("the scenario passes with {bug}"));
-        let concerns = [Durability, Serializability, AtMostOnce, SessionOrder, Busy];
-        assert!(concerns.iter().any(|it| words.contains(&format!("\n{it:?}: "))), "{bug}: {words}");
-    }
 }

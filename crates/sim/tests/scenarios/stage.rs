@@ -146,12 +146,3 @@ impl DerefMut for Stage {
         &mut self.world
     }
 }
-
-/// Panics unless the scenario fails with this bug planted.
-#[cfg(debug_assertions)]
-pub fn fails_with(bug: unzoned_cell::planted::Bug, scenario: fn()) {
-    unzoned_cell::planted::plant(Some(bug));
-    let outcome = std::panic::catch_unwind(scenario);
-    unzoned_cell::planted::plant(None);
-    assert!(outcome.is_err(), "the scenario passes with {bug}");
-}

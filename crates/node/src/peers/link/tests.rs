@@ -1,5 +1,7 @@
 //! One real sender, among nodes that are played by hand.
 
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -58,20 +60,27 @@ impl Stage {
     }
 
     /// A call that `node` has put through, and that the receiver has answered. On a slow machine the sender may
-    /// have given an earlier one up.
+    /// have hung up on a few earlier ones.
     async fn relayed_by(&self, node: usize) -> TcpStream {
-        loop {
+        for _ in 0..5 {
             let (mut stream, to) = (self.accept(node).await, self.nodes[0].0);
             let call = async {
                 hello::hear(&mut stream, &self.card, self.nodes[node].0).await?;
                 hello::welcome(&mut stream, &self.card).await?;
                 anyhow::Ok(hello::hear(&mut stream, &self.card, to).await?.0)
             };
-            if let Ok(call) = call.await {
-                assert_eq!(call, Call { from: SENDER, to });
-                return stream;
+            match call.await {
+                Ok(call) => {
+                    assert_eq!(call, Call { from: SENDER, to });
+                    return stream;
+                }
+                Err(error) => {
+                    let kind = error.downcast_ref().map(std::io::Error::kind);
+                    assert!(matches!(kind, Some(UnexpectedEof | ConnectionReset | BrokenPipe)), "{error:#}");
+                }
             }
         }
+        panic!("the sender hangs up on every call that is put through");
     }
 }
 

@@ -1,0 +1,125 @@
+//! Each of these scenarios must fail with its rule taken out, and in the right words. Otherwise a change of timing could
+//! leave it passing without reaching its point.
+
+use unzoned_cell::planted::{Bug, plant};
+use unzoned_sim::{LEFT_TO_SCENARIOS, trace};
+
+use crate::{advances, broken_drafts, restarts, single_rules};
+
+/// The failure must have one of these.
+type Words = &'static [&'static str];
+
+/// A checker's verdict on what the players heard.
+const VERDICT: Words =
+    &["\nDurability: ", "\nSerializability: ", "\nAtMostOnce: ", "\nSessionOrder: ", "\nBusy: "];
+const STRUCK: Words = &["counts a node that etcd has struck off"];
+
+const GUARDS: &[(Bug, fn(), Words)] = &[
+    (
+        Bug::SkipFreeze,
+        advances::a_task_on_an_advance_survives_the_leader_that_never_committed_the_loan,
+        VERDICT,
+    ),
+    (
+        Bug::AdvanceUnsettled,
+        advances::a_write_that_has_not_committed_is_not_advanced,
+        &["does not fit its object"],
+    ),
+    (
+        Bug::AdvanceOnNewLine,
+        advances::nothing_is_advanced_on_a_line_that_the_next_leader_would_not_know_of,
+        &["its books cannot explain"],
+    ),
+    (
+        Bug::ForgetOrphans,
+        advances::a_backup_has_what_was_done_to_an_advance_whose_return_is_still_on_its_way,
+        &["\nBackup: "],
+    ),
+    (
+        Bug::KeepUnsettled,
+        broken_drafts::a_slow_notice_of_a_keep_does_not_let_the_object_come_round_to_its_old_owner,
+        &["its books cannot explain"],
+    ),
+    (
+        Bug::BelieveOldNews,
+        broken_drafts::a_slow_notice_of_a_keep_does_not_leave_the_home_pointing_at_a_former_owner,
+        &["was unavailable after the faults"],
+    ),
+    (
+        Bug::SkipFloor,
+        broken_drafts::an_entry_outlives_a_replica_that_acknowledged_it_late_and_then_lost_it,
+        &["was told to go on from"],
+    ),
+    (
+        Bug::CountOffRoll,
+        restarts::a_node_that_is_back_counts_for_nothing_until_etcd_has_it_on_the_roll_again,
+        &["was told to go on from"],
+    ),
+    (
+        Bug::TrustOldRoll,
+        restarts::a_caller_with_an_old_disk_and_an_old_roll_is_not_granted_its_muster,
+        STRUCK,
+    ),
+    (
+        Bug::TrustOldRoll,
+        restarts::a_muster_on_an_old_roll_costs_no_vote_of_a_replica_that_knows_better,
+        STRUCK,
+    ),
+    (
+        Bug::GrantOldPetition,
+        restarts::a_caller_with_an_old_roll_does_not_grant_its_own_muster_when_etcd_returns,
+        VERDICT,
+    ),
+    (
+        Bug::HeedOldWish,
+        restarts::a_new_leader_with_an_old_wish_does_not_count_a_node_that_has_been_struck_off,
+        STRUCK,
+    ),
+    (
+        Bug::StrikeOnOldReport,
+        restarts::a_report_from_before_a_node_came_back_does_not_strike_it_off_again,
+        STRUCK,
+    ),
+    (
+        Bug::ForgetVote,
+        restarts::a_replica_that_restarts_does_not_vote_twice_in_one_term,
+        &["both led in one term"],
+    ),
+    (
+        Bug::TaskAfterResume,
+        single_rules::a_task_that_was_under_way_on_the_old_connection_does_not_run_after_a_resume,
+        VERDICT,
+    ),
+    (Bug::TaskOutOfTurn, single_rules::a_task_does_not_overtake_one_that_was_refused, VERDICT),
+    (Bug::ForgetIds, single_rules::an_id_that_comes_again_in_another_session_does_not_run_again, VERDICT),
+    (
+        Bug::ReceiptBeforeCommit,
+        single_rules::a_deposed_leader_cannot_give_the_receipt_for_a_copy_that_its_successor_holds,
+        VERDICT,
+    ),
+    (Bug::ReadRemotelyWithoutConfirming, single_rules::a_deposed_leader_cannot_answer_a_remote_read, VERDICT),
+    (
+        Bug::CheckpointWhileListing,
+        single_rules::objects_that_are_on_their_way_to_the_store_go_with_their_slots,
+        VERDICT,
+    ),
+];
+
+#[test]
+fn without_its_rule_each_scenario_fails_for_the_right_reason() {
+    let amiss = GUARDS.iter().filter_map(|&(bug, scenario, words)| {
+        plant(Some(bug));
+        let failure = trace::catch(scenario).err().unwrap_or_else(|| "it passes".into());
+        plant(None);
+        (!words.iter().any(|it| failure.contains(it))).then(|| format!("with {bug}: {failure}\n"))
+    });
+    let amiss: String = amiss.collect();
+    assert!(amiss.is_empty(), "{amiss}");
+}
+
+#[test]
+fn every_bug_that_no_seed_has_to_catch_has_a_scenario() {
+    for bug in LEFT_TO_SCENARIOS {
+        assert!(GUARDS.iter().any(|(guarded, ..)| guarded == bug), "nothing catches {bug}");
+    }
+}
