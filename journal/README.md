@@ -81,6 +81,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [26](26-covering-the-fast-paths.md) Covering the paths that were added for speed
 - [71](71-breaking-the-reshaping.md) Trying to break growing and shrinking
 - [110](110-what-the-fixes-cost.md) What the fixes since fc20509 cost
+- [111](111-suspicions.md) Suspicions from reading, and what became of each
 
 ## Speed
 

@@ -34,6 +34,9 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 - An operator can end a sound session that is overdue, before its alarm has rung ([sound-session-ended](bugs/sound-session-ended.md)).
 - A task that reads hundreds of megabytes may cost its cell elections, and be barred as a runaway. It was seen once, on a crowded machine.
 - A drain need not end while players make keys faster than `--move-rate`, and a replica that is slower than its cell's log never catches up.
+- An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. One run of `overload cheap` had not recovered when it ended ([111](111-suspicions.md#not-settled)).
+- With about 1,000 nodes, a change of the map may cost nodes their leases, so that the planner moves sound replicas ([111](111-suspicions.md#not-settled)).
+- Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
 
 ## One page for each bug
 
@@ -149,6 +152,18 @@ write the change checks it. These verdicts come from reading the changes to test
 | `038bdc4`, `b7e409e` | Its timed sessions do not dial nodes that it has paused, and it does not demand a resume after the grace period. | **The old checks were wrong.** The first timed its own dialling, and the limits are the same. The second is lenient by the time of one login. |
 | `dd4f917` | It judges a trace from when the command prints `Recording`, and not from 3 s after its start. | **Right, but gentler:** nothing bounded how late that was printed. |
 | `35c0e46`, `6805a0a` | Two new stages take a refused logout for an end, and give timers 30 s after an outage. | **Both match the documents.** The second followed a failure, seed 20186, whose record could not say whether a timer was late or lost. With the wait, it rang. |
+| `chaos`, `commit` and `insist` | They try again only after `unavailable`, and not after any rejection. | **Stricter.** |
+| `chaos/tests/faults/rebuild.rs` | Each of the three power cuts is the first in a test of its own, so each is shown to come during the rebuild. | **Stricter.** The old test is the first of the three, unchanged. |
+| `e2e`, `moving.rs`; `cluster.test.ts` | In both clients, a new test kills the node that players are moving to. | **Stricter.** The old TypeScript test keeps its steps, and still allows no rejection. |
+| `fuzz`, `recovered` | A second poll keeps the ops of all entries that the first did not apply. | **Stricter.** The old poll is still made. |
+| `relayed_by` | It passes over a call only if the sender hung up, and at most five. | **Stricter.** |
+| `gateway/src/tests/transcripts.rs` | Transcripts run with `early_below` 1 and with the default. The six that differ have a twin each, for the default. | **Stricter.** No old line changed. |
+| `scenarios/planted.rs` | One table has each planted bug, its scenario, and the words that the failure must have. Every bug that the seeds are spared must be in it. | **Stricter.** It has all 20 old pairs. `skip-freeze` used to be caught by the scenario's own count of orphans, and is now caught by a checker. |
+| `restarts.rs` | After a death that follows a muster, the cell must find a leader and commit without the dead node. Two stagings assert that they reach their point. | **Stricter.** It showed that `muster_on_an_old_roll` no longer comes to a petition unless a bug is planted: another log shows that the roll is old, and the caller objects. The planner's own test covers its refusal of an old petition. |
+| `node/tests/process/bad_input.rs` | The crowd that uses up a node's files logs in. | **The old tests relied on [a bug](bugs/strangers-keep-players-out.md)** if they took over 2 s. Their assertions are the same. |
+
+**Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
+gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
 
 ## Found by 100,800 seeds and by review, after the roll
 
