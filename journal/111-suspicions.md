@@ -57,9 +57,11 @@ That a node which is off the roll cannot then stand in has the same cause.
 
 ## Not settled
 
-These were not staged, and are in [the list of suspicions](bugs.md#open).
+These are in [the list of suspicions](bugs.md#open).
 
 - **Overload that lasts.** Cold starts of 18,000 players on six machines, and of 48,000 on 24, never got through, and the second [committed less and less](106-fewer-cells-and-wider-admission.md).
   One run of [`cheap`](../docs/overload.md#what-is-still-missed) had not recovered. To miss a rate is no bug, but not to recover would be. The simulator does not model processor time, and a machine that is shared cannot tell the two apart.
+  We ran `overload cheap --seconds 10` once more, in a debug build at a load average of 48. Commits went on in every phase, with no election and no player lost. But 68% of the tasks got `busy` at half load
+  after the rude phase, against 23% before any overload, so that run settles nothing.
 - **999 nodes** [took 322 s to get one map](../docs/scale.md), all in one process on four cores. Large maps have [since been compressed](bugs/map-too-large.md), and it was not measured again. A replica that is moved needlessly loses nothing.
 - **Seen once.** Three elections at half load, with the test suite running beside ([overload.md](../docs/overload.md)), and stalls of 1.6, 6 and 3 s in entries 97, 100 and 27. We have nothing to stage them from.
