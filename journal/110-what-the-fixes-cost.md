@@ -30,9 +30,12 @@ Measured once each, on a crowded machine:
 ## Availability
 
 - After etcd has lost its data, [a muster waits for dead nodes too](bugs/wiped-etcd-old-roll.md), until a leader has struck them off again.
+- Two `recover`s of one cell that share neither etcd nor a machine [both stop](bugs/same-era-twice.md) when they meet, until an operator chooses.
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up.
 - A node whose map cannot be joined with etcd's [stops](bugs/forked-map.md), and needs an operator. So does a lone node with [a damaged log](bugs/damage-cuts-the-log.md).
 - A leader that is [far ahead of its disk](bugs/leader-outruns-its-disk.md) takes no work, and a node whose disk [hangs](bugs/hung-disk-keeps-the-lead.md) for two minutes stops.
+- A follower that is [96 MiB ahead of its log](bugs/follower-outruns-its-log.md) takes no entries until that write is done.
+- A newcomer at a node that is out of files [may hold up the door](bugs/strangers-keep-players-out.md) for half a second, while strangers are closed.
 - A timer or a hook that the runtime refuses [waits](bugs/hooks-used-up.md), and a waiting hook holds up its player's resume or logout.
 - A failover that takes over 1.2 s, or at worst half a second, [has tasks rejected](bugs/not-rejected-at-once.md) that would have waited.
 - A node that leads over eight cells gives each [a smaller window](bugs/feed-storm.md) for its watchers.
@@ -42,7 +45,8 @@ Measured once each, on a crowded machine:
 ## Compatibility
 
 - The format is 6 and the wire 7. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
-- `node` [founds a world](bugs/second-world.md) only with `--initial-nodes`.
+- `node` [founds a world](bugs/second-world.md) only by `found` or with `--initial-nodes`.
+- Each packet between nodes has up to 13 more bytes for each cell that it names, and the map [remembers every birth](bugs/forked-map.md), at about 20 bytes for each cell that there has ever been.
 - Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.
 - Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each, and may have to connect twice to a node that has just started or been cut off.
 - Each resume is [announced to every node](bugs/late-resume.md), and carries up to 16 bytes for each cell.

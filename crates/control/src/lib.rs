@@ -11,6 +11,7 @@ mod embedded;
 mod error;
 mod etcd;
 mod files;
+mod founding;
 #[doc(hidden)]
 pub mod fuzzing;
 pub mod local;
@@ -23,8 +24,9 @@ mod versions;
 
 pub use admission::{Credentials, Trust};
 pub use control::{Backend, Control, Owner, Settings};
-pub use descent::Ancestry;
+pub use descent::{Ancestry, Birth};
 pub use error::{ControlError, DrainError};
+pub use founding::order_world;
 pub use map::{ClusterId, ClusterMap, Member, Profile};
 pub use memory::has_joined;
 pub use planner::{Planner, Policy};
