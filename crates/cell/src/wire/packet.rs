@@ -110,6 +110,7 @@ impl Packet {
                 message: CellMessage(Message::ForLeader { input: Input::Mail(_, mail), .. }),
             } => [Some(*cell), Some(mail.from.cell)],
             Body::Cell { cell, .. } | Body::News(LeaderNews { cell, .. }) => [Some(*cell), None],
+            Body::Takeover(takeover) => [Some(takeover.cell), None],
             Body::Gateway { .. } => [None, None],
         };
         cells.into_iter().flatten()
