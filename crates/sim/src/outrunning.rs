@@ -62,7 +62,10 @@ impl World {
                 .map(|(by, now)| now.saturating_sub(*before.get(&by).unwrap_or(&0)));
             let bytes = moved.max().unwrap_or(0).min(self.keys_stored()) * KEY_BYTES;
             end = start + PATIENCE + bytes * SECOND / self.cluster.setup.cell.move_bytes_per_s;
-            let is_moving = !self.cluster.etcd.map.moves.is_empty() && self.cluster.unwell(true).is_none();
+            // A cell that has given up its last slot takes a moment more to close.
+            let map = &self.cluster.etcd.map;
+            let is_closing = map.cells.values().any(|wish| wish.stage == Stage::Closing);
+            let is_moving = (!map.moves.is_empty() || is_closing) && self.cluster.unwell(true).is_none();
             assert!(is_moving && self.now() < end, "no progress: {obstacle}{}", self.describe());
         }
     }
