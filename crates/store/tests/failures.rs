@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use support::image::Image;
 use support::power;
 use support::workload::Workload;
@@ -162,7 +163,7 @@ fn a_failed_write_or_sync_is_fatal_and_never_acknowledged() {
     }
 }
 
-/// A user namespace may mount a small file system without being root.
+/// A user namespace may mount a small file system without being root. Where there are none, files are kept small instead.
 #[test]
 fn a_full_disk_stops_the_store_and_loses_nothing() {
     let _turn = TURN.lock();
@@ -171,9 +172,35 @@ fn a_full_disk_stops_the_store_and_loses_nothing() {
     let mut probe = Command::new("env");
     probe.args(launcher).args(["mount", "-t", "tmpfs", "tmpfs"]).arg(dir.path());
     if !probe.output().unwrap().status.success() {
-        return eprintln!("skipped: this machine does not allow user namespaces");
+        return fill_small_files(dir.path());
     }
     assert!(child(&launcher, "child_fills_a_small_disk", dir.path()).status().unwrap().success());
+}
+
+#[test]
+fn a_file_that_may_not_grow_stops_the_store_and_loses_nothing() {
+    let _turn = TURN.lock();
+    fill_small_files(tempdir().unwrap().path());
+}
+
+fn fill_small_files(dir: &Path) {
+    let launcher = ["sh", "-c", r#"trap "" XFSZ && exec "$0" "$@""#];
+    // Through pipes, since the limit holds for a file that takes its output too.
+    let output = child(&launcher, "child_fills_small_files", dir).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+#[ignore = "run as a child"]
+fn child_fills_small_files() {
+    let Some(dir) = childs_dir() else { return };
+    let usual = getrlimit(Resource::Fsize);
+    for seed in 0..12 {
+        let dir = dir.join(seed.to_string());
+        let node = Node::open(&dir);
+        setrlimit(Resource::Fsize, Rlimit { current: Some(5000 + seed * 3000), ..usual }).unwrap();
+        fill(node, &dir, seed, || setrlimit(Resource::Fsize, usual).unwrap());
+    }
 }
 
 #[test]
@@ -186,17 +213,20 @@ fn child_fills_a_small_disk() {
     };
     for seed in 0..12 {
         mount(&format!("size={}k", 200 + seed * 150));
-        let mut workload = Workload::new(seed);
-        let node = Node::open(&dir);
-        let (done, fault) =
-            (0..).find_map(|done| Some((done, workload.next_step().run(&node).err()?))).unwrap();
-        assert!(!matches!(fault, Fault::Damaged { .. }), "{fault}");
-        drop(node);
-        // A supervisor would start it again before anybody had made room.
-        assert!(matches!(Node::with(options(&dir)), Ok(_) | Err(OpenError::Io { .. })));
-        mount("remount,size=100m");
-        assert_kept(&dir, seed, done);
+        fill(Node::open(&dir), &dir, seed, || mount("remount,size=100m"));
     }
+}
+
+/// Writes until the system refuses.
+fn fill(node: Node, dir: &Path, seed: u64, make_room: impl FnOnce()) {
+    let mut workload = Workload::new(seed);
+    let (done, fault) = (0..).find_map(|done| Some((done, workload.next_step().run(&node).err()?))).unwrap();
+    assert!(!matches!(fault, Fault::Damaged { .. }), "{fault}");
+    drop(node);
+    // A supervisor would start it again before anybody had made room.
+    assert!(matches!(Node::with(options(dir)), Ok(_) | Err(OpenError::Io { .. })));
+    make_room();
+    assert_kept(dir, seed, done);
 }
 
 /// A crash or a full disk can come between the making of a file and the writing of its header.
