@@ -56,6 +56,31 @@ fn the_first_seeds_that_grow_and_shrink_with_no_fault_pass() {
     all_pass((unzoned_sim::FIRST_SEED_WITH_ONLY_RESHAPING..).take(15));
 }
 
+/// No slot of a random run has keys enough for a piece of the usual size.
+#[test]
+fn the_first_seeds_that_grow_and_shrink_pass_with_handovers_in_small_pieces() {
+    let reshaping = unzoned_sim::FIRST_SEED_WITH_RESHAPING;
+    // Alone, with late listings, with advances, and with backups.
+    let firsts =
+        [0, unzoned_sim::FIRST_SEED_WITH_LATE_LISTINGS, FIRST_SEED_WITH_ADVANCES].map(|it| it + reshaping);
+    let count = std::env::var("UNZONED_PIECE_SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
+    std::thread::scope(|scope| {
+        for first in firsts.into_iter().chain([6_000_000_000]) {
+            scope.spawn(move || {
+                let mut pieces = 0;
+                for seed in (first..).take(count) {
+                    let mut setup = Setup::draw(seed);
+                    setup.cell.entry_keys = 1 + seed as usize % 3;
+                    let outcome = run(setup);
+                    assert_eq!(outcome.failure, None, "seed {seed}");
+                    pieces += outcome.coverage.times("handover_pieces");
+                }
+                assert!(pieces > 0, "no title went ahead in the seeds from {first}");
+            });
+        }
+    });
+}
+
 #[test]
 fn the_first_seeds_with_late_listings_pass() {
     all_pass(

@@ -132,6 +132,8 @@ pub enum Event {
     ObjectsShed,
     /// Slots that went to another cell.
     SlotsHandedOver,
+    /// Some keys and titles went ahead of a handover that has too many for one entry.
+    HandoverPieces,
     /// An object was sent after its slot, or out of a cell that is retiring.
     ObjectsResettled,
     /// News of a keep came to a cell that had handed the slot on.

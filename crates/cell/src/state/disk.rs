@@ -28,7 +28,7 @@ pub enum DiskRequest {
     /// Read objects in an order of the store's own, from the first after `after`, until they exceed `max_bytes`. Checkpoints
     /// may be written meanwhile. Answered by `Scanned`.
     Scan { ticket: u64, after: Option<Key>, max_bytes: usize },
-    /// Name the objects in these slots, but stop at the end of the slot in which they reach `enough`. Answered by
+    /// Name the objects in these slots, slot by slot, but stop at the end of the slot in which they reach `enough`. Answered by
     /// `Listed`.
     List { ticket: u64, slots: Range<u32>, enough: usize },
     /// Put objects aside, unseen by `Load` and `Scan`. If `first`, drop what was put aside earlier.

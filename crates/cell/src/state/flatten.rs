@@ -85,7 +85,11 @@ impl Rerun {
             // The other letters change neither a value nor its owner.
             let matters = matches!(
                 letter,
-                Letter::Return { .. } | Letter::Kept { .. } | Letter::Titles(_) | Letter::Slots(_)
+                Letter::Return { .. }
+                    | Letter::Kept { .. }
+                    | Letter::Titles(_)
+                    | Letter::DropTitles
+                    | Letter::Slots(_)
             );
             let is_orphan = letter.key().is_some_and(|key| self.books.is_orphan(from, key));
             if is_orphan && planted::is(Bug::ForgetOrphans) {
@@ -122,7 +126,7 @@ impl Rerun {
 
     /// The keys that the books have a record of. The others rest at home.
     pub fn keys_on_record(&self) -> impl Iterator<Item = &Key> {
-        (0..).map_while(|position| self.books.key_on_record(position))
+        (0..).map_while(|position| self.books.key_on_record(position)).chain(self.books.directory().keys())
     }
 
     /// The truth about this cell's own slots, and hints about the rest.

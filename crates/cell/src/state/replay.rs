@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::disk::{Damaged, Entry};
+use crate::disk::{Damaged, DiskRequest, Entry, Garbage};
 use crate::state::books::{Books, Effect, Op};
 use crate::state::overlay::Overlay;
 
@@ -36,15 +36,21 @@ impl Replay {
         self.entries.first().map_or(applied, |entry| entry.index - 1)
     }
 
-    pub fn enter(&mut self, now: Time, books: &mut Books, overlay: &mut Overlay) -> Result<(), Damaged> {
+    pub fn enter(
+        &mut self,
+        now: Time,
+        books: &mut Books,
+        overlay: &mut Overlay,
+        disk: &mut Vec<DiskRequest>,
+    ) -> Result<(), Damaged> {
         (self.bytes, self.entered_at) = (0, now);
         for entry in self.entries.drain(..) {
             let mut ops = Op::in_entry(&entry.data)?;
             while !ops.is_empty() {
-                books.replay(Op::decode(&mut ops)?, &mut |effect| {
-                    if let Effect::Changed(key, change) = effect {
-                        overlay.push(key, entry.index, &change);
-                    }
+                books.replay(Op::decode(&mut ops)?, &mut |effect| match effect {
+                    Effect::Changed(key, change) => overlay.push(key, entry.index, &change),
+                    Effect::Discarded(titles) => disk.push(DiskRequest::Free(Garbage::new(titles))),
+                    _ => {}
                 });
             }
         }

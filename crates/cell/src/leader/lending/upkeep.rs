@@ -4,7 +4,7 @@ use crate::leader::Context;
 use crate::leader::objects::Objects;
 use crate::leader::peers::Peers;
 use crate::leader::placement::Placement;
-use crate::state::books::Tenure;
+use crate::state::books::{Op, Tenure};
 use crate::{Event, Time};
 
 /// How many keys on record each sweep looks at.
@@ -21,7 +21,7 @@ impl Upkeep {
         Upkeep { started: now, position: 0 }
     }
 
-    /// Sends idle guests home, and calls in old copies.
+    /// Sends idle guests home, calls in old copies, and drops the titles that handovers have left behind.
     pub fn sweep(
         &mut self,
         cx: &mut Context,
@@ -34,6 +34,10 @@ impl Upkeep {
             let books = objects.draft.books();
             self.position = (self.position + 1) % books.keys_on_record();
             let key = books.key_on_record(self.position).expect("the position is in range").clone();
+            if books.has_needless_title(&key) {
+                objects.draft.record(Op::Untitle(key));
+                continue;
+            }
             if objects.tenure(&key) != Tenure::Owned {
                 continue;
             }

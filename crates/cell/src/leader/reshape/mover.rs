@@ -16,14 +16,14 @@ use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 use unzoned_api::Key;
 
-use crate::disk::DiskRequest;
+use crate::disk::{DiskRequest, Garbage};
 use crate::leader::Context;
 use crate::leader::commit::Draft;
 use crate::leader::objects::Objects;
 use crate::leader::peers::Peers;
 use crate::leader::placement::Placement;
 use crate::planted::{self, Bug};
-use crate::state::books::{Alarm, Op, Tenure};
+use crate::state::books::{Alarm, Books, Op, Tenure};
 use crate::{CellId, Event, Move, Stage, Time};
 
 /// To find a batch's keys, the leader looks through all that it has in memory. So it rests this long for each.
@@ -39,6 +39,8 @@ const READ_AHEAD: usize = 64;
 const MOVE_BYTES: f32 = 1024.0;
 /// How long the allowance is saved up for.
 const BURST: Duration = Duration::from_millis(50);
+/// How many objects that need not go are passed over at a time.
+const SKIPS_AT_A_TIME: usize = 4096;
 const ALARMS_AT_A_TIME: usize = 1024;
 
 #[derive(Debug)]
@@ -74,15 +76,18 @@ struct Listing {
 #[derive(Debug)]
 struct Batch {
     slots: Range<u32>,
-    /// Those that have yet to be logged, and the others.
+    /// Those that have yet to be logged.
     keys: IndexSet<Key, FxBuildHasher>,
+    /// More of those, all from the store and in the last slot. They may be too many to look through at once.
+    crowd: Vec<Key>,
     logged: Vec<Key>,
+    has_begun: bool,
 }
 
 impl Batch {
     /// Its pieces go no faster than they commit.
     fn is_due(&self, draft: &Draft) -> bool {
-        self.logged.is_empty() || draft.has_room()
+        !self.has_begun || draft.has_room()
     }
 
     /// An object is in the store, or in the overlay, or else in the cache. Adds those of the last two, and returns
@@ -96,13 +101,29 @@ impl Batch {
     }
 
     /// Keeps only as many slots as have `enough` keys.
-    fn shorten(&mut self, enough: usize) {
-        let Batch { slots, keys, .. } = self;
+    fn shorten(&mut self, cx: &mut Context, enough: usize) {
+        let Batch { slots, keys, crowd, .. } = self;
         keys.sort_by_cached_key(Key::slot);
         if let Some(last) = keys.get_index(enough) {
             slots.end = last.slot().0 + 1;
             keys.truncate(keys.partition_point(|key| key.slot().0 < slots.end));
         }
+        if crowd.last().is_some_and(|key| !slots.contains(&key.slot().0)) {
+            cx.output.disk.push(DiskRequest::Free(Garbage::new(std::mem::take(crowd))));
+        }
+    }
+
+    /// Takes the next keys to log.
+    fn next_piece(&mut self, count: usize) -> Vec<Key> {
+        self.keys.extend(self.crowd.drain(self.crowd.len().saturating_sub(count)..));
+        let piece = Vec::from_iter(self.keys.drain(self.keys.len().saturating_sub(count)..));
+        self.logged.extend(piece.iter().cloned());
+        piece
+    }
+
+    /// Whether one entry has room for all that is left to log and to send.
+    fn is_nearly_done(&self, books: &Books, count: usize) -> bool {
+        self.keys.len() + self.crowd.len() + books.directory().unsent(self.slots.clone()) <= count
     }
 }
 
@@ -123,9 +144,12 @@ impl Mover {
         }
     }
 
-    pub fn handle_listed(&mut self, ticket: u64, slots: Range<u32>, keys: Vec<Key>) {
+    pub fn handle_listed(&mut self, ticket: u64, slots: Range<u32>, mut crowd: Vec<Key>) {
         if let Some(listing) = self.listing.as_mut().filter(|_| ticket == self.ticket) {
-            listing.answer = Some(Batch { slots, keys: keys.into_iter().collect(), logged: Vec::new() });
+            // The keys come by slot. Those before the last slot change places with as many from the end.
+            let before = crowd.partition_point(|key| key.slot().0 + 1 < slots.end);
+            let keys = (0..before).rev().map(|at| crowd.swap_remove(at)).collect();
+            listing.answer = Some(Batch { slots, keys, crowd, logged: Vec::new(), has_begun: false });
         }
     }
 
@@ -160,6 +184,10 @@ impl Mover {
 
     pub fn sweep(&mut self, cx: &mut Context, objects: &mut Objects, peers: &Peers) {
         self.is_due_to_look = true;
+        let draft = &mut objects.draft;
+        if draft.books().departure().is_some() && self.listing.is_none() && next_move(cx, draft).is_none() {
+            draft.record(Op::CallOffDeparture);
+        }
         if is_retiring(cx, objects) && objects.draft.books().slots() == 0 {
             hand_over_alarms(cx, objects, peers);
         }
@@ -217,29 +245,37 @@ impl Mover {
         mut batch: Batch,
     ) {
         if !peers.may_lend_to(cx.now.time, &objects.draft, to) {
+            cx.output.disk.push(DiskRequest::Free(Garbage::new(batch)));
             return self.rest(cx.now.time, self.seen);
         }
         // Tasks run between the pieces, so the memory is looked through again right before the handover.
-        let mut seen = 0;
-        if batch.logged.is_empty() {
+        let (count, mut seen) = (cx.config.entry_keys, 0);
+        if !std::mem::replace(&mut batch.has_begun, true) {
             seen = batch.add_memory(cx, objects);
-            batch.shorten(self.batch_keys(cx));
-        } else if batch.keys.len() <= cx.config.entry_keys {
+            batch.shorten(cx, self.batch_keys(cx));
+        } else if batch.is_nearly_done(objects.draft.books(), count) {
             seen = batch.add_memory(cx, objects);
         }
-        let Batch { slots, keys, logged } = &mut batch;
-        let piece = Vec::from_iter(keys.drain(keys.len().saturating_sub(cx.config.entry_keys)..));
-        logged.extend(piece.iter().cloned());
-        if keys.is_empty() {
+        let draft = &mut objects.draft;
+        // Titles that were sent for another departure are all sent again.
+        let slots = batch.slots.clone();
+        if draft.books().departure().is_some_and(|it| *it != (slots.clone(), to)) {
+            draft.record(Op::CallOffDeparture);
+        }
+        let is_last = batch.is_nearly_done(draft.books(), count);
+        let keys = batch.next_piece(count);
+        if is_last {
             cx.counters.add(Event::SlotsHandedOver, slots.len() as u64);
             self.rest(cx.now.time, seen);
             self.is_due_to_look = true;
-            self.leaving.extend(batch.logged);
-            objects.draft.record(Op::HandOver { slots: batch.slots, to, keys: piece });
-            objects.draft.seal_if_full();
+            // It is empty during a listing.
+            self.leaving = batch.logged.into();
+            draft.record_and_free(Op::HandOver { slots, to, keys }, &mut cx.output.disk);
+            draft.seal_if_full();
         } else {
-            objects.draft.record(Op::Entitle(piece));
-            objects.draft.seal();
+            cx.counters.count(Event::HandoverPieces);
+            draft.record(Op::Entitle { slots, to, keys, send: count });
+            draft.seal();
             self.listing = Some(Listing { to, unasked: None, answer: Some(batch) });
         }
     }
@@ -267,13 +303,16 @@ impl Mover {
         let (now, rate) = (cx.now.time, cx.config.move_bytes_per_s as f32);
         let elapsed = now - std::mem::replace(&mut self.allowed_at, now);
         self.allowance = (self.allowance + rate * elapsed.as_secs_f32()).min(rate * BURST.as_secs_f32());
-        let mut position = 0;
-        while let Some(key) = self.leaving.get(position).filter(|_| position < READ_AHEAD) {
+        let (mut position, mut skips) = (0, 0);
+        while let Some(key) =
+            self.leaving.get(position).filter(|_| position < READ_AHEAD && skips < SKIPS_AT_A_TIME)
+        {
             let last_used = objects.cached(key).and_then(|entry| entry.heat.last_used);
             let stays = !self.is_clearing_out && last_used.is_some_and(|at| now - at < IN_USE_FOR);
             let Some(home) = home_for(now, objects, peers, key, self.is_clearing_out).filter(|_| !stays)
             else {
                 self.leaving.remove(position);
+                skips += 1;
                 continue;
             };
             objects.load(cx, key);
@@ -322,5 +361,44 @@ fn hand_over_alarms(cx: &mut Context, objects: &mut Objects, peers: &Peers) {
             cx.counters.add(Event::AlarmsHandedOver, alarms.len() as u64);
             draft.record(Op::HandOverAlarms { to, alarms });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leader::testing::{A, B, Bench, C};
+    use crate::state::books::Letter;
+
+    /// Moves the first slot, whose objects in the store are these. Returns the most titles that one entry has sent.
+    fn move_slot(from: &mut Bench, to: &mut Bench, stored: Vec<Key>) -> usize {
+        let (mut mover, mut placement) = (Mover::new(from.cx.now.time, 0), Placement::new(&from.cx));
+        mover.listing = Some(Listing { to: to.objects.here(), unasked: None, answer: None });
+        mover.handle_listed(0, 0..1, stored);
+        let mut most = 0;
+        while mover.is_listing() {
+            mover.work(&mut from.cx, &mut from.objects, &from.peers, &mut placement);
+            from.commit();
+            let mut titles = 0;
+            for parcel in from.sent().into_iter().flat_map(|(_, mail)| mail.parcels) {
+                match &parcel.letter {
+                    Letter::Titles(some) => titles += some.len(),
+                    Letter::Slots(handover) => titles += handover.titles.len(),
+                    _ => {}
+                }
+                to.objects.draft.record(Op::Take { from: from.objects.here(), letter: parcel.letter });
+            }
+            most = most.max(titles);
+        }
+        most
+    }
+
+    #[test]
+    fn a_crowded_slot_goes_in_pieces_whether_its_objects_are_at_home_or_away() {
+        let crowd = Vec::from_iter((0..40_000).map(|n| Key::new("y", &format!("~0.{n}"))));
+        let [mut a, mut b, mut c] = [A, B, C].map(Bench::new);
+        let most = [move_slot(&mut a, &mut b, crowd.clone()), move_slot(&mut b, &mut c, Vec::new())];
+        assert_eq!(most, [a.cx.config.entry_keys; 2]);
+        assert!(crowd.iter().all(|key| c.objects.tenure(key) == Tenure::Elsewhere { owner: Some(A) }));
     }
 }

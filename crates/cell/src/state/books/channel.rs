@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use unzoned_api::Key;
 
-use super::{Letter, LetterNo, LoanId, Titles};
+use super::{Directory, Letter, LetterNo, LoanId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Channel {
@@ -27,7 +27,7 @@ pub(crate) struct Channel {
     /// The advances that we have taken, and whose letters have not come.
     pub ahead: BTreeMap<LoanId, Key>,
     /// What has come ahead of their next `Slots`.
-    pub titles: Titles,
+    pub titles: Directory,
 }
 
 impl Channel {

@@ -1,5 +1,5 @@
-//! What a cell has on record about one key: a [`Title`], which lasts, and a [`Claim`], which soon passes.
-//! Most keys rest at home, and have neither.
+//! What a cell has on record about one key: who owns it, which lasts, and a [`Claim`], which soon passes.
+//! Most keys rest at home, and have neither record.
 //!
 //! ```text
 //!                 Lend                     Take(Kept)
@@ -43,15 +43,6 @@ pub(super) struct Claim {
     /// We have kept it, and the lender has not acknowledged that. Until it has, the object may not move again:
     /// it could come round to a cell that still thinks that it has lent it.
     pub unsettled: u8,
-}
-
-/// Who owns an object that is not with its home.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Title {
-    /// We own it, and are not its home, or have begun to hand its slot over.
-    Guest,
-    /// We are its home, and this cell owns it.
-    Away(CellId, Stamp),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

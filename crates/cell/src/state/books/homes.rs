@@ -5,14 +5,17 @@
 //!
 //! News of a keep may now take a detour through an old home, and be overtaken by later news. So each keep has a
 //! [`Stamp`], and a home believes the highest.
+//!
+//! A slot may have any number of keys, and no op may pass over them all. So the old home sends their titles ahead, piece
+//! by piece, and again whichever change. The new home sets them aside. The slot still changes hands in one op on each side.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
-use super::claim::{Loan, Title};
-use super::{Books, Letter};
+use super::claim::Loan;
+use super::{Books, Directory, Effect, Letter, Title, post};
 use crate::planted::{self, Bug};
 use crate::{CellId, Run};
 
@@ -32,8 +35,10 @@ pub(crate) struct Handover {
     pub titles: Titles,
 }
 
-/// Who owns each key, and since which keep.
-pub(crate) type Titles = Vec<(Key, CellId, Stamp)>;
+pub(crate) type Titles = Vec<(Key, Title)>;
+
+/// Slots whose titles are being sent ahead, and where to.
+pub(crate) type Departure = (Range<u32>, CellId);
 
 impl Books {
     pub fn is_home(&self, key: &Key) -> bool {
@@ -44,71 +49,123 @@ impl Books {
         self.homes.within(slots).all(|run| run.holder == self.here)
     }
 
+    pub fn departure(&self) -> Option<&Departure> {
+        self.departure.as_ref()
+    }
+
+    /// While it is, it keeps its title, since the next home may have been sent one.
+    fn is_departing(&self, key: &Key) -> bool {
+        self.departure.as_ref().is_some_and(|(slots, _)| slots.contains(&key.slot().0))
+    }
+
+    /// Whether the key is at home, and on record only because of a handover that is over.
+    pub fn has_needless_title(&self, key: &Key) -> bool {
+        self.is_home(key) && self.guests.contains(key) && !self.is_departing(key)
+    }
+
+    /// Records that we own a key whose home we are.
+    pub(super) fn come_home(&mut self, key: &Key) {
+        if self.is_departing(key) {
+            self.guests.insert(key.clone());
+            self.directory.set(key.clone(), (self.here, self.clock));
+        } else {
+            self.guests.swap_remove(key);
+            self.directory.remove(key);
+        }
+    }
+
     /// Gives the keys that rest here the titles that they will need as guests. While we are their home, these change no tenure.
     pub(super) fn entitle(&mut self, keys: Vec<Key>) {
         for key in keys.into_iter().filter(|_| !planted::is(Bug::SlotsWithoutRecords)) {
-            self.titles.entry(key).or_insert(Title::Guest);
+            if !self.has_title(&key) {
+                self.come_home(&key);
+            }
         }
+    }
+
+    /// Calls off any other departure.
+    pub(super) fn set_departure(
+        &mut self,
+        departure: Option<Departure>,
+        effects: &mut impl FnMut(Effect<'_>),
+    ) {
+        if self.departure != departure
+            && let Some((slots, to)) = std::mem::replace(&mut self.departure, departure)
+        {
+            self.directory.unsend(slots);
+            if !self.is_closed_to(to) {
+                post(&mut self.channels, to, Letter::DropTitles, effects);
+            }
+        }
+    }
+
+    /// The next that are unsent.
+    pub(super) fn send_titles(&mut self, slots: Range<u32>, count: usize) -> Titles {
+        let mut titles = self.directory.send(slots, count);
+        for (key, title) in titles.iter_mut().filter(|(key, _)| self.guests.contains(key)) {
+            *title = match self.claims.get(key).and_then(|claim| claim.loan.as_ref()) {
+                // The borrower may have kept it already.
+                Some(Loan::Out { stamp, .. }) => (self.here, Stamp(stamp.0 - 1)),
+                _ => (self.here, self.clock),
+            };
+        }
+        titles
     }
 
     /// `keys` must include every object in these slots that the cell has, unless it has a title.
-    ///
-    /// A slot may have any number of keys, so this passes over them only once. Their order is the same in every replica.
-    pub(super) fn hand_over(&mut self, slots: Range<u32>, to: CellId, keys: Vec<Key>) -> Vec<Letter> {
-        let version = self.homes.within(slots.clone()).map(|run| run.version).max().unwrap_or(0) + 1;
-        let goes = |key: &Key| slots.contains(&key.slot().0);
+    pub(super) fn hand_over(
+        &mut self,
+        (slots, to): Departure,
+        keys: Vec<Key>,
+        effects: &mut impl FnMut(Effect<'_>),
+    ) {
+        self.set_departure(Some((slots.clone(), to)), effects);
         self.entitle(keys);
-        for key in self.claims.keys().filter(|key| goes(key)) {
-            self.titles.entry(key.clone()).or_insert(Title::Guest);
+        let claimed = Vec::from_iter(self.claims.keys().filter(|key| self.is_departing(key)).cloned());
+        for key in claimed {
+            if !self.has_title(&key) {
+                self.come_home(&key);
+            }
+            if let Some(Loan::Out { owes_news, .. }) = &mut self.claims[&key].loan {
+                *owes_news = true;
+            }
         }
-        let (mut letters, mut titles) = (Vec::new(), Titles::new());
-        self.titles.retain(|key, title| {
-            if !goes(key) {
-                return true;
-            }
-            let (owner, stamp) =
-                match (*title, self.claims.get_mut(key).and_then(|claim| claim.loan.as_mut())) {
-                    (Title::Away(owner, stamp), _) => (owner, stamp),
-                    // The borrower may have kept it already.
-                    (Title::Guest, Some(Loan::Out { stamp, owes_news, .. })) => {
-                        *owes_news = true;
-                        (self.here, Stamp(stamp.0 - 1))
-                    }
-                    (Title::Guest, _) => (self.here, self.clock),
-                };
-            if titles.len() == TITLES_PER_LETTER {
-                letters.push(Letter::Titles(std::mem::take(&mut titles)));
-            }
-            titles.push((key.clone(), owner, stamp));
-            *title == Title::Guest
-        });
+        while self.directory.unsent(slots.clone()) > TITLES_PER_LETTER {
+            let titles = self.send_titles(slots.clone(), TITLES_PER_LETTER);
+            post(&mut self.channels, to, Letter::Titles(titles), effects);
+        }
+        let titles = self.send_titles(slots.clone(), TITLES_PER_LETTER);
+        debug_assert!(
+            self.guests.iter().take(TITLES_PER_LETTER).all(|it| !self.is_departing(it) || self.has_title(it)),
+            "a guest's slot goes without its title"
+        );
+        self.departure = None;
+        effects(Effect::Discarded(self.directory.take_slots(slots.clone())));
+        let version = self.homes.within(slots.clone()).map(|run| run.version).max().unwrap_or(0) + 1;
         let run = Run { slots, holder: to, version };
         self.slots -= run.slots.len() as u32;
         self.homes.learn(run.clone());
-        letters.push(Letter::Slots(Box::new(Handover { run, clock: self.clock, titles })));
-        letters
+        let handover = Handover { run, clock: self.clock, titles };
+        post(&mut self.channels, to, Letter::Slots(Box::new(handover)), effects);
     }
 
-    pub(super) fn take_over(&mut self, Handover { run, clock, titles }: Handover) {
+    /// If we own a key, we know better than the old home. Its title then lies unused, or is dropped.
+    pub(super) fn take_over(&mut self, Handover { run, clock, titles }: Handover, sent_ahead: Directory) {
         self.slots += run.slots.len() as u32;
         self.homes.learn(run);
         // Only a world that has begun moves slots.
         (self.clock, self.begun) = (self.clock.max(clock), true);
-        self.titles.reserve(titles.len());
-        for (key, owner, stamp) in titles {
-            // If we own it, we know better than the old home.
-            if self.titles.swap_remove(&key).is_none() {
-                self.titles.insert(key, Title::Away(owner, stamp));
-            }
+        self.directory.add_slots(sent_ahead);
+        for (key, title) in titles {
+            if self.guests.contains(&key) { self.come_home(&key) } else { self.directory.set(key, title) }
         }
     }
 
-    /// A home that owns the object itself has no title, and the news is old, or will come from the keeper too.
-    pub(super) fn note_move(&mut self, key: &Key, owner: CellId, stamp: Stamp) {
-        if let Some(title @ &mut Title::Away(_, known)) = self.titles.get_mut(key)
-            && (known < stamp || planted::is(Bug::BelieveOldNews))
-        {
-            *title = Title::Away(owner, stamp);
+    /// If the home owns the object itself, the news is old, or will come from the keeper too.
+    pub(super) fn note_move(&mut self, key: Key, owner: CellId, stamp: Stamp) {
+        let is_news = |(_, known)| known < stamp || planted::is(Bug::BelieveOldNews);
+        if !self.guests.contains(&key) && self.directory.get(&key).is_some_and(is_news) {
+            self.directory.set(key, (owner, stamp));
         }
     }
 }

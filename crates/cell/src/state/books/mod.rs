@@ -6,6 +6,7 @@
 mod advances;
 mod channel;
 mod claim;
+mod directory;
 mod homes;
 mod notes;
 mod op;
@@ -15,15 +16,16 @@ mod tests;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use indexmap::IndexMap;
+use indexmap::{IndexMap, IndexSet};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
 pub(crate) use self::channel::Channel;
-use self::claim::{Claim, Loan, Title};
+use self::claim::{Claim, Loan};
 pub(crate) use self::claim::{CopyState, Holder, Tenure};
-pub(crate) use self::homes::{Handover, Stamp, Titles};
+pub(crate) use self::directory::{Directory, Title};
+pub(crate) use self::homes::{Departure, Handover, Stamp, Titles};
 pub(crate) use self::notes::{Note, Notes};
 pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Op, Ring};
 use crate::disk::Damaged;
@@ -41,8 +43,12 @@ pub(crate) struct Books {
     slots: u32,
     /// No keep that this cell knows of is later.
     clock: Stamp,
-    /// There may be millions, and to look one up is to wait for memory. Only a move changes one.
-    titles: IndexMap<Key, Title, FxBuildHasher>,
+    /// What this cell owns and is not the home of. There may be millions, and to look one up is to wait for memory.
+    /// Around a handover it also has keys whose home is here. Each of those has a title too, which it overrides.
+    guests: IndexSet<Key, FxBuildHasher>,
+    /// A title for each key of this cell's slots that does not simply rest here.
+    directory: Directory,
+    departure: Option<Departure>,
     /// Few enough to stay in the processor's cache.
     claims: IndexMap<Key, Claim, FxBuildHasher>,
     channels: BTreeMap<CellId, Channel>,
@@ -60,6 +66,8 @@ pub(crate) enum Effect<'a> {
     Posted(CellId, LetterNo, &'a Letter),
     /// One copy fewer is out.
     Revoked(Key),
+    /// Titles that are of no more use. There may be too many to free on this thread.
+    Discarded(Directory),
 }
 
 impl Books {
@@ -92,9 +100,9 @@ impl Books {
     }
 
     pub fn tenure(&self, key: &Key) -> Tenure {
-        self.tenure_by_loan(key).unwrap_or_else(|| match self.titles.get(key) {
-            Some(Title::Guest) => Tenure::Owned,
-            Some(&Title::Away(owner, _)) => Tenure::Elsewhere { owner: Some(owner) },
+        self.tenure_by_loan(key).unwrap_or_else(|| match self.directory.get(key) {
+            _ if self.guests.contains(key) => Tenure::Owned,
+            Some((owner, _)) => Tenure::Elsewhere { owner: Some(owner) },
             None if self.is_home(key) => Tenure::Owned,
             None => Tenure::Elsewhere { owner: None },
         })
@@ -110,23 +118,27 @@ impl Books {
     }
 
     pub fn has_record(&self, key: &Key) -> bool {
-        self.claims.contains_key(key) || self.titles.contains_key(key)
+        self.claims.contains_key(key) || self.guests.contains(key) || self.has_title(key)
     }
 
     pub fn has_title(&self, key: &Key) -> bool {
-        self.titles.contains_key(key)
+        self.directory.get(key).is_some()
     }
 
-    /// The keys on record, by position, for sweeps that take a few at a time. A key may come twice.
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    /// The guests and the keys with claims, by position, for sweeps that take a few at a time. A key may come twice.
     pub fn key_on_record(&self, position: usize) -> Option<&Key> {
-        match position.checked_sub(self.titles.len()) {
+        match position.checked_sub(self.guests.len()) {
             Some(position) => self.claims.get_index(position).map(|(key, _)| key),
-            None => self.titles.get_index(position).map(|(key, _)| key),
+            None => self.guests.get_index(position),
         }
     }
 
     pub fn keys_on_record(&self) -> usize {
-        self.titles.len() + self.claims.len()
+        self.guests.len() + self.claims.len()
     }
 
     pub fn borrowed(&self) -> impl Iterator<Item = &Key> {
@@ -150,6 +162,7 @@ impl Books {
     /// Whether nothing would be lost with the cell.
     pub fn is_empty(&self) -> bool {
         self.keys_on_record() == 0
+            && self.directory.is_empty()
             && self.alarms.is_empty()
             && self.slots == 0
             && self.channels.values().all(|channel| channel.unacknowledged().next().is_none())
@@ -187,7 +200,7 @@ impl Books {
         }
         match letter {
             Letter::Return { key, .. } if self.is_orphan(from, key) => true,
-            Letter::Hail { .. } | Letter::Hailed { .. } | Letter::Titles(_) => true,
+            Letter::Hail { .. } | Letter::Hailed { .. } | Letter::Titles(_) | Letter::DropTitles => true,
             Letter::Loan { key, .. } | Letter::Copy { key } => {
                 matches!(self.tenure(key), Tenure::Elsewhere { .. })
             }
@@ -230,8 +243,11 @@ impl Books {
             Op::Take { from, letter } => {
                 assert!(self.expects(*from, letter), "taking {letter:?} from cell {from}")
             }
-            Op::HandOver { slots, .. } => assert!(self.holds(slots.clone()), "handing over others' slots"),
-            Op::Entitle(keys) => assert!(keys.iter().all(|key| self.is_home(key)), "entitling others' keys"),
+            Op::HandOver { slots, keys, .. } | Op::Entitle { slots, keys, .. } => {
+                assert!(self.holds(slots.clone()), "handing over others' slots");
+                assert!(keys.iter().all(|key| slots.contains(&key.slot().0)), "entitling other slots' keys")
+            }
+            Op::Untitle(key) => assert!(self.has_needless_title(key), "dropping the title of {key}"),
             Op::Farewell(to) => {
                 assert!(!self.has_line(*to), "cell {to} may still have advances");
                 assert!(self.homes.runs_of(*to).next().is_none(), "news of keeps may still go to cell {to}")
@@ -287,12 +303,15 @@ impl Books {
             }
             Op::ClearAlarm(alarm) => drop(self.alarms.remove(&alarm)),
             Op::Begun => self.begun = true,
-            Op::HandOver { slots, to, keys } => {
-                for letter in self.hand_over(slots, to, keys) {
-                    post(&mut self.channels, to, letter, effects);
-                }
+            Op::HandOver { slots, to, keys } => self.hand_over((slots, to), keys, effects),
+            Op::Entitle { slots, to, keys, send } => {
+                self.set_departure(Some((slots.clone(), to)), effects);
+                self.entitle(keys);
+                let titles = self.send_titles(slots, send);
+                post(&mut self.channels, to, Letter::Titles(titles), effects);
             }
-            Op::Entitle(keys) => self.entitle(keys),
+            Op::CallOffDeparture => self.set_departure(None, effects),
+            Op::Untitle(key) => self.come_home(&key),
             Op::HandOverAlarms { to, alarms } => {
                 alarms.iter().for_each(|alarm| _ = self.alarms.remove(alarm));
                 post(&mut self.channels, to, Letter::Alarms(alarms), effects);
@@ -318,9 +337,9 @@ impl Books {
         self.clock = self.clock.max(stamp);
         post(&mut self.channels, from, Letter::Kept { key: key.clone(), loan: id }, effects);
         if self.is_home(&key) {
-            self.titles.swap_remove(&key);
+            self.come_home(&key);
         } else {
-            self.titles.insert(key.clone(), Title::Guest);
+            self.guests.insert(key.clone());
             post(
                 &mut self.channels,
                 home,
@@ -362,24 +381,26 @@ impl Books {
             }
             Letter::Kept { key, loan } => {
                 let (stamp, owes_news) = self.edit(&key, |claim| end_loan(&key, claim, loan));
-                match self.is_home(&key) {
-                    true => self.titles.insert(key.clone(), Title::Away(from, stamp)),
-                    false => self.titles.swap_remove(&key),
-                };
-                if owes_news && !self.is_home(&key) {
+                self.guests.swap_remove(&key);
+                if self.is_home(&key) {
+                    self.directory.set(key.clone(), (from, stamp));
+                } else if owes_news {
                     let news = Letter::Moved { key: key.clone(), owner: from, stamp };
                     post(&mut self.channels, self.homes.holder(key.slot()), news, effects);
                 }
                 effects(Effect::Changed(key, Change::Delete));
             }
             Letter::Moved { key, owner, stamp } => match self.homes.holder(key.slot()) {
-                home if home == self.here => self.note_move(&key, owner, stamp),
+                home if home == self.here => self.note_move(key, owner, stamp),
                 home => _ = post(&mut self.channels, home, Letter::Moved { key, owner, stamp }, effects),
             },
-            Letter::Titles(titles) => channel.titles.extend(titles),
-            Letter::Slots(mut handover) => {
-                handover.titles.extend(std::mem::take(&mut channel.titles));
-                self.take_over(*handover)
+            Letter::Titles(titles) => {
+                titles.into_iter().for_each(|(key, title)| channel.titles.set(key, title))
+            }
+            Letter::DropTitles => effects(Effect::Discarded(std::mem::take(&mut channel.titles))),
+            Letter::Slots(handover) => {
+                let sent_ahead = std::mem::take(&mut channel.titles);
+                self.take_over(*handover, sent_ahead)
             }
             Letter::Alarms(alarms) => {
                 self.alarms.extend(alarms.iter().map(|it| (it.clone(), it.first_ring())))

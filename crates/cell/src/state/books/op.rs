@@ -110,8 +110,18 @@ pub(crate) enum Op {
         to: CellId,
         open: bool,
     },
-    /// Some of the keys of a handover that is to come, and has too many for one entry.
-    Entitle(Vec<Key>),
+    /// Some of the keys of a handover that is to come, and has too many for one entry. Then up to `send` of the
+    /// slots' titles go ahead.
+    Entitle {
+        slots: Range<u32>,
+        to: CellId,
+        keys: Vec<Key>,
+        send: usize,
+    },
+    /// That handover will not come.
+    CallOffDeparture,
+    /// Drops a title that a handover has left behind.
+    Untitle(Key),
 }
 
 /// A message that grants, ends or gives back a right. Letters are taken exactly once, in order.
@@ -159,7 +169,10 @@ pub(crate) enum Letter {
         hail: LetterNo,
     },
     /// Some of the titles of the next `Slots`, which has too many for one letter. They mean nothing until it comes.
+    /// A key may come again, and its last title counts.
     Titles(Titles),
+    /// The `Slots` that they were for will not come.
+    DropTitles,
 }
 
 impl Letter {
@@ -174,6 +187,7 @@ impl Letter {
             | Letter::Moved { key, .. } => Some(key),
             Letter::Slots(_)
             | Letter::Titles(_)
+            | Letter::DropTitles
             | Letter::Alarms(_)
             | Letter::Farewell
             | Letter::Hail { .. }

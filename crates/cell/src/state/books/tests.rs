@@ -43,6 +43,22 @@ impl World {
         self.apply(cell, Op::Keep { key: self.x.clone(), value: None, home: A });
     }
 
+    /// A sends up to so many titles of the slot of `x` ahead.
+    fn entitle(&mut self, to: CellId, keys: &[Key], send: usize) {
+        self.apply(A, Op::Entitle { slots: 0..1, to, keys: keys.to_vec(), send });
+    }
+
+    fn move_x(&mut self, from: CellId, to: CellId) {
+        self.lend(from, to);
+        self.keep(to);
+        self.deliver(to, from);
+    }
+
+    fn hand_over(&mut self, to: CellId) {
+        self.apply(A, Op::HandOver { slots: 0..1, to, keys: Vec::new() });
+        self.deliver(A, to);
+    }
+
     fn tenure(&self, cell: CellId) -> Tenure {
         self.books[cell.0 as usize].tenure(&self.x)
     }
@@ -56,7 +72,7 @@ fn a_returned_loan_changes_the_owners_store_and_leaves_no_record() {
     assert_eq!(world.apply(B, Op::WriteBorrowed { key: world.x.clone(), change: change.clone() }), []);
     world.apply(B, Op::Return { key: world.x.clone(), uses: 1 });
     assert_eq!(world.deliver(B, A), [change]);
-    assert!(world.books.iter().all(|books| books.keys_on_record() == 0));
+    assert!(world.books.iter().all(|books| books.keys_on_record() == 0 && books.directory().is_empty()));
 }
 
 #[test]
@@ -99,8 +115,8 @@ fn crowd(count: usize) -> Vec<Key> {
 #[test]
 fn books_that_were_read_from_a_checkpoint_cut_a_handover_into_the_same_letters() {
     let mut world = World::new();
-    world.apply(A, Op::Entitle([vec![world.x.clone()], crowd(10_000)].concat()));
-    // Its title goes, which moves another.
+    world.entitle(C, &[vec![world.x.clone()], crowd(10_000)].concat(), 100);
+    // Its title must be sent again, which moves another.
     for (from, to) in [(A, B), (B, A)] {
         world.lend(from, to);
         world.keep(to);
@@ -110,16 +126,15 @@ fn books_that_were_read_from_a_checkpoint_cut_a_handover_into_the_same_letters()
     let op = Op::HandOver { slots: 0..1, to: C, keys: vec![world.x.clone()] };
     restarted.replay(op.clone(), &mut |_| {});
     world.apply(A, op);
-    assert_eq!(restarted.channel(C).unwrap().last_posted(), LetterNo(3));
+    assert_eq!(restarted.channel(C).unwrap().last_posted(), LetterNo(4));
     assert!(restarted.channel(C) == world.books[0].channel(C));
 }
 
 /// The leader answers nothing during a step, and its entry is lost if that outlasts an election timeout.
 #[test]
-#[should_panic(expected = "one step of a handover passes over")]
 fn no_step_of_a_handover_grows_with_its_slot() {
     let mut world = World::new();
-    crowd(40_000).chunks(4000).for_each(|keys| _ = world.apply(A, Op::Entitle(keys.to_vec())));
+    crowd(40_000).chunks(4000).for_each(|keys| world.entitle(C, keys, 4000));
     let mut titles = 0;
     world.books[0].apply(Op::HandOver { slots: 0..1, to: C, keys: Vec::new() }, &mut |effect| match effect {
         Effect::Posted(_, _, Letter::Titles(some)) => titles += some.len(),
@@ -127,6 +142,64 @@ fn no_step_of_a_handover_grows_with_its_slot() {
         _ => {}
     });
     assert!(titles <= 10_000, "one step of a handover passes over {titles} keys");
+    world.deliver(A, C);
+    assert!(
+        crowd(40_000).iter().all(|key| world.books[2].tenure(key) == Tenure::Elsewhere { owner: Some(A) })
+    );
+}
+
+#[test]
+fn a_title_that_changes_after_it_has_gone_ahead_is_sent_again() {
+    // The object's way from A, and how far it has come when its title is sent.
+    for way in [&[A, B][..], &[A, B, A], &[A, C, A], &[A, C, B], &[A, B, C], &[A, B, C, B]] {
+        for sent_at in 0..way.len() - 1 {
+            let mut world = World::new();
+            for (at, step) in way.windows(2).enumerate() {
+                if at == sent_at {
+                    world.entitle(C, &[world.x.clone()], 1);
+                }
+                world.move_x(step[0], step[1]);
+                if step[1] != A {
+                    world.deliver(step[1], A);
+                }
+            }
+            world.hand_over(C);
+            let owner = way[way.len() - 1];
+            assert_eq!(world.tenure(owner), Tenure::Owned);
+            assert!(owner == C || world.tenure(C) == Tenure::Elsewhere { owner: Some(owner) }, "{way:?}");
+        }
+    }
+}
+
+#[test]
+fn a_new_home_that_has_the_object_pays_no_heed_to_the_title_that_came_ahead() {
+    let mut world = World::new();
+    world.move_x(A, C);
+    world.entitle(C, &[], 1);
+    world.hand_over(C);
+    assert_eq!(world.tenure(C), Tenure::Owned);
+    world.apply(C, Op::Untitle(world.x.clone()));
+    assert!(world.tenure(C) == Tenure::Owned && !world.books[2].has_record(&world.x));
+}
+
+#[test]
+fn the_titles_of_a_handover_that_was_called_off_do_not_count_with_the_next() {
+    let mut world = World::new();
+    world.move_x(A, B);
+    world.entitle(C, &[], 1);
+    world.apply(A, Op::CallOffDeparture);
+    // It comes home deleted, and so needs no title.
+    world.move_x(B, A);
+    world.hand_over(C);
+    assert_eq!([A, C].map(|cell| world.tenure(cell) == Tenure::Owned), [false, true]);
+}
+
+#[test]
+fn titles_that_went_ahead_to_one_cell_all_go_again_to_another() {
+    let mut world = World::new();
+    world.entitle(C, &[world.x.clone()], 1);
+    world.hand_over(B);
+    assert_eq!(world.tenure(B), Tenure::Elsewhere { owner: Some(A) });
 }
 
 #[test]
@@ -138,7 +211,7 @@ fn news_of_a_keep_follows_the_slot() {
     world.deliver(B, A);
     world.deliver(A, C);
     assert_eq!(world.tenure(C), Tenure::Elsewhere { owner: Some(B) });
-    assert_eq!(world.books[0].keys_on_record(), 0);
+    assert!(world.books[0].keys_on_record() == 0 && world.books[0].directory().is_empty());
 }
 
 #[test]
