@@ -66,6 +66,8 @@ pub(crate) enum Message {
     Stopping,
     /// The cell has gone on from its survivors, in this era.
     Succeeded(Era),
+    /// The sender's disk is often behind, so it is handed the lead only by a leader that is stopping.
+    Lagging,
 }
 
 impl Message {

@@ -2,6 +2,8 @@
 //!
 //! A snapshot is of use only if the entries after it are still there when it has arrived. So the allowance grows
 //! with the snapshot, and whenever one has been in vain, by twice the log that it fell short of.
+//!
+//! One that is in vain goes on for as long as the log grows faster, to find out how much that is.
 
 use std::collections::BTreeMap;
 
@@ -18,19 +20,27 @@ pub(super) struct Retention {
 /// A node that has pulled a snapshot, and not reached the log since.
 #[derive(Debug, Default)]
 struct Laggard {
-    /// Earned by the snapshots that it pulled to their end before this one.
+    /// Earned by the snapshots that it pulled in vain before this one.
     extra_bytes: usize,
     /// The log that has been dropped since this one began, in spite of it.
     dropped_bytes: usize,
     sent_bytes: usize,
-    has_all: bool,
+    /// It was pulled to its end, or cut short.
+    is_over: bool,
+}
+
+impl Laggard {
+    fn allowance_bytes(&self, config: &Config) -> usize {
+        let usual = usual_bytes(config);
+        (usual + self.extra_bytes).min(MAX_GROWN_BYTES).max(usual) + self.sent_bytes
+    }
 }
 
 impl Retention {
     pub fn note_first_pull(&mut self, config: &Config, node: NodeId) {
         let laggard = self.laggards.entry(node).or_default();
         let grown = 2 * (laggard.extra_bytes + laggard.dropped_bytes) + usual_bytes(config);
-        let extra_bytes = if laggard.has_all { grown.min(MAX_GROWN_BYTES) } else { laggard.extra_bytes };
+        let extra_bytes = if laggard.is_over { grown.min(MAX_GROWN_BYTES) } else { laggard.extra_bytes };
         *laggard = Laggard { extra_bytes, ..Laggard::default() };
     }
 
@@ -42,7 +52,14 @@ impl Retention {
     pub fn note_chunk(&mut self, node: NodeId, bytes: usize) {
         let laggard = self.laggards.entry(node).or_default();
         laggard.sent_bytes += bytes;
-        laggard.has_all = bytes == 0;
+        laggard.is_over |= bytes == 0;
+    }
+
+    /// Whether to end a snapshot that is in vain. The log filled its allowance when the snapshot lost its entries. If there
+    /// is room again, the pull has been the faster since, and a new one will do.
+    pub fn cut_short(&mut self, config: &Config, node: NodeId, log_bytes: usize) -> bool {
+        let has_room = |it: &&mut Laggard| log_bytes + usual_bytes(config) < it.allowance_bytes(config);
+        self.laggards.get_mut(&node).filter(has_room).map(|laggard| laggard.is_over = true).is_some()
     }
 
     pub fn is_catching_up(&self, node: NodeId) -> bool {
@@ -52,10 +69,7 @@ impl Retention {
     /// Forgets all but these, and returns the most log that may be kept for their sake.
     pub fn allowance_bytes(&mut self, config: &Config, behind: &[NodeId]) -> usize {
         self.laggards.retain(|node, _| behind.contains(node));
-        let usual = usual_bytes(config);
-        let allowance =
-            |it: &Laggard| (usual + it.extra_bytes).min(MAX_GROWN_BYTES).max(usual) + it.sent_bytes;
-        self.laggards.values().map(allowance).max().unwrap_or(usual)
+        self.laggards.values().map(|it| it.allowance_bytes(config)).max().unwrap_or(usual_bytes(config))
     }
 }
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::group::Group;
+use super::Setting;
+use super::group::{Group, Progress};
 use super::membership::{Health, Membership, ReplicaId};
 use super::standing::Counted;
 use crate::{NodeId, Time, Wish};
@@ -28,6 +29,8 @@ pub(super) struct Steward {
     successor: Option<(ReplicaId, Time)>,
     /// When each node last said that it is about to stop.
     stopping: BTreeMap<NodeId, Time>,
+    /// And that its disk is often behind.
+    lagging: BTreeMap<NodeId, Time>,
 }
 
 /// One look at the group.
@@ -64,10 +67,12 @@ impl Steward {
     /// `None` unless it casts its node's vote. While its old self has one too, the cell is a vote short.
     pub fn counts(&self, survey: &Survey, id: ReplicaId) -> Option<Counted> {
         let of_its_node = survey.group.membership().voters.iter().filter(|voter| voter.node() == id.node());
+        // Between two offers of a snapshot, Raft has none on record.
+        let can_follow = |it: Progress| it.snapshot.is_none() && it.next > survey.group.log().base().index;
         match self.health(survey, id) {
             _ if !of_its_node.eq([&id]) => None,
             Health::CaughtUp => Some(Counted::CaughtUp),
-            Health::Behind if survey.group.progress(id)?.snapshot.is_none() => Some(Counted::Behind),
+            Health::Behind if can_follow(survey.group.progress(id)?) => Some(Counted::Behind),
             _ => None,
         }
     }
@@ -76,18 +81,26 @@ impl Steward {
         self.stopping.insert(node, now);
     }
 
+    pub fn note_lagging(&mut self, now: Time, node: NodeId) {
+        self.lagging.insert(node, now);
+    }
+
     pub fn has_successor(&self) -> bool {
         self.successor.is_some()
     }
 
     /// The replica that the layout would rather see leading, once it has been fit for a while. If our own node
-    /// is `stopping`, any that is fit will do.
-    pub fn successor(&mut self, survey: &Survey, turn: u32, stopping: bool) -> Option<ReplicaId> {
+    /// is `stopping`, any that is fit will do. If it is only `lagging`, any that is not.
+    pub fn successor(&mut self, survey: &Survey, setting: &Setting) -> Option<ReplicaId> {
+        let (Setting { turn, stopping, .. }, is_leaving) = (*setting, setting.stopping || setting.lagging);
         let Survey { now, group, wish: Wish { seats: wished, .. }, election_timeout } = *survey;
         self.stopping.retain(|_, at| now - *at < STEADY_FOR * election_timeout);
+        self.lagging.retain(|_, at| !stopping && now - *at < STEADY_FOR * election_timeout);
         let fit_on = |node: NodeId| {
             let voter = group.membership().voters.iter().rfind(|id| id.node() == node).copied();
-            let is_staying = |&id: &ReplicaId| id != group.id && !self.stopping.contains_key(&node);
+            let is_staying = |&id: &ReplicaId| {
+                id != group.id && !self.stopping.contains_key(&node) && !self.lagging.contains_key(&node)
+            };
             voter.filter(is_staying).filter(|&id| match self.health(survey, id) {
                 // Each lost packet stops the stream for a moment, and on a busy cell the wait would never end.
                 Health::Behind if self.successor.is_some_and(|(chosen, _)| chosen == id) => {
@@ -96,10 +109,10 @@ impl Steward {
                 health => health == Health::CaughtUp,
             })
         };
-        let rivals = if wished.contains(&group.id.node()) && !stopping { &wished[..1] } else { wished };
+        let rivals = if wished.contains(&group.id.node()) && !is_leaving { &wished[..1] } else { wished };
         let best = rivals.iter().find_map(|&node| fit_on(node));
         self.successor = best.map(|best| self.successor.filter(|(id, _)| *id == best).unwrap_or((best, now)));
-        let wait = if stopping { 1 } else { STEADY_FOR } + TURN_LASTS * (turn % TURNS);
+        let wait = if is_leaving { 1 } else { STEADY_FOR } + TURN_LASTS * (turn % TURNS);
         self.successor.take_if(|(_, since)| now - *since >= wait * election_timeout).map(|(id, _)| id)
     }
 

@@ -1,10 +1,10 @@
 //! A leader whose own disk lags, with no follower to hold it back. What it has not written stays in its memory.
 
-use unzoned_cell::{CellId, Config};
+use unzoned_cell::{CellId, Config, NodeId};
 use unzoned_check::Answer;
 use unzoned_sim::{Fault, Hang, MS, SECOND, World};
 
-use crate::stage::{A, B, play_with};
+use crate::stage::{A, B, Stage, play_with};
 
 /// Some tens of tasks fill either.
 fn small_backlog() -> Config {
@@ -67,9 +67,7 @@ fn a_leader_that_stays_ahead_of_its_disk_hands_over_and_its_cell_goes_on() {
     });
 }
 
-/// See journal/bugs/slow-disk-keeps-the-lead.md.
 #[test]
-#[should_panic(expected = "the cell waited for one slow disk")]
 fn a_leader_whose_disk_stalls_again_and_again_hands_over() {
     play_with(small_backlog(), 3, 3, |stage| {
         let (player, leader) = (stage.player_in(A), stage.leader(A));
@@ -83,6 +81,57 @@ fn a_leader_whose_disk_stalls_again_and_again_hands_over() {
             stage.commit(player, &[], &[&list]);
             assert!(stage.now() < end, "the cell waited for one slow disk");
         }
+    });
+}
+
+/// For so long, a player writes new lists while these stores stall for 4 s at a time, with `gap` in between.
+fn stall_again_and_again(stage: &mut Stage, player: usize, nodes: &[NodeId], gap: u64, lasting: u64) {
+    let (start, mut last) = (stage.now(), None);
+    let mut stalls = Vec::from_iter((0..nodes.len() as u64).map(|n| start + n * 1300 * MS));
+    while stage.now() < start + lasting {
+        for (&node, at) in nodes.iter().zip(&mut stalls) {
+            if stage.now() >= *at {
+                stage.apply(Fault::DiskHang(node, Hang::Store, 4 * SECOND));
+                *at += 4 * SECOND + gap;
+            }
+        }
+        if last.is_none_or(|mark| stage.answer(mark).is_some()) {
+            let list = stage.list_in(A, &stage.now().to_string());
+            last = Some(stage.send(player, &[], &[&list], None));
+        }
+        stage.run_for(20 * MS);
+    }
+}
+
+fn term(stage: &Stage) -> u64 {
+    let replicas = stage.cluster.statuses().filter(|(_, status)| status.cell == A);
+    replicas.map(|(_, status)| status.term).max().unwrap()
+}
+
+#[test]
+fn a_leader_whose_disk_stalls_for_half_of_the_time_hands_over_once_and_gets_the_lead_back_when_it_is_well() {
+    play_with(small_backlog(), 3, 3, |stage| {
+        let (player, leader, before) = (stage.player_in(A), stage.leader(A), term(stage));
+        stall_again_and_again(stage, player, &[leader], 4 * SECOND, 60 * SECOND);
+        assert!(stage.leader(A) != leader && term(stage) == before + 1, "{} terms", term(stage) - before);
+        stage.until("the lead to return", |world| world.cluster.leader(A).is_some_and(|it| it.0 == leader));
+    });
+}
+
+#[test]
+fn the_lead_does_not_go_round_while_all_disks_stall_but_leaves_one_that_hangs() {
+    play_with(small_backlog(), 3, 3, |stage| {
+        let (player, nodes, before) = (stage.player_in(A), stage.cluster.node_ids(), term(stage));
+        stall_again_and_again(stage, player, &nodes, SECOND, 90 * SECOND);
+        assert!(term(stage) <= before + 2, "the lead moved {} times", term(stage) - before);
+
+        let leader = stage.leader(A);
+        stage.apply(Fault::DiskHang(leader, Hang::Store, 20 * SECOND));
+        let others = stage.others(leader);
+        stall_again_and_again(stage, player, &others, SECOND, 19 * SECOND);
+        assert_ne!(stage.leader(A), leader);
+        // The audit wants the faults to be over.
+        stage.run_for(5 * SECOND);
     });
 }
 

@@ -6,7 +6,7 @@ use unzoned_cell::{CellId, NodeId};
 use unzoned_check::Answer;
 use unzoned_sim::{Cut, ETCD, Fault, Latency, MS, SECOND, Setup, World};
 
-use crate::stage::{A, B, C, D, play, play_on};
+use crate::stage::{A, B, C, D, Stage, play, play_on};
 
 #[test]
 fn a_cell_retires_though_the_others_never_stop_reading_one_of_its_objects() {
@@ -30,6 +30,40 @@ fn a_cell_retires_though_the_others_never_stop_reading_one_of_its_objects() {
             stage.run_for(MS);
         }
     });
+}
+
+/// The cell has about 100 keys and may move 20 a second. Each task makes one more, in any of four cells.
+fn drain_while_players_make_keys(tasks_per_s: u64) {
+    let mut setup = Setup::quiet(0, 4, 3);
+    (setup.cell.move_bytes_per_s, setup.cell.handover_keys) = (20 << 10, 10);
+    let mut stage = Stage::new(setup);
+    let players = [A, B, C].map(|cell| stage.player_in(cell));
+    let mut ids = 0..;
+    let mut make_key = |stage: &mut Stage| {
+        let id = ids.next().unwrap();
+        stage.send(players[id % 3], &[], &[], Some(&id.to_string()));
+        stage.run_for(SECOND / tasks_per_s);
+    };
+    (0..400).for_each(|_| make_key(&mut stage));
+    stage.apply(Fault::Drain(stage.leader(D), true));
+    let give_up = stage.now() + 40 * SECOND;
+    while stage.cluster.layout().stage(D).is_some() {
+        assert!(stage.now() < give_up, "the players have outrun the drain");
+        make_key(&mut stage);
+    }
+    stage.finish();
+}
+
+#[test]
+fn a_drain_ends_though_its_cell_gains_keys_as_fast_as_it_may_move_them() {
+    drain_while_players_make_keys(80);
+}
+
+/// See journal/bugs/drain-is-outrun.md.
+#[test]
+#[should_panic(expected = "the players have outrun the drain")]
+fn a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them() {
+    drain_while_players_make_keys(800);
 }
 
 #[test]

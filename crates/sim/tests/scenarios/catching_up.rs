@@ -1,0 +1,67 @@
+//! Replicas that need a snapshot, while their cell's log runs away from them.
+
+use unzoned_cell::{Config, NodeId};
+use unzoned_sim::{Damage, Fault, Hang, MS, SECOND, World};
+
+use crate::stage::{A, Stage, play_with};
+
+/// A snapshot of the cell takes many seconds, and a hundred tasks fill the log that is kept for it.
+fn cramped() -> Config {
+    Config {
+        checkpoint_bytes: 2000,
+        max_backlog_bytes: 2000,
+        retained_log_bytes: 0,
+        snapshot_chunk_bytes: 1000,
+        snapshot_bytes_per_s: 2000,
+        ..Config::default()
+    }
+}
+
+/// Returns a player, a list and a follower of A.
+fn fill(stage: &mut Stage) -> (usize, String, NodeId) {
+    let player = stage.player_in(A);
+    let lists = Vec::from_iter((0..500).map(|n| stage.list_in(A, &format!("{n:x<100}-{n}"))));
+    lists.iter().for_each(|list| stage.commit(player, &[], &[list]));
+    (player, lists[0].clone(), stage.others(stage.leader(A))[0])
+}
+
+fn is_counted(world: &World, node: NodeId) -> bool {
+    world.cluster.statuses().any(|(on, status)| on == node && status.cell == A && status.is_counted)
+}
+
+#[test]
+fn a_snapshot_that_a_burst_has_made_useless_is_not_pulled_to_its_end() {
+    play_with(cramped(), 3, 3, |stage| {
+        let (player, list, node) = fill(stage);
+        stage.apply(Fault::Damage(node, Damage::Empty));
+        stage.apply(Fault::Start(node));
+        stage.run_for(2 * SECOND);
+        // Reading fills the log, and leaves the snapshot as large as it is.
+        (0..300).for_each(|_| stage.commit(player, &[&list], &[]));
+        let counts = |world: &World| {
+            ["started", "installed"].map(|it| world.coverage().times(&format!("snapshots_{it}")))
+        };
+        let [started, installed] = counts(stage);
+        assert_eq!(started, installed + 1, "only this cell's snapshot is still on its way");
+        stage.settle();
+        assert_eq!(counts(stage), [started + 1, installed + 1], "started, and installed");
+    });
+}
+
+/// It can take no snapshot while its checkpoint hangs, so the leader offers one again and again.
+#[test]
+fn a_replica_that_is_slower_than_the_log_is_not_counted_and_catches_up_once_it_is_not() {
+    play_with(cramped(), 3, 3, |stage| {
+        let (player, list, node) = fill(stage);
+        stage.until("the follower to be counted", |world| is_counted(world, node));
+        stage.apply(Fault::DiskHang(node, Hang::Store, 20 * SECOND));
+        (0..500).for_each(|_| stage.commit(player, &[&list], &[]));
+        stage.run_for(3 * SECOND);
+        for _ in 0..100 {
+            stage.commit(player, &[&list], &[]);
+            stage.run_for(100 * MS);
+            assert!(!is_counted(stage, node), "it passes for ready, and needs a snapshot");
+        }
+        stage.until("it to catch up", |world| is_counted(world, node));
+    });
+}
