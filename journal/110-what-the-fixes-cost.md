@@ -36,6 +36,7 @@ Measured once each, on a crowded machine:
 - A timer or a hook that the runtime refuses [waits](bugs/hooks-used-up.md), and a waiting hook holds up its player's resume or logout.
 - A failover that takes over 1.2 s, or at worst half a second, [has tasks rejected](bugs/not-rejected-at-once.md) that would have waited.
 - A watch [shows nothing](bugs/stuck-asks.md) while its right cannot be confirmed.
+- A node whose disk was [often behind](bugs/slow-disk-keeps-the-lead.md) gets its leads back 20 s after that has ended. A slot that is handed over [in pieces](bugs/slot-stalls-its-leader.md) has two records for each key at its old home.
 - A node is [not ready](bugs/ready-too-early.md) while it takes on a replica, so a load balancer must not go by `/readyz`.
 
 ## Compatibility

@@ -46,4 +46,4 @@ bystanders' tasks committed at each of three looks. The slot's cell went from te
 - A move was called off among its pieces, and the audit and a backup were right (`a_crowded_slot_stays_whole_at_home_when_its_move_is_called_off_among_its_pieces`).
   From reading, the titles that had been logged stay in the books, each until its object or its slot next moves. They cost memory, and neither the census nor drift takes them for guests.
 - One more entry could outgrow a frame: `farewell-in-one-entry`, which is fixed.
-- The slot with millions of keys was timed, and is open as `slot-stalls-its-leader`.
+- The slot with millions of keys was timed, and became [slot-stalls-its-leader](slot-stalls-its-leader.md). Its fix changed how titles are sent, and ended the two passes that are described above.

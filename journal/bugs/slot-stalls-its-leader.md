@@ -1,6 +1,6 @@
-# slot-stalls-its-leader: a slot with millions of keys may never finish its move
+# slot-stalls-its-leader: a slot with millions of keys might never finish its move
 
-**Open.** It is what remains of `crowded-slot`.
+It is what remained of `crowded-slot`.
 
 ## How it showed
 
@@ -17,20 +17,45 @@ for such a slot. But players choose the ids of their tasks, and ten accounts may
 
 ## Cause
 
-A slot changes hands in one op on each side, and that op passes over all of its keys. A leader enters an op in its books before it proposes it, and answers nothing meanwhile.
+A slot changes hands in one op on each side, and that op passed over all of its keys. A leader enters an op in its books before it proposes it, and answers nothing meanwhile.
 If its followers have elected another by then, the op is lost, and the next leader does the same. At the old home the move would then never end. At the new home
 nobody could use the slot's keys that have to be looked up there, since the old home has given it up. Either cell would keep changing its leader. No data is lost.
 
 ## Fix
 
-None yet. Three were considered, and none was written:
+A slot still changes hands in one op on each side, and the new home learns the same owners, so the model is unchanged. The work is done ahead.
 
-- The new home could enter the titles as they come. But it may keep or lose an object between two pieces, so the rules of ownership and their model would change.
-- The leader could log the op without entering it, and start again from the committed books. But each new leader and each checkpoint copies the whole books, which stalls it too, at some larger size.
-- The mover could refuse such a slot. Then the node could not be drained.
+- The books keep two records where they had one: the cell's *guests*, and a *directory* of titles, by slot (`cell/src/state/books/directory.rs`).
+- Each `Entitle` op sends up to 4,096 titles ahead. The directory knows which have gone, and one that changes counts as unsent again. `HandOver` sends whatever is unsent,
+  so no right depends on the mover, which only waits until that is little. A new leader goes on from there.
+- The new home sets the titles aside in a directory of their own. With `Slots` it takes that in, slot by slot. If it has a key as a guest, that overrides the title. Its upkeep drops both later.
+- If the move is called off, or goes to another cell, the letter `DropTitles` says so, and all titles count as unsent.
+- Titles that are of no more use are freed on another thread. The mover no longer hashes or sorts all that the store has listed of a crowded slot.
 
-Left to try: keep the titles by slot, in pieces that are shared between copies of the books. Then a handover would touch no key, and a copy would be cheap.
+We had considered three other ways. The new home could enter the titles as they come, but it may keep or lose an object between two pieces. The leader could log the op without
+entering it, which only moves the stall. The mover could refuse such a slot, and then the node could not be drained.
+
+## What it cost
+
+There are two new ops, `CallOffDeparture` and `Untitle`, a new letter, and a new counter, `handover_pieces`. `Entitle` and the books have new encodings. Backups hold none of these.
+During a handover in pieces, the old home has two records of each key. To find a key's owner takes up to three lookups, where it took one.
+
+MEASURED
+
+Three things still take longer in a larger world, though none is an op:
+
+- Before the first and the last piece, the mover looks through the keys in its cache and its overlay. `--memory` bounds those.
+- A hash table is moved when it doubles, whatever has filled it.
+- Each checkpoint and each new leader copies the whole books. That is so with or without a handover.
 
 ## Tests
 
-`no_step_of_a_handover_grows_with_its_slot`, in `cell/src/state/books/tests.rs`, counts the keys that the old home's last step passes over. It is expected to fail.
+`no_step_of_a_handover_grows_with_its_slot`, in `cell/src/state/books/tests.rs`, was the expected failure. It has the same keys and limit, and now checks what the new home has, too.
+Four tests beside it change a title after it has gone ahead, call a move off, send it elsewhere, and give the new home the object. One in `mover.rs` moves 40,000 keys twice, and counts the titles in each entry.
+
+`the_first_seeds_that_grow_and_shrink_pass_with_handovers_in_small_pieces` runs seeds with one to three titles in a piece: plain, with late listings, with advances and with backups.
+It fails if no title went ahead. `UNZONED_PIECE_SEEDS` tries more.
+
+## Attempts to break it
+
+SWEPT

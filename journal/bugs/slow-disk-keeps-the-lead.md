@@ -26,4 +26,17 @@ A lead may move back and forth while such a load lasts, with at least 5 s betwee
 In the simulator, a leader whose log hangs hands over too. When all three disks hang for 12 s, the cell goes on afterwards.
 
 **A disk that stalls for 4 s at a time broke it.** It catches up for a moment in between, which starts the 5 s afresh. The leader stayed, and its cell answered about 100 tasks in 32 s, against 600 in 9 s after a handover. No answer was wrong.
-This is open. The expected failure is `a_leader_whose_disk_stalls_again_and_again_hands_over`. Left to try: go by the share of recent time that it was ahead.
+
+## The second fix
+
+A replica now also runs up a debt of time while it is ahead, and pays it off at a quarter of that pace (`cell/src/replica/lag.rs`). At 5 s it is *lagging*, until the debt is paid.
+So a disk that is behind for more than a fifth of the time lags sooner or later.
+
+A leader that lags hands over only to a follower that does not, and a follower that lags says so, and is not handed the lead. So the lead stays put while all disks are slow.
+This is weaker than stopping: a leader that is stopping, hung, or ahead for 5 s on end still hands over to a follower that lags. One rule for both would have left the lead on a disk that hangs, whenever the others were merely slow.
+
+It cost a new message between replicas, `Lagging`. A node gets its leads back 20 s after its disk has recovered. If it keeps up as a follower and not as a leader, the lead goes there and back at most every 25 s.
+A leader that is behind for a fifth of the time or less keeps the lead, and so does one whose followers lag too, though less.
+
+`a_leader_whose_disk_stalls_again_and_again_hands_over` was the expected failure, and is unchanged. It fails without this fix, and so does a test with 4 s between the stalls, in which the lead must move once and return.
+A third stalls all three disks for 90 s, and allows two changes of leader. Then the leader's disk hangs, and it must hand over.

@@ -1,0 +1,36 @@
+# useless-snapshot: a replica pulled a whole snapshot that could no longer be of use
+
+## How it showed
+
+In the independent check, `stage.py heavy_writes --how lagging,still --players 2 --seed 31138`. After 1.5 GB of writes, the node with the slow disk caught up 53 s after that disk was well again, and the check allows 40.
+Four cells installed two snapshots each. No answer was wrong.
+
+With syncs of 60 ms in place of 300, in a debug build, it showed again. The two cells whose snapshots had begun during the writes installed two each, and those that began afterwards one.
+
+## Cause
+
+A snapshot is of use only if the leader still has the log behind it. The writes outran [what it keeps](../44-catching-up.md), so it dropped that log. It knew then that the snapshot was in vain,
+but let the replica pull all of it, long after the writes had ended, and only then offered the next.
+
+## Fix
+
+The leader offers a newer snapshot as soon as the useless one has gained on the log by the usual allowance, since the next one will then do (`cell/src/replication/retention.rs`).
+That counts as a snapshot in vain, so more log is kept for the next, and repeated bursts cannot make a replica start over for ever.
+
+To start over as soon as the log is dropped would be simpler. But under a steady load every attempt would then be cut short, and raise the allowance, so the leader's memory would grow within seconds.
+
+## What it cost
+
+Nothing in encodings. The allowance grows at the same points as before, only sooner. With the default limits, up to 640 MiB more are still pulled in vain.
+
+## Tests
+
+`a_snapshot_that_a_burst_has_made_useless_is_not_pulled_to_its_end`, in `sim/tests/scenarios/catching_up.rs`, installed two snapshots without the fix, and installs one with it.
+
+RERUN
+
+## A replica that is slower than its cell's log
+
+This had been suspected as a bug of its own. It is true, and we do not mean to change it. Such a replica can catch up only if the cell slows down to its pace, and then
+[one slow disk would stop its cells](slow-disk-keeps-the-lead.md). What can be asked is that the cell goes on, that the node does not pass for ready, and that it catches up when it is fast enough again.
+Staging that found [ready-without-its-snapshot](ready-without-its-snapshot.md).
