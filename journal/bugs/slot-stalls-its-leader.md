@@ -1,6 +1,6 @@
-# slot-stalls-its-leader: a slot with millions of keys might never finish its move
+# slot-stalls-its-leader: a slot with millions of keys may never finish its move
 
-It is what remained of `crowded-slot`.
+**Narrowed.** It is what remained of `crowded-slot`. No op passes over a slot's keys any more, but [a few steps still grow](#what-remains) with the books.
 
 ## How it showed
 
@@ -40,13 +40,14 @@ entering it, which only moves the stall. The mover could refuse such a slot, and
 There are two new ops, `CallOffDeparture` and `Untitle`, a new letter, and a new counter, `handover_pieces`. `Entitle` and the books have new encodings. Backups hold none of these.
 During a handover in pieces, the old home has two records of each key. To find a key's owner takes up to three lookups, where it took one.
 
-MEASURED
+## What remains
 
-Three things still take longer in a larger world, though none is an op:
+A slot with 3,000,000 keys of 70 bytes was moved twice between leaders without Raft, in 733 steps each time, in the same kind of build. The last step took 12 ms at most at the old home, and under 4 ms at the new.
+But a hash table is moved when it doubles. The three longest steps took 324, 160 and 76 ms at the old home, and 160, 76 and 40 ms at the new. The next doubling comes at 3,700,000 keys, and would outlast
+an election timeout in that build. From reading, each new leader would then meet it again. A release build was not timed.
 
-- Before the first and the last piece, the mover looks through the keys in its cache and its overlay. `--memory` bounds those.
-- A hash table is moved when it doubles, whatever has filled it.
-- Each checkpoint and each new leader copies the whole books. That is so with or without a handover.
+That is so for any books of that size, whatever has filled them. Each checkpoint and each new leader also copies the whole books, so splitting the tables would only move the limit a little.
+Left to try: tables that grow piece by piece, and that copies of the books share. Before its first and last piece the mover also looks through its cache and overlay, which `--memory` bounds.
 
 ## Tests
 
@@ -55,6 +56,8 @@ Four tests beside it change a title after it has gone ahead, call a move off, se
 
 `the_first_seeds_that_grow_and_shrink_pass_with_handovers_in_small_pieces` runs seeds with one to three titles in a piece: plain, with late listings, with advances and with backups.
 It fails if no title went ahead. `UNZONED_PIECE_SEEDS` tries more.
+
+`no_piece_of_a_handover_moves_all_the_records_before_it` shows what remains, and is expected to fail.
 
 ## Attempts to break it
 

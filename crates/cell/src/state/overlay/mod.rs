@@ -67,7 +67,7 @@ impl Overlay {
         let fresh = self.recent.successor();
         let objects = Arc::new(std::mem::replace(&mut self.recent, fresh));
         self.frozen = Some(objects.clone());
-        CheckpointJob { index, term, books, objects }
+        CheckpointJob { index, term, books: Box::new(books), objects }
     }
 
     /// The checkpoint is in the store.
@@ -81,7 +81,7 @@ impl Overlay {
 pub struct CheckpointJob {
     index: u64,
     term: u64,
-    books: Books,
+    books: Box<Books>,
     objects: Arc<Layer>,
 }
 
