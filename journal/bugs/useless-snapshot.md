@@ -27,7 +27,9 @@ Nothing in encodings. The allowance grows at the same points as before, only soo
 
 `a_snapshot_that_a_burst_has_made_useless_is_not_pulled_to_its_end`, in `sim/tests/scenarios/catching_up.rs`, installed two snapshots without the fix, and installs one with it.
 
-RERUN
+The first case was run twice with the fix, in a debug build, with a load average of about 50 on 32 cores. No cell installed a second snapshot. With the data on a tmpfs, as at first, it passed: 560 MB were caught up in 20 s.
+With the data on a disk that was busy with other work **it failed**, since 750 MB took 56 s. There the receiver's busiest thread was its compaction. With syncs of 60 ms, six cells installed six snapshots, and took a minute, in which
+six elections each started a pull over. So the second snapshot is gone, but we have not shown that 1.5 GB fit into 40 s. That needs a release build on a quiet machine.
 
 ## A replica that is slower than its cell's log
 
