@@ -17,6 +17,10 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [slot-stalls-its-leader](bugs/slot-stalls-its-leader.md) | `no_step_of_a_handover_grows_with_its_slot` |
 | [slow-disk-keeps-the-lead](bugs/slow-disk-keeps-the-lead.md) | `a_leader_whose_disk_stalls_again_and_again_hands_over` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
+| [slot-stalls-its-leader](bugs/slot-stalls-its-leader.md) | `no_piece_of_a_handover_moves_all_the_records_before_it` |
+| [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
+| [starved-by-newcomers](bugs/starved-by-newcomers.md) | "watchers that join faster than a node starts a watch do not starve the earlier ones", in the TypeScript client |
+| [not-rejected-at-once](bugs/not-rejected-at-once.md) | `the_first_task_to_need_a_cell_with_no_replica_left_is_rejected_at_once_without_etcd` |
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [three-objects-bar-views](bugs/three-objects-bar-views.md) | `objects_whose_views_run_away_bar_no_other_objects_view` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_while_one_cached_object_is_dropped_go_no_further` |
