@@ -104,7 +104,7 @@ macro_rules! pass_on {
             visit_none() visit_unit() visit_bool(v: bool) visit_f32(v: f32) visit_char(v: char)
             visit_i8(v: i8) visit_i16(v: i16) visit_i32(v: i32) visit_i64(v: i64) visit_i128(v: i128)
             visit_u8(v: u8) visit_u16(v: u16) visit_u32(v: u32) visit_u64(v: u64) visit_u128(v: u128)
-            visit_str(v: &str) visit_borrowed_str(v: &'de str) visit_string(v: String)
+            visit_str(v: &str) visit_string(v: String)
             visit_bytes(v: &[u8]) visit_borrowed_bytes(v: &'de [u8]) visit_byte_buf(v: Vec<u8>)
         }
     };
@@ -137,7 +137,7 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Shallow<'_, V> {
     }
 
     pass_on!();
-    pass_on! { visit_f64(v: f64) }
+    pass_on! { visit_f64(v: f64) visit_borrowed_str(v: &'de str) }
 
     descend! {
         visit_some(Deserializer) visit_newtype_struct(Deserializer)

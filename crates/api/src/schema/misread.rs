@@ -1,156 +1,208 @@
 //! Compares what is stored with what a type has made of it, for where serde reads out of our sight: in tagged
 //! and untagged enums, and in flattened structs.
 //!
-//! The rule is that of [`fields`](super::fields): a struct that ignores a stored field, and lacks one of its own,
-//! looks renamed. Serde does not say which names such a struct reads, so that is found by trial.
+//! A stored name that is not written again is harmless if its struct is known to lack no field. Otherwise a
+//! [trial](super::trials) must show that the struct reads it. Whatever cannot be shown is refused.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use rmpv::Value;
+use rmpv::ValueRef as Value;
+use rmpv::decode::read_value_ref_with_max_depth;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::numbers::would_be_rounded;
-use super::unknown::parse;
-use super::writer::SKIPPED;
-use crate::host::MAX_OBJECT_BYTES;
+use super::trials::{Field, Reread, Trials, encode};
+use super::unknown::{Balance, MAX_LEVELS};
+use super::writer::NOTE;
 
-/// A trial decodes the whole value. A type has few names, and only a map whose keys change on reading has more.
-const MAX_TRIALS: usize = 64;
-/// What they may decode in all, so that reading the largest object is not taken for a runaway.
-const MAX_TRIED_BYTES: usize = 2 * MAX_OBJECT_BYTES;
+/// A lost value is looked for in at most this many fields.
+const MAX_CANDIDATES: usize = 64;
 
-type Field = (Value, Value);
-/// The fields that a struct has, skipped or not. They stand for its type, whereas players may choose which are stored.
-type Shape<'a> = BTreeSet<&'a str>;
-
-/// Reads bytes as the type, and writes that again with notes of what is [`SKIPPED`]. `None` if they do not fit.
-pub(super) type Reread<'a> = &'a dyn Fn(&[u8]) -> Option<Vec<u8>>;
-
-/// Fails if the type has taken something in `stored` for what it is not.
-pub(super) fn check(stored: &Value, understood: &Value, reread: Reread<'_>) -> Result<(), String> {
-    let balance = Balance::of(stored, understood);
-    let noted = balance.loss().and_then(|_| reread(&encode(stored))).unwrap_or_default();
-    let mut with_skipped = parse(&noted).ok();
-    with_skipped.iter_mut().for_each(fill_in_skipped);
-    let mut comparison =
-        Comparison { whole: stored, balance, reread, reread_bytes: noted.len(), trials: Vec::new() };
-    comparison.check(stored, with_skipped.as_ref().unwrap_or(understood))
-}
-
-/// For each name of a field, how many times more it is stored than understood. Names are counted, and not
-/// matched by place, because a set may come back in another order.
-pub(super) struct Balance<'a>(BTreeMap<&'a str, i64>);
-
-impl<'a> Balance<'a> {
-    pub fn of(stored: &'a Value, understood: &'a Value) -> Balance<'a> {
-        let mut balance = Balance(BTreeMap::new());
-        balance.count(stored, 1);
-        balance.count(understood, -1);
-        balance
+/// Fails if the type has taken something in `stored` for what it is not. It has written that again as `noted`.
+/// `hidden` has the addresses of the strings in `stored` that it read out of our sight, in order.
+pub(super) fn check(
+    mut stored: &[u8],
+    mut noted: &[u8],
+    hidden: &[usize],
+    balance: &Balance<'_>,
+    reread: Reread<'_>,
+) -> Result<(), String> {
+    let stored = read_value_ref_with_max_depth(&mut stored, MAX_LEVELS).map_err(|it| it.to_string())?;
+    let noted = read_value_ref_with_max_depth(&mut noted, MAX_LEVELS).map_err(|it| it.to_string())?;
+    if digest(&stored) == digest(&noted) {
+        return Ok(());
     }
-
-    /// One of the names that the type has dropped.
-    pub fn loss(&self) -> Option<&'a str> {
-        self.0.iter().find(|(_, count)| **count > 0).map(|(name, _)| *name)
-    }
-
-    fn has_lost(&self, name: &str) -> bool {
-        self.0.get(name).is_some_and(|count| *count > 0)
-    }
-
-    fn count(&mut self, value: &'a Value, step: i64) {
-        match value {
-            Value::Array(items) => items.iter().for_each(|item| self.count(item, step)),
-            Value::Map(entries) => {
-                for (key, value) in entries {
-                    match key.as_str() {
-                        Some(name) => *self.0.entry(name).or_default() += step,
-                        None => self.count(key, step),
-                    }
-                    self.count(value, step);
-                }
-            }
-            _ => {}
-        }
-    }
+    let trials = Trials::new(&stored, reread);
+    Comparison { hidden, balance, trials, path: Vec::new() }.check(&stored, Some(&noted))
 }
 
 struct Comparison<'a> {
-    /// All that is stored.
-    whole: &'a Value,
-    balance: Balance<'a>,
-    reread: Reread<'a>,
-    /// The length of what `reread` makes of the whole.
-    reread_bytes: usize,
-    /// Whether a struct of that shape reads that name.
-    trials: Vec<(Shape<'a>, &'a str, bool)>,
+    hidden: &'a [usize],
+    balance: &'a Balance<'a>,
+    trials: Trials<'a>,
+    /// From the whole to the part that is being compared.
+    path: Vec<usize>,
+}
+
+/// A map as the type has written it, and what [the writer](super::writer) has noted of it.
+#[derive(Default)]
+struct Written<'a> {
+    fields: &'a [Field<'a>],
+    /// `None` unless it is a struct.
+    name: Option<&'a Value<'a>>,
+    tag: Option<&'a Value<'a>>,
+    /// `None` if there is no telling.
+    skipped: Option<&'a [Value<'a>]>,
+}
+
+impl<'a> Written<'a> {
+    fn of(entries: &'a [Field<'a>]) -> Written<'a> {
+        match entries {
+            [(key, _), fields @ ..] if text(key) == Some(NOTE) && !fields.is_empty() => {
+                Written { fields, ..Written::default() }
+            }
+            [fields @ .., (key, note)] if text(key) == Some(NOTE) => {
+                let Value::Array(note) = note else { return Written::default() };
+                let tag = fields.first().filter(|_| note.get(1) == Some(&Value::Boolean(true)));
+                let skipped = if let Some(Value::Array(names)) = note.get(2) { Some(&names[..]) } else { None };
+                Written { fields, name: note.first(), tag: tag.map(|(_, tag)| tag), skipped }
+            }
+            fields => Written { fields, skipped: Some(&[]), ..Written::default() },
+        }
+    }
+
+    fn names(&self) -> impl Iterator<Item = &'a Value<'a>> {
+        self.fields.iter().map(|(name, _)| name).chain(self.skipped.unwrap_or_default())
+    }
 }
 
 impl<'a> Comparison<'a> {
-    fn check(&mut self, stored: &'a Value, understood: &'a Value) -> Result<(), String> {
+    /// `understood` is `None` if we cannot tell what has become of this part.
+    fn check(&mut self, stored: &'a Value<'a>, understood: Option<&'a Value<'a>>) -> Result<(), String> {
         match (stored, understood) {
-            (Value::Array(stored), Value::Array(understood)) => stored
-                .iter()
-                .zip(understood)
-                .try_for_each(|(stored, understood)| self.check(stored, understood)),
-            (Value::Map(stored), Value::Map(understood)) => self.check_fields(stored, understood),
-            _ if is_rounded(stored, understood) => Err(would_be_rounded(format_args!("{stored}"))),
+            (Value::Array(items), _) => {
+                let read = if let Some(Value::Array(read)) = understood { &read[..] } else { &[] };
+                items.iter().enumerate().try_for_each(|(at, item)| self.enter(at, item, read.get(at)))
+            }
+            (Value::Map(fields), Some(Value::Map(read))) => self.check_map(fields, Some(Written::of(read))),
+            (Value::Map(fields), _) => self.check_map(fields, None),
+            (_, Some(read)) if is_rounded(stored, read) => Err(would_be_rounded(format_args!("{stored}"))),
             _ => Ok(()),
         }
     }
 
-    fn check_fields(&mut self, stored: &'a [Field], understood: &'a [Field]) -> Result<(), String> {
-        if have_same_names(stored, understood) {
-            return stored.iter().zip(understood).try_for_each(|(stored, it)| self.check(&stored.1, &it.1));
-        }
-        let mut unmatched = BTreeMap::from_iter(understood.iter().map(|field| (spelling(&field.0), field)));
-        let mut lost = Vec::new();
-        for (name, value) in stored {
-            match unmatched.remove(&spelling(name)) {
-                Some((_, understood)) => self.check(value, understood)?,
-                None => lost.extend(name.as_str().filter(|name| self.balance.has_lost(name))),
-            }
-        }
-        if unmatched.is_empty() || lost.is_empty() {
-            return Ok(());
-        }
-        let shape = Shape::from_iter(understood.iter().filter_map(|(name, _)| name.as_str()));
-        let (aliases, strangers): (Vec<_>, Vec<_>) =
-            lost.into_iter().partition(|name| self.reads(&shape, stored, name));
-        let Some(stranger) = strangers.first() else { return Ok(()) };
-        // Each alias accounts for one of the fields that are not stored under their own names.
-        let unmatched = unmatched.into_values().filter_map(|(name, _)| name.as_str());
-        let missing = unmatched.filter(|name| self.reads(&shape, stored, name)).nth(aliases.len());
-        missing.map_or(Ok(()), |field| Err(looks_renamed(field, stranger)))
+    fn enter(&mut self, at: usize, part: &'a Value<'a>, read: Option<&'a Value<'a>>) -> Result<(), String> {
+        self.path.push(at);
+        self.check(part, read)?;
+        self.path.pop();
+        Ok(())
     }
 
-    /// Whether the struct that has these `stored` fields minds being given `name` twice, with nonsense for a value.
-    fn reads(&mut self, shape: &Shape<'a>, stored: &'a [Field], name: &'a str) -> bool {
-        let earlier = self.trials.iter().find(|trial| trial.1 == name && trial.0 == *shape);
-        if let Some((.., reads)) = earlier {
-            return *reads;
+    fn check_map(&mut self, stored: &'a [Field<'a>], written: Option<Written<'a>>) -> Result<(), String> {
+        // A set may come back in another order, so this may be what has become of another item.
+        let written = written.filter(|it| it.tag.is_none_or(|tag| stored.iter().any(|(_, it)| it == tag)));
+        let (is_paired, written) = (written.is_some(), written.unwrap_or_default());
+        let skipped = written.skipped.unwrap_or_default().iter().map(|name| (spelling(name), None));
+        let fields = written.fields.iter().map(|field| (spelling(&field.0), Some(field)));
+        let mut missing = BTreeMap::from_iter(fields.chain(skipped));
+        let mut lost = Vec::new();
+        for (at, (name, value)) in stored.iter().enumerate() {
+            match missing.remove(&spelling(name)) {
+                Some(read) => self.enter(2 * at + 1, value, read.map(|(_, value)| value))?,
+                None => lost.push(at),
+            }
         }
-        if self.trials.len() == MAX_TRIALS || self.trials.len() * self.reread_bytes > MAX_TRIED_BYTES {
-            return true;
+        let lacks_nothing = written.skipped.is_some() && missing.is_empty();
+        let is_struct = written.name.is_some() || written.skipped.is_none();
+        let candidates = Vec::from_iter(missing.values().flatten().copied().take(MAX_CANDIDATES));
+        for at in lost {
+            let (key, value) = &stored[at];
+            let echoes = Vec::from_iter(candidates.iter().copied().filter(|it| is_same(value, &it.1)));
+            if let Some(name) = text(key).filter(|name| self.is_hidden(name)) {
+                if is_struct && lacks_nothing {
+                    continue;
+                }
+                let is_suspect = if is_paired { is_struct } else { self.balance.has_lost(name) };
+                let question = || is_paired.then(|| question(&written, &stored[at], &echoes, &candidates));
+                if is_suspect && !self.trials.reads(&self.path, name, question())? {
+                    return Err(refusal(missing.keys().find_map(|it| it.as_ref().ok().copied()), name));
+                }
+            }
+            self.enter(2 * at, key, None)?;
+            if echoes.is_empty() {
+                let mut alike = candidates.iter().map(|it| &it.1).filter(|it| is_same_kind(value, it));
+                self.enter(2 * at + 1, value, alike.next().filter(|_| alike.next().is_none()))?;
+            }
         }
-        let reread = (self.reread)(&encode(&with_nonsense(self.whole, stored, name)));
-        // An untagged enum may not fail, but take another variant.
-        let reads = reread.is_none_or(|bytes| bytes.len() != self.reread_bytes);
-        self.trials.push((shape.clone(), name, reads));
-        reads
+        Ok(())
     }
+
+    fn is_hidden(&self, name: &str) -> bool {
+        self.hidden.binary_search(&name.as_ptr().addr()).is_ok()
+    }
+}
+
+/// Two structs share a trial only if they are written with the same name, tag and fields, and the `lost` value has
+/// turned up in the same fields. Untagged variants may be alike in all that if it has turned up nowhere, so
+/// those must also have made the same of the same value.
+fn question(written: &Written, lost: &Field, echoes: &[&Field], candidates: &[&Field]) -> Vec<u8> {
+    let mut names = Vec::from_iter(written.names());
+    names.sort_by_key(|name| text(name));
+    let mut parts = Vec::from_iter([written.name, written.tag].map(|it| it.unwrap_or(&Value::Nil)));
+    parts.extend(names.into_iter().chain([&Value::Nil, &lost.0]).chain(echoes.iter().map(|it| &it.0)));
+    if written.tag.is_none() && echoes.is_empty() {
+        parts.extend([&Value::Nil, &lost.1].into_iter().chain(candidates.iter().map(|it| &it.1)));
+    }
+    encode(parts)
+}
+
+fn text<'a>(value: &Value<'a>) -> Option<&'a str> {
+    if let Value::String(text) = value { text.into_str() } else { None }
 }
 
 /// Any key, in a form that can be ordered.
-fn spelling(key: &Value) -> Result<&str, String> {
-    key.as_str().ok_or_else(|| key.to_string())
+fn spelling<'a>(key: &'a Value<'a>) -> Result<&'a str, u64> {
+    text(key).ok_or_else(|| digest(key))
 }
 
-fn have_same_names(one: &[Field], other: &[Field]) -> bool {
-    one.iter().map(|(name, _)| name).eq(other.iter().map(|(name, _)| name))
+/// Leaves out notes, and the order of lists and maps.
+fn digest(value: &Value) -> u64 {
+    let sum = |digests: &mut dyn Iterator<Item = u64>, seed| {
+        xxh3_64_with_seed(&digests.fold(0, u64::wrapping_add).to_le_bytes(), seed)
+    };
+    let entry = |(key, it): &Field| xxh3_64_with_seed(&digest(it).to_le_bytes(), digest(key));
+    match value {
+        Value::Array(items) => sum(&mut items.iter().map(digest), 1),
+        Value::Map(entries) => sum(&mut Written::of(entries).fields.iter().map(entry), 2),
+        Value::String(text) => xxh3_64_with_seed(text.as_bytes(), 3),
+        other => other.as_u64().map_or_else(|| xxh3_64(&encode([other])), |it| xxh3_64_with_seed(&it.to_le_bytes(), 4)),
+    }
+}
+
+fn is_same(stored: &Value, noted: &Value) -> bool {
+    match (stored, noted) {
+        (Value::Array(stored), Value::Array(noted)) => {
+            stored.len() == noted.len() && stored.iter().zip(noted).all(|(one, other)| is_same(one, other))
+        }
+        (Value::Map(stored), Value::Map(noted)) => {
+            let noted = Written::of(noted).fields;
+            let is_same = |(one, other): (&Field, &Field)| is_same(&one.0, &other.0) && is_same(&one.1, &other.1);
+            stored.len() == noted.len() && stored.iter().zip(noted).all(is_same)
+        }
+        _ => stored == noted,
+    }
+}
+
+fn is_same_kind(stored: &Value, noted: &Value) -> bool {
+    use Value::{Array, F32, F64, Integer, Map};
+    matches!((stored, noted), (Array(_), Array(_)) | (Map(_), Map(_)) | (Integer(_) | F64(_), F32(_) | F64(_)))
 }
 
 fn is_rounded(stored: &Value, understood: &Value) -> bool {
-    let integer = stored.as_i64().map(i128::from).or(stored.as_u64().map(i128::from));
+    let integer = match stored {
+        Value::Integer(number) => number.as_i64().map(i128::from).or(number.as_u64().map(i128::from)),
+        _ => None,
+    };
     match (stored, integer, understood) {
         (&Value::F64(stored), _, &Value::F32(read)) => stored as f32 == read && stored != f64::from(read),
         (_, Some(stored), &Value::F32(read)) => stored as f32 == read && stored != read as i128,
@@ -159,38 +211,14 @@ fn is_rounded(stored: &Value, understood: &Value) -> bool {
     }
 }
 
-/// A copy of `value`, in which the map at `place` ends in two more entries.
-fn with_nonsense(value: &Value, place: &[Field], name: &str) -> Value {
-    let copy = |part| with_nonsense(part, place, name);
-    match value {
-        Value::Array(items) => Value::Array(items.iter().map(copy).collect()),
-        Value::Map(fields) if std::ptr::eq(&fields[..], place) => {
-            Value::Map([place, &vec![(name.into(), Value::Ext(0, vec![0])); 2]].concat())
-        }
-        Value::Map(fields) => Value::Map(fields.iter().map(|(key, it)| (key.clone(), copy(it))).collect()),
-        other => other.clone(),
-    }
-}
-
-/// Replaces each struct's note with the fields that it names, as nil.
-fn fill_in_skipped(value: &mut Value) {
-    match value {
-        Value::Array(items) => items.iter_mut().for_each(fill_in_skipped),
-        Value::Map(fields) => {
-            if let Some((_, Value::Array(names))) = fields.pop_if(|(name, _)| name.as_str() == Some(SKIPPED))
-            {
-                fields.extend(names.into_iter().map(|name| (name, Value::Nil)));
-            }
-            fields.iter_mut().flat_map(|(key, it)| [key, it]).for_each(fill_in_skipped);
-        }
-        _ => {}
-    }
-}
-
-fn encode(value: &Value) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    rmpv::encode::write_value(&mut bytes, value).expect("writing to memory cannot fail");
-    bytes
+fn refusal(missing: Option<&str>, stranger: &str) -> String {
+    let hidden = || {
+        format!(
+            "`{stranger}` is stored but unknown, and serde does not show whether its struct has it under \
+             another name, as in one that is flattened"
+        )
+    };
+    missing.map_or_else(hidden, |field| looks_renamed(field, stranger))
 }
 
 /// A zero in the place of `field` would be a wrong answer.

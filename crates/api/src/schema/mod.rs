@@ -5,7 +5,7 @@
 //! | just what the type has | one pass, as fast as plain serde | `reader` |
 //! | fewer fields | they are filled in | `fields`, `variants`, `zero` |
 //! | more fields | they are kept, or the write is refused | `unknown` |
-//! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread` |
+//! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread`, `trials` |
 //! | a number that does not fit | `wrong_type` | `numbers`, `misread` |
 //! | an older version | the game's upgrade function runs | here |
 //! | a newer version | `outdated` | here |
@@ -15,6 +15,7 @@ mod misread;
 mod numbers;
 mod reader;
 mod storable;
+mod trials;
 mod unknown;
 mod variants;
 mod writer;
@@ -113,20 +114,21 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
     let reread = |body: &[u8]| {
         let value =
             decode::<T, false>(body, &Notes::default()).or_else(|_| decode_carefully(body).map(|it| it.0));
-        rewrite::<T, true>(&value.ok()?, body, what).ok()
+        rewrite::<T, false>(&value.ok()?, body, what).ok().map(|bytes| bytes.len())
     };
-    let find = |understood: &[u8], notes| {
-        Unknown::find(body, understood, notes, &reread).map_err(|error| misfit(&error))
+    let find = |value: &T, understood: &[u8], notes| {
+        let noted = rewrite::<T, true>(value, body, what)?;
+        Unknown::find(body, [understood, &noted], notes, &reread).map_err(|error| misfit(&error))
     };
     match (decode_carefully(body), first_try) {
         (Ok((value, notes)), _) if !notes.has_doubts() => Ok((value, None)),
         (Ok((value, notes)), _) => {
-            let unknown = find(&rewrite::<T, false>(&value, body, what)?, notes)?;
+            let unknown = find(&value, &rewrite::<T, false>(&value, body, what)?, notes)?;
             Ok((value, unknown.map(Box::new)))
         }
         // A struct's own tag looks like an unknown field, but is written again.
         (Err(_), Some((understood, value))) if Unknown::is_nothing(body, &understood) == Ok(true) => {
-            find(&understood, Notes::default()).map(|_| (value, None))
+            find(&value, &understood, Notes::default()).map(|_| (value, None))
         }
         (Err(error), _) => Err(misfit(&error)),
     }

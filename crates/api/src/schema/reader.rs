@@ -27,6 +27,8 @@ pub(super) struct Notes {
     pub suspects: RefCell<Vec<Part>>,
     /// The places of the outermost struct's stored fields that the type does not have.
     pub strangers: RefCell<Vec<usize>>,
+    /// The addresses of the stored strings that the type has taken out of our sight, in order.
+    pub hidden: RefCell<Vec<usize>>,
     /// The fields that earlier passes found to be missing.
     pub gaps: RefCell<Vec<Gap>>,
     /// The names that earlier passes found to be aliases.
@@ -203,6 +205,7 @@ impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reade
     /// The names of fields and variants do not come this way, except in a struct that flattens another.
     fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
         self.notes.doubt::<CAREFUL>();
+        let visitor = self.wrap_as(Anything, visitor);
         self.inner.deserialize_identifier(visitor)
     }
 
@@ -219,6 +222,14 @@ impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reade
     }
 
     pass_on!();
+
+    #[inline]
+    fn visit_borrowed_str<E: Error>(self, stored: &'de str) -> Result<V::Value, E> {
+        if CAREFUL && S::IS_ANYTHING {
+            self.notes.hidden.borrow_mut().push(stored.as_ptr().addr());
+        }
+        self.inner.visit_borrowed_str(stored)
+    }
 
     fn visit_f64<E: Error>(self, stored: f64) -> Result<V::Value, E> {
         if S::IS_ANYTHING {

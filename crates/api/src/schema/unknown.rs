@@ -4,14 +4,19 @@
 //! to some part that a handler may move, swap or replace, and nothing could follow it there. So the outer
 //! field around it is *frozen*: kept as stored if the task leaves it alone, and otherwise the task is refused.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use rmpv::Value;
 use rmpv::decode::{Error as Unreadable, read_value_with_max_depth};
 
-use super::misread::{self, Balance, Reread};
+use super::misread;
 use super::reader::{Notes, Part};
+use super::trials::Reread;
 use crate::{Error, Result, code, reject};
+
+/// As deep as the typed decoder goes, which stops at 1,024 levels. The untyped one counts each level twice.
+pub(super) const MAX_LEVELS: usize = 2 * 1024 + 16;
 
 pub(crate) struct Unknown {
     /// The outermost struct's own.
@@ -31,14 +36,16 @@ struct Frozen {
 
 impl Unknown {
     /// Compares what is `stored` with what the type `understood` of it, wherever the notes have doubts.
+    /// `noted` is the same with the writer's notes.
     pub(super) fn find(
-        stored: &[u8],
-        understood: &[u8],
+        body: &[u8],
+        [understood, noted]: [&[u8]; 2],
         notes: Notes,
         reread: Reread<'_>,
     ) -> Result<Option<Unknown>> {
-        let (stored, understood) = (parse(stored)?, parse(understood)?);
-        misread::check(&stored, &understood, reread).map_err(|why| reject!("{why}"))?;
+        let (stored, understood) = (parse(body)?, parse(understood)?);
+        let balance = Balance::of(&stored, &understood);
+        misread::check(body, noted, &notes.hidden.borrow(), &balance, reread).map_err(|why| reject!("{why}"))?;
         let unknown = Unknown::by_field(&stored, &understood, notes).unwrap_or_else(|| Unknown {
             fields: Vec::new(),
             frozen: Frozen::if_lossy(None, &stored, &understood).into_iter().collect(),
@@ -117,9 +124,46 @@ impl Frozen {
     }
 }
 
-/// Goes as deep as the typed decoder, which stops at 1,024 levels. This one counts each level twice.
-pub(super) fn parse(mut bytes: &[u8]) -> Result<Value, Unreadable> {
-    read_value_with_max_depth(&mut bytes, 2 * 1024 + 8)
+/// For each name of a field, how many times more it is stored than understood. Names are counted, and not
+/// matched by place, because a set may come back in another order.
+pub(super) struct Balance<'a>(BTreeMap<&'a str, i64>);
+
+impl<'a> Balance<'a> {
+    fn of(stored: &'a Value, understood: &'a Value) -> Balance<'a> {
+        let mut balance = Balance(BTreeMap::new());
+        balance.count(stored, 1);
+        balance.count(understood, -1);
+        balance
+    }
+
+    /// One of the names that the type has dropped.
+    fn loss(&self) -> Option<&'a str> {
+        self.0.iter().find(|(_, count)| **count > 0).map(|(name, _)| *name)
+    }
+
+    pub fn has_lost(&self, name: &str) -> bool {
+        self.0.get(name).is_some_and(|count| *count > 0)
+    }
+
+    fn count(&mut self, value: &'a Value, step: i64) {
+        match value {
+            Value::Array(items) => items.iter().for_each(|item| self.count(item, step)),
+            Value::Map(entries) => {
+                for (key, value) in entries {
+                    match key.as_str() {
+                        Some(name) => *self.0.entry(name).or_default() += step,
+                        None => self.count(key, step),
+                    }
+                    self.count(value, step);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn parse(mut bytes: &[u8]) -> Result<Value, Unreadable> {
+    read_value_with_max_depth(&mut bytes, MAX_LEVELS)
 }
 
 fn would_lose(deed: &dyn Display, field: &str) -> Error {

@@ -2,16 +2,19 @@
 //!
 //! It can also note the fields that `skip_serializing_if` leaves out, for [a comparison](super::misread).
 
+use std::any::type_name;
+
 use serde::ser::{self, Serialize, Serializer};
 
 use super::numbers::write_wide;
 
 /// Acts as any of the pieces that serde passes between a type and a format. If it is `NOTING`, each struct ends
-/// in one more field, which lists the names that it has skipped. That is never stored.
+/// in one more field: its name, whether its first field is a tag, and the names that it has skipped, or nil if serde
+/// does not tell. A flattened struct, which is written as a map, begins with a nil. None of that is ever stored.
 pub(super) struct Writer<T, const NOTING: bool>(pub T);
 
 /// The name of that field.
-pub(super) const SKIPPED: &str = "\0skipped";
+pub(super) const NOTE: &str = "\0note";
 
 impl<T: Serialize + ?Sized, const NOTING: bool> Serialize for Writer<&T, NOTING> {
     #[inline]
@@ -56,13 +59,13 @@ macro_rules! opening {
 
 /// The same, where those have names.
 macro_rules! opening_fields {
-    ($($method:ident($($name:ident: $type:ty),*) -> $compound:ident)*) => {$(
+    ($($method:ident($($name:ident: $type:ty),*) -> $compound:ident named $title:ident)*) => {$(
         type $compound = Fields<S::$compound, NOTING>;
 
         #[inline]
         fn $method(self, $($name: $type,)* length: usize) -> Result<Self::$compound, S::Error> {
             let inner = self.0.$method($($name,)* length + usize::from(NOTING))?;
-            Ok(Fields { inner, skipped: Vec::new() })
+            Ok(Fields { inner, name: $title, count: 0, has_tag: false, is_copy: false, skipped: Vec::new() })
         }
     )*};
 }
@@ -86,15 +89,25 @@ impl<S: Serializer, const NOTING: bool> Serializer for Writer<S, NOTING> {
 
     opening! {
         serialize_seq(length: Option<usize>) -> SerializeSeq
-        serialize_map(length: Option<usize>) -> SerializeMap
         serialize_tuple(length: usize) -> SerializeTuple
         serialize_tuple_struct(name: Name, length: usize) -> SerializeTupleStruct
         serialize_tuple_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeTupleVariant
     }
 
     opening_fields! {
-        serialize_struct(name: Name) -> SerializeStruct
-        serialize_struct_variant(name: Name, index: u32, variant: Name) -> SerializeStructVariant
+        serialize_struct(name: Name) -> SerializeStruct named name
+        serialize_struct_variant(name: Name, index: u32, variant: Name) -> SerializeStructVariant named variant
+    }
+
+    type SerializeMap = Writer<S::SerializeMap, NOTING>;
+
+    #[inline]
+    fn serialize_map(self, length: Option<usize>) -> Result<Self::SerializeMap, S::Error> {
+        let mut map = self.0.serialize_map(length)?;
+        if NOTING && length.is_none() {
+            ser::SerializeMap::serialize_entry(&mut map, NOTE, &())?;
+        }
+        Ok(Writer(map))
     }
 
     fn serialize_i128(self, number: i128) -> Result<S::Ok, S::Error> {
@@ -141,6 +154,11 @@ compounds! {
 
 pub(super) struct Fields<S, const NOTING: bool> {
     inner: S,
+    name: Name,
+    count: usize,
+    has_tag: bool,
+    /// It comes from a buffer of serde's, as a flattened variant does. That has forgotten what was skipped.
+    is_copy: bool,
     skipped: Vec<Name>,
 }
 
@@ -152,6 +170,11 @@ macro_rules! structs {
 
             #[inline]
             fn serialize_field<T: Serialize + ?Sized>(&mut self, name: Name, part: &T) -> Result<(), S::Error> {
+                if NOTING {
+                    self.has_tag |= self.count == 0 && type_name::<T>() == "str";
+                    self.is_copy |= type_name::<T>().ends_with("::content::Content");
+                    self.count += 1;
+                }
                 self.inner.serialize_field(name, &Writer::<_, NOTING>(part))
             }
 
@@ -164,7 +187,10 @@ macro_rules! structs {
             #[inline]
             fn end(mut self) -> Result<S::Ok, S::Error> {
                 if NOTING {
-                    self.inner.serialize_field(SKIPPED, &self.skipped)?;
+                    // An empty struct may be a copy too.
+                    let is_told = !self.is_copy && self.count + self.skipped.len() > 0;
+                    let note = (self.name, self.has_tag, is_told.then_some(&self.skipped));
+                    self.inner.serialize_field(NOTE, &note)?;
                 }
                 self.inner.end()
             }

@@ -250,9 +250,7 @@ fn a_renamed_field_that_serde_hides_is_not_read_as_a_default_that_resembles_it()
     assert_rejected(outcome, "wrong_type", "`weapon` is stored but unknown");
 }
 
-/// A known bug: `journal/bugs/renamed-out-of-sight.md`.
 #[test]
-#[should_panic(expected = "a renamed field is read as left out")]
 fn a_renamed_field_in_a_flattened_struct_is_not_read_as_one_that_was_skipped() {
     parts! {
         struct Belt { #[serde(skip_serializing_if = "Option::is_none")] sword: Option<u8> }
@@ -270,8 +268,11 @@ fn a_renamed_field_in_a_flattened_struct_is_not_read_as_one_that_was_skipped() {
 fn an_older_build_reads_an_added_field_beside_one_that_was_skipped() {
     heroes! {
         struct Old { #[serde(skip_serializing_if = "Option::is_none")] sword: Option<u8> }
+        struct New { #[serde(skip_serializing_if = "Option::is_none")] sword: Option<u8>, title: String }
     }
-    let outcome = read::<Old>(&mut world_with(json!({"title": "Sir"})));
+    let mut world = World::default();
+    world.run(|tx| tx.create(Ref::singleton(), New { sword: None, title: "Sir".into() })).unwrap();
+    let outcome = read::<Old>(&mut world);
     assert!(outcome == Ok(Old { sword: None }), "an added field is taken for a rename");
 }
 
@@ -359,9 +360,7 @@ fn a_renamed_field_is_noticed_behind_items_of_many_shapes() {
     assert_rejected(outcome, "wrong_type", "missing field `sword`, and `weapon` is stored");
 }
 
-/// A known bug: `journal/bugs/renamed-out-of-sight.md`.
 #[test]
-#[should_panic(expected = "a renamed field is read as left out")]
 fn a_renamed_field_is_noticed_behind_three_aliases_in_a_large_object() {
     parts! {
         #[serde(tag = "is")] enum Cloak { Plain { #[serde(alias = "hue", alias = "dye")] colour: u8 } }
@@ -369,12 +368,79 @@ fn a_renamed_field_is_noticed_behind_three_aliases_in_a_large_object() {
     heroes! {
         struct Bag { lore: String, cloaks: Vec<Cloak>, items: Vec<Item> }
     }
-    let outcome = read::<Bag>(&mut world_with(json!({
+    let mut bag = json!({
         "lore": "x".repeat(900_000),
         "cloaks": [{"is": "Plain", "hue": 1}, {"is": "Plain", "dye": 1}],
         "items": [{"is": "Ring", "price": 1}, {"is": "Belt", "weapon": 7}],
-    })));
-    assert!(outcome.is_err(), "a renamed field is read as left out");
+    });
+    let outcome = read::<Bag>(&mut world_with(bag.clone()));
+    assert_rejected(outcome, "wrong_type", "missing field `sword`, and `weapon` is stored");
+    bag["items"][1] = json!({"is": "Belt", "sword": 7});
+    assert!(read::<Bag>(&mut world_with(bag)).is_ok());
+}
+
+#[test]
+fn one_variants_alias_does_not_vouch_for_another_with_the_same_fields() {
+    parts! {
+        #[serde(tag = "is")]
+        enum Tagged { Ring { #[serde(alias = "weapon")] sword: Option<u8>, a: u8 }, Belt { sword: Option<u8>, a: u8 } }
+        #[serde(untagged)]
+        enum Untagged { Ring { #[serde(alias = "weapon")] sword: Option<u8>, a: u8 }, Belt { sword: Option<u8>, a: bool } }
+    }
+    heroes! {
+        struct A(Vec<Tagged>);
+        struct B(Vec<Untagged>);
+    }
+    let items = json!([{"is": "Ring", "weapon": 7, "a": 1}, {"is": "Belt", "weapon": 7, "a": 1}]);
+    assert_rejected(read::<A>(&mut world_with(items)), "wrong_type", "missing field `sword`");
+    let items = json!([{"weapon": 7, "a": 1}, {"weapon": 7, "a": true}]);
+    assert_rejected(read::<B>(&mut world_with(items)), "wrong_type", "missing field `sword`");
+}
+
+#[test]
+fn a_renamed_field_is_noticed_inside_a_field_that_is_aliased_or_skipped() {
+    fn is_bare(item: &Item) -> bool {
+        *item == Item::Belt { sword: None }
+    }
+    heroes! {
+        struct Aliased { #[serde(alias = "bag")] items: Vec<Item> }
+        struct Skipped { #[serde(skip_serializing_if = "is_bare")] bag: Item }
+    }
+    let belt = json!({"is": "Belt", "weapon": 7});
+    assert_rejected(read::<Aliased>(&mut world_with(json!({"bag": [belt]}))), "wrong_type", "`weapon`");
+    assert_rejected(read::<Skipped>(&mut world_with(json!({"bag": belt}))), "wrong_type", "`weapon`");
+}
+
+#[test]
+fn a_renamed_field_is_noticed_though_its_new_name_is_missing_elsewhere() {
+    parts! {
+        #[serde(tag = "is")] enum Tagged { Ring { weapon: Option<u8> }, Belt { sword: Option<u8> } }
+    }
+    heroes! {
+        struct Bag(Vec<Tagged>);
+    }
+    let items = json!([{"is": "Ring"}, {"is": "Belt", "weapon": 7}]);
+    assert_rejected(read::<Bag>(&mut world_with(items)), "wrong_type", "missing field `sword`");
+}
+
+#[test]
+fn an_alias_whose_values_are_converted_is_read_and_never_taken_on_trust() {
+    #[derive(Serialize, Deserialize, Clone, Debug, PartialEq)]
+    struct Ring {
+        #[serde(alias = "price")]
+        worth: f64,
+    }
+    heroes! {
+        #[serde(tag = "is")] enum Tagged { Ring(Ring) }
+        #[serde(untagged)] enum Untagged { Ring(Ring) }
+        struct A(Vec<Tagged>);
+        struct B(Vec<Untagged>);
+    }
+    let rings = |count| world_with((0..count).map(|price| json!({"is": "Ring", "price": price})).collect());
+    assert_eq!(read::<A>(&mut rings(10_000)).unwrap().0[9999], Tagged::Ring(Ring { worth: 9999.0 }));
+    let rings = |count| world_with((0..count).map(|price| json!({"price": price})).collect());
+    assert_eq!(read::<B>(&mut rings(1000)).unwrap().0[999], Untagged::Ring(Ring { worth: 999.0 }));
+    assert_rejected(read::<B>(&mut rings(10_000)), "wrong_type", "too many places");
 }
 
 #[test]
@@ -468,7 +534,8 @@ fn a_newer_field_is_noticed_however_serde_hides_it() {
     let sail = json!({"it": {"is": "Sail", "knots": 1}});
     check::<A>(sail, json!({"it": {"is": "Sail", "knots": 1, "new": 1}}), |a| a.it = None);
     check::<B>(json!({"it": {"knots": 1}}), json!({"it": {"knots": 1, "new": 1}}), |b| b.it = None);
-    check::<C>(json!({"edge": 1}), json!({"edge": 1, "new": 1}), |c| c.it.sword.edge = 2);
+    change::<C>(&mut world_with(json!({"edge": 1})), |c| c.it.sword.edge = 2).unwrap();
+    assert_rejected(read::<C>(&mut world_with(json!({"edge": 1, "new": 1}))), "wrong_type", "`new`");
     check::<D>(json!({"Sail": {"knots": 1}}), json!({"Sail": {"knots": 1, "new": 1}}), |d| d.0 = Order::Rest);
     check::<E>(json!([{"edge": 2}, {"edge": 1}]), json!([{"edge": 2}, {"edge": 1, "new": 1}]), |e| {
         e.0.clear()

@@ -11,5 +11,6 @@ mod objects;
 mod reading_back;
 mod references;
 mod registry;
+mod renames;
 mod timers;
 mod world;
