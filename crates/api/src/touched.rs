@@ -152,6 +152,12 @@ impl Entry {
         }
     }
 
+    /// Zero once any attempt has decoded the object.
+    pub fn undecoded_bytes(&self) -> usize {
+        let undecoded = self.before.as_ref().filter(|value| value.decoded().get().is_none());
+        undecoded.map_or(0, |value| value.bytes().len())
+    }
+
     /// The object as this attempt has left it so far.
     pub fn object<T: Object>(&self) -> Result<Option<Arc<T>>> {
         let key = &self.key;

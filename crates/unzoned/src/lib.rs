@@ -107,6 +107,7 @@ pub mod testing;
 
 pub use game::Game;
 pub use unzoned_api::*;
+pub use unzoned_node::Stoppable;
 
 /// What nearly every file of a game uses. Deriving `Serialize` also needs `serde` among its dependencies.
 pub mod prelude {

@@ -33,7 +33,7 @@ pub(super) fn check(
         return Ok(());
     }
     let trials = Trials::new(&stored, reread);
-    Comparison { hidden, balance, trials, path: Vec::new() }.check(&stored, Some(&noted))
+    Comparison { hidden, balance, trials, path: Vec::new(), guesses: Vec::new() }.check(&stored, Some(&noted))
 }
 
 struct Comparison<'a> {
@@ -42,6 +42,8 @@ struct Comparison<'a> {
     trials: Trials<'a>,
     /// From the whole to the part that is being compared.
     path: Vec<usize>,
+    /// The stored keys on that path that are not written again, such as the old names of variants.
+    guesses: Vec<&'a Value<'a>>,
 }
 
 /// A map as the type has written it, and what [the writer](super::writer) has noted of it.
@@ -50,7 +52,7 @@ struct Written<'a> {
     fields: &'a [Field<'a>],
     /// `None` unless it is a struct.
     name: Option<&'a Value<'a>>,
-    tag: Option<&'a Value<'a>>,
+    tag: Option<&'a Field<'a>>,
     /// `None` if there is no telling.
     skipped: Option<&'a [Value<'a>]>,
 }
@@ -64,8 +66,9 @@ impl<'a> Written<'a> {
             [fields @ .., (key, note)] if text(key) == Some(NOTE) => {
                 let Value::Array(note) = note else { return Written::default() };
                 let tag = fields.first().filter(|_| note.get(1) == Some(&Value::Boolean(true)));
-                let skipped = if let Some(Value::Array(names)) = note.get(2) { Some(&names[..]) } else { None };
-                Written { fields, name: note.first(), tag: tag.map(|(_, tag)| tag), skipped }
+                let skipped =
+                    if let Some(Value::Array(names)) = note.get(2) { Some(&names[..]) } else { None };
+                Written { fields, name: note.first(), tag, skipped }
             }
             fields => Written { fields, skipped: Some(&[]), ..Written::default() },
         }
@@ -100,19 +103,22 @@ impl<'a> Comparison<'a> {
 
     fn check_map(&mut self, stored: &'a [Field<'a>], written: Option<Written<'a>>) -> Result<(), String> {
         // A set may come back in another order, so this may be what has become of another item.
-        let written = written.filter(|it| it.tag.is_none_or(|tag| stored.iter().any(|(_, it)| it == tag)));
+        let written = written.filter(|it| it.tag.is_none_or(|tag| stored.contains(tag)));
         let (is_paired, written) = (written.is_some(), written.unwrap_or_default());
         let skipped = written.skipped.unwrap_or_default().iter().map(|name| (spelling(name), None));
         let fields = written.fields.iter().map(|field| (spelling(&field.0), Some(field)));
         let mut missing = BTreeMap::from_iter(fields.chain(skipped));
-        let mut lost = Vec::new();
+        let (mut lost, mut may_be_another) = (Vec::new(), false);
         for (at, (name, value)) in stored.iter().enumerate() {
             match missing.remove(&spelling(name)) {
-                Some(read) => self.enter(2 * at + 1, value, read.map(|(_, value)| value))?,
+                Some(read) => {
+                    may_be_another |= written.tag.is_none() && read.is_some_and(|it| differs(value, &it.1));
+                    self.enter(2 * at + 1, value, read.map(|(_, value)| value))?;
+                }
                 None => lost.push(at),
             }
         }
-        let lacks_nothing = written.skipped.is_some() && missing.is_empty();
+        let lacks_nothing = written.skipped.is_some() && missing.is_empty() && !may_be_another;
         let is_struct = written.name.is_some() || written.skipped.is_none();
         let candidates = Vec::from_iter(missing.values().flatten().copied().take(MAX_CANDIDATES));
         for at in lost {
@@ -123,7 +129,10 @@ impl<'a> Comparison<'a> {
                     continue;
                 }
                 let is_suspect = if is_paired { is_struct } else { self.balance.has_lost(name) };
-                let question = || is_paired.then(|| question(&written, &stored[at], &echoes, &candidates));
+                let may_share = is_paired && !may_be_another;
+                let question = || {
+                    may_share.then(|| question(&written, &self.guesses, &stored[at], &echoes, &candidates))
+                };
                 if is_suspect && !self.trials.reads(&self.path, name, question())? {
                     return Err(refusal(missing.keys().find_map(|it| it.as_ref().ok().copied()), name));
                 }
@@ -131,7 +140,9 @@ impl<'a> Comparison<'a> {
             self.enter(2 * at, key, None)?;
             if echoes.is_empty() {
                 let mut alike = candidates.iter().map(|it| &it.1).filter(|it| is_same_kind(value, it));
+                self.guesses.push(key);
                 self.enter(2 * at + 1, value, alike.next().filter(|_| alike.next().is_none()))?;
+                self.guesses.pop();
             }
         }
         Ok(())
@@ -145,10 +156,18 @@ impl<'a> Comparison<'a> {
 /// Two structs share a trial only if they are written with the same name, tag and fields, and the `lost` value has
 /// turned up in the same fields. Untagged variants may be alike in all that if it has turned up nowhere, so
 /// those must also have made the same of the same value.
-fn question(written: &Written, lost: &Field, echoes: &[&Field], candidates: &[&Field]) -> Vec<u8> {
+fn question(
+    written: &Written,
+    guesses: &[&Value],
+    lost: &Field,
+    echoes: &[&Field],
+    candidates: &[&Field],
+) -> Vec<u8> {
     let mut names = Vec::from_iter(written.names());
     names.sort_by_key(|name| text(name));
-    let mut parts = Vec::from_iter([written.name, written.tag].map(|it| it.unwrap_or(&Value::Nil)));
+    let mut parts =
+        Vec::from_iter([written.name, written.tag.map(|it| &it.1)].map(|it| it.unwrap_or(&Value::Nil)));
+    parts.extend(guesses.iter().copied().chain([&Value::Nil]));
     parts.extend(names.into_iter().chain([&Value::Nil, &lost.0]).chain(echoes.iter().map(|it| &it.0)));
     if written.tag.is_none() && echoes.is_empty() {
         parts.extend([&Value::Nil, &lost.1].into_iter().chain(candidates.iter().map(|it| &it.1)));
@@ -175,7 +194,9 @@ fn digest(value: &Value) -> u64 {
         Value::Array(items) => sum(&mut items.iter().map(digest), 1),
         Value::Map(entries) => sum(&mut Written::of(entries).fields.iter().map(entry), 2),
         Value::String(text) => xxh3_64_with_seed(text.as_bytes(), 3),
-        other => other.as_u64().map_or_else(|| xxh3_64(&encode([other])), |it| xxh3_64_with_seed(&it.to_le_bytes(), 4)),
+        other => other
+            .as_u64()
+            .map_or_else(|| xxh3_64(&encode([other])), |it| xxh3_64_with_seed(&it.to_le_bytes(), 4)),
     }
 }
 
@@ -186,16 +207,27 @@ fn is_same(stored: &Value, noted: &Value) -> bool {
         }
         (Value::Map(stored), Value::Map(noted)) => {
             let noted = Written::of(noted).fields;
-            let is_same = |(one, other): (&Field, &Field)| is_same(&one.0, &other.0) && is_same(&one.1, &other.1);
+            let is_same =
+                |(one, other): (&Field, &Field)| is_same(&one.0, &other.0) && is_same(&one.1, &other.1);
             stored.len() == noted.len() && stored.iter().zip(noted).all(is_same)
         }
         _ => stored == noted,
     }
 }
 
+/// Whether these are plain values, and the one is not just the other as a float.
+fn differs(stored: &Value, noted: &Value) -> bool {
+    !is_same_kind(stored, noted)
+        && stored != noted
+        && !matches!((stored, noted), (Value::F32(_), Value::F32(_) | Value::F64(_)))
+}
+
 fn is_same_kind(stored: &Value, noted: &Value) -> bool {
     use Value::{Array, F32, F64, Integer, Map};
-    matches!((stored, noted), (Array(_), Array(_)) | (Map(_), Map(_)) | (Integer(_) | F64(_), F32(_) | F64(_)))
+    matches!(
+        (stored, noted),
+        (Array(_), Array(_)) | (Map(_), Map(_)) | (Integer(_) | F64(_), F32(_) | F64(_))
+    )
 }
 
 fn is_rounded(stored: &Value, understood: &Value) -> bool {

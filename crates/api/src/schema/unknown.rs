@@ -45,7 +45,8 @@ impl Unknown {
     ) -> Result<Option<Unknown>> {
         let (stored, understood) = (parse(body)?, parse(understood)?);
         let balance = Balance::of(&stored, &understood);
-        misread::check(body, noted, &notes.hidden.borrow(), &balance, reread).map_err(|why| reject!("{why}"))?;
+        misread::check(body, noted, &notes.hidden.borrow(), &balance, reread)
+            .map_err(|why| reject!("{why}"))?;
         let unknown = Unknown::by_field(&stored, &understood, notes).unwrap_or_else(|| Unknown {
             fields: Vec::new(),
             frozen: Frozen::if_lossy(None, &stored, &understood).into_iter().collect(),

@@ -91,8 +91,12 @@ build!(
     gem(skip)
 );
 
-const BUILDS: [(&str, [Shape; 7]); 4] =
-    [("old", old::SHAPES), ("sparse", sparse::SHAPES), ("wider", wider::SHAPES), ("renamed", renamed::SHAPES)];
+const BUILDS: [(&str, [Shape; 7]); 4] = [
+    ("old", old::SHAPES),
+    ("sparse", sparse::SHAPES),
+    ("wider", wider::SHAPES),
+    ("renamed", renamed::SHAPES),
+];
 /// The shapes from here on are flattened.
 const FIRST_FLAT: usize = 5;
 

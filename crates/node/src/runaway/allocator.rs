@@ -31,6 +31,21 @@ thread_local! {
 /// jemalloc, made safe for stopping runaway handlers.
 pub struct Allocator;
 
+/// Makes any other allocator safe for that.
+pub struct Stoppable<A>(pub A);
+
+/// Fails unless the global allocator is one of those two. With any other, a runaway could hang the node.
+pub fn check_allocator() -> anyhow::Result<()> {
+    stop_on_leaving();
+    drop(std::hint::black_box(Box::new(0u8)));
+    anyhow::ensure!(
+        !THREAD.with(|thread| thread.must_stop.swap(false, Relaxed)),
+        "this game has an allocator of its own, in which a runaway handler could hang the node: wrap it, as in \
+         `#[global_allocator] static HEAP: unzoned::Stoppable<Mine> = unzoned::Stoppable(Mine);`"
+    );
+    Ok(())
+}
+
 /// Call this first in a thread that runs handlers. The allocator's frames are a recursion's deepest, so that
 /// is where its stack would most likely run out. It is stopped before it gets there.
 pub fn limit_stack(stack_bytes: usize) {
@@ -65,31 +80,72 @@ fn unstopped<T>(call: impl FnOnce() -> T) -> T {
         thread.is_inside.store(false, Relaxed);
         compiler_fence(SeqCst);
         if thread.must_stop.load(Relaxed) {
+            thread.must_stop.store(false, Relaxed);
             Probe::park_if_condemned();
         }
         result
     })
 }
 
+macro_rules! pass_on {
+    ($this:ident => $inner:expr) => {
+        #[inline]
+        unsafe fn alloc(&$this, layout: Layout) -> *mut u8 {
+            unstopped(|| unsafe { $inner.alloc(layout) })
+        }
+
+        #[inline]
+        unsafe fn alloc_zeroed(&$this, layout: Layout) -> *mut u8 {
+            unstopped(|| unsafe { $inner.alloc_zeroed(layout) })
+        }
+
+        #[inline]
+        unsafe fn realloc(&$this, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+            unstopped(|| unsafe { $inner.realloc(block, layout, size) })
+        }
+
+        #[inline]
+        unsafe fn dealloc(&$this, block: *mut u8, layout: Layout) {
+            unstopped(|| unsafe { $inner.dealloc(block, layout) })
+        }
+    };
+}
+
 // SAFETY: each call is passed on as it is. What surrounds it neither allocates nor unwinds.
 unsafe impl GlobalAlloc for Allocator {
-    #[inline]
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unstopped(|| unsafe { Jemalloc.alloc(layout) })
+    pass_on!(self => Jemalloc);
+}
+
+// SAFETY: the same.
+unsafe impl<A: GlobalAlloc> GlobalAlloc for Stoppable<A> {
+    pass_on!(self => self.0);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// These tests have the system's allocator.
+    #[test]
+    fn an_allocator_that_is_not_wrapped_is_refused() {
+        assert!(check_allocator().unwrap_err().to_string().contains("Stoppable"));
     }
 
-    #[inline]
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unstopped(|| unsafe { Jemalloc.alloc_zeroed(layout) })
-    }
+    #[test]
+    fn a_thread_is_known_to_be_inside_any_allocator_that_is_wrapped() {
+        struct Spy(AtomicBool);
+        // SAFETY: it hands out nothing.
+        unsafe impl GlobalAlloc for Spy {
+            unsafe fn alloc(&self, _: Layout) -> *mut u8 {
+                self.0.store(is_inside(), Relaxed);
+                std::ptr::null_mut()
+            }
 
-    #[inline]
-    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        unstopped(|| unsafe { Jemalloc.realloc(block, layout, size) })
-    }
-
-    #[inline]
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unstopped(|| unsafe { Jemalloc.dealloc(block, layout) })
+            unsafe fn dealloc(&self, _: *mut u8, _: Layout) {}
+        }
+        let wrapped = Stoppable(Spy(AtomicBool::new(false)));
+        // SAFETY: the layout is not empty.
+        unsafe { wrapped.alloc(Layout::new::<u8>()) };
+        assert!(wrapped.0.0.load(Relaxed) && !is_inside());
     }
 }

@@ -44,6 +44,9 @@ struct Record {
     suspects: Vec<Deed>,
     killers: Vec<(Offence, SystemTime)>,
     runaways: Vec<Deed>,
+    /// Those of them that only earlier processes have seen run away.
+    #[serde(skip)]
+    inherited: Vec<Deed>,
 }
 
 impl Deaths {
@@ -69,6 +72,7 @@ impl Deaths {
             }
         }
         let held_back = (record.runaways.clone(), clock::time() + HOLD_BACK);
+        record.inherited = record.runaways.clone();
         record.save(&dir).with_context(|| cannot_write(&dir))?;
         Ok(Deaths {
             dir,
@@ -97,6 +101,7 @@ impl Deaths {
     /// This timer or hook has run away itself.
     pub fn note_runaway(&self, deed: Deed) {
         let mut record = self.record.lock();
+        record.inherited.retain(|inherited| *inherited != deed);
         if !record.runaways.contains(&deed) {
             push(&mut record.runaways, deed);
             self.save(&record);
@@ -111,6 +116,20 @@ impl Deaths {
         let mut record = self.record.lock();
         if let Some(place) = record.runaways.iter().position(|runaway| *runaway == deed) {
             record.runaways.remove(place);
+            self.save(&record);
+        }
+    }
+
+    /// Forgets the runaways of earlier processes that have had their turn, and have not run away again. They may
+    /// have run on another node, or been cancelled.
+    pub fn sweep(&self, now: Time) {
+        if self.held_back.0.is_empty() || now < self.held_back.1 + HOLD_BACK {
+            return;
+        }
+        let mut record = self.record.lock();
+        let inherited = std::mem::take(&mut record.inherited);
+        if !inherited.is_empty() {
+            record.runaways.retain(|runaway| !inherited.contains(runaway));
             self.save(&record);
         }
     }
@@ -216,6 +235,19 @@ mod tests {
         assert!(start(&data, "first").0.check_turn(deed(1)).is_err(), "the runaway goes first again");
         start(&data, "first").0.forgive(deed(1));
         assert!(start(&data, "first").0.check_turn(deed(1)).is_ok());
+    }
+
+    #[test]
+    fn a_runaway_that_is_not_seen_again_is_not_held_back_for_ever() {
+        let data = tempfile::tempdir().unwrap();
+        let held_back = |deaths: &Deaths| [1, 2].map(|call| deaths.check_turn(deed(call)).is_err());
+        [1, 2].into_iter().for_each(|call| start(&data, "first").0.note_runaway(deed(call)));
+        start(&data, "first").0.sweep(clock::time() + HOLD_BACK / 2);
+        let (deaths, _) = start(&data, "first");
+        assert_eq!(held_back(&deaths), [true, true]);
+        deaths.note_runaway(deed(2));
+        deaths.sweep(clock::time() + 2 * HOLD_BACK);
+        assert_eq!(held_back(&start(&data, "first").0), [false, true]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::process::Command;
 use std::sync::{Arc, Barrier};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::Handlers;
@@ -75,6 +75,34 @@ fn dawdle(_tx: &mut Tx, begun: String, may_end: String) -> Result<()> {
         std::thread::sleep(Duration::from_millis(5));
     }
     Ok(())
+}
+
+/// Stands for contents that take 10 ms to decode.
+#[derive(Serialize, Deserialize, Clone)]
+#[serde(from = "u8")]
+struct Dense(u8);
+
+impl From<u8> for Dense {
+    fn from(number: u8) -> Dense {
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_millis(10) {}
+        Dense(number)
+    }
+}
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Tome(Dense, String);
+
+#[task]
+fn write_tome(tx: &mut Tx, number: u32) -> Result<()> {
+    tx.create(Ref::named(number), Tome(Dense(1), "a".repeat(1_000_000)))
+}
+
+#[task]
+fn read_tomes(tx: &mut Tx, count: u32) -> Result<u32> {
+    let tomes = Vec::from_iter((0..count).map(Ref::<Tome>::named));
+    tx.prefetch(tomes.iter().map(Ref::for_read))?;
+    tomes.iter().map(|tome| Ok(u32::from(tx.read(tome)?.0.0))).sum()
 }
 
 fn recurse(depth: u64) -> u64 {
@@ -220,7 +248,7 @@ fn node() {
     let config: unzoned_node::NodeConfig = serde_json::from_str(&settings).unwrap();
     let game = game.task(dawdle).task(echo).task(greet).operator(reset).scheduled(tick);
     let game = game.task(count_later).scheduled(count_unless_cursed).task(grumble_later).scheduled(grumble);
-    let game = game.task(refuse_all).scheduled(light);
+    let game = game.task(write_tome).task(read_tomes).task(refuse_all).scheduled(light);
     let game = if config.cluster_name == WITH_HOOKS { with_hooks(game) } else { game };
     if let Err(error) = unzoned_node::run(config, Arc::new(game)) {
         eprintln!("{error:#}");

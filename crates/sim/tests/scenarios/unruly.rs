@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use unzoned_api::Key;
 use unzoned_api::host::Patience;
-use unzoned_cell::{CellId, Config};
+use unzoned_cell::{CellId, Config, NodeId};
 use unzoned_check::Answer;
 use unzoned_sim::{Fault, Latency, MS, SECOND, Setup, Unruly};
 
@@ -47,6 +47,17 @@ fn a_players_task_that_never_settles_is_rejected_and_the_session_goes_on() {
         assert_eq!(answer(stage, player, Unruly::Wander), "unsettled");
         stage.commit(player, &[], &["x"]);
     });
+}
+
+#[test]
+fn a_task_that_never_settles_is_named_as_the_cause_however_slow_its_attempts_are() {
+    for latency in [30 * MS, 300 * MS] {
+        play(3, 3, |stage| {
+            let player = stage.player_in(A);
+            (1..=3).for_each(|node| stage.apply(Fault::DiskLatency(NodeId(node), Latency(latency))));
+            assert_eq!(answer(stage, player, Unruly::Wander), "unsettled");
+        });
+    }
 }
 
 #[test]

@@ -28,6 +28,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow};
 use clap::{Args, FromArgMatches, Parser, Subcommand};
 use unzoned_api::Handlers;
+use unzoned_node::check_allocator;
 use unzoned_node::{NodeArgs, NodeConfig};
 
 /// A game server, built on Unzoned
@@ -82,10 +83,10 @@ enum Command {
 
 pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
     let outcome = match Cli::parse().command {
-        Command::Dev(dev) => dev.run(logic),
+        Command::Dev(dev) => check_allocator().and_then(|()| dev.run(logic)),
         Command::Node(mut node) => {
             node.0.only_joins = node.0.initial_nodes.is_none();
-            unzoned_node::run(node.0, logic)
+            check_allocator().and_then(|()| unzoned_node::run(node.0, logic))
         }
         Command::Cluster(command) => command.run(&*logic),
         Command::Status(status) => status.run(),

@@ -20,6 +20,8 @@ pub(super) struct Attempt<'a> {
     minted: &'a mut Vec<Key>,
     mints: usize,
     pub missed: bool,
+    /// It has ended for having decoded enough, which counts as a miss too.
+    pub has_paused: bool,
 }
 
 /// Makes keys that have never been used.
@@ -67,7 +69,7 @@ impl<'a> Attempt<'a> {
         age: Age,
         touched: Needs,
     ) -> Attempt<'a> {
-        Attempt { objects, waiting, mint, age, touched, minted, mints: 0, missed: false }
+        Attempt { objects, waiting, mint, age, touched, minted, mints: 0, missed: false, has_paused: false }
     }
 
     fn has_minted(&self, key: &Key) -> bool {
@@ -105,5 +107,10 @@ impl Host for Attempt<'_> {
         }
         self.mints += 1;
         self.minted[self.mints - 1].clone()
+    }
+
+    fn pause(&mut self) -> Result<(), Missing> {
+        (self.missed, self.has_paused) = (true, true);
+        Err(Missing)
     }
 }

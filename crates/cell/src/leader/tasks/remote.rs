@@ -163,4 +163,9 @@ impl Host for Reader<'_> {
         self.failed = true;
         Key::new(kind, "~0.")
     }
+
+    fn pause(&mut self) -> Result<(), Missing> {
+        self.failed = true;
+        Err(Missing)
+    }
 }

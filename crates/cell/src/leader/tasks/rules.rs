@@ -36,6 +36,7 @@ pub(super) fn judge(
     );
     let result = runner.logic.run(&call, &mut attempt);
     if attempt.missed {
+        turn.has_paused = attempt.has_paused;
         return Err(attempt.touched);
     }
     cx.counters.count(Event::WatchersJudged);
