@@ -424,6 +424,35 @@ fn a_renamed_field_is_noticed_though_its_new_name_is_missing_elsewhere() {
 }
 
 #[test]
+fn an_unknown_field_is_kept_though_a_field_of_its_name_is_missing_elsewhere() {
+    parts! {
+        enum Gear { Ring { worth: u8 }, Belt { level: u8 } }
+    }
+    heroes! {
+        struct Bag { gold: u8, gear: Vec<Gear> }
+    }
+    let gear = json!([{"Ring": {"worth": 1, "level": 9}}, {"Belt": {}}]);
+    let mut world = world_with(json!({"gold": 5, "gear": gear}));
+    change::<Bag>(&mut world, |bag| bag.gold += 1).unwrap();
+    assert_eq!(stored(&world), json!({"gold": 6, "gear": gear}));
+}
+
+#[test]
+fn a_set_that_comes_back_in_another_order_has_lost_nothing() {
+    #[derive(Serialize, Deserialize, Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+    #[serde(untagged)]
+    enum Gear {
+        Ring { worth: u8, level: u8 },
+        Belt { worth: u8 },
+    }
+    heroes! {
+        struct Bag { gear: BTreeSet<Gear>, added: u8 }
+    }
+    let mut world = world_with(json!({"gear": [{"worth": 1}, {"worth": 1, "level": 9}]}));
+    change::<Bag>(&mut world, |bag| bag.gear.clear()).unwrap();
+}
+
+#[test]
 fn an_alias_whose_values_are_converted_is_read_and_never_taken_on_trust() {
     #[derive(Serialize, Deserialize, Clone, Debug, PartialEq)]
     struct Ring {
