@@ -30,6 +30,7 @@ Measured once each, on a crowded machine:
 ## Availability
 
 - After etcd has lost its data, [a muster waits for dead nodes too](bugs/wiped-etcd-old-roll.md), until a leader has struck them off again.
+- Two `recover`s of one cell that share neither etcd nor a machine [both stop](bugs/same-era-twice.md) when they meet, until an operator chooses.
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up.
 - A node whose map cannot be joined with etcd's [stops](bugs/forked-map.md), and needs an operator. So does a lone node with [a damaged log](bugs/damage-cuts-the-log.md).
 - A leader that is [far ahead of its disk](bugs/leader-outruns-its-disk.md) takes no work, and a node whose disk [hangs](bugs/hung-disk-keeps-the-lead.md) for two minutes stops.
@@ -38,12 +39,14 @@ Measured once each, on a crowded machine:
 - A timer or a hook that the runtime refuses [waits](bugs/hooks-used-up.md), and a waiting hook holds up its player's resume or logout.
 - A failover that takes over 1.2 s, or at worst half a second, [has tasks rejected](bugs/not-rejected-at-once.md) that would have waited.
 - A watch [shows nothing](bugs/stuck-asks.md) while its right cannot be confirmed.
+- A node whose disk was [often behind](bugs/slow-disk-keeps-the-lead.md) gets its leads back 20 s after that has ended. A slot that is handed over [in pieces](bugs/slot-stalls-its-leader.md) has two records for each key at its old home.
 - A node is [not ready](bugs/ready-too-early.md) while it takes on a replica, so a load balancer must not go by `/readyz`.
 
 ## Compatibility
 
 - The format is 6 and the wire 7. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
-- `node` [founds a world](bugs/second-world.md) only with `--initial-nodes`.
+- `node` [founds a world](bugs/second-world.md) only by `found` or with `--initial-nodes`.
+- Each packet between nodes has up to 13 more bytes for each cell that it names, and the map [remembers every birth](bugs/forked-map.md), at about 20 bytes for each cell that there has ever been.
 - Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.
 - Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each.
 - New limits: [8,192 values](bugs/costly-arguments.md) in a task's arguments, whose size also counts against the rate, [1,000 levels](bugs/too-deep.md) in an object, and

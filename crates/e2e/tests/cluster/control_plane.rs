@@ -179,14 +179,118 @@ async fn a_node_with_a_damaged_map_keeps_a_cell_whose_number_was_given_out_again
     assert_lists_are_whole(&cluster).await;
 }
 
-/// See `journal/bugs/forked-map.md`.
-#[tokio::test]
-#[should_panic(expected = "a replica was erased for another cell of its number")]
-async fn a_node_that_has_lost_both_its_maps_keeps_a_cell_whose_number_was_given_out_again() {
+/// Only the first node's replicas can show that etcd's map is of another history. Afterwards the node is given its
+/// real map again, and must have everything.
+async fn survives_a_fork_without_either_map(edit: fn(&mut Value), meanwhile: impl AsyncFnOnce(&Cluster)) {
     let cluster = cluster(&["--nodes", "1"]).await;
-    let _etcd = lose_the_map_beside_a_fork(&cluster, |it| it["ancestry"]["births"] = json!([[0, 1]])).await;
-    fs::write(cluster.node(0).data.join("map.copy"), "noise").unwrap();
-    assert_fork_is_refused(&cluster).await;
+    let _etcd = lose_the_map_beside_a_fork(&cluster, edit).await;
+    let [map, copy] = ["map.json", "map.copy"].map(|file| cluster.node(0).data.join(file));
+    let real = fs::read(&copy).unwrap();
+    fs::write(copy, "noise").unwrap();
+    meanwhile(&cluster).await;
+
+    ask_etcd(&cluster, "kv/deleterange", map_key()).await.unwrap();
+    fs::write(map, real).unwrap();
+    cluster.up(&[]).await;
+    assert_lists_are_whole(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_lost_both_its_maps_keeps_a_cell_whose_number_was_given_out_again() {
+    survives_a_fork_without_either_map(
+        |fork| fork["ancestry"]["births"] = json!([[0, 1]]),
+        async |cluster| {
+            assert_fork_is_refused(cluster).await;
+            // It has saved etcd's map by now.
+            assert_fork_is_refused(cluster).await;
+        },
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_lost_both_its_maps_keeps_a_cell_that_an_old_map_has_abandoned() {
+    survives_a_fork_without_either_map(
+        |fork| fork["ancestry"]["abandoned"] = json!([1]),
+        async |cluster| {
+            let mut node = cluster.start_by_hand(0);
+            until("the node to judge its replica", async || {
+                let log = fs::read_to_string(cluster.log("n1")).unwrap();
+                assert!(!log.contains("is erased"), "a cell that has lived was erased as abandoned");
+                log.contains("its data here is kept")
+            })
+            .await;
+            node.kill().await.unwrap();
+        },
+    )
+    .await;
+}
+
+/// etcd goes back to before the cells had leaders, and nodes with empty folders found them again: the same cluster, and
+/// the same births. Then everything stops, and the first node gets its real folder back.
+async fn found_the_cells_twice(cluster: &Cluster) {
+    append(&cluster.client(0, 1).await, "l", 7).await;
+    cluster.down().await;
+    let (data, real) = (cluster.node(0).data, cluster.dir().join("real"));
+    fs::rename(&data, &real).unwrap();
+    cluster.file().nodes.iter().skip(1).for_each(|node| fs::remove_dir_all(&node.data).unwrap());
+    let mut etcd = start_etcd(cluster).await;
+    let mut old = map_in_etcd(cluster).await;
+    (old["opened"], old["ancestry"]) = (json!(false), json!({"births": old["ancestry"]["births"]}));
+    put_in_etcd(cluster, &old).await;
+    etcd.kill().await.unwrap();
+
+    cluster.up(&[]).await;
+    append(&cluster.client(0, 1).await, "l", 8).await;
+    cluster.down().await;
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(real, data).unwrap();
+    fs::remove_file(cluster.log("n1")).unwrap();
+}
+
+#[tokio::test]
+async fn a_node_stops_and_changes_nothing_if_its_cells_have_been_founded_again_on_empty_disks() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    found_the_cells_twice(&cluster).await;
+    let copy = cluster.node(0).data.join("map.copy");
+    fs::write(&copy, "noise").unwrap();
+    let (_etcd, mut node) = (start_etcd(&cluster).await, cluster.start_by_hand(0));
+    until("the node to stop", async || {
+        assert!(fs::read(&copy).unwrap() == b"noise", "the folder was written to");
+        node.try_wait().unwrap().is_some()
+    })
+    .await;
+    cluster.until_logged("n1", "parted ways").await;
+    assert_eq!(fs::read(&copy).unwrap(), b"noise");
+
+    ask_etcd(&cluster, "kv/deleterange", map_key()).await.unwrap();
+    cluster.up(&[]).await;
+    assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
+}
+
+/// etcd is down, so only the links can tell.
+#[tokio::test]
+async fn a_replica_does_not_follow_the_leader_of_another_cell_of_its_number() {
+    let cluster = cluster(&[]).await;
+    found_the_cells_twice(&cluster).await;
+    let _nodes = [0, 1, 2].map(|node| cluster.start_by_hand(node));
+    let status = async |node| {
+        let (admin, url) = (cluster.admin(), cluster.node(node).admin);
+        admin.fetch::<Value>(&url, "status", unzoned_e2e::PATIENCE).await.unwrap_or_default()
+    };
+    let leaders = |status: &Value| {
+        status["replicas"].as_array().into_iter().flatten().filter(|it| !it["leader"].is_null()).count()
+    };
+    until("the other cells to have leaders", async || leaders(&status(1).await) == 6).await;
+    let dropped = |status: &Value| status["counters"]["packets_of_another_history"].as_u64().unwrap_or(0);
+    let before = dropped(&status(0).await);
+    until("the first node to hear them", async || {
+        let status = status(0).await;
+        assert_eq!(leaders(&status), 0, "a replica follows another cell of its number");
+        dropped(&status) > before + 100
+    })
+    .await;
+    cluster.until_logged("n1", "another history").await;
 }
 
 /// As docs/operations.md has it. Here the nodes are no newer than the backup, so nothing else could tell them.
@@ -242,6 +346,61 @@ async fn nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world()
     let url = log.split("players connect to ").nth(1).unwrap().lines().next().unwrap();
     let client = Client::open(Options::new([url], "dev:1")).await.unwrap();
     assert_eq!(entries(&client, "l").await, [7], "a player reads from a second world");
+}
+
+/// As deploy/ has it: the node's command is the same at every start.
+#[tokio::test]
+async fn an_order_to_make_a_world_is_good_for_only_one() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    cluster.down().await;
+    fs::remove_dir_all(cluster.etcd().data).unwrap();
+    let _etcd = start_etcd(&cluster).await;
+    let found = || cluster.command(&["found", "--nodes", "1", "--data", "DIR/another-new"]);
+    found().fails_saying(&["no node has been started"]).await;
+    let mut node = another_node(&cluster, "new").start(&cluster.log("new"));
+    cluster.until_logged("new", "etcd has no world").await;
+    found().succeeds().await;
+    cluster.until_logged("new", "players connect to ").await;
+    found().fails_saying(&["has a world already"]).await;
+
+    node.kill().await.unwrap();
+    let data = cluster.dir().join("another-new");
+    assert!(!data.join("found").exists(), "the order outlives its use");
+    fs::remove_dir_all(data).unwrap();
+    ask_etcd(&cluster, "kv/deleterange", map_key()).await.unwrap();
+    let _emptied = another_node(&cluster, "new").start(&cluster.log("emptied"));
+    cluster.until_logged("emptied", "etcd has no world").await;
+    assert_eq!(map_in_etcd(&cluster).await["births"], 0);
+}
+
+/// Neither is the other's to touch, whichever has etcd.
+#[tokio::test]
+async fn a_second_world_and_the_real_one_both_keep_what_they_have_committed() {
+    let (real, second) = tokio::join!(cluster(&["--nodes", "1"]), cluster(&["--nodes", "1"]));
+    for (world, entry) in [(&real, 7), (&second, 8)] {
+        append(&world.client(0, 1).await, "l", entry).await;
+        world.down().await;
+    }
+    let [ours, theirs] = [&real, &second].map(|world| world.saved_map(0));
+    for (world, entry, foreign) in [(&real, 7, theirs), (&second, 8, ours)] {
+        let _etcd = start_etcd(world).await;
+        put_in_etcd(world, &foreign).await;
+        let refuses = async || Program::new(world.node(0).command).fails_saying(&["another cluster"]).await;
+        refuses().await;
+        let [map, copy] = ["map.json", "map.copy"].map(|file| world.node(0).data.join(file));
+        let (kept, memory) =
+            (fs::read(&copy).unwrap(), json!({"name": "n1", "id": 1, "embedded": false, "map": foreign}));
+        fs::write(&map, memory.to_string()).unwrap();
+        refuses().await;
+        fs::remove_file(&map).unwrap();
+        refuses().await;
+        assert!(fs::read(&copy).unwrap() == kept, "the last copy of a world's map was overwritten");
+
+        ask_etcd(world, "kv/deleterange", map_key()).await.unwrap();
+        fs::copy(copy, map).unwrap();
+        world.up(&[]).await;
+        assert_eq!(entries(&world.client(0, 1).await, "l").await, [entry]);
+    }
 }
 
 #[tokio::test]
