@@ -14,10 +14,11 @@ the first whole run of the very same call on that node.
 
 ## Fix
 
-None yet. Left to try:
+None yet. All that a node can know is the same for this call as for one that has its own process killed, which must be barred after two deaths. These were thought through, and none was built:
 
-- Let the ban lapse, after twice as long each time. A timer that really kills would then take its nodes down again, ever less often.
-- Note in the breadcrumb how much the attempt has allocated, and convict only for that. A handler that gets its process killed in any other way would go free.
+- Let the ban lapse, after twice as long each time. A timer that really kills would then take its nodes down again, which is [the worse bug](two-killers.md).
+- Convict only if the attempt had allocated much, or the kernel has counted a kill for lack of memory. A handler that gets its process killed in any other way would go free.
+- Try the call a third time in a forked process, and bar it only if that dies. This alone tells the two apart. But in a container that is killed as a whole, a real killer would take its node down a third time.
 
 ## What it cost
 

@@ -25,7 +25,7 @@ and a struct that ignores a stored name and lacks one of its own is refused (`sc
   again makes such objects readable.
 - Reading an object with an unknown field takes one more pass for each alias, and one more comparison.
 
-No encoding changed. [Some cases out of our sight](renamed-out-of-sight.md) are still open.
+No encoding changed. [Some cases out of our sight](renamed-out-of-sight.md) were fixed later.
 
 ## Tests
 

@@ -17,7 +17,7 @@ left is parked before it goes in. A crash inside the allocator, which now means 
 
 ## What it cost
 
-Two reads and two writes of a thread-local for each allocation, which was not measured. A game that installs an allocator of its own, or calls C's `malloc`, is not covered.
+Two reads and two writes of a thread-local for each allocation, which was not measured. A handler that calls C's `malloc` is not covered.
 
 ## Tests
 
@@ -31,3 +31,6 @@ The first cases were run again: 40 worlds with four cells and a loop, 40 with a 
 ## Attempts to break it
 
 Its two tests were run again on a crowded machine, and passed. Reading found no way to be parked between the two flags. Other locks that a parked handler holds, such as that of `println!`, stay held, as the documents say.
+
+**A game with an allocator of its own was not covered.** With plain jemalloc, that is just the case in which the two tests had hung. Any allocator can now be wrapped in `unzoned::Stoppable`, and `node` and `dev` refuse to start
+with one that is not, and say what to write. `an_allocator_that_is_not_wrapped_is_refused` and `a_thread_is_known_to_be_inside_any_allocator_that_is_wrapped` test the two parts. No whole game with such an allocator was built and run.

@@ -26,4 +26,4 @@ A timer that was wrongly convicted runs up to a minute later after the restart. 
 A real node was killed twice, 8 s apart. After the first start the sound timer ran, and nothing ran away. **After the second, all three ran away at once.** A start emptied the list, and a call that was only
 held back was not noted again.
 
-A call now stays on the list until it has run to its end, or another build runs. `a_runaway_is_held_back_after_two_quick_restarts` failed before.
+A call now stays on the list until it has run to its end, or another build runs. `a_runaway_is_held_back_after_two_quick_restarts` failed before. That was [too long](held-back-for-ever.md).

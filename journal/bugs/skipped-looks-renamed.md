@@ -7,6 +7,8 @@
 A struct has an `Option` with `skip_serializing_if`, and a newer build adds a field to it. Wherever the `Option` is `None`, the older build gives `wrong_type`. With fc20509 it could read the object.
 Nothing is lost, and the newer build reads it. A type that has dropped a field without a new version is refused in the same way, until it lists that field again.
 
+Since [`renamed-out-of-sight`](renamed-out-of-sight.md) was fixed, the same holds for any unknown field in a flattened struct, where serde does not even say whether one was skipped.
+
 ## Cause
 
 It is the price of [`renamed-option`](renamed-option.md). One name is absent and another is unknown, so the bytes are the same as after a rename. That bug gave wrong answers and
@@ -14,8 +16,13 @@ left objects unreadable for good, so its fix stays.
 
 ## Fix
 
-None yet. No reader can tell the two apart, so the writer would have to store which fields it has skipped. That changes the bytes of every such object, and does nothing for those that are stored already.
-Until then, do without `skip_serializing_if` in a type that two builds are to share.
+None yet. No reader can tell the two apart, so the writer would have to store which fields it has skipped. Three ways were thought through, and none was built:
+
+- A mark in each struct changes what every reader of stored bytes sees, and takes the room that the attribute is there to save.
+- One list after the value does not say which struct skipped the field. One variant could then vouch for another, which is [a wrong answer](twins-share-trials.md).
+- A fingerprint of the writer's type says that the types differ, but not whether by a rename.
+
+None helps a flattened struct, or an object that is stored already. So do without `skip_serializing_if` and `flatten` in a type that two builds are to share.
 
 ## What it cost
 
@@ -23,4 +30,7 @@ Nothing.
 
 ## Tests
 
-`an_older_build_reads_an_added_field_beside_one_that_was_skipped`, in `crates/api/tests/handlers/changing_types.rs`, is expected to fail.
+Two tests in `crates/api/tests/handlers/changing_types.rs` are expected to fail:
+
+- `an_older_build_reads_an_added_field_beside_one_that_was_skipped`. Its object is now written by the newer type. It used to be planted as bytes that another test demands be refused, so that no fix could have passed both.
+- `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct`

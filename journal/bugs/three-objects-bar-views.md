@@ -12,7 +12,12 @@ A view is worked out once for all its watchers, so it has no caller, and all vie
 
 ## Fix
 
-None yet. Barring only each object would let one player cause failovers without end. Left to try: charge the offence to the accounts that were watching. The cell that works out a view would have to be told who they are.
+None yet. Each runaway costs a thread for good, and a player can make objects without end, so at some point somebody must be refused. These were thought through, and none was built:
+
+- Bar only each object. One player could then cause failovers without end.
+- Charge the accounts that were watching. Where a view is public those are the victims, and three of them would bar the kind as before.
+- Spare the objects that have been shown before, or bar the account from new watches. A player can watch sound objects first, and spoil them afterwards.
+- Charge whoever wrote the object last. That is the right account, but it would have to be stored with every object, and travel with it.
 
 ## What it cost
 

@@ -13,7 +13,11 @@ Rust aborts if a second panic begins while the first unwinds. That cannot be cau
 
 ## Fix
 
-None yet. Left to try: drop a copy of each object within the task that decodes it. The abort would then be a runaway, but each object that is read from disk would be copied once more, and this one could not be read at all.
+None yet. **One was built, and dropped.** Objects that had been decoded from stored bytes were dropped on a thread of their own. At a second panic the panic hook, which runs before the abort, never returned,
+and a new thread took over and leaked that type. The process lived, and went on dropping other objects. But a thread in the hook holds the standard library's lock on it, so the next `take_hook` hung for good, as the test
+harness showed. Every game would also have paid a lock and a queue for each such object, and had its leaders wait for that thread. A hang is worse than a restart.
+
+Left to try: drop a copy of each object within the task that decodes it. The abort would then be a runaway, but each object that is read from disk would be copied once more, and this one could not be read at all.
 
 ## What it cost
 

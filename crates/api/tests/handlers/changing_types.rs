@@ -276,6 +276,17 @@ fn an_older_build_reads_an_added_field_beside_one_that_was_skipped() {
     assert!(outcome == Ok(Old { sword: None }), "an added field is taken for a rename");
 }
 
+/// A known bug: `journal/bugs/skipped-looks-renamed.md`.
+#[test]
+#[should_panic(expected = "an added field is taken for a rename")]
+fn an_older_build_reads_a_field_that_was_added_to_a_flattened_struct() {
+    heroes! {
+        struct Flat { #[serde(flatten)] sword: Sword }
+    }
+    let outcome = read::<Flat>(&mut world_with(json!({"edge": 1, "new": 1})));
+    assert!(outcome == Ok(Flat { sword: Sword { edge: 1 } }), "an added field is taken for a rename");
+}
+
 #[test]
 fn a_field_that_is_only_read_or_only_written_or_converted_is_not_taken_for_a_rename() {
     fn in_words<'de, D: serde::Deserializer<'de>>(from: D) -> Result<String, D::Error> {
