@@ -67,6 +67,8 @@ pub enum Bug {
     TrustAnyDisk,
     /// A replica that takes up its old identity has forgotten whom it voted for.
     ForgetVote,
+    /// Two entries are taken for the same if their term and index are.
+    TrustTermAndIndex,
     /// An object is advanced though an uncommitted entry has touched it.
     AdvanceUnsettled,
     /// An object is advanced on a line whose opening has not committed.

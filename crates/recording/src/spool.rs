@@ -59,6 +59,8 @@ struct Take {
     chunks: VecDeque<Chunk>,
     /// The number of the first of them.
     first: u64,
+    /// The chunks that are numbered below this have been sent.
+    sent: u64,
     bytes: usize,
     dropped: u64,
 }
@@ -101,6 +103,10 @@ impl Spool {
         fresh_id: u64,
     ) -> Result<impl FnOnce() -> Vec<u8> + use<>, Occupied> {
         self.expire(now_us);
+        // The machine has gone back in time, and would give its next chunks numbers that the recorder has.
+        if self.take.as_ref().is_some_and(|take| take.id == ask.take && take.sent < ask.next) {
+            self.stop(ask.recording);
+        }
         let collected_until_us = self.collected_until_us();
         let take = self.take.get_or_insert_with(|| Take {
             id: fresh_id,
@@ -129,6 +135,7 @@ impl Spool {
             next: take.first + chunks.len() as u64,
             chunks,
         };
+        take.sent = take.sent.max(batch.next);
         Ok(move || postcard::to_stdvec(&batch).expect("a batch is plain data"))
     }
 

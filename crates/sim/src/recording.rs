@@ -24,12 +24,21 @@ pub struct Recording {
     due_at: Micros,
     /// A node that is not heard until then, and whether the asks still reach it.
     unheard: Option<(NodeId, Micros, bool)>,
+    /// What a machine admitted, and forgot when it went back. If nobody asked meanwhile, nobody can know of it.
+    pub forgotten: Option<(NodeId, std::ops::Range<Micros>)>,
 }
 
 impl Recording {
     pub fn new(seed: u64) -> Recording {
         let dice = Dice::new(!seed);
-        Recording { recorder: Recorder::new(1), trace: Vec::new(), dice, due_at: 0, unheard: None }
+        Recording {
+            recorder: Recorder::new(1),
+            trace: Vec::new(),
+            dice,
+            due_at: 0,
+            unheard: None,
+            forgotten: None,
+        }
     }
 
     pub fn keep_up(&mut self, cluster: &mut Cluster) {
@@ -65,7 +74,7 @@ impl World {
     /// The trace is sorted, and holds only what was sent, once, in each session's order. It holds every task
     /// that was answered, unless a hole is reported at a node and time at which it was sent.
     pub(crate) fn check_recording(&mut self) {
-        let (now, Recording { recorder, trace, .. }) = (self.now(), &mut self.recording);
+        let (now, Recording { recorder, trace, forgotten, .. }) = (self.now(), &mut self.recording);
         trace.extend(std::iter::from_fn(|| recorder.drain()));
         assert!(trace.is_sorted_by_key(|sent| sent.at_us), "the recording is not sorted");
         let mut recorded = BTreeMap::new();
@@ -84,7 +93,10 @@ impl World {
         for task in &self.record.history.tasks {
             let (Some(turn), Some(heard)) = (task.turn, task.outcome()) else { continue };
             let place = (turn.session as usize, turn.seq);
-            if recorded.contains_key(&place) {
+            let is_forgotten = forgotten.as_ref().is_some_and(|(node, during)| {
+                node.0 == heard.node && task.sent.iter().any(|at| during.contains(at))
+            });
+            if recorded.contains_key(&place) || is_forgotten {
                 continue;
             }
             let has_hole = |node: NodeId, sent_at: Micros| {

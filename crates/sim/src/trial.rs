@@ -112,7 +112,7 @@ impl World {
         self.run_for(disks.max().unwrap_or(0).saturating_sub(self.now()));
     }
 
-    fn storm(&mut self) {
+    pub(crate) fn begin_storm(&mut self) {
         let setup = self.cluster.setup.clone();
         if setup.temper.early {
             self.run_while(MS, |world| (!world.cluster.etcd.map.is_founded()).then(|| "no founding".into()));
@@ -136,7 +136,15 @@ impl World {
         let delay = self.cluster.env.dice.within(0..=setup.temper.gap);
         self.cluster.env.after(delay, Happening::Nemesis);
         self.start_backups();
-        self.run_for(setup.storm);
+    }
+
+    fn storm(&mut self) {
+        let setup = self.cluster.setup.clone();
+        self.begin_storm();
+        if setup.resumes_a_process {
+            self.resume_a_process();
+        }
+        self.run_for(self.nemesis.until.saturating_sub(self.now()));
         self.count_backups_in_storm();
 
         // Long faults run their course, with the players slowed so that the run stays short.

@@ -91,6 +91,12 @@ fn the_first_seeds_in_which_machines_or_etcd_go_back_pass() {
 }
 
 #[test]
+fn the_first_seeds_in_which_a_process_is_resumed_pass() {
+    // The last two have caught a recording that lost tasks in silence.
+    all_pass((0..40).chain([68, 399]).map(|seed| unzoned_sim::FIRST_SEED_WITH_RESUMED_PROCESSES + seed));
+}
+
+#[test]
 fn the_first_seeds_with_refusals_pass() {
     // Alone, with talk and with watchers.
     let first = unzoned_sim::FIRST_SEED_WITH_REFUSALS;
@@ -145,6 +151,7 @@ fn every_planted_bug_is_caught() {
     let staged = [
         Bug::CountOffRoll,
         Bug::ForgetVote,
+        Bug::TrustTermAndIndex,
         Bug::TrustOldRoll,
         Bug::GrantOldPetition,
         Bug::HeedOldWish,

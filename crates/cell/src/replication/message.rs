@@ -8,6 +8,7 @@ use unzoned_api::Key;
 
 use super::founding::Founding;
 use super::log::Position;
+use super::marks::Mark;
 use super::membership::ReplicaId;
 use super::report::{Likeness, Report};
 use crate::Era;
@@ -15,7 +16,7 @@ use crate::disk::Stored;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Raft(#[serde(with = "as_protobuf")] Box<eraftpb::Message>),
+    Raft(#[serde(with = "as_protobuf")] Box<eraftpb::Message>, Vec<Mark>),
     /// The sender has no leader. One that hears this takes it in; the others may hold a muster.
     Hello(Box<Report>),
     /// The cell has no more use for this replica.
@@ -66,11 +67,13 @@ pub(crate) enum Message {
     Stopping,
     /// The cell has gone on from its survivors, in this era.
     Succeeded(Era),
+    /// The sender has this, where the receiver has said that it has another.
+    Forked(Mark),
 }
 
 impl Message {
     pub fn brings_entries(&self) -> bool {
-        matches!(self, Message::Raft(it) if it.get_msg_type() == eraftpb::MessageType::MsgAppend && !it.entries.is_empty())
+        matches!(self, Message::Raft(it, _) if it.get_msg_type() == eraftpb::MessageType::MsgAppend && !it.entries.is_empty())
     }
 }
 

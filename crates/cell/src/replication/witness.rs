@@ -6,7 +6,7 @@
 //!
 //! ```text
 //!   a heartbeat ── its commit, and how far each voter has got ──> a follower
-//!   a request for a vote, an append, or its answer ── how far the receiver had got ──> a voter or a leader
+//!   a request for a vote, an append, or an answer ── how far the receiver had got ──> a voter or a leader
 //! ```
 //!
 //! This rides in fields that Raft leaves unused. It is a best effort: a replica that was cut off has seen nothing.
@@ -30,7 +30,7 @@ fn asks_for_vote(message: &Message) -> bool {
 
 impl Witness {
     /// Adds what this replica knows to a message that is about to leave.
-    pub fn sign(&mut self, raft: &Raft<Log>, message: &mut Message) {
+    pub fn sign(&mut self, raft: &Raft<Log>, own_reach: u64, message: &mut Message) {
         let log = &raft.raft_log;
         let (kind, reached) =
             (message.get_msg_type(), self.acknowledged.get(&message.to).copied().unwrap_or(0));
@@ -43,7 +43,9 @@ impl Witness {
             message.log_term = log.term(message.commit).unwrap_or(0);
         } else if asks_for_vote(message) {
             message.reject_hint = reached;
-        } else if matches!(kind, MessageType::MsgAppend | MessageType::MsgAppendResponse) {
+        } else if kind == MessageType::MsgAppend {
+            (message.commit_term, message.reject_hint) = (reached, own_reach);
+        } else if matches!(kind, MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse) {
             message.commit_term = reached;
         }
     }
@@ -58,10 +60,14 @@ impl Witness {
         self.acknowledged = progress.into_iter().map(|(id, index)| (id, index.max(known(id)))).collect();
     }
 
-    /// Whether this asks for a vote for a log that is shorter than its sender's once was.
+    /// Whether this is from a candidate or a leader that has not come as far as it once had.
     pub fn refutes(&self, message: &Message) -> bool {
-        asks_for_vote(message)
-            && self.acknowledged.get(&message.from).is_some_and(|&index| message.index < index)
+        let reach = match message.get_msg_type() {
+            MessageType::MsgAppend => message.reject_hint,
+            _ if asks_for_vote(message) => message.index,
+            _ => return false,
+        };
+        self.acknowledged.get(&message.from).is_some_and(|&index| reach < index)
     }
 }
 
@@ -69,7 +75,9 @@ impl Witness {
 pub(super) fn testimony(message: &Message) -> u64 {
     match message.get_msg_type() {
         MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => message.reject_hint,
-        MessageType::MsgAppend | MessageType::MsgAppendResponse => message.commit_term,
+        MessageType::MsgAppend | MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
+            message.commit_term
+        }
         _ => 0,
     }
 }

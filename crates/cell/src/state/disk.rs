@@ -98,7 +98,20 @@ pub struct Append {
 pub struct Checkpoint {
     pub index: u64,
     pub term: u64,
+    /// They end with the digest of the log up to that entry.
     pub books: Bytes,
+}
+
+impl Checkpoint {
+    pub(crate) fn new(index: u64, term: u64, books: Bytes, digest: u64) -> Checkpoint {
+        let mut books = Vec::from(books);
+        books.extend(digest.to_le_bytes());
+        Checkpoint { index, term, books: books.into() }
+    }
+
+    pub(crate) fn digest(&self) -> u64 {
+        self.books.last_chunk().copied().map_or(0, u64::from_le_bytes)
+    }
 }
 
 /// An object in the store.

@@ -8,7 +8,7 @@ use crate::restarts::{await_strike, seats};
 use crate::stage::{A, B, C, Stage, play, play_on};
 
 /// Any leader that the cell could find now would lack a commit.
-fn must_wait(stage: &mut Stage, otherwise: &str) {
+pub fn must_wait(stage: &mut Stage, otherwise: &str) {
     let end = stage.now() + 20 * SECOND;
     stage.until("a leader", |world| world.cluster.leader(A).is_some() || world.now() >= end);
     assert!(stage.cluster.leader(A).is_none(), "{otherwise}");
@@ -152,9 +152,7 @@ fn a_leader_that_is_resumed_after_an_election_does_not_take_its_new_entries_for_
     resume_a_leader(true, |_, _| {});
 }
 
-/// See journal/bugs/resumed-leader-forks-its-log.md.
 #[test]
-#[should_panic(expected = "found it gone")]
 fn a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones() {
     resume_a_leader(true, |stage, leader| all(stage, [Fault::Crash(leader), Fault::Start(leader)]));
 }

@@ -62,12 +62,12 @@ impl Overlay {
     }
 
     /// Starts a checkpoint of everything up to this entry.
-    pub fn freeze(&mut self, index: u64, term: u64, books: Books) -> CheckpointJob {
+    pub fn freeze(&mut self, index: u64, term: u64, digest: u64, books: Books) -> CheckpointJob {
         assert!(!self.is_frozen(), "one checkpoint at a time");
         let fresh = self.recent.successor();
         let objects = Arc::new(std::mem::replace(&mut self.recent, fresh));
         self.frozen = Some(objects.clone());
-        CheckpointJob { index, term, books, objects }
+        CheckpointJob { index, term, digest, books, objects }
     }
 
     /// The checkpoint is in the store.
@@ -81,6 +81,7 @@ impl Overlay {
 pub struct CheckpointJob {
     index: u64,
     term: u64,
+    digest: u64,
     books: Books,
     objects: Arc<Layer>,
 }
@@ -103,7 +104,7 @@ impl CheckpointJob {
             overlay.file(key, index, bytes.map_or(Change::Delete, Change::Put));
         }
         deltas.into_iter().for_each(|(key, delta)| overlay.file(key, index, Change::Patch(delta)));
-        overlay.freeze(index, term, Books::default())
+        overlay.freeze(index, term, 0, Books::default())
     }
 
     /// The objects that changed since the last checkpoint, in no particular order.
@@ -119,7 +120,7 @@ impl CheckpointJob {
 
     /// Encodes the checkpoint.
     pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint { index: self.index, term: self.term, books: self.books.encode() }
+        Checkpoint::new(self.index, self.term, self.books.encode(), self.digest)
     }
 }
 
@@ -131,7 +132,7 @@ mod tests {
     fn a_read_during_a_checkpoint_sees_the_frozen_changes_too() {
         let (mut overlay, key) = (Overlay::default(), Key::from("x"));
         overlay.file(key.clone(), 1, Change::Put("a".into()));
-        overlay.freeze(1, 1, Books::default());
+        overlay.freeze(1, 1, 0, Books::default());
         overlay.file(key.clone(), 2, Change::Patch(Delta::between(b"a", b"ab")));
         assert_eq!(overlay.changes(&key).merge(None).unwrap().unwrap().bytes, "ab");
     }

@@ -1,0 +1,167 @@
+//! Telling apart two logs that have the same terms and indexes.
+//!
+//! Raft takes entries for the same if their term and index are. A leader whose machine goes back in time breaks that: it
+//! numbers new entries as it did those that it has forgotten, and its log *forks*. So each replica keeps a digest of its
+//! log up to each entry, and a message names an entry by its [`Mark`]. Raft never sees a message whose marks are of another
+//! branch, so no append, acknowledgement, vote or commit crosses a fork.
+//!
+//! A digest is the sum of its entries' hashes. So one in each checkpoint gives all the others, in both directions.
+
+use std::collections::VecDeque;
+
+use raft::RaftLog;
+use raft::eraftpb::{Entry, Message, MessageType};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::log::{Log, Position, decode_snapshot};
+use crate::disk::Checkpoint;
+use crate::planted::{self, Bug};
+
+/// Names an entry, and all that came before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub at: Position,
+    #[serde(with = "postcard::fixint::le")]
+    pub digest: u64,
+}
+
+impl Mark {
+    fn of(checkpoint: &Checkpoint) -> Mark {
+        Mark { at: Position { term: checkpoint.term, index: checkpoint.index }, digest: checkpoint.digest() }
+    }
+
+    fn then(self, entry: &Entry) -> Mark {
+        let place = xxh3_64_with_seed(&entry.term.to_le_bytes(), entry.index);
+        let hash = xxh3_64_with_seed(&entry.data, xxh3_64_with_seed(&entry.context, place));
+        Mark { at: Position::of(entry), digest: self.digest.wrapping_add(hash) }
+    }
+}
+
+/// What the marks of a message show.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Sound,
+    /// Its sender's log had moved on before it left. It counts as lost.
+    Unmarked,
+    /// The sender has this, on another branch.
+    Forked(Mark),
+}
+
+/// The marks of one log, from its base to its end, with what Raft has not handed out yet.
+#[derive(Debug, Default)]
+pub(super) struct Marks {
+    log: VecDeque<Mark>,
+    /// The latest commit that a leader has told of, whether or not this log has it.
+    hearsay: Mark,
+}
+
+impl Marks {
+    /// Call it after each change to the log, and before the marks are read.
+    pub fn follow(&mut self, log: &RaftLog<Log>) {
+        let base = log.first_index() - 1;
+        while self.log.front().is_some_and(|it| it.at.index < base) {
+            self.log.pop_front();
+        }
+        while self.log.back().is_some_and(|it| !log.match_term(it.at.index, it.at.term) && it.at.index > 0) {
+            self.log.pop_back();
+        }
+        if self.log.front().is_none_or(|it| it.at.index != base) {
+            self.start_over(log);
+        }
+        self.extend(log);
+    }
+
+    fn start_over(&mut self, log: &RaftLog<Log>) {
+        if let Some(snapshot) = &log.unstable.snapshot {
+            let at = Position { term: snapshot.get_metadata().term, index: snapshot.get_metadata().index };
+            // If it makes no sense, that is found again when it is taken.
+            let digest = decode_snapshot(&snapshot.data).map_or(0, |(checkpoint, _)| checkpoint.digest());
+            self.log = [Mark { at, digest }].into();
+            return;
+        }
+        self.log = [Mark { at: log.store.base(), digest: 0 }].into();
+        self.extend(log);
+        let known = log.store.checkpoint.as_ref().map(Mark::of).unwrap_or_default();
+        let shift = known.digest.wrapping_sub(self.at(known.at.index).map_or(0, |it| it.digest));
+        self.log.iter_mut().for_each(|it| it.digest = it.digest.wrapping_add(shift));
+    }
+
+    fn extend(&mut self, log: &RaftLog<Log>) {
+        let (mut last, unstable) = (self.last(), &log.unstable);
+        let stored = log.store.after(last.at.index).take_while(|entry| entry.index < unstable.offset);
+        let known = (last.at.index + 1).saturating_sub(unstable.offset) as usize;
+        for entry in stored.chain(unstable.entries.iter().skip(known)) {
+            last = last.then(entry);
+            self.log.push_back(last);
+        }
+    }
+
+    pub fn at(&self, index: u64) -> Option<Mark> {
+        self.log.get(index.checked_sub(self.log.front()?.at.index)? as usize).copied()
+    }
+
+    pub fn last(&self) -> Mark {
+        self.log.back().copied().unwrap_or_default()
+    }
+
+    pub fn contradicts(&self, mark: Mark) -> bool {
+        self.at(mark.at.index).is_some_and(|own| own.at == mark.at && own != mark)
+            && !planted::is(Bug::TrustTermAndIndex)
+    }
+
+    /// The marks for a message that leaves in `term`.
+    pub fn of(&self, message: &Message, term: u64) -> Vec<Mark> {
+        use MessageType::*;
+        let (at, last) = (|index| self.at(index), Some(self.last()));
+        let marks = match message.get_msg_type() {
+            MsgRequestVote | MsgRequestPreVote => [last, at(message.commit), None],
+            // Only the longer of two logs can be compared with the other, and that is the candidate's.
+            MsgRequestVoteResponse | MsgRequestPreVoteResponse => {
+                [last, at(message.commit), Some(self.hearsay)]
+            }
+            _ if message.term != term => [None; 3],
+            MsgAppend | MsgAppendResponse => [at(message.index), None, None],
+            MsgHeartbeat => {
+                [at(message.index), at(message.commit).filter(|it| it.at.index != message.index), None]
+            }
+            MsgSnapshot => [at(message.get_snapshot().get_metadata().index), None, None],
+            _ => [None; 3],
+        };
+        marks.into_iter().flatten().collect()
+    }
+
+    /// `leads_in` is this replica's term, if it leads.
+    pub fn judge(&mut self, message: &Message, marks: &[Mark], leads_in: Option<u64>) -> Verdict {
+        if let Some(&mark) = marks.iter().find(|&&mark| self.contradicts(mark)) {
+            return Verdict::Forked(mark);
+        }
+        let named = marks.first().copied().filter(|it| it.at.index == message.index);
+        let fork = match (message.get_msg_type(), named) {
+            (MessageType::MsgHeartbeat, Some(commit)) if commit.at > self.hearsay.at => {
+                self.hearsay = commit;
+                None
+            }
+            (MessageType::MsgAppend, None) => return Verdict::Unmarked,
+            (MessageType::MsgAppend, Some(mut mark)) => {
+                let shared = message.entries.iter().take_while(|it| it.index <= self.last().at.index);
+                let mut marks = shared.map(|entry| {
+                    mark = mark.then(entry);
+                    mark
+                });
+                marks.find(|&mark| self.contradicts(mark))
+            }
+            // Raft counts this without a look at its log, though a follower acknowledges its own commit, whatever it was sent.
+            (MessageType::MsgAppendResponse, _) if !message.reject && leads_in == Some(message.term) => {
+                let is_comparable = message.index > 0 && message.index >= self.log[0].at.index;
+                match named {
+                    _ if !is_comparable || planted::is(Bug::TrustTermAndIndex) => None,
+                    None => return Verdict::Unmarked,
+                    Some(mark) => (self.at(message.index) != named).then_some(mark),
+                }
+            }
+            _ => None,
+        };
+        fork.map_or(Verdict::Sound, Verdict::Forked)
+    }
+}

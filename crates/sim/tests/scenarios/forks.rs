@@ -1,0 +1,175 @@
+//! A leader's machine is resumed from a snapshot, and gives new entries the terms and indexes of those that it has forgotten.
+
+use unzoned_cell::NodeId;
+use unzoned_sim::{Cut, Damage, Fault, MS, SECOND, Setup};
+
+use crate::one_death::{all, must_go_on, status};
+use crate::restarts::seats;
+use crate::rollbacks::must_wait;
+use crate::stage::{A, Stage};
+
+#[derive(Clone, Copy)]
+struct Plot {
+    /// How many tasks it takes after it is resumed. It has forgotten five.
+    new: usize,
+    /// The third replica gets no such packets from the snapshot on, until the leader is resumed.
+    third_misses: Option<&'static str>,
+    checkpoints: bool,
+}
+
+const SHORTER: Plot = Plot { new: 1, third_misses: None, checkpoints: false };
+const LONGER: Plot = Plot { new: 12, ..SHORTER };
+
+/// `then` gets the cell's seats, and the cuts between the first and each of the others. No leader has been elected since.
+fn fork(plot: Plot, then: impl Fn(&mut Stage, [NodeId; 3], [u64; 2])) {
+    for seed in 0..3 {
+        let [(mut stage, players), (mut twin, _)] = [(); 2].map(|()| {
+            let mut setup = Setup::quiet(seed, 3, 3);
+            if plot.checkpoints {
+                (setup.cell.checkpoint_bytes, setup.cell.retained_log_bytes) = (300, 0);
+            }
+            let mut stage = Stage::new(setup);
+            let players = [(); 2].map(|()| stage.player_in(A));
+            stage.run_for(SECOND);
+            (stage, players)
+        });
+        let nodes @ [leader, second, third] = seats(&stage, A);
+        let lists = ["new", "a", "b", "c", "d", "e"].map(|family| stage.list_in(A, family));
+        let all_lists @ [new, forgotten @ ..] = lists.each_ref().map(String::as_str);
+        twin.apply(Fault::Pause(leader));
+        twin.run_for(60 * MS);
+
+        let missing =
+            plot.third_misses.map(|it| Cut { only: Some(it.into()), ..Cut::one_way(&[leader], &[third]) });
+        let missing = missing.map(|cut| stage.cut(cut));
+        forgotten.into_iter().for_each(|list| stage.commit(players[0], &[], &[list]));
+        stage.run_for(60 * MS);
+        stage.apply(Fault::Pause(leader));
+        stage.run_for(60 * MS);
+        stage.cluster.swap_paused(leader, &mut twin.cluster);
+        let cuts = [second, third].map(|other| stage.cut(Cut::between(&[leader], &[other])));
+        missing.into_iter().for_each(|cut| stage.apply(Fault::Heal(cut)));
+        stage.apply(Fault::Resume(leader));
+        for _ in 0..plot.new {
+            stage.send(players[1], &[], &[new], None);
+            stage.run_for(5 * MS);
+        }
+        stage.run_for(20 * MS);
+        then(&mut stage, nodes, cuts);
+        if stage.cluster.leader(A).is_some() {
+            let reader = stage.add_player(Some(leader));
+            stage.commit(reader, &all_lists, &[]);
+        }
+        unzoned_check::check(&stage.history()).unwrap_or_else(|anomaly| panic!("{anomaly}"));
+    }
+}
+
+fn restart(stage: &mut Stage, node: NodeId) {
+    all(stage, [Fault::Crash(node), Fault::Start(node)]);
+}
+
+fn heal_and_go_on(stage: &mut Stage, through: NodeId, cuts: [u64; 2]) {
+    all(stage, cuts.map(Fault::Heal));
+    must_go_on(stage, A, through);
+}
+
+fn restart_the_followers(plot: Plot) {
+    fork(plot, |stage, [leader, second, third], cuts| {
+        [second, third].into_iter().for_each(|node| restart(stage, node));
+        heal_and_go_on(stage, leader, cuts);
+    });
+}
+
+#[test]
+fn a_resumed_leader_gives_way_to_followers_that_have_been_restarted() {
+    restart_the_followers(SHORTER);
+    restart_the_followers(LONGER);
+}
+
+#[test]
+fn a_resumed_leader_gives_way_to_followers_that_have_only_a_checkpoint_of_what_it_has_forgotten() {
+    restart_the_followers(Plot { checkpoints: true, ..SHORTER });
+    restart_the_followers(Plot { checkpoints: true, ..LONGER });
+}
+
+/// The others cannot reach each other, so only the resumed one could win.
+#[test]
+fn a_resumed_leader_is_not_elected_again_for_its_longer_log() {
+    fork(LONGER, |stage, [leader, second, third], cuts| {
+        let apart = stage.cut(Cut::between(&[second], &[third]));
+        [second, third].into_iter().for_each(|node| restart(stage, node));
+        stage.run_for(SECOND);
+        all(stage, cuts.map(Fault::Heal));
+        stage.run_for(SECOND);
+        stage.apply(Fault::Heal(apart));
+        must_go_on(stage, A, leader);
+    });
+}
+
+#[test]
+fn a_muster_does_not_take_the_longer_log_of_a_resumed_leader_for_the_best() {
+    fork(LONGER, |stage, nodes, cuts| {
+        all(stage, nodes.map(Fault::PowerCut));
+        all(stage, nodes.map(Fault::Start));
+        heal_and_go_on(stage, nodes[0], cuts);
+    });
+}
+
+/// The third replica has heard heartbeats, but has none of the forgotten entries to compare.
+fn meet_a_follower_that_has_only_heard(is_restarted: bool) {
+    fork(Plot { third_misses: Some("MsgAppend"), ..LONGER }, |stage, [leader, second, third], cuts| {
+        let apart = stage.cut(Cut::between(&[second], &[third]));
+        if is_restarted {
+            restart(stage, leader);
+        }
+        stage.apply(Fault::Heal(cuts[1]));
+        stage.run_for(SECOND);
+        stage.apply(Fault::Heal(apart));
+        heal_and_go_on(stage, leader, cuts);
+    });
+}
+
+#[test]
+fn a_follower_that_has_only_heard_of_a_commit_takes_no_entry_and_elects_no_leader_over_it() {
+    meet_a_follower_that_has_only_heard(false);
+    meet_a_follower_that_has_only_heard(true);
+}
+
+/// The third replica has seen nothing, and takes the new entries. For all that it knows, they have committed.
+#[test]
+fn two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied() {
+    fork(Plot { third_misses: Some("Raft"), new: 0, ..LONGER }, |stage, [leader, second, third], cuts| {
+        let apart = stage.cut(Cut::between(&[second], &[third]));
+        let acks =
+            stage.cut(Cut { only: Some("MsgAppendResponse".into()), ..Cut::one_way(&[third], &[leader]) });
+        let unsent = stage.cluster.log_end(third, A);
+        stage.apply(Fault::Heal(cuts[1]));
+        (0..12).for_each(|_| _ = stage.add_player(Some(leader)));
+        stage.until("the new entries", |world| world.cluster.log_end(third, A) > unsent);
+        all(stage, [Fault::Heal(cuts[0]), Fault::Heal(apart)]);
+        stage.run_for(SECOND);
+        stage.apply(Fault::Heal(acks));
+        must_wait(stage, "a branch was chosen");
+        for node in [second, third] {
+            let trouble = status(stage, node, A).and_then(|it| it.trouble).unwrap_or_default();
+            assert!(trouble.contains("differ at entry"), "{trouble}");
+        }
+        all(stage, [Fault::Damage(third, Damage::Empty), Fault::Start(third)]);
+        must_go_on(stage, A, leader);
+    });
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn without_marks_each_of_these_loses_a_commit() {
+    use unzoned_cell::planted::Bug;
+    let scenarios: [fn(); 6] = [
+        || restart_the_followers(LONGER),
+        a_resumed_leader_gives_way_to_followers_that_have_only_a_checkpoint_of_what_it_has_forgotten,
+        a_resumed_leader_is_not_elected_again_for_its_longer_log,
+        a_muster_does_not_take_the_longer_log_of_a_resumed_leader_for_the_best,
+        || meet_a_follower_that_has_only_heard(true),
+        two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied,
+    ];
+    scenarios.into_iter().for_each(|scenario| crate::stage::fails_with(Bug::TrustTermAndIndex, scenario));
+}
