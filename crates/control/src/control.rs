@@ -135,6 +135,12 @@ impl Control {
         self.milestones.exchange(node)
     }
 
+    /// Returns when [`Control::exchange_milestones`] has been given whatever etcd has now. It waits a quarter of a second
+    /// at most for etcd.
+    pub async fn check_milestone(&self) {
+        self.milestones.check().await
+    }
+
     /// Has these nodes give up all that they hold and leave the cluster, or calls that off.
     pub async fn set_draining(&self, names: Vec<String>, draining: bool) -> Result<(), DrainError> {
         let (answer, answered) = oneshot::channel();

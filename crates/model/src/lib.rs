@@ -1,7 +1,8 @@
 //! Small models of the protocols, for the `stateright` checker. `docs/models.md` says what they leave out.
 //!
 //! [`objects`], [`slots`] and [`sessions`] run on [`cells`], which takes a cell's log for granted.
-//! [`restart`] looks inside one cell, and checks that its log deserves that trust.
+//! [`restart`] looks inside one cell, and checks that its log deserves that trust. [`witnesses`] does so for a machine
+//! that goes back in time.
 
 pub mod cells;
 pub mod explore;
@@ -10,3 +11,4 @@ pub mod restart;
 pub mod rules;
 pub mod sessions;
 pub mod slots;
+pub mod witnesses;

@@ -13,6 +13,7 @@ use unzoned_model::restart::{self, Restart};
 use unzoned_model::rules::{Rule, Rules};
 use unzoned_model::sessions::Sessions;
 use unzoned_model::slots::Slots;
+use unzoned_model::witnesses::{self, Witnesses};
 
 /// Visits every state of a model, and prints a shortest execution that breaks it, if there is one.
 #[derive(Parser)]
@@ -60,6 +61,11 @@ enum Which {
         ahead: usize,
         #[arg(long, default_value_t = 4, value_parser = value_parser!(u8).range(2..=16))]
         resumes: u8,
+    },
+    /// A machine that goes back with its memory.
+    Witnesses {
+        #[command(flatten)]
+        size: witnesses::Size,
     },
     /// Restarts, the roll and musters.
     Restart {
@@ -131,6 +137,7 @@ fn main() -> ExitCode {
             let size = cells::Size { cells: 1, ahead, deposed: Deposed::Forever };
             run(Cells { protocol: Sessions { resumes }, size, rules }, threads)
         }
+        Which::Witnesses { size } => run(Witnesses { size, rules }, threads),
         Which::Restart { size, extras, after } => {
             match Restart::new(size, rules).with(extras).after(&after) {
                 Ok(model) => run(model, threads),

@@ -109,6 +109,21 @@ pub enum Rule {
     /// A resume shuts out the session's earlier connections.
     Epochs,
 
+    /// A replica tells another how far it has seen it get, and that one gives up its id if it has not come so far.
+    Testify,
+    /// A candidate or a leader that has not come as far as it once had is ignored.
+    RefuseTheForgetful,
+    /// An append is not taken if the follower has another entry of the same term and index.
+    MarkAppends,
+    /// A vote is not counted if the candidate has another entry where the voter's log ends.
+    MarkVotes,
+    /// Nor if it has another where the voter has heard of a commit.
+    MarkHearsay,
+    /// No log that ends before a commit of which the voter has heard gets its vote.
+    HearsayIsAFloor,
+    /// At a fork, only the leader of that term drops its entries.
+    OnlyTheAuthorGivesWay,
+
     /// A replica resumes its Raft id only with proof that its disk has lost nothing.
     Proof,
     /// A replica that starts adopts all but the last of the memberships in its log.

@@ -170,8 +170,13 @@ async fn serve(
     }
     let election_timeout = config.cell(1).election_timeout;
     let arrivals = Arrivals::new(router.clone(), config.one_way_delay())?;
-    let receiver =
-        peers::Receiver { router: router.clone(), arrivals, bans: bans.clone(), rollout: rollout.clone() };
+    let receiver = peers::Receiver {
+        router: router.clone(),
+        arrivals,
+        bans: bans.clone(),
+        rollout: rollout.clone(),
+        control: control.clone(),
+    };
     let greeter = process::reactor("peers-greeter")?;
     hand_over(peer_port, "peers-in", |port| {
         peers::serve(port, files.lobby, receiver, greeter, election_timeout)

@@ -84,11 +84,13 @@ impl Spool {
         let collected_at_us = self.gateways.entry(gateway).or_default();
         let Some(take) = &mut self.take else { return *tape = None };
         *collected_at_us = Some(now_us);
+        // Even an empty one, so that a machine which goes back to before its first tape has forgotten a chunk.
+        let is_first = tape.is_none();
         let Tape { bytes, tasks, dropped } = tape.replace(Tape::default()).unwrap_or_default();
         take.dropped += dropped;
         if take.bytes >= MAX_BYTES {
             take.dropped += tasks;
-        } else if tasks > 0 {
+        } else if tasks > 0 || is_first {
             take.bytes += bytes.len();
             take.chunks.push_back(Chunk { bytes: bytes.into(), preceded_until_us });
         }

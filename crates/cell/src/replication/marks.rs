@@ -53,7 +53,7 @@ pub(super) enum Verdict {
 pub(super) struct Marks {
     log: VecDeque<Mark>,
     /// The latest commit that a leader has told of, whether or not this log has it.
-    hearsay: Mark,
+    pub hearsay: Mark,
 }
 
 impl Marks {

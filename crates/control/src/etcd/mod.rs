@@ -87,10 +87,26 @@ pub(crate) async fn run(
         planner_key: format!("{prefix}/planner"),
         milestone_prefix: format!("{prefix}/disk/"),
     };
-    let mut registry = Registry::new(&etcd, settings, memory);
+    let milestones = link.milestones.clone();
+    tokio::select! {
+        ended = stay(&etcd, settings, endpoints, memory, link, orders) => ended,
+        never = milestones.answer_checks(&etcd, &settings.profile.name) => match never {},
+    }
+}
+
+/// One lease after another.
+async fn stay(
+    etcd: &Etcd,
+    settings: &Settings,
+    endpoints: &[String],
+    memory: Option<Memory>,
+    link: &mut Link,
+    orders: &mut mpsc::Receiver<Order>,
+) -> Result<Infallible, ControlError> {
+    let mut registry = Registry::new(etcd, settings, memory);
     let mut failures = 0;
     loop {
-        let Err(setback) = attend(&etcd, settings, &mut registry, link, orders, &mut failures).await;
+        let Err(setback) = attend(etcd, settings, &mut registry, link, orders, &mut failures).await;
         link.in_touch.send_replace(false);
         let complain = failures % ATTEMPTS_PER_COMPLAINT == 0;
         failures += 1;

@@ -9,6 +9,7 @@ mod objects;
 mod restart;
 mod sessions;
 mod slots;
+mod witnesses;
 
 use expect_test::Expect;
 use unzoned_model::explore::{Story, check, shortest};

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 use unzoned_cell::NodeId;
 use unzoned_cell::packet::Packet;
+use unzoned_control::Control;
 
 use super::arrivals::{Arrival, Arrivals};
 use super::frame::{Kind, MAX_BODY_BYTES, Reader};
@@ -39,6 +40,7 @@ pub struct Receiver {
     pub arrivals: Arrivals,
     pub bans: Arc<Bans>,
     pub rollout: Arc<Rollout>,
+    pub control: Control,
 }
 
 /// What they know of each other.
@@ -135,10 +137,13 @@ async fn read_frames(
     mut stream: Stream,
     from: NodeId,
     accord: Accord,
-    Receiver { router, arrivals, bans, rollout }: &Receiver,
+    Receiver { router, arrivals, bans, rollout, control }: &Receiver,
     Inbound { heard, succession }: &Inbound,
     was_used: &mut bool,
 ) -> anyhow::Result<()> {
+    // No connection in use outlasts a machine's going back to a snapshot. So a process that has been resumed hears of that
+    // from etcd before it hears any other node, and so before it can vote or commit.
+    control.check_milestone().await;
     let mut reader = Reader::default();
     let mut receipt = std::pin::pin!(sleep(Duration::ZERO));
     let (mut owed, mut has_taken_over) = (false, false);

@@ -27,6 +27,8 @@ const RETURN_PAUSE: Duration = Duration::from_millis(500);
 /// Each cut stalls players, and a relay does not. So the first of those pauses is four times as long whenever
 /// the direct way fails again within this time, up to this time.
 const FLAP_MEMORY: Duration = Duration::from_secs(30);
+/// etcd may know nothing of a shorter time than this.
+const LONG_PAUSE: Duration = Duration::from_millis(1500);
 
 pub struct Link {
     pub to: NodeId,
@@ -48,6 +50,7 @@ impl Link {
                 error = connection.carry(&self.outbox, &self.caller.lock, &doubt) => Err(error),
                 next = self.find_return(stay), if relay.is_some() => Ok(next),
                 next = self.find_detour(relay, &doubt) => Ok(next),
+                next = self.renew_after_pause() => Ok(next),
             };
             connection = match outcome {
                 Ok(next) => {
@@ -107,6 +110,17 @@ impl Link {
                 biased;
                 () = until(false) => self.outbox.is_indirect.store(relay.is_some(), Relaxed),
                 found = search.run(self.keep_calling(MAX_BACKOFF), doubt.subscribe()) => return found,
+            }
+        }
+    }
+
+    /// The receiver's machine may have gone back in time meanwhile, and it checks that at each new connection.
+    async fn renew_after_pause(&self) -> Connection {
+        loop {
+            let asleep_at = Instant::now();
+            sleep(LONG_PAUSE / 2).await;
+            if asleep_at.elapsed() >= LONG_PAUSE {
+                return self.keep_calling(RETURN_PAUSE).await;
             }
         }
     }

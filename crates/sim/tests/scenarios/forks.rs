@@ -6,7 +6,7 @@ use unzoned_sim::{Cut, Damage, Fault, MS, SECOND, Setup};
 use crate::one_death::{all, must_go_on, status};
 use crate::restarts::seats;
 use crate::rollbacks::must_wait;
-use crate::stage::{A, Stage};
+use crate::stage::{A, B, C, Stage};
 
 #[derive(Clone, Copy)]
 struct Plot {
@@ -15,12 +15,14 @@ struct Plot {
     /// The third replica gets no such packets from the snapshot on, until the leader is resumed.
     third_misses: Option<&'static str>,
     checkpoints: bool,
+    /// What it forgets is of a later term.
+    election: bool,
 }
 
-const SHORTER: Plot = Plot { new: 1, third_misses: None, checkpoints: false };
+const SHORTER: Plot = Plot { new: 1, third_misses: None, checkpoints: false, election: false };
 const LONGER: Plot = Plot { new: 12, ..SHORTER };
 
-/// `then` gets the cell's seats, and the cuts between the first and each of the others. No leader has been elected since.
+/// `then` gets the cell's seats, and the cuts between the first and each of the others.
 fn fork(plot: Plot, then: impl Fn(&mut Stage, [NodeId; 3], [u64; 2])) {
     for seed in 0..3 {
         let [(mut stage, players), (mut twin, _)] = [(); 2].map(|()| {
@@ -39,9 +41,16 @@ fn fork(plot: Plot, then: impl Fn(&mut Stage, [NodeId; 3], [u64; 2])) {
         twin.apply(Fault::Pause(leader));
         twin.run_for(60 * MS);
 
-        let missing =
-            plot.third_misses.map(|it| Cut { only: Some(it.into()), ..Cut::one_way(&[leader], &[third]) });
+        let missing = plot
+            .third_misses
+            .map(|it| Cut { only: Some(it.into()), ..Cut::one_way(&[leader, second], &[third]) });
         let missing = missing.map(|cut| stage.cut(cut));
+        if plot.election {
+            let cut = stage.isolate(leader);
+            stage.run_for(SECOND);
+            stage.apply(Fault::Heal(cut));
+            stage.run_for(500 * MS);
+        }
         forgotten.into_iter().for_each(|list| stage.commit(players[0], &[], &[list]));
         stage.run_for(60 * MS);
         stage.apply(Fault::Pause(leader));
@@ -135,6 +144,22 @@ fn a_follower_that_has_only_heard_of_a_commit_takes_no_entry_and_elects_no_leade
     meet_a_follower_that_has_only_heard(true);
 }
 
+/// Its log is longer than the third has ever seen it, and ends in an earlier term.
+#[test]
+fn a_follower_that_has_only_heard_of_a_later_term_does_not_elect_a_leader_that_has_forgotten_it() {
+    let plot = Plot { third_misses: Some("MsgAppend"), election: true, new: 30, ..LONGER };
+    fork(plot, |stage, [leader, second, third], cuts| {
+        // No other cell can tell.
+        for cell in [B, C] {
+            let only = Some(format!("cell: {cell:?}, message"));
+            stage.cut(Cut { only, ..Cut::between(&[leader], &[third]) });
+        }
+        restart(stage, leader);
+        all(stage, [Fault::Crash(second), Fault::Heal(cuts[1])]);
+        must_wait(stage, "a log that lacks a commit was elected");
+    });
+}
+
 /// The third replica has seen nothing, and takes the new entries. For all that it knows, they have committed.
 #[test]
 fn two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied() {
@@ -161,7 +186,7 @@ fn two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied() {
 
 #[cfg(debug_assertions)]
 #[test]
-fn without_marks_each_of_these_loses_a_commit() {
+fn without_marks_each_of_these_goes_wrong() {
     use unzoned_cell::planted::Bug;
     let scenarios: [fn(); 6] = [
         || restart_the_followers(LONGER),

@@ -93,6 +93,17 @@ async fn a_connection_that_swallows_everything_is_replaced() {
 }
 
 #[tokio::test]
+async fn an_idle_connection_is_replaced_after_its_sender_has_been_paused() {
+    let stage = Stage::new(1).await;
+    let mut idle = stage.in_debt().await;
+    idle.write_all(&[0]).await.unwrap();
+    // The sender runs on this thread.
+    std::thread::sleep(LONG_PAUSE);
+    let called = tokio::time::timeout(Duration::from_secs(30), stage.accept(0)).await;
+    stage.greet(&mut called.expect("it calls again")).await;
+}
+
+#[tokio::test]
 async fn a_silent_connection_is_given_up_even_if_no_other_can_be_made() {
     let stage = Stage::new(1).await;
     assert!(!has_frames(&mut stage.in_debt().await).await);
