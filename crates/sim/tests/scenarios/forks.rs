@@ -90,20 +90,20 @@ fn restart_the_followers(plot: Plot) {
 }
 
 #[test]
-fn a_resumed_leader_gives_way_to_followers_that_have_been_restarted() {
+pub fn a_resumed_leader_gives_way_to_followers_that_have_been_restarted() {
     restart_the_followers(SHORTER);
     restart_the_followers(LONGER);
 }
 
 #[test]
-fn a_resumed_leader_gives_way_to_followers_that_have_only_a_checkpoint_of_what_it_has_forgotten() {
+pub fn a_resumed_leader_gives_way_to_followers_that_have_only_a_checkpoint_of_what_it_has_forgotten() {
     restart_the_followers(Plot { checkpoints: true, ..SHORTER });
     restart_the_followers(Plot { checkpoints: true, ..LONGER });
 }
 
 /// The others cannot reach each other, so only the resumed one could win.
 #[test]
-fn a_resumed_leader_is_not_elected_again_for_its_longer_log() {
+pub fn a_resumed_leader_is_not_elected_again_for_its_longer_log() {
     fork(LONGER, |stage, [leader, second, third], cuts| {
         let apart = stage.cut(Cut::between(&[second], &[third]));
         [second, third].into_iter().for_each(|node| restart(stage, node));
@@ -116,7 +116,7 @@ fn a_resumed_leader_is_not_elected_again_for_its_longer_log() {
 }
 
 #[test]
-fn a_muster_does_not_take_the_longer_log_of_a_resumed_leader_for_the_best() {
+pub fn a_muster_does_not_take_the_longer_log_of_a_resumed_leader_for_the_best() {
     fork(LONGER, |stage, nodes, cuts| {
         all(stage, nodes.map(Fault::PowerCut));
         all(stage, nodes.map(Fault::Start));
@@ -139,20 +139,28 @@ fn meet_a_follower_that_has_only_heard(is_restarted: bool) {
 }
 
 #[test]
-fn a_follower_that_has_only_heard_of_a_commit_takes_no_entry_and_elects_no_leader_over_it() {
+fn a_follower_that_has_only_heard_of_a_commit_takes_no_entry_over_it() {
     meet_a_follower_that_has_only_heard(false);
+}
+
+#[test]
+pub fn a_follower_that_has_only_heard_of_a_commit_elects_no_leader_over_it() {
     meet_a_follower_that_has_only_heard(true);
 }
 
 /// Its log is longer than the third has ever seen it, and ends in an earlier term.
 #[test]
-fn a_follower_that_has_only_heard_of_a_later_term_does_not_elect_a_leader_that_has_forgotten_it() {
-    let plot = Plot { third_misses: Some("MsgAppend"), election: true, new: 30, ..LONGER };
+pub fn a_follower_that_has_only_heard_of_a_later_term_does_not_elect_a_leader_that_has_forgotten_it() {
+    let plot = Plot { third_misses: Some("MsgAppend"), election: true, new: 0, ..LONGER };
     fork(plot, |stage, [leader, second, third], cuts| {
         // No other cell can tell.
         for cell in [B, C] {
             let only = Some(format!("cell: {cell:?}, message"));
             stage.cut(Cut { only, ..Cut::between(&[leader], &[third]) });
+        }
+        for _ in 0..40 {
+            stage.add_player(Some(leader));
+            stage.run_for(4 * MS);
         }
         restart(stage, leader);
         all(stage, [Fault::Crash(second), Fault::Heal(cuts[1])]);
@@ -162,7 +170,7 @@ fn a_follower_that_has_only_heard_of_a_later_term_does_not_elect_a_leader_that_h
 
 /// The third replica has seen nothing, and takes the new entries. For all that it knows, they have committed.
 #[test]
-fn two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied() {
+pub fn two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied() {
     fork(Plot { third_misses: Some("Raft"), new: 0, ..LONGER }, |stage, [leader, second, third], cuts| {
         let apart = stage.cut(Cut::between(&[second], &[third]));
         let acks =
@@ -182,19 +190,4 @@ fn two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied() {
         all(stage, [Fault::Damage(third, Damage::Empty), Fault::Start(third)]);
         must_go_on(stage, A, leader);
     });
-}
-
-#[cfg(debug_assertions)]
-#[test]
-fn without_marks_each_of_these_goes_wrong() {
-    use unzoned_cell::planted::Bug;
-    let scenarios: [fn(); 6] = [
-        || restart_the_followers(LONGER),
-        a_resumed_leader_gives_way_to_followers_that_have_only_a_checkpoint_of_what_it_has_forgotten,
-        a_resumed_leader_is_not_elected_again_for_its_longer_log,
-        a_muster_does_not_take_the_longer_log_of_a_resumed_leader_for_the_best,
-        || meet_a_follower_that_has_only_heard(true),
-        two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied,
-    ];
-    scenarios.into_iter().for_each(|scenario| crate::stage::fails_with(Bug::TrustTermAndIndex, scenario));
 }
