@@ -14,28 +14,37 @@ The note proves that the disk is as the machine remembers it. If the memory has 
 Others can tell, so they are asked.
 
 - **etcd.** Each node writes how far its disk has got, at most every 1.5 s, and reads that before any replica starts (`control/src/etcd/milestones.rs`). This also finds out a node that has run on another machine.
-  A process that is resumed with its machine has no start, and hears of it when it next writes there.
+  A process that is resumed with its machine has no start. But no connection that has been used since the snapshot still works, so a node reads etcd again before it listens to a new one (`node/src/peers/inbound.rs`).
+  A replica that has lost its leader uses its connections, to say hello. One that was paused has not, so it makes new ones after a pause of 1.5 s. Those are made at once, but nothing holds a vote back for them.
 - **The followers.** Each heartbeat says how far every voter has got. A candidate tells each voter what it remembers of that, and a voter ignores a candidate that is behind its own past (`replication/witness.rs`).
-  This needs neither etcd nor a start.
+  It also ignores one that lacks the last commit of which it has heard. This needs neither etcd nor a start.
 - **The leader,** whose heartbeat names what the follower has acknowledged: see [rolled-back-follower-crashes](rolled-back-follower-crashes.md).
 
 A node that any of them refutes draws a new lineage, and gives up its identity in every cell. It then counts as rebooted.
 
 ### What remains, and why
 
-Commits are still lost if the replica that is behind saw nothing after the snapshot, the third is out of reach, and etcd cannot tell before the vote: it is out of reach, or was last told before the snapshot, or the
-process was resumed and votes first. A leader that is resumed in its own term is [a bug of its own](resumed-leader-forks-its-log.md).
+Commits are still lost if all of these hold. A second replica has seen nothing since the snapshot, or has only heard of it and been restarted. The third is not heard first. And etcd cannot tell: it does not answer in
+250 ms, or the machine ran for less than one pause between milestones after its snapshot.
 
-With three replicas that cannot all be closed. Cut n3 off, and take n2's snapshot. In one run n1 and n2 commit x, n1 stops, and n2 goes back. In the other n2 was only paused, and n1 died. n2 and n3 are the
+With three replicas that cannot be closed. Cut n3 off, and take n2's snapshot. In one run n1 and n2 commit x, n1 stops, and n2 goes back. In the other n2 was only paused, and n1 died. n2, n3 and etcd are the
 same in both, and the cell must go on in the second. Only a witness of *every* commit could tell them apart, and that is a fourth replica. With `--replicas 4` any two majorities share two nodes, so one that forgets
-does no harm, except during a change of voters.
+loses nothing, except during a change of voters.
 
-Left to try: a hypervisor's VM generation id, which would tell a resumed process at once where there is one. Or every election could wait for etcd, which would close all but the last 1.5 s, and would end
-the promise that failover needs no etcd.
+Nothing that we know of is left to try:
+
+| idea | what became of it |
+|---|---|
+| A process that notices a pause asks etcd | Its clocks may go back with it, so it need not notice. A new connection is the sign that does not depend on them, and that is now used |
+| Every election waits for etcd | While etcd answers, that tells no more than the check of new connections. While it does not, this is the second run above, and failover would need etcd |
+| Fresher milestones | They shorten the last 1.5 s, and [fill etcd](milestones-fill-etcd.md) faster. For any pause, the first run above fits inside it. With none, etcd is the fourth replica |
+| A node that finds its connections gone gives up its votes | So does every node after a partition. One partition and one death would then stop a cell |
+| The hypervisor's generation id | It is outside the argument, and we could not test it: that takes a virtual machine that can be resumed. It would cover only hypervisors that give one, and no copy of a container or of a folder with its note, which is how the bug is staged |
 
 ## What it cost
 
 - One small write to etcd for each node every 1.5 s while it writes its log, and twenty a second at most in a cluster. etcd should [compact its history](milestones-fill-etcd.md). A drained node's key stays.
+- A new connection between nodes waits for one read from etcd. If etcd is silent that is 250 ms, and then no read is tried for 10 s.
 - A heartbeat is about ten bytes longer for each voter.
 - A node that is refuted counts as rebooted, so if another is dead just then, [the cell waits](death-and-reboot.md).
 - Only clocks can order the milestones of two machines. A wrong clock can hide that a node has run elsewhere, or cost a node its votes for nothing.
@@ -45,12 +54,17 @@ the promise that failover needs no etcd.
 - `a_machine_that_goes_back_loses_no_commit_if_a_follower_has_seen_it_further_on`, and the same with a deposed leader (simulator).
 - `etcd_tells_a_node_that_has_run_elsewhere_that_its_proof_is_false` (real processes), and two tests of milestones in `store`.
 - `with_four_replicas_a_machine_that_goes_back_loses_no_commit`, and the seeds from 700,000,000,000.
+- `a_running_node_asks_etcd_whether_it_has_gone_back_when_another_connects` (real processes) puts into etcd what a resumed process would find there. It shows that the node asks. That it waits for the answer is tested in `milestones.rs`,
+  and the new connections after a pause in `peers/link`. No real process has been put back.
+- The model `witnesses` holds whenever both other replicas have seen something, and finds what remains with `--unwitnessed`.
 - The review's stage was run again with its seed, and lost nothing.
 - **Expected to fail:** `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`.
 
 ## Attempts to break it
 
 A leader that is resumed with its process lost commits with every node up: see [resumed-leader-forks-its-log](resumed-leader-forks-its-log.md).
+
+A resumed process could also take a forgotten milestone for its own, once its own write had been refused. That was found by reading, and is mended, without a test.
 
 The test on real processes and the unit test of milestones were seen to fail with etcd's word ignored. 1,500 new seeds passed, and none refuted a true proof. The simulator has no milestones, so their
 behaviour under clock steps and a restored etcd was only read: either can cost a node its votes for nothing, but not over and over.

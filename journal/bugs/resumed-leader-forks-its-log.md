@@ -1,4 +1,4 @@
-# resumed-leader-forks-its-log: a leader that went back with its memory lost commits, with every node up (narrowed, and open)
+# resumed-leader-forks-its-log: a leader that went back with its memory lost commits, with every node up
 
 ## How it showed
 
@@ -14,31 +14,40 @@ The witnesses did not help. They spoke only in requests for votes and in heartbe
 
 ## Fix
 
-- An append and its answer also say how far their sender has seen the receiver get. A replica that has proposed in its present term compares that with its commit, since its log may have grown again.
-- A replica that is refuted, by a replica or by etcd, drops the entries that it has proposed and not seen commit (`Group::drop_own_proposals`). An honest one loses nothing by that, because no commit has counted on them.
+The first fix had appends and their answers say how far the receiver had got, and had a refuted leader drop what it had proposed. That left three cases: the process restarts before it is refuted; the replica that
+speaks to it has been restarted, and remembers nothing; or it joins a muster, or wins a later term with its longer log. All have one cause, so that is now cured.
 
-### What remains
+- **Marks** (`replication/marks.rs`). Each replica keeps a 64-bit digest of its log up to each entry. A checkpoint stores one, and a start computes the rest. Appends, their answers, heartbeats, offers of snapshots, votes and
+  hellos name entries with their digests. Raft never sees a message that names another entry of the same term and index.
+- A leader counts an acknowledgement only if it has the very entry that is named. Raft itself does not look.
+- Only the longer of two logs can be compared with the other. So a vote names the voter's last entry, and the candidate checks it. It also names the last commit of which the voter has heard, and no log that ends before that gets the vote, not even its own.
+- A follower takes no append from a leader that is behind its own past, and tells it so in the answer to its next heartbeat.
+- **Who gives way** (`replication/forks.rs`). The disk records the last term in which it has led. On a fork in that term, beyond what it knows to have committed, the replica drops its entries of that term, and its identity.
+  Whatever of those has committed is on another replica too.
+- Nobody else drops anything on a fork. If a follower that had seen nothing since the snapshot has taken the new entries, either branch may have committed. The two followers then do not vote for each other,
+  join no muster, and [say so](../../docs/operations.md#logs-that-have-forked).
 
-The wrong entry stays, with the same result, in these cases. Only the first has been run.
-
-- The process is restarted after it has proposed, and before it is refuted. The next one does not know how far its log had committed.
-- The replica that first speaks to it has heard no heartbeat since the snapshot, for example because it has been restarted, and etcd does not tell first.
-- It has joined a muster first, or it has gone on to a later term with more new entries than it has forgotten.
-
-Left to try: a checksum in each entry that covers the one before it, so that no two logs can be taken for one. That would close all of these.
+That follower can still help the resumed leader to commit, or elect it. This is what remains of [memory-goes-back](memory-goes-back.md). The replica with the old branch then stays out while the logs can be compared.
+If the leader's log no longer reaches back so far, it is sent a snapshot, which replaces its data.
 
 ## What it cost
 
-A few bytes in each append and each answer, in a field that Raft leaves empty there. A refuted leader writes its log since the last checkpoint once more.
+- One xxh3 of each entry on each replica, and 24 bytes of memory for each entry in the log. That was not measured.
+- About 13 bytes in each append and each answer, and up to three times that in a heartbeat or a vote. Eight bytes at the end of a checkpoint's books. Older backups lack them, and a restore does not read them.
+- A leader saves its state once more when it is elected. A refuted one writes its log since the last checkpoint once more.
+- A fork between two followers needs an operator, even if neither branch had been acknowledged.
 
 ## Tests
 
-- In the simulator, both losing a commit before the fix: `a_leader_that_is_resumed_in_its_own_term_commits_nothing_over_what_it_has_forgotten` and
-  `a_leader_that_is_resumed_after_an_election_does_not_take_its_new_entries_for_its_old_ones`. They run one seed twice, to have an earlier copy of a process. Nothing stages this on real processes.
-- **Expected to fail:** `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones`.
-- 3,000 random runs gave honest nodes a new lineage while they ran, leaders with tasks in flight among them, and lost nothing. That was a script, and is not kept.
+- `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones` was the expected failure, and passes unchanged.
+- `scenarios/forks.rs` has the other cases: restarted followers, with and without checkpoints, a later term, a muster, a follower that has only heard, and two followers on different branches. `planted.rs` demands that they fail with `trust-term-and-index`.
+- The seeds from 790,000,000,000 resume a process under load, and catch that planted bug. Every seed now checks, from the disks, that no two replicas apply different entries of one term and index.
+- The model `witnesses`, with a test for each rule.
+
+Nothing stages this on real processes, since we cannot put one back.
 
 ## Attempts to break it
 
-It was read, and its tests were run. No new case was staged. We looked for an honest replica that is refuted, or that drops an entry on which a commit has counted, and found none.
-A later leader can count on it only after it has taken an entry of the later term, and then it drops nothing. The store cuts the log, writes it again and saves the new identity in one batch.
+- The model found a hole in the first draft. A leader that had forgotten a whole term, and whose log had grown again, was elected by a follower that compared only indexes. That is now a rule, and a scenario.
+- The new seeds found [resumed-recording](resumed-recording.md).
+- We looked for an honest replica that drops an entry on which a commit has counted. It takes two leaders in one term, and so a voter that has gone back unwitnessed, after which commits are lost in any case.

@@ -119,7 +119,7 @@ pub enum Rule {
     MarkVotes,
     /// Nor if it has another where the voter has heard of a commit.
     MarkHearsay,
-    /// No log that ends before a commit of which the voter has heard gets its vote.
+    /// No log is elected that ends before a commit of which the voter or the candidate has heard.
     HearsayIsAFloor,
     /// At a fork, only the leader of that term drops its entries.
     OnlyTheAuthorGivesWay,

@@ -24,7 +24,7 @@ pub(super) struct Witness {
     acknowledged: BTreeMap<u64, u64>,
 }
 
-pub(super) fn asks_for_vote(message: &Message) -> bool {
+fn asks_for_vote(message: &Message) -> bool {
     matches!(message.get_msg_type(), MessageType::MsgRequestVote | MessageType::MsgRequestPreVote)
 }
 

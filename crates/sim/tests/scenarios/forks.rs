@@ -10,8 +10,9 @@ use crate::stage::{A, B, C, Stage};
 
 #[derive(Clone, Copy)]
 struct Plot {
-    /// How many tasks it takes after it is resumed. It has forgotten five.
+    /// How many tasks it takes after it is resumed, and how many it has forgotten.
     new: usize,
+    forgotten: usize,
     /// The third replica gets no such packets from the snapshot on, until the leader is resumed.
     third_misses: Option<&'static str>,
     checkpoints: bool,
@@ -19,8 +20,8 @@ struct Plot {
     election: bool,
 }
 
-const SHORTER: Plot = Plot { new: 1, third_misses: None, checkpoints: false, election: false };
-const LONGER: Plot = Plot { new: 12, ..SHORTER };
+const SHORTER: Plot = Plot { new: 1, forgotten: 5, third_misses: None, checkpoints: false, election: false };
+const LONGER: Plot = Plot { new: 12, forgotten: 2, ..SHORTER };
 
 /// `then` gets the cell's seats, and the cuts between the first and each of the others.
 fn fork(plot: Plot, then: impl Fn(&mut Stage, [NodeId; 3], [u64; 2])) {
@@ -31,7 +32,7 @@ fn fork(plot: Plot, then: impl Fn(&mut Stage, [NodeId; 3], [u64; 2])) {
                 (setup.cell.checkpoint_bytes, setup.cell.retained_log_bytes) = (300, 0);
             }
             let mut stage = Stage::new(setup);
-            let players = [(); 2].map(|()| stage.player_in(A));
+            let players = [(); 5].map(|()| stage.player_in(A));
             stage.run_for(SECOND);
             (stage, players)
         });
@@ -41,17 +42,19 @@ fn fork(plot: Plot, then: impl Fn(&mut Stage, [NodeId; 3], [u64; 2])) {
         twin.apply(Fault::Pause(leader));
         twin.run_for(60 * MS);
 
-        let missing = plot
-            .third_misses
-            .map(|it| Cut { only: Some(it.into()), ..Cut::one_way(&[leader, second], &[third]) });
+        let missing =
+            plot.third_misses.map(|it| Cut { only: Some(it.into()), ..Cut::one_way(&[leader], &[third]) });
         let missing = missing.map(|cut| stage.cut(cut));
         if plot.election {
+            stage.cut(Cut { only: plot.third_misses.map(Into::into), ..Cut::one_way(&[second], &[third]) });
             let cut = stage.isolate(leader);
-            stage.run_for(SECOND);
-            stage.apply(Fault::Heal(cut));
+            let only = Some("MsgRequestPreVote ".into());
+            let gag = stage.cut(Cut { only, ..Cut::one_way(&[third], &[second]) });
+            stage.until("an heir", |world| world.cluster.leader(A).is_some_and(|(node, _)| node == second));
+            all(&mut stage, [Fault::Heal(cut), Fault::Heal(gag)]);
             stage.run_for(500 * MS);
         }
-        forgotten.into_iter().for_each(|list| stage.commit(players[0], &[], &[list]));
+        forgotten[..plot.forgotten].iter().for_each(|list| stage.commit(players[0], &[], &[list]));
         stage.run_for(60 * MS);
         stage.apply(Fault::Pause(leader));
         stage.run_for(60 * MS);
@@ -59,11 +62,14 @@ fn fork(plot: Plot, then: impl Fn(&mut Stage, [NodeId; 3], [u64; 2])) {
         let cuts = [second, third].map(|other| stage.cut(Cut::between(&[leader], &[other])));
         missing.into_iter().for_each(|cut| stage.apply(Fault::Heal(cut)));
         stage.apply(Fault::Resume(leader));
-        for _ in 0..plot.new {
-            stage.send(players[1], &[], &[new], None);
+        for &player in players[1..].iter().cycle().take(plot.new) {
+            stage.send(player, &[], &[new], None);
             stage.run_for(5 * MS);
         }
         stage.run_for(20 * MS);
+        let [new_end, old_end] =
+            [leader, second].map(|it| stage.cluster.log_end(it, A).map(|(_, index)| index));
+        assert_eq!(new_end > old_end, plot.new > plot.forgotten, "{new_end:?} and {old_end:?}");
         then(&mut stage, nodes, cuts);
         if stage.cluster.leader(A).is_some() {
             let reader = stage.add_player(Some(leader));
@@ -151,16 +157,12 @@ pub fn a_follower_that_has_only_heard_of_a_commit_elects_no_leader_over_it() {
 /// Its log is longer than the third has ever seen it, and ends in an earlier term.
 #[test]
 pub fn a_follower_that_has_only_heard_of_a_later_term_does_not_elect_a_leader_that_has_forgotten_it() {
-    let plot = Plot { third_misses: Some("MsgAppend"), election: true, new: 0, ..LONGER };
+    let plot = Plot { third_misses: Some("MsgAppend"), election: true, ..LONGER };
     fork(plot, |stage, [leader, second, third], cuts| {
         // No other cell can tell.
         for cell in [B, C] {
             let only = Some(format!("cell: {cell:?}, message"));
             stage.cut(Cut { only, ..Cut::between(&[leader], &[third]) });
-        }
-        for _ in 0..40 {
-            stage.add_player(Some(leader));
-            stage.run_for(4 * MS);
         }
         restart(stage, leader);
         all(stage, [Fault::Crash(second), Fault::Heal(cuts[1])]);
