@@ -32,6 +32,7 @@ Measured once each, on a crowded machine:
 - After etcd has lost its data, [a muster waits for dead nodes too](bugs/wiped-etcd-old-roll.md), until a leader has struck them off again.
 - Two replicas whose [logs have forked](bugs/resumed-leader-forks-its-log.md) wait for an operator, unless one of them made the fork. Each replica hashes each entry once, and a message has a mark of about 13 bytes, or up to three.
 - A new connection between nodes [waits for a read from etcd](bugs/memory-goes-back.md): 250 ms if etcd is silent, at most once in 10 s.
+- Two `recover`s of one cell that share neither etcd nor a machine [both stop](bugs/same-era-twice.md) when they meet, until an operator chooses.
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up.
 - A node whose map cannot be joined with etcd's [stops](bugs/forked-map.md), and needs an operator. So does a lone node with [a damaged log](bugs/damage-cuts-the-log.md).
 - A leader that is [far ahead of its disk](bugs/leader-outruns-its-disk.md) takes no work, and a node whose disk [hangs](bugs/hung-disk-keeps-the-lead.md) for two minutes stops.
@@ -45,7 +46,8 @@ Measured once each, on a crowded machine:
 ## Compatibility
 
 - The format is 6 and the wire 7. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
-- `node` [founds a world](bugs/second-world.md) only with `--initial-nodes`.
+- `node` [founds a world](bugs/second-world.md) only by `found` or with `--initial-nodes`.
+- Each packet between nodes has up to 13 more bytes for each cell that it names, and the map [remembers every birth](bugs/forked-map.md), at about 20 bytes for each cell that there has ever been.
 - Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.
 - Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each.
 - New limits: [8,192 values](bugs/costly-arguments.md) in a task's arguments, whose size also counts against the rate, [1,000 levels](bugs/too-deep.md) in an object, and

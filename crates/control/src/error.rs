@@ -23,6 +23,12 @@ pub enum ControlError {
     )]
     OtherCluster { dir: PathBuf, ours: ClusterId, theirs: ClusterId },
 
+    #[error(
+        "{path} belongs to another cluster ({theirs}) than the data beside it ({ours}). Keep the folder, and move \
+         only that file aside"
+    )]
+    OtherMap { path: PathBuf, ours: ClusterId, theirs: ClusterId },
+
     #[error("the data folder {dir} belongs to node {owner}. Start it under that name, or use another folder")]
     OtherNode { dir: PathBuf, owner: String },
 
@@ -56,6 +62,12 @@ pub enum ControlError {
         "the node in {dir} has been drained, and has left its cluster. To add it again, empty that folder"
     )]
     Drained { dir: PathBuf },
+
+    #[error("no node has been started in {dir}. Start one there first, or give another --data")]
+    NoNode { dir: PathBuf },
+
+    #[error("the node in {dir} has a world already, so nothing was done")]
+    HasWorld { dir: PathBuf },
 
     #[error("{0:?} is not an etcd address. Write it like https://10.0.0.1:2379")]
     EtcdAddress(String),

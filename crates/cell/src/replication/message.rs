@@ -11,8 +11,8 @@ use super::log::Position;
 use super::marks::Mark;
 use super::membership::ReplicaId;
 use super::report::{Likeness, Report};
-use crate::Era;
 use crate::disk::Stored;
+use crate::{Era, Uptime};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -37,7 +37,7 @@ pub(crate) enum Message {
     },
     Found {
         nonce: u64,
-        founding: Founding,
+        founding: Box<Founding>,
     },
     /// Asks for the next piece of the books of the checkpoint at `index`.
     PullBooks {
@@ -69,6 +69,10 @@ pub(crate) enum Message {
     Succeeded(Era),
     /// The sender has this, where the receiver has said that it has another.
     Forked(Mark),
+    /// The sender has gone on from survivors too, and asks whether that was given up.
+    Contest(Era, Option<Uptime>),
+    /// It was.
+    GivenUp(Era),
 }
 
 impl Message {
