@@ -67,7 +67,7 @@ impl Overlay {
         let fresh = self.recent.successor();
         let objects = Arc::new(std::mem::replace(&mut self.recent, fresh));
         self.frozen = Some(objects.clone());
-        CheckpointJob { index, term, digest, books, objects }
+        CheckpointJob { index, term, digest, books: Box::new(books), objects }
     }
 
     /// The checkpoint is in the store.
@@ -82,7 +82,7 @@ pub struct CheckpointJob {
     index: u64,
     term: u64,
     digest: u64,
-    books: Books,
+    books: Box<Books>,
     objects: Arc<Layer>,
 }
 
