@@ -162,16 +162,32 @@ def timers(h):
                 yield f"the timer of {task} is in {h.places.get(tag)}"
 
 
+def times_of(kind, links):
+    return [(time, link) for link in links for time, message in link.messages if message["type"] == kind]
+
+
+def may_have_logged_out(h, session, by):
+    """It had sent `logout`, on a connection that no later resume has shut out. If it has a diary, that ends with the logout."""
+    links = [link for link in h.links.values() if session and session in (link.session, (link.login or {}).get("session"))]
+    last_resume = max((link.asked for link in links if link.session), default=-math.inf)
+    ends = {diaries[session][1][-1] for *_, diaries in h.events["diaries"] if session in diaries}
+    return ends <= {"logout"} and any(time < by and link.opened > last_resume for time, link in times_of("logout", links))
+
+
 def resumes(h):
-    """Promises 1 and 4: `next` is above all that was answered, and no higher than what was sent allows."""
+    """Promises 1 and 4: `next` is above all that was answered, and no higher than what was sent allows. A session is known until it logs out, and no longer."""
+    ended = {link.session: time for time, link in times_of("logged_out", h.links.values()) if link.session}
     for link in h.links.values():
         tasks = h.session_tasks.get(link.session, [])
         least = max((task.seq for task in tasks if task.answered < link.asked), default=0) + 1
         most = max((task.seq for task in tasks if task.sent < link.opened), default=0) + 1
         if link.session and not least <= link.next <= most:
             yield f"{link.session} was resumed at {link.opened:.3f} s with {link.next}, not {least}..{most}"
-        if any(message.get("code") == "unknown_session" for _, message in link.messages):
-            yield f"a session was unknown at {link.asked:.3f} s"
+        if link.asked > ended.get(link.session, math.inf):
+            yield f"{link.session} was resumed at {link.opened:.3f} s, after it had logged out"
+        for time, message in link.messages:
+            if message.get("code") == "unknown_session" and not may_have_logged_out(h, link.session or link.login.get("session"), time):
+                yield f"a session was unknown at {time:.3f} s"
 
 
 def in_order(h):

@@ -115,7 +115,9 @@ class Sequel(History):
         lost = past.events["abandoned"][0][1] if behind else []
         self.severed = severed(past) if behind else math.inf
         # A gateway sends a task again by itself, once the majority has had time to elect a leader.
-        self.resent_after = max(self.severed, parted + 0.25)
+        # A cut can take seconds to be reported complete. It had bitten once a task was answered that the survivors never got.
+        unheard = (task.answered for task in past.by_tag.values() if task.answered > parted and self.lacks(task))
+        self.resent_after = max(min([self.severed, *unheard]), parted + 0.25)
         self.reach = {}
         for session, tasks in past.session_tasks.items():
             kept = [task.seq for task in tasks if task.answered < self.began or task.tag in self.places]

@@ -136,6 +136,47 @@ def session_rewound(h):
     next(link for link in h.links.values() if link.session and link.next > 20).next = 1
 
 
+def lose(link, time):
+    link.messages.append((time, {"type": "error", "code": "unknown_session"}))
+
+
+def logged_out(h):
+    """A connection that has logged out, and when it asked to."""
+    _, link = judge.times_of("logged_out", h.links.values())[0]
+    return link, judge.times_of("logout", [link])[0][0]
+
+
+def session_lost(h):
+    link = writer(h).answers[0][1]
+    lose(link, link.messages[-1][0])
+
+
+def unknown_before_logout(h):
+    link, asked = logged_out(h)
+    lose(link, asked - 0.001)
+
+
+def unknown_after_void_logout(h):
+    """The logout is on a connection that had been shut out, and the session is lost before the real one."""
+    for _, link in judge.times_of("logged_out", h.links.values()):
+        for earlier in h.session_links[link.session]:
+            if earlier.opened < link.asked:
+                earlier.messages.append((link.opened, {"type": "logout"}))
+                return lose(link, link.opened + 1e-9)
+
+
+def unknown_without_on_leave(h):
+    link, asked = logged_out(h)
+    lose(link, asked + 1)
+    h.events["diaries"][0][2][link.session][1][-1] = "expiry"
+
+
+def resumed_after_logout(h):
+    link, _ = logged_out(h)
+    time = link.messages[-1][0] + 1
+    h.links["again"] = Link(link.node, link.account, time, link.session, time, 1 + max((task.seq for task in h.session_tasks[link.session]), default=0))
+
+
 def answers_reordered(h):
     link = writer(h, lambda task: len(task.copies) == 1).copies[0][1]
     link.messages.sort(key=lambda item: (item[1]["type"] != "task", -item[1].get("seq", 0)))
@@ -334,7 +375,7 @@ PLANTS = {
     judge.one_answer: [second_answer_differs],
     judge.ids: [id_used_twice],
     judge.timers: [timer_lost, timer_early],
-    judge.resumes: [session_rewound],
+    judge.resumes: [session_rewound, session_lost, unknown_before_logout, unknown_after_void_logout, unknown_without_on_leave, resumed_after_logout],
     judge.in_order: [answers_reordered],
     judge.shut_out: [busy_but_done, superseded_but_done],
     judge.one_side: [minority_commits, both_sides_commit],

@@ -167,6 +167,12 @@ def answered_too_soon(s, task):
     task.answers = [(s.resent_after - 0.001, *task.answers[0][1:])]
 
 
+def answered_before_a_slow_cut(s, task):
+    """The cut is reported 5 s late, which must not move the beginning of the excuse."""
+    answered_too_soon(s, task)
+    s.past.events["severed"][0] = (s.severed + 5, None, None)
+
+
 def answered_by_a_survivor(s, task):
     link = next(link for link in s.past.links.values() if link.node not in s.past.events["abandoned"][0][1])
     task.answers = [(task.answered, link, task.answer)]
@@ -198,12 +204,12 @@ def excuse_trials(folder):
     sequel = checks.Sequel(events, past)
     excused = (past.by_tag[tag] for tag, task in sequel.by_tag.items() if tag in past.by_tag and not task.answers)
     task = next(task for task in excused if task.ran and len(task.copies) == 1)
-    for plant in sent_after_the_cut, answered_too_soon, answered_by_a_survivor:
-        copies, answers = task.copies, task.answers
+    for plant in sent_after_the_cut, answered_too_soon, answered_before_a_slow_cut, answered_by_a_survivor:
+        copies, answers, cuts = task.copies, task.answers, list(past.events["severed"])
         plant(sequel, task)
         task.conclude()
         yield judge.one_past, plant, sequel, checks.Sequel(events, past)
-        task.copies, task.answers = copies, answers
+        task.copies, task.answers, past.events["severed"] = copies, answers, cuts
         task.conclude()
 
 

@@ -68,9 +68,9 @@ class Stage(Losses):
     def named(self, status, number):
         return next(node for node in self.nodes if node.name == status["names"][str(number)])
 
-    async def tool(self, *words, seconds=60):
+    async def tool(self, *words, seconds=60, **more):
         cluster = ",".join(f"http://{node.ip}:7002" for node in self.nodes if node.process)
-        return await command([self.options.binary, words[0], "--cluster", cluster, *map(str, words[1:])], seconds)
+        return await command([self.options.binary, words[0], "--cluster", cluster, *map(str, words[1:])], seconds, **more)
 
     async def all_ready_for(self, seconds):
         """If they are not within two minutes, the stage ends as a stall."""

@@ -89,7 +89,8 @@ class Deaths(Stage):
             await self.must_go_on("all nodes came back, without etcd")
         else:
             await asyncio.sleep(12)
-            troubles = {replica["trouble"] or "nothing" for status in (await self.statuses()).values() for replica in status["replicas"]}
-            self.expect("troubles that do not name etcd", [trouble for trouble in troubles or ["none"] if "etcd" not in trouble], [])
+            replicas = [(await self.status(node))["replicas"] or [{"trouble": "no answer"}] for node in self.nodes]
+            troubles = {replica["trouble"] or "nothing" for of_a_node in replicas for replica in of_a_node}
+            self.expect("troubles that do not name etcd", [trouble for trouble in troubles if "etcd" not in trouble], [])
         self.cluster.etcd.start()
         await self.must_go_on("etcd came back")

@@ -64,13 +64,13 @@ class Memory(Stage):
                     await asyncio.sleep(1)
             await asyncio.gather(*(sweep("reads", part) for part in range(8)))
 
-    async def most_memory(self, job):
+    async def most_memory(self, job, to_the_end=False):
         """Runs the job, and says how much memory the nodes had. That must be within their budget and what docs/configuration.md puts on top."""
         job, most = asyncio.ensure_future(job), collections.Counter()
-        while not job.done() and max(most.values(), default=0) <= BUDGET_MIB + ON_TOP_MIB:
+        while not job.done() and (to_the_end or max(most.values(), default=0) <= BUDGET_MIB + ON_TOP_MIB):
             await asyncio.sleep(0.2)
             most |= collections.Counter({node.name: node.megabytes() for node in self.nodes if node.process})
-        job.cancel()
+        job.result() if job.done() else job.cancel()
         self.say("the most MiB:", dict(most))
         if max(most.values()) > BUDGET_MIB + ON_TOP_MIB:
             self.broken(f"a node with a budget of {BUDGET_MIB} MiB went beyond {BUDGET_MIB + ON_TOP_MIB}", dict(most))

@@ -99,16 +99,21 @@ class Protocol(Clocks):
 
     async def paused_recording(self, how):
         """A node is paused as a recording begins, and wakes within a second. Its players and others send tasks all the while. From the
-        first of those that it has, the trace must have them all, or the command must name the node. In the control it is paused later."""
+        first of those that it has, and from `Recording`, the trace must have them all, but for those of a node that the command names.
+        In the control the node is paused later, and nothing may be lacking."""
         for round in range(5):
             await self.settle()
-            [node], path, done = self.pick(1), f"{self.options.out}/trace{round}", []
+            [node], path, done, announced = self.pick(1), f"{self.options.out}/trace{round}", [], []
+
+            def note(so_far):
+                if b"Recording " in so_far:
+                    announced.append(time.monotonic())
 
             async def play(session, end):
                 while time.monotonic() < end:
                     task, sent = self.workload.step({"writes": [session.account]}), time.monotonic()
                     if (await session.call(**task))["type"] == "committed":
-                        done.append((task["args"]["tag"], sent, time.monotonic()))
+                        done.append((task["args"]["tag"], sent, time.monotonic(), {other.name for other in session.nodes}))
                     await asyncio.sleep(0.02)
 
             with contextlib.ExitStack() as stack:
@@ -119,7 +124,7 @@ class Protocol(Clocks):
                 marks = {other: os.path.getsize(other.log) for other in self.nodes if other is not node}
                 if how != "control":
                     node.send(signal.SIGSTOP)
-                recorder = asyncio.create_task(self.tool("record", "--out", path, "--seconds", 4))
+                recorder = asyncio.create_task(self.tool("record", "--out", path, "--seconds", 4, on_output=note))
                 while not all(b"record" in pathlib.Path(other.log).read_bytes()[mark:] for other, mark in marks.items()):
                     await asyncio.sleep(0.01)
                 if how == "control":
@@ -135,11 +140,13 @@ class Protocol(Clocks):
             lines = [json.loads(line) for line in pathlib.Path(path).read_text().splitlines()[1:]]
             os.remove(path)
             traced = {line["args"]["tag"] for line in lines if line["task"] in PLANNED}
-            begun = min((answered for tag, _, answered in done if tag in traced), default=0) * (how != "control")
-            lost = [tag for tag, sent, _ in done if begun < sent < end and tag not in traced]
-            self.say(f"{node.name} was paused. Of {len(done)} tasks, the trace lacks {len(lost)} from after its first. The command said", repr(said))
-            if lost and node.name not in said.partition("INCOMPLETE")[2]:
-                self.broken(f"a trace lacks {len(lost)} committed tasks, and {node.name} is not named", repr(said))
+            first = min((answered for tag, _, answered, _ in done if tag in traced), default=0)
+            begun = min([first, *announced]) * (how != "control")
+            lost = [nodes for tag, sent, _, nodes in done if begun < sent < end and tag not in traced]
+            self.say(f"{node.name} was paused. Of {len(done)} tasks, the trace lacks {len(lost)} from after its beginning. The command said", repr(said))
+            is_excused = how != "control" and node.name in said.partition("INCOMPLETE")[2]
+            if lost := [nodes for nodes in lost if not (is_excused and node.name in nodes)]:
+                self.broken(f"a trace lacks {len(lost)} committed tasks that nothing excuses", repr(said))
 
     async def absent_recording(self, how):
         """Each node in turn is paused for the whole of a recording. The command must begin without it in time, and name it.
@@ -196,6 +203,32 @@ class Protocol(Clocks):
             for link in first, earlier, resumed[0]:
                 link.close()
         self.expect("tasks that ran after a resume had said that they never would", late, 0)
+
+    async def late_logout(self, how):
+        """A task waits at a paused node, while its session resumes at another and logs out. When the node wakes, it must not run."""
+        heard = collections.Counter()
+        for round in range(6):
+            await self.settle()
+            (slow, *others), me = self.pick(len(self.nodes)), f"leaver{round}"
+            with self.workload.session(me) as session:
+                session.nodes = [slow]
+                await session.call(**self.workload.step({"writes": [me]}))
+                earlier, session.nodes = session.link, others
+                slow.send(signal.SIGSTOP)
+                await asyncio.sleep(0.1)
+                session.send(session.submit(self.workload.step({"writes": [me]})))
+                while not await session.connect():
+                    pass
+                session.link.send({"type": "logout"})
+                await asyncio.sleep((0.05, 1, 4)[round % 3])
+                slow.send(signal.SIGCONT)
+                await asyncio.sleep(2)
+                while not session.inbox.empty():
+                    link, message = session.inbox.get_nowait()
+                    heard.update([message.get("code", message["type"])] if link is earlier and message else [])
+        self.say("the earlier connections heard", dict(heard))
+
+    prepare_late_logout = Clocks.with_hooks
 
     def prepare_late_resume(self):
         if "hooks" in self.options.how:
@@ -287,9 +320,23 @@ class Protocol(Clocks):
         await self.bring_back(lost, any_disk=False)
 
     async def private_files(self, how):
-        """Only its owner may read a backup, also in a folder that was there before."""
+        """Only its owner may read a backup, also in a folder that was there before, or a trace. That holds no tokens, sessions, addresses or operators."""
         folder = pathlib.Path(self.nodes[0].disk, "monday")
         folder.mkdir(0o755)
         self.expect("the status of `backup`", (await self.tool("backup", "--to", folder))[0], 0)
         is_open = folder.stat().st_mode & 0o011
         self.expect("files that others can read", [path.name for path in folder.iterdir() if is_open and path.stat().st_mode & 0o044], [])
+
+        async def talk():
+            links = [await self.login(account="ann"), await self.login(token="dev-operator:boss")]
+            for seq in itertools.count(1):
+                for link, opened in links:
+                    link.send({"type": "task", "seq": seq, "ack": seq - 1, "name": "pulse"})
+                    secrets.add(opened["session"])
+                    await self.hear(link)
+
+        trace, secrets = folder.with_name("trace"), {"dev:", "dev-operator:", "operator#", "192.0.2."}
+        await self.during([talk()], lambda: self.tool("record", "--out", trace, "--seconds", 2))
+        text = trace.read_text()
+        self.expect("the trace has the player, and others can read it", ('"ann"' in text, bool(trace.stat().st_mode & 0o044)), (True, False))
+        self.expect("what it should not hold", [secret for secret in secrets if secret in text], [])

@@ -3,8 +3,10 @@
 import asyncio
 import collections
 import contextlib
+import hashlib
 import itertools
 import json
+import pathlib
 import re
 import signal
 import time
@@ -12,13 +14,15 @@ import time
 from chores import NEVER, unwind, wind
 from client import BROKEN
 from fleet import amended
+from fleet import run as command
 from run import finishes
 from stages.base import Stage
 from workload import TIMER_PAUSE
 
 # The longest pause of a timer or hook that has been put off is a minute.
 RETRY_WITHIN = 75
-GEAR = ("badge", "belt", "chest", "tent")
+GEAR = ("badge", "belt", "chest", "pouch", "quiver", "tent")
+RUNAWAYS = ("loop", "block", "overflow", "abort", "exit", "allocate")
 # A float of 32 bits cannot hold the marks.
 FIRST_MARK = 1_000_000_001
 
@@ -28,6 +32,7 @@ class Releases(Stage):
         super().__init__(*more)
         self.numbers, self.promised, self.logouts = itertools.count(2, 2), collections.defaultdict(set), collections.defaultdict(set)
         self.faults_found, self.answers, self.is_mixed = collections.defaultdict(list), collections.Counter(), False
+        self.upgraded = {}  # The nodes that have been ready with the second release, and since when.
 
     def set_release(self, node, release):
         at = len(node.enter.split())
@@ -45,17 +50,19 @@ class Releases(Stage):
         """As docs/upgrading.md says."""
         for node in nodes:
             await self.settle()
+            self.upgraded.pop(node, None)
             await node.stop(signal.SIGTERM)
             self.set_release(node, release)
             node.start()
             await self.settle()
+            self.upgraded.update({node: time.monotonic()} if release == 2 else {})
             self.say(f"{node.name} runs release {release}")
             await asyncio.sleep(linger)
 
     async def promise(self, session, work, after_ms):
         number = next(self.numbers)
         if (await self.insist(session, "promise", number=number, work=work, after_ms=after_ms)).get("reply"):
-            self.promised[session.account] |= {"tithe": set(), "collect": {number, number + 1}}.get(work, {number})
+            self.promised[session.account] |= {"tithe": set(), "collect": {number, number + 1}, "gifts": {number, number + 1}}.get(work, {number})
 
     async def log_out(self, session):
         """As docs/protocol.md says: if the connection is lost first, it resumes and logs out again. `refused` says that `on_leave` waits."""
@@ -120,6 +127,13 @@ class Releases(Stage):
             if answer["code"] not in ("outdated", "wrong_type") or not (was_mixed or self.is_mixed):
                 self.faults_found[f"a {gear} could not be read"].append(answer["message"])
 
+    async def greet(self, session):
+        """A task that only the second release has is not unknown while any node runs that."""
+        sent = time.monotonic()
+        self.answers["greet", (code := (await session.call("greet", {})).get("code", "committed"))] += 1
+        if code not in ("committed", "unavailable") and any(since < sent for since in self.upgraded.values()):
+            self.faults_found["a new task was refused for good during the upgrade"].append(code)
+
     async def hero(self, me, over):
         """Visits again and again. Its tasks, timers and hooks all use objects that the second release changes."""
         rng, known = self.workload.rng, dict.fromkeys(GEAR, (0, 0))
@@ -128,7 +142,8 @@ class Releases(Stage):
                 is_last = over()
                 for _ in range(rng.randint(1, 6)):
                     await self.insist(session, "train")
-                    await self.promise(session, rng.choice(["wage", "feed", "bonus"]), rng.choice([0, 300, 3000, 8000]))
+                    await self.greet(session)
+                    await self.promise(session, rng.choice(["wage", "feed", "bonus", "gift", "gifts"]), rng.choice([0, 300, 3000, 8000]))
                     for gear in GEAR:
                         await self.use(session, gear, known)
                     await asyncio.sleep(0.3)
@@ -154,9 +169,7 @@ class Releases(Stage):
         await asyncio.sleep(3)
         self.is_mixed, (*others, last) = True, self.pick(len(self.nodes))
         await self.roll(others, 2, linger=9)
-        if "faults" in how:
-            for fault in self.kill, self.pause, self.kill_all, self.split:
-                await fault()
+        await self.some_faults(how)
         if "back" in how:
             await self.roll(others, 1, linger=4)
             await self.roll(others, 2)
@@ -167,30 +180,39 @@ class Releases(Stage):
         self.say("uses of gear:", dict(sorted(self.answers.items())))
         await self.all_is_done()
 
+    def vandals(self, name, how):
+        return [f"{name}{i}" + f"-{kind}" * ("kinds" in how) for i, kind in enumerate(RUNAWAYS)]
+
+    async def some_faults(self, how):
+        for fault in (self.kill, self.pause, self.kill_all, self.split) * ("faults" in how):
+            await fault()
+
     async def runaway_timers(self, how):
         """Vandals' timers loop, so that their task is barred. Others' timers of that task fall due then, and must run, at the latest
-        when a release has mended it. With `one`, all the offences are one account's, and the others' timers must not have to wait."""
-        sound, vandals = [f"sound{i}" for i in range(8)], [f"vandal{i}" for i in range(1 if how == "one" else 6)]
+        when a release has mended it. With `one`, all the offences are one account's, and the others' timers must not have to wait.
+        The vandals' own are kept too. With `kinds`, each runs away in another way, and with `faults` nodes fail meanwhile."""
+        sound, vandals = [f"sound{i}" for i in range(8)], self.vandals("vandal", how)[: 1 if how == "one" else 6]
         await self.enlist(sound + vandals)
         for me in (vandals * 6)[:6]:
             with self.stranger(me) as session:
                 await self.promise(session, "settle", 0)
-        for me in vandals:
-            del self.promised[me]  # Their own timers may be used up or kept.
         for me in sound:
             with self.stranger(me) as session:
                 for second in range(0, 20, 2):
                     await self.promise(session, "settle", 1000 * second)
-        await asyncio.sleep(22)
+        await asyncio.gather(asyncio.sleep(22), self.some_faults(how))
         await self.must_go_on("timers ran away")
         if unlisted := await self.eventually(RETRY_WITHIN, self.unlisted):
             self.broken("timers had neither run nor were listed as stuck", unlisted)
-        if how != "one":
+        if how == "one":
+            del self.promised[vandals[0]]  # No release mends them.
+        else:
             await self.roll(self.nodes, 2)
         await self.all_is_done()
 
     async def runaway_hooks(self, how):
-        """Vandals' `on_leave` loops, so that it is barred. Others log out then, and must get theirs, at the latest from a mended release."""
+        """Vandals' `on_leave` loops, so that it is barred. Others log out then, and must get theirs, at the latest from a mended release.
+        So must the vandals. `kinds` and `faults` are as for `runaway_timers`."""
 
         async def visit(me, delay):
             with self.stranger(me) as session:
@@ -199,15 +221,44 @@ class Releases(Stage):
                 await asyncio.sleep(delay)
                 await self.log_out(session)
 
-        vandals = [asyncio.create_task(visit(f"visitor-vandal{i}", 2 + i)) for i in range(6)]
+        vandals = [asyncio.create_task(visit(me, 2 + i)) for i, me in enumerate(self.vandals("visitor-vandal", how))]
         sound = asyncio.gather(*(visit(f"visitor-sound{i}", 2 + i / 2) for i in range(40)))
-        await asyncio.sleep(25)
+        await asyncio.gather(asyncio.sleep(25), self.some_faults(how))
         await self.must_go_on("hooks ran away")
         await self.roll(self.nodes, 2)
         if not await finishes(asyncio.gather(sound, *vandals), RETRY_WITHIN + 30):
             self.record.add("stall", "players could not log out after the mended release", None)
-        self.logouts = {me: sessions for me, sessions in self.logouts.items() if "sound" in me}
         await self.all_is_done()
+
+    def prepare_older_release(self):
+        for node in self.nodes:
+            node.command[node.command.index(self.options.binary)] = self.options.old_binary
+
+    async def older_release(self, how):
+        """Needs --old-binary, of an earlier format, which runs the world. This build is started on its folders: with the others up, with
+        all down, and with etcd down too. It must refuse each and change no byte, and must not join with an empty folder either."""
+
+        def contents(node):
+            paths = pathlib.Path(node.data).rglob("*")
+            return {str(path): path.is_file() and hashlib.sha256(path.read_bytes()).digest() for path in paths}
+
+        async def try_new(node, **flags):
+            before, words = contents(node), [self.options.binary if word == self.options.old_binary else word for word in node.command]
+            status, said = await command(amended(words, **flags), 20)
+            self.say("it said", said.strip().splitlines()[-1:])
+            self.expect("its status, and whether it names the format", (status, "format" in said), (1, True))
+            self.expect("files that it changed", sorted({path for path, _ in before.items() ^ contents(node).items()}), [])
+
+        first, *others = self.pick(len(self.nodes))
+        await first.stop(signal.SIGTERM)
+        await try_new(first)
+        await try_new(first, name="newcomer", data=f"{first.disk}/empty")
+        await self.kill_these(others)
+        await try_new(others[0])
+        await self.cluster.etcd.stop()
+        await try_new(others[1])
+        await self.bring_back(self.nodes, any_disk=False)
+        await self.must_go_on("the old release was started again")
 
     def prepare_full_quota(self):
         for node in self.nodes:

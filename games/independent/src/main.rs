@@ -1,6 +1,7 @@
 //! The game that `checks/independent` plays. Its world is append-only lists of tags, and each task says
 //! how long the lists that it used were, so that the order of all tasks can be worked out from outside.
 
+mod bulk;
 mod chores;
 mod corners;
 mod features;
@@ -318,5 +319,6 @@ fn begin(tx: &mut Tx) -> Result<()> {
 fn main() -> std::process::ExitCode {
     let game = Game::new().task(step).task(audit).task(pulse).task(run_away);
     let game = corners::add_to(releases::add_to(game.task(look).task(peek).task(glance)));
-    chores::add_to(features::add_to(game)).scheduled(fire).scheduled(beat).on_new_world(begin).main()
+    let game = chores::add_to(features::add_to(bulk::add_to(game)));
+    game.scheduled(fire).scheduled(beat).on_new_world(begin).main()
 }

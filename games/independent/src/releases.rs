@@ -59,12 +59,34 @@ mod first {
         Rest,
     }
 
+    /// A value in a map.
+    #[derive(Object, Serialize, Deserialize, Clone, Default)]
+    struct Pouch {
+        uses: u64,
+    }
+
+    #[derive(Object, Serialize, Deserialize, Clone, Default)]
+    struct Quiver {
+        arrows: [Arrow; 2],
+    }
+
+    #[derive(Serialize, Deserialize, Clone, Default)]
+    struct Arrow {
+        uses: u64,
+    }
+
+    #[task]
+    pub fn gift(tx: &mut Tx, number: u64) -> Result<()> {
+        enter(tx, number)
+    }
+
     pub fn enlist(tx: &mut Tx) -> Result<()> {
         tx.create(mine(tx), Hero::default())?;
         tx.create(mine(tx), Pet::default())?;
         tx.create(mine(tx), Badge::default())?;
         tx.create(mine(tx), Belt::default())?;
         tx.create(mine(tx), Chest::default())?;
+        tx.create(mine(tx), Quiver::default())?;
         tx.create(mine(tx), Tent::default())
     }
 
@@ -82,6 +104,12 @@ mod first {
         Ok(match gear {
             Gear::Badge => (count(&mut tx.write(mine::<Badge>(tx))?.uses), None),
             Gear::Tent => (count(&mut tx.write(mine::<Tent>(tx))?.uses), None),
+            Gear::Quiver => (count(&mut tx.write(mine::<Quiver>(tx))?.arrows[1].uses), None),
+            Gear::Pouch => {
+                Map::<String, Pouch>::named("pouches").update(tx, &tx.caller().to_string(), |pouch| {
+                    (count(&mut pouch.get_or_insert_default().uses), None)
+                })?
+            }
             Gear::Belt => {
                 let mut belt = tx.write(mine::<Belt>(tx))?;
                 (count(&mut belt.uses), Some(belt.sword.unwrap_or(0)))
@@ -145,6 +173,35 @@ mod second {
         Rest { hours: u64 },
     }
 
+    #[derive(Object, Serialize, Deserialize, Clone, Default)]
+    struct Pouch {
+        uses: u64,
+        charm: u64,
+    }
+
+    #[derive(Object, Serialize, Deserialize, Clone)]
+    struct Quiver {
+        arrows: [Arrow; 2],
+    }
+
+    #[derive(Serialize, Deserialize, Clone)]
+    struct Arrow {
+        uses: u64,
+        feathers: u64,
+    }
+
+    /// It has one more parameter, which the first release must not drop.
+    #[task]
+    pub fn gift(tx: &mut Tx, number: u64, other: Option<u64>) -> Result<()> {
+        [number].into_iter().chain(other).try_for_each(|number| enter(tx, number))
+    }
+
+    /// The first release lacks it.
+    #[task]
+    pub fn greet(_tx: &mut Tx) -> Result<()> {
+        Ok(())
+    }
+
     pub fn earn(tx: &mut Tx) -> Result<u64> {
         let mut hero = tx.write(mine::<Hero>(tx))?;
         hero.pennies += 100;
@@ -161,6 +218,16 @@ mod second {
             Gear::Badge => {
                 let mut badge = tx.write(mine::<Badge>(tx))?;
                 (count(&mut badge.uses), Some(replace(&mut badge.motto, mark)))
+            }
+            Gear::Quiver => {
+                let arrow = &mut tx.write(mine::<Quiver>(tx))?.arrows[1];
+                (count(&mut arrow.uses), Some(replace(&mut arrow.feathers, mark)))
+            }
+            Gear::Pouch => {
+                Map::<String, Pouch>::named("pouches").update(tx, &tx.caller().to_string(), |pouch| {
+                    let pouch = pouch.get_or_insert_default();
+                    (count(&mut pouch.uses), Some(replace(&mut pouch.charm, mark)))
+                })?
             }
             Gear::Tent => {
                 let mut tent = tx.write(mine::<Tent>(tx))?;
@@ -185,6 +252,8 @@ enum Gear {
     Badge,
     Belt,
     Chest,
+    Pouch,
+    Quiver,
     Tent,
 }
 
@@ -198,6 +267,8 @@ enum Work {
     Wage,
     Feed,
     Bonus,
+    Gift,
+    Gifts,
     Settle,
     Collect,
     Tithe,
@@ -220,10 +291,10 @@ fn count(uses: &mut u64) -> u64 {
     *uses
 }
 
-/// The first release's bug.
+/// The first release's bug. A vandal's name may end in the way in which it runs away.
 fn lapse(tx: &Tx) {
     if !*IS_SECOND && tx.caller().contains("vandal") {
-        crate::misbehave("loop");
+        crate::misbehave(tx.caller().rsplit('-').next().unwrap_or_default());
     }
     if !*IS_SECOND && tx.caller().contains("killer") {
         crate::misbehave("kill");
@@ -267,7 +338,10 @@ fn promise(tx: &mut Tx, number: u64, work: Work, after_ms: u64) -> Result<bool> 
     match work {
         Work::Wage => tx.schedule_after(after, wage(number))?,
         Work::Feed => tx.schedule_after(after, feed(number))?,
-        Work::Bonus if !*IS_SECOND => return Ok(false),
+        Work::Bonus | Work::Gifts if !*IS_SECOND => return Ok(false),
+        Work::Gift if !*IS_SECOND => tx.schedule_after(after, first::gift(number))?,
+        Work::Gift => tx.schedule_after(after, second::gift(number, None))?,
+        Work::Gifts => tx.schedule_after(after, second::gift(number, Some(number + 1)))?,
         Work::Bonus => tx.schedule_after(after, bonus(number))?,
         Work::Settle => tx.schedule_after(after, settle(number))?,
         Work::Collect => tx.schedule_after(after, collect(number))?,
@@ -333,5 +407,8 @@ fn ledger(tx: &mut Tx, of: Ref<Ledger>) -> Result<(Vec<u64>, u64, u64)> {
 pub fn add_to(game: Game) -> Game {
     let game = game.task(enlist).task(train).task(use_gear).task(promise).task(ledger);
     let game = game.scheduled(wage).scheduled(feed).scheduled(settle).scheduled(collect).scheduled(tithe);
-    if *IS_SECOND { game.scheduled(bonus) } else { game }
+    match *IS_SECOND {
+        true => game.scheduled(bonus).scheduled(second::gift).task(second::greet),
+        false => game.scheduled(first::gift),
+    }
 }
