@@ -183,8 +183,9 @@ class Features:
                 "for others": ("bad_token", jwt({**ann, "aud": "others"})),
                 "banned": ("refused", jwt({**ann, "sub": "visitor-banned"})),
             }
-            expires = time.monotonic() + self.grace  # The session may, from then on.
-            if session := (await self.knock(good)).get("session"):
+            session = (await self.knock(good)).get("session")
+            expires = time.monotonic() + self.grace  # It has just dropped, and may expire from then on.
+            if session:
                 trials["another's session"] = ("unknown_session", bob, session)
                 trials["as an operator"] = ("unknown_session", jwt({**ann, "unzoned_operator": True}), session)
                 trials["expired resume"] = ("bad_token", trials["expired"][1], session)

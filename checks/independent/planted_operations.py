@@ -2,7 +2,7 @@
 """Shows that each check of `judge_operations.py` can fail: `planted_operations.py FOLDER`, for a passing run.
 
 The anomalies of a restored world are planted in its record, so they also test how it is joined to the first.
-A run of `--recover behind --restores 0` must have an answer that `Sequel` excuses, which is moved out of the excuse.
+In a run of `--recover behind --restores 0`, a task is given an answer that `Sequel` excuses, which is then moved out of the excuse.
 """
 
 import collections
@@ -159,8 +159,17 @@ def diary_lost(s, events):
     event[2] -= len(event[3].pop(first)[1])
 
 
+def run_again(task, s):
+    """The lost nodes answer it a second after the cut, with another outcome than the survivors have."""
+    link = next(link for link in s.past.links.values() if link.node in s.past.events["abandoned"][0][1])
+    task.answers = [(s.resent_after + 1, link, answer := copy.deepcopy(task.answer))]
+    answer["reply"][1][-1][2] += 1
+    task.conclude()
+
+
 def sent_after_the_cut(s, task):
     task.copies = [(s.severed + 0.001, task.copies[0][1])]
+    task.answers = [(s.severed + 1, *task.answers[0][1:])]
 
 
 def answered_too_soon(s, task):
@@ -201,9 +210,8 @@ SEQUEL_PLANTS = {
 
 def excuse_trials(folder):
     past, events = History(load(f"{folder}/record.jsonl")), load(f"{folder}/recovered/record.jsonl")
+    run_again(task := held(sequel := checks.Sequel(events, past), lambda task: len(task.copies) == 1 and task.writes), sequel)
     sequel = checks.Sequel(events, past)
-    excused = (past.by_tag[tag] for tag, task in sequel.by_tag.items() if tag in past.by_tag and not task.answers)
-    task = next(task for task in excused if task.ran and len(task.copies) == 1)
     for plant in sent_after_the_cut, answered_too_soon, answered_before_a_slow_cut, answered_by_a_survivor:
         copies, answers, cuts = task.copies, task.answers, list(past.events["severed"])
         plant(sequel, task)

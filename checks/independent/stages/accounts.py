@@ -2,9 +2,11 @@
 
 import asyncio
 import collections
+import contextlib
 import pathlib
 import time
 
+from client import BROKEN, Connection, Unrecorded
 from cluster import SECRET
 from features import jwt
 from fleet import amended
@@ -72,6 +74,27 @@ class Accounts(Stage):
         await self.eventually(DROP_AFTER + GRACE + 10, unexpired)
         lives = collections.Counter([(await self.diaries(me))[session] for me, session, _ in visitors])
         self.expect("the sessions' hooks", dict(lives), {"login drop expiry": 10, "login drop resume drop expiry": 30})
+
+    def prepare_idle_strangers(self):
+        self.nodes[0].command = amended(self.nodes[0].command, max_connections=64, max_strangers=4096)
+
+    async def idle_strangers(self, how):
+        """Needs --players 0. Connections that never log in take all of a node's places. After 2 s they must make room for players, well
+        before their own 10 s are up. Players in turn get no more places than there are."""
+        node, links = self.nodes[0], [Connection(Unrecorded(), asyncio.Queue()) for _ in range(100)]
+        await asyncio.gather(*(link.greet(node, None) for link in links), return_exceptions=True)
+        await asyncio.sleep(2.5)
+        end, got_in = time.monotonic() + 4, 0
+        while time.monotonic() < end:
+            with contextlib.suppress(*BROKEN):
+                link, got = await self.login(account=f"player{len(links)}", node=node)
+                links.append(link)
+                got_in += got["is"] == "opened"
+            await asyncio.sleep(0.01)
+        self.say("players who got in:", got_in)
+        self.expect("that is some, and 64 at most", 0 < got_in <= 64, True)
+        for link in links:
+            link.close()
 
     def prepare_account_limits(self):
         self.secrets = pathlib.Path(self.nodes[0].disk, "secrets")

@@ -76,6 +76,24 @@ class Deaths(Stage):
         await self.must_go_on(f"{second.name} died as {away.name} was replaced, and {away.name} came back", how == "recover" and second)
         await self.bring_back([second], any_disk=False)
 
+    async def lone_replica(self, how):
+        """One node is cut off, first from its peers and then from etcd too, and reboots. The world goes on, so `status` must not
+        advise `recover`, which can lose tasks."""
+        [alone] = self.pick(1)
+        for from_etcd, reboots in (False, False), (False, True), (True, False), (True, True):
+            await self.settle()
+            await self.isolate([alone], from_etcd)
+            if reboots:
+                await alone.stop()
+                alone.reboot()
+                alone.start()
+            await asyncio.sleep(OFF_THE_ROLL)
+            await self.must_go_on(f"{alone.name} was cut off")
+            said = (await self.tool("status"))[1]
+            self.say("`status` ends:", said.strip().splitlines()[-3:])
+            self.expect("`status` names the node, and advises `recover`", (alone.name in said, "`recover`" in said), (True, False))
+            await self.cut([])
+
     async def cold_start_without_etcd(self, how):
         """All machines reboot while etcd is down. Every replica must say that it needs etcd, and the world must go on when that is
         back. In the control only their processes end, and it must go on without."""

@@ -101,11 +101,11 @@ class Memory(Stage):
         self.expect("made-up names that the nodes show", kept, 0)
 
     async def heavy_writes(self, how):
-        """Players write faster than checkpoints can, for 30 s or up to 1.5 GB. With `lagging`, one node's syncs are slow too.
+        """Players write faster than checkpoints can, for 30 s or up to 1.5 GB. With `lagging`, one node's syncs are slow too, and with `hung` they do not end.
         They must get `busy` before memory runs over. With `still`, the world must go on within 30 s of their end, though that disk is still slow."""
         end, made = time.monotonic() + 30, itertools.count()
-        if "lagging" in how:
-            self.slow_syncs(self.nodes[0], "delay_enter=300ms")
+        if "lagging" in how or "hung" in how:
+            self.slow_syncs(self.nodes[0], "delay_enter=100s" if "hung" in how else "delay_enter=300ms")
 
         async def smith(me):
             with self.stranger(me) as session:

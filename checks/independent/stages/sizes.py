@@ -58,7 +58,9 @@ class Sizes(Memory):
         entries, after = [], None
         with self.stranger("reader") as session:
             while True:
-                page = (await self.insist(session, "leaf_through", sorted=sorted, after=after))["reply"]
+                if not (page := (answer := await self.insist(session, "leaf_through", sorted=sorted, after=after)).get("reply")):
+                    self.broken(f"the page after {after} was refused", answer)
+                    return entries
                 entries += map(tuple, page["entries"])
                 if (after := page["next"]) is None:
                     return entries
