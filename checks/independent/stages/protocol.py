@@ -326,6 +326,7 @@ class Protocol(Clocks):
         self.expect("the status of `backup`", (await self.tool("backup", "--to", folder))[0], 0)
         is_open = folder.stat().st_mode & 0o011
         self.expect("files that others can read", [path.name for path in folder.iterdir() if is_open and path.stat().st_mode & 0o044], [])
+        self.expect("data folders that others can enter", [node.name for node in self.nodes if os.stat(node.data).st_mode & 0o077], [])
 
         async def talk():
             links = [await self.login(account="ann"), await self.login(token="dev-operator:boss")]

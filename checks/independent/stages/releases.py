@@ -230,6 +230,47 @@ class Releases(Stage):
             self.record.add("stall", "players could not log out after the mended release", None)
         await self.all_is_done()
 
+    def prepare_hooks_removed(self):
+        self.with_hooks(grace=5)
+
+    async def hooks_removed(self, how):
+        """Needs --players 0. A build without hooks takes over, for longer than sessions last. Some log out meanwhile, and the others
+        have gone. An operator's `cancel` must end no sound session before that, and when the hooks are back, each must get its `on_leave`."""
+
+        async def restart_all(*env):
+            await self.kill_these(self.nodes)
+            for node in self.nodes:
+                node.command[len(node.enter.split()) : node.command.index(self.options.binary)] = ["env", *env]
+                node.command = amended(node.command, build=f"hooks-{not env}", session_ttl_ms=5000)
+                node.start()
+            await self.settle()
+
+        async def lives():
+            return collections.Counter([(await self.diaries(me))[name] for me, name in names.items()])
+
+        async def present():
+            return [lines for lines in await lives() if not lines.endswith(("logout", "expiry"))]
+
+        logins = {me: await self.login(account=me) for me in (f"visitor-lodger{i}" for i in range(20))}
+        names = {me: opened["session"] for me, (_, opened) in logins.items()}
+        players = ",".join(f"ws://{node.ip}:7001" for node in self.nodes)
+        keys = [f"$s/{name}" for name in names.values()]
+        self.say("cancel:", await command([self.options.binary, "cancel", "--cluster", players, "--as", "ann", "--end-sessions", *keys], 30))
+        await restart_all("-u", "INDEPENDENT_GRACE")
+        heard = collections.Counter()
+        for me in list(names)[:10]:
+            link, got = await self.login(names[me], me)
+            link.send({"type": "logout"})
+            heard[got["is"], (await self.hear(link))["is"]] += 1
+            link.close()
+        self.say("resumes and logouts heard", dict(heard))
+        self.expect("logouts that were confirmed with no hook to run", [pair for pair in heard if "logged_out" in pair], [])
+        await asyncio.sleep(35)
+        await restart_all()
+        await self.eventually(RETRY_WITHIN, present)
+        self.say("the sessions' hooks:", dict(found := await lives()))
+        self.expect("those that are wrong", [lines for lines in found if not re.fullmatch("login( drop resume)* (logout|drop expiry)", lines)], [])
+
     def prepare_older_release(self):
         for node in self.nodes:
             node.command[node.command.index(self.options.binary)] = self.options.old_binary
