@@ -161,6 +161,13 @@ write the change checks it. These verdicts come from reading the changes to test
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
+| `paused_recording`, read by another | A stage of the independent check: a node is paused as a recording begins. | **It checks what it says, and can fail, but was gentler than it had to be.** It failed on `fc20509` (seed 42032). Naming the paused node excused the other nodes' tasks too, and even losses in the control, and it went only by the trace's first task. Its reader has closed all three, so that change has had no second reader. |
+| `death_in_replacement`, read by another | It kills a node at the first change of a cell's voters, and no longer waits for a cell that has two. | **As strict, and it can fail.** On `fc20509` it struck at two voters, and the world stopped (seed 42033). It finds its moment by polling, and does not assert that the change was still under way, so a pass says less than the simulator's scenario does. |
+| `cold_start_without_etcd`, read by another | After a reboot without etcd it demands that the replicas say that they need etcd, and progress only once that is back. | **Right for the narrowed promise, and it can fail:** it did on `fc20509` (seed 42034). The control demands progress without etcd. A node that did not answer was passed over, and now fails it. |
+| `5aa7070` | `prompt_recordings` and `absent_recording` allow 4 s from the command's start to `Recording`. | **Stricter, and it closes the gap of `dd4f917`.** The stage failed on `fc20509` (seed 42035). The time includes the check's own delays, so it errs towards failing. `operate.py` still judges no `record` that ends with an error. The stage does. |
+| `judge.resumes` | `unknown_session` is allowed after the session has sent `logout`, on a connection that no later resume shut out, if its diary ends with that logout. A resume that succeeds after `logged_out` now fails the check. | **The old rule was wrong** (seed 32008). The new stage `late_logout` meets the case: the old judge fails the record of seed 42036, and the new one passes it. Five new plants are caught. **It awaits a second reader.** |
+| `judge_operations.Sequel` | The excuse for a task that ran on both sides of `recover`'s cut begins when the first task that the survivors lack was answered, if that is before the cut was reported complete. As before, it never begins within 250 ms of the cut's start. | **The old rule was wrong** (seed 21034): it took the time of the report for that of the cut. With such an answer forged into the record of seed 42021, the old verdict changes when only the report is made 4 s later, and the new one does not. Four plants just outside the excuse are caught. **It awaits a second reader.** |
+| `runaway_timers`, `runaway_hooks`, `try_tokens` | The vandals' own timers and hooks must run after the mended release. A session's grace is counted from its drop, not from before its login. | **Stricter.** The last takes back the leniency of `b7e409e`. |
 
 ## Found by 100,800 seeds and by review, after the roll
 
