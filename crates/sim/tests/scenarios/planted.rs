@@ -80,6 +80,13 @@ const GUARDS: &[(Bug, fn(), Words)] = &[
         restarts::a_report_from_before_a_node_came_back_does_not_strike_it_off_again,
         STRUCK,
     ),
+    (Bug::TrustTermAndIndex, crate::forks::a_resumed_leader_gives_way_to_followers_that_have_been_restarted, &["has forked", "only posted letters", "found it gone"]),
+    (Bug::TrustTermAndIndex, crate::forks::a_resumed_leader_gives_way_to_followers_that_have_only_a_checkpoint_of_what_it_has_forgotten, &["has forked", "only posted letters", "found it gone"]),
+    (Bug::TrustTermAndIndex, crate::forks::a_resumed_leader_is_not_elected_again_for_its_longer_log, &["has forked", "only posted letters", "found it gone"]),
+    (Bug::TrustTermAndIndex, crate::forks::a_muster_does_not_take_the_longer_log_of_a_resumed_leader_for_the_best, &["has forked", "only posted letters", "found it gone"]),
+    (Bug::TrustTermAndIndex, crate::forks::a_follower_that_has_only_heard_of_a_commit_elects_no_leader_over_it, &["has forked", "only posted letters", "found it gone"]),
+    (Bug::TrustTermAndIndex, crate::forks::a_follower_that_has_only_heard_of_a_later_term_does_not_elect_a_leader_that_has_forgotten_it, &["a log that lacks a commit was elected"]),
+    (Bug::TrustTermAndIndex, crate::forks::two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied, &["has forked", "only posted letters", "found it gone"]),
     (
         Bug::ForgetVote,
         restarts::a_replica_that_restarts_does_not_vote_twice_in_one_term,
