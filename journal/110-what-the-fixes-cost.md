@@ -26,7 +26,7 @@ Measured once each, on a crowded machine:
 - The store writes about 1.5 times the bytes, since [large values stay in its tables](bugs/garbage-never-collected.md). It also [scrubs](bugs/rot-goes-unnoticed.md) at up to 8 MiB a second.
 - A `create` of a name that is not at hand [ends the attempt](bugs/zombie-create.md). A thousand of them take 6.6 s in a debug build, against 15 ms, unless they are prefetched.
 - A task that reads much that is not decoded yet [starts again for each 4 MiB](bugs/cold-reads-run-away.md). One whose needs keep changing [makes one more attempt](bugs/unsettled-too-late.md). Neither was timed.
-- A large object with renamed or unknown fields inside a tagged enum takes [about twice as long to read](bugs/renamed-out-of-sight.md).
+- A large object with added, renamed or unknown fields inside a tagged enum takes [about twice as long to read](bugs/renamed-out-of-sight.md).
 
 ## Availability
 

@@ -32,7 +32,8 @@ These are now `wrong_type`. Nothing is lost, and listing the unknown field in th
 - Out of sight, an unknown field beside a skipped one, or beside one that is read through an alias.
 - An object that needs more than about 4,000 trials, or 4 MiB of them. That takes an alias in an untagged enum or a flattened struct, whose values all differ and are converted as they are read. It needs a new version.
 
-No encoding changed. With the first fix, in the dev profile, 720 KB of tagged variants that are all read through an alias took 340 ms of CPU, against 200 ms with fc20509. That was not measured again.
+No encoding changed. With the first fix, in the dev profile, 720 KB of tagged variants that are all read through an alias took 340 ms of CPU, against 200 ms with fc20509. The last fix was measured once against the first, on 40,000 tagged
+variants: 200 ms against 240 with an alias, 180 against 190 with an unknown field, and 160 against 80 with an added one.
 So an object near the largest size, of that kind, may need a higher `--handler-cpu-ms` than the default of 250.
 
 ## Tests
