@@ -25,11 +25,14 @@ Measured once each, on a crowded machine:
 
 - The store writes about 1.5 times the bytes, since [large values stay in its tables](bugs/garbage-never-collected.md). It also [scrubs](bugs/rot-goes-unnoticed.md) at up to 8 MiB a second.
 - A `create` of a name that is not at hand [ends the attempt](bugs/zombie-create.md). A thousand of them take 6.6 s in a debug build, against 15 ms, unless they are prefetched.
-- A large object with renamed or unknown fields inside a tagged enum takes [about twice as long to read](bugs/renamed-out-of-sight.md).
+- A task that reads much that is not decoded yet [starts again for each 4 MiB](bugs/cold-reads-run-away.md). One whose needs keep changing [makes one more attempt](bugs/unsettled-too-late.md). Neither was timed.
+- A large object with added, renamed or unknown fields inside a tagged enum takes [about twice as long to read](bugs/renamed-out-of-sight.md).
 
 ## Availability
 
 - After etcd has lost its data, [a muster waits for dead nodes too](bugs/wiped-etcd-old-roll.md), until a leader has struck them off again.
+- Two replicas whose [logs have forked](bugs/resumed-leader-forks-its-log.md) wait for an operator, unless one of them made the fork. Each replica hashes each entry once, and a message has a mark of about 13 bytes, or up to three.
+- A new connection between nodes [waits for a read from etcd](bugs/memory-goes-back.md): 250 ms if etcd is silent, at most once in 10 s.
 - Two `recover`s of one cell that share neither etcd nor a machine [both stop](bugs/same-era-twice.md) when they meet, until an operator chooses.
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up.
 - A node whose map cannot be joined with etcd's [stops](bugs/forked-map.md), and needs an operator. So does a lone node with [a damaged log](bugs/damage-cuts-the-log.md).
@@ -54,4 +57,5 @@ Measured once each, on a crowded machine:
 - A session's [unacknowledged answers](bugs/fat-session.md) count against its player's rate.
 - New limits: [8,192 values](bugs/costly-arguments.md) in a task's arguments, whose size also counts against the rate, [1,000 levels](bugs/too-deep.md) in an object, and
   [100,000 distant timers](bugs/dead-alarms.md) that an account may cancel in a day.
-- An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one.
+- An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one. So does any build for an unknown field in [a flattened struct](bugs/renamed-out-of-sight.md).
+- A game with an allocator of its own [must wrap it](bugs/runaway-holds-allocator.md), or its nodes do not start.
