@@ -54,7 +54,7 @@ pub struct Control {
     reports: watch::Sender<Report>,
     orders: mpsc::Sender<Order>,
     expulsion: watch::Receiver<Option<Arc<ControlError>>>,
-    in_touch: watch::Receiver<bool>,
+    contact: watch::Receiver<Option<u64>>,
     milestones: Arc<Milestones>,
     _task: Arc<JoinSet<()>>,
 }
@@ -70,12 +70,12 @@ impl Control {
         let (reports, reported) = watch::channel(Report::default());
         let (admit, admission) = oneshot::channel();
         let (expel, expulsion) = watch::channel(None);
-        let (touch, in_touch) = watch::channel(settings.backend == Backend::Embedded);
+        let (touch, contact) = watch::channel((settings.backend == Backend::Embedded).then_some(0));
         let (orders, mut ordered) = mpsc::channel(16);
         let milestones = Arc::<Milestones>::default();
         let mut link = Link {
             reports: reported,
-            in_touch: touch,
+            contact: touch,
             milestones: milestones.clone(),
             admit: Some(admit),
             maps: None,
@@ -97,7 +97,7 @@ impl Control {
             }
         });
         let (id, maps) = admission.await.expect("the control plane's task does not panic")?;
-        Ok(Control { id, maps, reports, orders, expulsion, in_touch, milestones, _task: Arc::new(task) })
+        Ok(Control { id, maps, reports, orders, expulsion, contact, milestones, _task: Arc::new(task) })
     }
 
     pub fn id(&self) -> NodeId {
@@ -116,7 +116,12 @@ impl Control {
 
     /// Whether the node holds its lease in etcd, or needs none.
     pub fn is_in_touch(&self) -> bool {
-        *self.in_touch.borrow()
+        self.contact().is_some()
+    }
+
+    /// Names the present spell of being in touch. After any hiccup it is another.
+    pub fn contact(&self) -> Option<u64> {
+        *self.contact.borrow()
     }
 
     /// Says how this node's cells are doing. Never blocks, works from any thread, and costs nothing if
@@ -167,7 +172,7 @@ type Admission = Result<(NodeId, watch::Receiver<Arc<ClusterMap>>), ControlError
 /// A backend's end of a [`Control`].
 pub(crate) struct Link {
     pub reports: watch::Receiver<Report>,
-    pub in_touch: watch::Sender<bool>,
+    pub contact: watch::Sender<Option<u64>>,
     pub milestones: Arc<Milestones>,
     admit: Option<oneshot::Sender<Admission>>,
     maps: Option<watch::Sender<Arc<ClusterMap>>>,

@@ -197,8 +197,17 @@ async fn serve(
     hand_over(play_port, "door", |port| players::serve(port, door))?;
     let (board, watched) = (router.board.clone(), store.clone());
     spawn("stalls".into(), &fatal, move || stalls::watch(&board, &watched))?;
-    let shared =
-        replicas::Shared { config, logic, store, router, bans, deaths, rollout, fatal: fatal.clone() };
+    let shared = replicas::Shared {
+        config,
+        control: control.clone(),
+        logic,
+        store,
+        router,
+        bans,
+        deaths,
+        rollout,
+        fatal: fatal.clone(),
+    };
     let supervised = control.clone();
     spawn("supervisor".into(), &fatal, move || replicas::supervise(shared, &supervised))?;
 

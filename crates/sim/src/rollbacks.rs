@@ -130,6 +130,7 @@ impl Cluster {
     pub fn restore_etcd(&mut self, saved: ClusterMap) {
         self.etcd = Etcd::new(self.setup.policy.clone());
         self.etcd.map = Arc::new(saved);
+        self.nodes.iter_mut().for_each(|node| node.machine.etcd_contact = None);
         self.offer_maps();
     }
 

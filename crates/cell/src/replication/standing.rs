@@ -1,7 +1,7 @@
 //! Whether the cell can rely on this replica, so that another may be stopped.
 //!
 //! A replica cannot tell by itself: it may have been paused or cut off while the cell went on. So each heartbeat says
-//! how the leader counts its receiver, and that word lapses. Only operators go by it, and no commit depends on it.
+//! how the leader counts its receiver, and that word lapses. Operators go by it, and the [`vigil`](super::vigil). No vote does.
 
 use std::time::Duration;
 

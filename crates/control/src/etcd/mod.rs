@@ -91,7 +91,7 @@ pub(crate) async fn run(
     let mut failures = 0;
     loop {
         let Err(setback) = attend(&etcd, settings, &mut registry, link, orders, &mut failures).await;
-        link.in_touch.send_replace(false);
+        link.contact.send_replace(None);
         let complain = failures % ATTEMPTS_PER_COMPLAINT == 0;
         failures += 1;
         match setback {
@@ -142,7 +142,7 @@ async fn attend(
         let id = registry.register(link).await?;
         info!(%id, "registered in etcd");
         let wait = HEAD_START * std::mem::take(failures).min(LONGEST_HEAD_START) as u32;
-        link.in_touch.send_replace(true);
+        link.contact.send_replace(Some(rand::random()));
         let (reports, founded) = (link.reports.clone(), Notify::new());
         let plan = async {
             // A planner that will not found a world must not keep out one that will.

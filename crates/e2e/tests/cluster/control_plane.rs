@@ -484,6 +484,30 @@ async fn running_nodes_refill_an_etcd_that_was_wiped_under_them() {
 }
 
 #[tokio::test]
+async fn a_node_that_has_had_etcd_all_along_goes_on_beside_a_dead_one_and_an_emptied_one() {
+    let cluster = cluster(&[]).await;
+    let log = || fs::read_to_string(cluster.log("n1")).unwrap();
+    cluster.kill(2).await;
+    until("the dead node to be struck off", async || {
+        let map = cluster.saved_map(0);
+        map["cells"].as_object().unwrap().values().all(|wish| wish["roll"]["nodes"] == json!([1, 2]))
+    })
+    .await;
+    let seen = log().len();
+    let client = cluster.client(0, 1).await;
+    append(&client, "l", 7).await;
+    cluster.kill(1).await;
+    fs::remove_dir_all(cluster.node(1).data).unwrap();
+    let _emptied = cluster.start_by_hand(1);
+    // On a slow machine it may lose etcd after all, and must then wait.
+    let has_lost_etcd = until("a hiccup", async || log()[seen..].contains("out of touch with etcd"));
+    tokio::select! {
+        list = entries(&client, "l") => assert_eq!(list, [7]),
+        () = has_lost_etcd => {}
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_joins_later_serves_players() {
     let cluster = cluster(&[]).await;
     append(&cluster.client(0, 1).await, "l", 7).await;

@@ -148,6 +148,7 @@ impl Driver {
                 tally.post_latencies(&self.shared.router.board.commit_latencies, replica.commit_latencies());
                 self.progress.advance();
                 replica.set_stalled(self.shared.router.board.stalls.any());
+                replica.set_etcd_contact(self.shared.control.contact());
                 replica.set_cache_bytes(self.cache_bytes());
                 if self.shared.router.board.stopping.load(Relaxed) {
                     replica.set_stopping();

@@ -209,7 +209,7 @@ fn identities_from_before_a_muster_do_not_elect_a_leader_after_it() {
 }
 
 /// etcd goes back to a roll of two. One of those loses its disk, and the other has missed the last commit.
-fn lose_a_disk_and_etcd(is_noticed: bool) {
+fn lose_a_disk_and_etcd(is_noticed: bool, damage: Damage) {
     play(3, 3, |stage| {
         let ([leader, behind, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
         let player = stage.player_in(A);
@@ -219,12 +219,12 @@ fn lose_a_disk_and_etcd(is_noticed: bool) {
         stage.run_for(SECOND);
 
         let saved = stage.cluster.map().clone();
-        all(stage, [Fault::Crash(behind), Fault::Start(struck)]);
+        all(stage, [Fault::BackUp(leader), Fault::Crash(behind), Fault::Start(struck)]);
         stage.run_for(1500 * MS);
         let player = stage.add_player(Some(leader));
         stage.commit(player, &[], &[x]);
 
-        all(stage, [Fault::Crash(struck), Fault::Damage(leader, Damage::Empty), Fault::Start(behind)]);
+        all(stage, [Fault::Crash(struck), Fault::Damage(leader, damage), Fault::Start(behind)]);
         if is_noticed {
             stage.cluster.wipe_etcd()
         } else {
@@ -239,14 +239,62 @@ fn lose_a_disk_and_etcd(is_noticed: bool) {
 
 #[test]
 fn one_empty_disk_and_a_wiped_etcd_lose_no_commit() {
-    lose_a_disk_and_etcd(true);
+    lose_a_disk_and_etcd(true, Damage::Empty);
+}
+
+#[test]
+fn one_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit() {
+    lose_a_disk_and_etcd(false, Damage::Empty);
 }
 
 /// See journal/bugs/etcd-goes-back-unnoticed.md.
 #[test]
 #[should_panic(expected = "the cell goes on without the only disk that has its last commit")]
-fn one_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit() {
-    lose_a_disk_and_etcd(false);
+fn one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit() {
+    lose_a_disk_and_etcd(false, Damage::OldCopy);
+}
+
+/// To the two nodes and to etcd, this is the same as the last.
+#[test]
+fn a_cell_with_a_dead_node_outlives_a_power_cut_that_etcd_shares() {
+    play(3, 3, |stage| {
+        let ([first, second, dead], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.player_in(A);
+        stage.apply(Fault::Crash(dead));
+        await_strike(stage, dead);
+        stage.commit(player, &[], &[x]);
+        all(stage, [Fault::PowerCut(first), Fault::Crash(second)]);
+        let saved = stage.cluster.map().clone();
+        stage.cluster.restore_etcd(saved);
+        all(stage, [Fault::Start(first), Fault::Start(second)]);
+        must_go_on(stage, A, second);
+    });
+}
+
+/// Here the node that is behind runs all along, but is cut off.
+#[test]
+fn a_node_that_has_been_out_of_touch_does_not_vouch_for_etcd() {
+    play(3, 3, |stage| {
+        let ([leader, behind, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        stage.apply(Fault::Crash(struck));
+        await_strike(stage, struck);
+        stage.run_for(SECOND);
+        let (saved, cuts) = (
+            stage.cluster.map().clone(),
+            [stage.isolate(behind), stage.cut(Cut::between(&[behind], &[ETCD]))],
+        );
+        stage.apply(Fault::Start(struck));
+        let player = stage.add_player(Some(leader));
+        stage.commit(player, &[], &[x]);
+
+        all(stage, [Fault::Crash(struck), Fault::Damage(leader, Damage::Empty)]);
+        stage.cluster.restore_etcd(saved);
+        all(stage, cuts.map(Fault::Heal));
+        stage.apply(Fault::Start(leader));
+        must_wait(stage, "the cell goes on without the only disk that has its last commit");
+        stage.apply(Fault::Start(struck));
+        stage.cluster.offer_maps();
+    });
 }
 
 /// The map that is put back has never heard of the seat that holds the last commit.
