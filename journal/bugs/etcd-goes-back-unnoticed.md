@@ -1,27 +1,50 @@
-# etcd-goes-back-unnoticed: an etcd that is restored in silence, and one bad disk, can lose commits (open)
+# etcd-goes-back-unnoticed: an etcd that is restored in silence, and one old disk, can lose commits (open)
 
 ## How it showed
 
 A review of fc20509 staged it on real processes. It is [wiped-etcd-old-roll](wiped-etcd-old-roll.md), but etcd is restored from a backup, and is not empty. n3 is off the roll in that backup, and n2 stopped then.
-n3 returned, n1 and n3 committed, and n3 stopped. n1's disk is lost. n1 and n2 hold a muster without n3.
+n3 returned, n1 and n3 committed, and n3 stopped. n1's disk is lost, or replaced by an old copy. n1 and n2 hold a muster without n3.
 
 ## Cause
 
 The muster believes etcd's roll. Every map and every log that shows it to be old is on a node that is down, or on the disk that was lost.
 
-## Fix
+## Fix, for an empty disk
 
 It is noticed, and nothing is lost, if any node with a newer map reaches etcd before the muster, or if any log that the muster hears has a later edition.
 
-Otherwise no fix is possible. n1, n2 and etcd are then exactly as they are when n3 has been dead since it left the roll and n1 has lost its disk. There the cell promises to go on. To wait for n3 in both
-would mean that a cell with one dead node needs an operator after every reboot, which is what the roll is there to prevent.
+This page used to say that nothing more could be done, because n1, n2 and etcd are just as they are when n3 has been dead all along and n1 has lost its disk. **That was too quick.** In that story n2 need not have stopped, and
+etcd need not have restarted. And with two replicas of three gone, the cell may well wait if they have.
 
-So whoever restores etcd must make it known, by deleting the cluster's keys before the nodes reach it. That makes it a wipe, which is always noticed.
+So a replica now keeps a *vigil* (`cell/src/replication/vigil.rs`). It vouches for etcd if its node has been in touch with etcd, without a break, ever since a leader last counted it. A restore breaks every node's contact.
+A muster that hears an emptied disk, and no majority with data, does without an absent seat only if some replica vouches. Otherwise it waits, and says for whom.
+
+The first draft took any word from a leader for enough. The scenario still failed: a heartbeat of the dead leader's can reach n2 after it has restarted. Now the leader must have counted the replica as caught up.
 
 ## What it cost
 
-Nothing.
+With one node of three dead and a second one's disk lost, the cell used to go on from the third in any case. Now it waits for the first, or for `recover`, if the third has also restarted, been paused for five seconds, or lost touch with
+etcd since the cell last had a leader. A muster's reports are one byte longer.
+
+## What is left, and why it stays
+
+If n1's disk is an old copy and not empty, commits are still lost. Take the copy and etcd's backup at the moment when n2 stops. What then starts is, byte for byte, what starts after a power cut at that moment which takes n1, n2
+and etcd, with n3 dead for good. There the cell [promises](../../docs/guarantees.md) to go on. No rule can wait in one and go on in the other.
+
+- **To ask every muster for a replica that vouches was tried.** It cures the scenario. But then a cell with one dead node needs an operator after every power cut, and
+  `a_node_that_has_been_dead_for_seconds_is_not_waited_for_after_a_power_cut` and `no_cell_needs_an_operator_after_one_death` fail. It was taken out again.
+- **To ask etcd whether it has restarted** would spare the power cuts that leave etcd up, but not those that it shares. Its term and its leases do not tell a restart from the start of a copy.
+- **To compare maps over the links** would not help: no node that runs has a later map. If one of the cell's own replicas has a later log, its hello already stops the muster. That leaves a bystander which has a later map, and
+  reaches the cell but not etcd. A muster cannot wait for it, so it would only be another race.
+
+The last two were reasoned about, and not built. Nor is the vigil a proof against an old map that is written into a *running* etcd. A node that has been in touch notices that by itself, unless it had not yet read the later map.
+
+So whoever restores etcd must make it known, by deleting the cluster's keys before the nodes reach it. That makes it a wipe, which is always noticed.
 
 ## Tests
 
-**Expected to fail:** `one_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` (simulator). `one_empty_disk_and_a_wiped_etcd_lose_no_commit` differs only in that etcd is empty, and passes.
+In the simulator, unless it says otherwise.
+
+- `one_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` was the expected failure, and now passes. It and `a_node_that_has_been_out_of_touch_does_not_vouch_for_etcd` fail without the rule.
+- **Expected to fail:** `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit`. Its twin, in which the cell must go on, is `a_cell_with_a_dead_node_outlives_a_power_cut_that_etcd_shares`.
+- `a_node_that_has_had_etcd_all_along_goes_on_beside_a_dead_one_and_an_emptied_one`, on real processes, shows that the rule does not always wait.
