@@ -1,6 +1,6 @@
 # slot-stalls-its-leader: a slot with millions of keys may never finish its move
 
-**Open.** It is what remains of `crowded-slot`.
+**Narrowed.** It is what remained of `crowded-slot`. No op passes over a slot's keys any more, but [a few steps still grow](#what-remains) with the books.
 
 ## How it showed
 
@@ -17,20 +17,48 @@ for such a slot. But players choose the ids of their tasks, and ten accounts may
 
 ## Cause
 
-A slot changes hands in one op on each side, and that op passes over all of its keys. A leader enters an op in its books before it proposes it, and answers nothing meanwhile.
+A slot changes hands in one op on each side, and that op passed over all of its keys. A leader enters an op in its books before it proposes it, and answers nothing meanwhile.
 If its followers have elected another by then, the op is lost, and the next leader does the same. At the old home the move would then never end. At the new home
 nobody could use the slot's keys that have to be looked up there, since the old home has given it up. Either cell would keep changing its leader. No data is lost.
 
 ## Fix
 
-None yet. Three were considered, and none was written:
+A slot still changes hands in one op on each side, and the new home learns the same owners, so the model is unchanged. The work is done ahead.
 
-- The new home could enter the titles as they come. But it may keep or lose an object between two pieces, so the rules of ownership and their model would change.
-- The leader could log the op without entering it, and start again from the committed books. But each new leader and each checkpoint copies the whole books, which stalls it too, at some larger size.
-- The mover could refuse such a slot. Then the node could not be drained.
+- The books keep two records where they had one: the cell's *guests*, and a *directory* of titles, by slot (`cell/src/state/books/directory.rs`).
+- Each `Entitle` op sends up to 4,096 titles ahead. The directory knows which have gone, and one that changes counts as unsent again. `HandOver` sends whatever is unsent,
+  so no right depends on the mover, which only waits until that is little. A new leader goes on from there.
+- The new home sets the titles aside in a directory of their own. With `Slots` it takes that in, slot by slot. If it has a key as a guest, that overrides the title. Its upkeep drops both later.
+- If the move is called off, or goes to another cell, the letter `DropTitles` says so, and all titles count as unsent.
+- Titles that are of no more use are freed on another thread. The mover no longer hashes or sorts all that the store has listed of a crowded slot.
 
-Left to try: keep the titles by slot, in pieces that are shared between copies of the books. Then a handover would touch no key, and a copy would be cheap.
+We had considered three other ways. The new home could enter the titles as they come, but it may keep or lose an object between two pieces. The leader could log the op without
+entering it, which only moves the stall. The mover could refuse such a slot, and then the node could not be drained.
+
+## What it cost
+
+There are two new ops, `CallOffDeparture` and `Untitle`, a new letter, and a new counter, `handover_pieces`. `Entitle` and the books have new encodings. Backups hold none of these.
+During a handover in pieces, the old home has two records of each key. To find a key's owner takes up to three lookups, where it took one.
+
+## What remains
+
+A slot with 3,000,000 keys of 70 bytes was moved twice between leaders without Raft, in 733 steps each time, in the same kind of build. The last step took 12 ms at most at the old home, and under 4 ms at the new.
+But a hash table is moved when it doubles. The three longest steps took 324, 160 and 76 ms at the old home, and 160, 76 and 40 ms at the new. The next doubling comes at 3,700,000 keys, and would outlast
+an election timeout in that build. From reading, each new leader would then meet it again. A release build was not timed.
+
+That is so for any books of that size, whatever has filled them. Each checkpoint and each new leader also copies the whole books, so splitting the tables would only move the limit a little.
+Left to try: tables that grow piece by piece, and that copies of the books share. Before its first and last piece the mover also looks through its cache and overlay, which `--memory` bounds.
 
 ## Tests
 
-`no_step_of_a_handover_grows_with_its_slot`, in `cell/src/state/books/tests.rs`, counts the keys that the old home's last step passes over. It is expected to fail.
+`no_step_of_a_handover_grows_with_its_slot`, in `cell/src/state/books/tests.rs`, was the expected failure. It has the same keys and limit, and now checks what the new home has, too.
+Four tests beside it change a title after it has gone ahead, call a move off, send it elsewhere, and give the new home the object. One in `mover.rs` moves 40,000 keys twice, and counts the titles in each entry.
+
+`the_first_seeds_that_grow_and_shrink_pass_with_handovers_in_small_pieces` runs seeds with one to three titles in a piece: plain, with late listings, with advances and with backups.
+It fails if no title went ahead. `UNZONED_PIECE_SEEDS` tries more.
+
+`no_piece_of_a_handover_moves_all_the_records_before_it` shows what remains, and is expected to fail.
+
+## Attempts to break it
+
+That test passed with 2,000 seeds, 500 of each kind.
