@@ -48,3 +48,5 @@ In the simulator, unless it says otherwise.
 - `one_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` was the expected failure, and now passes. It and `a_node_that_has_been_out_of_touch_does_not_vouch_for_etcd` fail without the rule.
 - **Expected to fail:** `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit`. Its twin, in which the cell must go on, is `a_cell_with_a_dead_node_outlives_a_power_cut_that_etcd_shares`.
 - `a_node_that_has_had_etcd_all_along_goes_on_beside_a_dead_one_and_an_emptied_one`, on real processes, shows that the rule does not always wait.
+- The independent check's `old_etcd --how restored,empty` passed on real processes, with seed 7001 and 26,869 commits. The cells said that they waited, and went on when the absent node was back.
+- By hand, on three real nodes: with the absent node gone for good, `status` showed the wait, and `recover` ended it.

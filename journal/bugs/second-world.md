@@ -45,7 +45,7 @@ world stays in that world's folders. It cannot be merged into the first.
 - `a_planner_that_was_not_told_how_many_nodes_to_wait_for_founds_no_world`.
 - `an_order_to_make_a_world_is_good_for_only_one`, on real processes, for code that is new. `test_no_standing_configuration_lets_a_node_make_a_world` looks for the flag in `deploy/`, where it was in two files.
 - `a_second_world_and_the_real_one_both_keep_what_they_have_committed`: each meets the other's map in etcd, with its own `map.json`, with the other's, and with none.
-- The review's own test, with its six tries of the race, was run again and passed. The change to the Kubernetes manifest has not run on Kubernetes.
+- The review's own test, with its six tries of the race, was run again and passed. The change to the Kubernetes manifest has not run on Kubernetes. The first act of `make rehearse`, which now uses `found`, was run with a debug build, and passed.
 
 ## Attempts to break it
 
