@@ -61,4 +61,5 @@ It fails if no title went ahead. `UNZONED_PIECE_SEEDS` tries more.
 
 ## Attempts to break it
 
-That test passed with 2,000 seeds, 500 of each kind.
+That test passed with 2,000 seeds, 500 of each kind. But its usual 48 also pass if a title that changes is not sent again, since that seldom happens in time.
+So `books/wandering.rs` has three cells' books pass one slot and three keys around at random, with late letters, in 2,000 runs. It passes, and catches that fault, a missing `DropTitles` and a wrong stamp, each within 16 runs.

@@ -12,6 +12,8 @@ mod notes;
 mod op;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod wandering;
 
 use std::collections::BTreeMap;
 
