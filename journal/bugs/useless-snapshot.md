@@ -31,6 +31,9 @@ The first case was run twice with the fix, in a debug build, with a load average
 With the data on a disk that was busy with other work **it failed**, since 750 MB took 56 s. There the receiver's busiest thread was its compaction. With syncs of 60 ms, six cells installed six snapshots, and took a minute, in which
 six elections each started a pull over. So the second snapshot is gone, but we have not shown that 1.5 GB fit into 40 s. That needs a release build on a quiet machine.
 
+`heavy_writes --how hung --players 2 --seed 42063` had failed in the same way. It was run once with the fix, as above on a tmpfs, and passed. The one snapshot that began as the disk hung was replaced
+within seconds of its recovery. Each cell installed one, and 920 MB were caught up in 21 s.
+
 ## A replica that is slower than its cell's log
 
 This had been suspected as a bug of its own. It is true, and we do not mean to change it. Such a replica can catch up only if the cell slows down to its pace, and then
