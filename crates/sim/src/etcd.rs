@@ -14,6 +14,8 @@ const LEASE: Micros = 2 * SECOND;
 pub struct Etcd {
     pub map: Arc<ClusterMap>,
     pub down: bool,
+    /// From a backup, and in silence.
+    pub is_restored: bool,
     policy: Policy,
     pub reports: Health,
     renewed: BTreeMap<NodeId, Micros>,
@@ -25,7 +27,7 @@ impl Etcd {
     pub fn new(policy: Policy) -> Etcd {
         let map = Arc::new(ClusterMap::new(ClusterId(1)));
         let (reports, renewed) = Default::default();
-        Etcd { map, down: false, policy, reports, renewed, swept_at: 0, elected: None }
+        Etcd { map, down: false, is_restored: false, policy, reports, renewed, swept_at: 0, elected: None }
     }
 
     /// Registers a node ahead of time, so that ids do not depend on who starts first.

@@ -129,9 +129,15 @@ impl Cluster {
     /// etcd is restored from a backup. Only a node that has a newer map can tell.
     pub fn restore_etcd(&mut self, saved: ClusterMap) {
         self.etcd = Etcd::new(self.setup.policy.clone());
-        self.etcd.map = Arc::new(saved);
-        self.nodes.iter_mut().for_each(|node| node.machine.etcd_contact = None);
+        (self.etcd.map, self.etcd.is_restored) = (Arc::new(saved), true);
+        let aware = self.nodes.iter_mut().filter(|node| !node.machine.is_unaware);
+        aware.for_each(|node| node.machine.etcd_contact = None);
         self.offer_maps();
+    }
+
+    /// As on a machine that was suspended, and whose clock has stood still, until its next call to etcd has failed.
+    pub fn set_unaware_of_losing_etcd(&mut self, id: NodeId, is_unaware: bool) {
+        self.nodes[usize::from(id.0) - 1].machine.is_unaware = is_unaware;
     }
 
     /// What `Registry::better` does for each node that reaches etcd, as long as no map has forked.

@@ -34,15 +34,23 @@ struct Streak {
     since: Time,
     until: Time,
     has_caught_up: bool,
+    caught_up_at: Option<Time>,
 }
 
 impl Standing {
     pub fn note(&mut self, now: Time, election_timeout: Duration, id: ReplicaId, counted: Counted) {
         self.0.take_if(|streak| streak.of != id || now >= streak.until);
-        let streak = self.0.get_or_insert(Streak { of: id, since: now, until: now, has_caught_up: false });
+        let first = Streak { of: id, since: now, until: now, has_caught_up: false, caught_up_at: None };
+        let streak = self.0.get_or_insert(first);
         streak.until = now + LASTS * election_timeout;
+        streak.caught_up_at = (counted == Counted::CaughtUp).then_some(now);
         // After a pause or a cut, the first words to arrive are those that were sent as it began.
         streak.has_caught_up |= counted == Counted::CaughtUp && now - streak.since >= election_timeout;
+    }
+
+    /// When the last word came, if it said so. Otherwise the log may lack the latest roll.
+    pub fn caught_up_at(&self) -> Option<Time> {
+        self.0.as_ref()?.caught_up_at
     }
 
     pub fn counted_until(&self, id: ReplicaId) -> Option<Time> {

@@ -1,6 +1,7 @@
-//! Whether a replica can say that etcd has not gone back in time since its cell last had a leader.
+//! Whether a replica can say that etcd has not gone back in time since a leader last counted it as caught up.
 //!
-//! A leader would have noticed an old roll, and etcd cannot be restored without breaking every node's contact with it.
+//! Its log then had the latest roll, and etcd cannot be restored without breaking every node's contact with it.
+//! A node learns of a break only later, so its word counts only once a muster's grant has reached it without one.
 
 use std::time::Duration;
 
@@ -12,23 +13,31 @@ const LONGEST_BLINK: Duration = Duration::from_secs(5);
 #[derive(Debug, Default)]
 pub(super) struct Vigil {
     /// Names the node's present spell of contact with etcd.
-    pub contact: Option<u64>,
-    /// The spell in which the cell last had a leader.
-    led_in: Option<u64>,
+    contact: Option<u64>,
+    /// The first tick of that spell.
+    since: Option<Time>,
+    /// A leader has counted the replica as caught up since then.
+    is_led: bool,
     ticked_at: Time,
 }
 
 impl Vigil {
-    pub fn tick(&mut self, now: Time, has_leader: bool) {
-        if now - std::mem::replace(&mut self.ticked_at, now) > LONGEST_BLINK {
-            self.led_in = None;
-        } else if has_leader {
-            self.led_in = self.contact;
+    pub fn set_contact(&mut self, contact: Option<u64>) {
+        if contact != self.contact {
+            (self.contact, self.since, self.is_led) = (contact, None, false);
         }
     }
 
+    pub fn tick(&mut self, now: Time, caught_up_at: Option<Time>) {
+        if now - std::mem::replace(&mut self.ticked_at, now) > LONGEST_BLINK {
+            (self.since, self.is_led) = (None, false);
+        }
+        let since = *self.since.get_or_insert(now);
+        self.is_led |= caught_up_at.is_some_and(|at| at > since);
+    }
+
     pub fn is_unbroken(&self) -> bool {
-        self.contact.is_some() && self.contact == self.led_in
+        self.contact.is_some() && self.is_led
     }
 }
 
@@ -39,14 +48,15 @@ mod tests {
     #[test]
     fn a_new_contact_or_a_long_pause_breaks_it_until_there_is_a_leader() {
         let mut vigil = Vigil::default();
-        let mut after = |seconds: u64, contact, has_leader| {
-            vigil.contact = contact;
-            vigil.tick(Time(seconds * 1_000_000), has_leader);
+        let time = |seconds: u64| Time(seconds * 1_000_000);
+        let mut after = |seconds, contact, caught_up_at: Option<u64>| {
+            vigil.set_contact(contact);
+            vigil.tick(time(seconds), caught_up_at.map(time));
             vigil.is_unbroken()
         };
-        assert!(!after(1, None, true) && !after(2, Some(1), false));
-        assert!(after(3, Some(1), true) && after(4, Some(1), false));
-        assert!(!after(5, Some(2), false) && after(6, Some(2), true));
-        assert!(!after(20, Some(2), false) && !after(21, Some(2), false));
+        assert!(!after(0, None, None) && !after(1, None, Some(1)) && !after(2, Some(1), None));
+        assert!(after(3, Some(1), Some(3)) && after(4, Some(1), None));
+        assert!(!after(5, Some(2), None) && !after(6, Some(2), Some(4)) && after(7, Some(2), Some(7)));
+        assert!(!after(20, Some(2), None) && !after(21, Some(2), Some(7)));
     }
 }

@@ -112,6 +112,8 @@ impl Driver {
                     Input::Inspect(key, asker) => questions.ask(&mut replica, key, asker),
                     Input::Query(asked) => askers.ask(now, &mut replica, asked),
                     Input::Layout(layout) => {
+                        // So that a grant is never taken to have come through an earlier contact.
+                        replica.set_etcd_contact(self.shared.control.contact());
                         self.layout = layout.clone();
                         replica.handle_layout(layout);
                     }

@@ -295,6 +295,63 @@ fn a_node_that_has_been_out_of_touch_does_not_vouch_for_etcd() {
     });
 }
 
+/// The node that is behind was suspended. To it, no time has passed since it had a leader, and etcd.
+#[test]
+fn a_node_that_does_not_know_yet_that_it_has_lost_etcd_does_not_vouch_for_it() {
+    play(3, 3, |stage| {
+        let ([leader, behind, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        stage.apply(Fault::Crash(struck));
+        await_strike(stage, struck);
+        stage.run_for(SECOND);
+        let saved = stage.cluster.map().clone();
+        stage.cluster.set_unaware_of_losing_etcd(behind, true);
+        let (from_nodes, from_etcd) = (stage.isolate(behind), stage.cut(Cut::between(&[behind], &[ETCD])));
+        stage.apply(Fault::Start(struck));
+        let player = stage.add_player(Some(leader));
+        stage.commit(player, &[], &[x]);
+
+        all(stage, [Fault::Crash(struck), Fault::Damage(leader, Damage::Empty)]);
+        stage.cluster.restore_etcd(saved);
+        all(stage, [Fault::Heal(from_nodes), Fault::Start(leader)]);
+        stage.run_for(1500 * MS);
+        stage.cluster.set_unaware_of_losing_etcd(behind, false);
+        stage.run_for(300 * MS);
+        stage.apply(Fault::Heal(from_etcd));
+        must_wait(stage, "the cell goes on without the only disk that has its last commit");
+        stage.apply(Fault::Start(struck));
+        stage.cluster.offer_maps();
+    });
+}
+
+/// It gets the leader's heartbeats and no entries, as when its disk is slow. So its log knows nothing of the later roll.
+#[test]
+fn a_node_that_has_lagged_since_before_etcd_came_back_does_not_vouch_for_it() {
+    play(3, 3, |stage| {
+        let ([leader, behind, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        stage.apply(Fault::Crash(struck));
+        await_strike(stage, struck);
+        stage.run_for(SECOND);
+        let saved = stage.cluster.map().clone();
+        let entries = Cut { only: Some("MsgAppend ".into()), ..Cut::one_way(&[leader, struck], &[behind]) };
+        let (entries, from_etcd) = (stage.cut(entries), stage.cut(Cut::between(&[behind], &[ETCD])));
+        stage.apply(Fault::Start(struck));
+        let player = stage.add_player(Some(leader));
+        stage.commit(player, &[], &[x]);
+
+        stage.apply(Fault::Crash(struck));
+        let leaders_cut = stage.cut(Cut::between(&[leader], &[ETCD]));
+        stage.cluster.restore_etcd(saved);
+        stage.apply(Fault::Heal(from_etcd));
+        stage.run_for(500 * MS);
+        stage.apply(Fault::Damage(leader, Damage::Empty));
+        stage.run_for(SECOND);
+        all(stage, [Fault::Heal(entries), Fault::Heal(leaders_cut), Fault::Start(leader)]);
+        must_wait(stage, "the cell goes on without the only disk that has its last commit");
+        stage.apply(Fault::Start(struck));
+        stage.cluster.offer_maps();
+    });
+}
+
 /// The map that is put back has never heard of the seat that holds the last commit.
 #[test]
 fn a_muster_on_a_map_that_was_put_back_hears_the_voters_that_the_logs_name() {
