@@ -115,6 +115,7 @@ impl ClusterMap {
         if !map.descends_from(other) {
             map.take_nodes(other)?;
             map.take_cells(other);
+            map.recall_seated(other);
             map.opened |= other.opened;
             map.terms.format = map.terms.format.max(other.terms.format);
             map.ancestry.writes.extend(&other.ancestry.writes);
@@ -163,6 +164,20 @@ impl ClusterMap {
             }
         }
         Ok(())
+    }
+
+    /// A node that has left this map may have a seat in a cell that came from the other. Only a member is ever replaced,
+    /// so it is drained a second time.
+    fn recall_seated(&mut self, other: &ClusterMap) {
+        for theirs in &other.nodes {
+            if let Err(at) = self.nodes.binary_search_by_key(&theirs.id, |ours| ours.id)
+                && self.departed.contains(&theirs.profile.name)
+                && self.needs(theirs.id)
+            {
+                self.departed.retain(|name| *name != theirs.profile.name);
+                self.nodes.insert(at, Member { draining: true, ..theirs.clone() });
+            }
+        }
     }
 
     /// Each cell is as far on as in either map, and whoever may hold its commits in either is on its roll.
@@ -308,6 +323,25 @@ mod tests {
         reconciled(&recovered, &rival, |map| {
             let Wish { holders, roll, .. } = map.cells[&cell].clone();
             assert_eq!((holders, roll.nodes), (nodes(&[1]), nodes(&[1, 2, 3, 4, 5])));
+        });
+    }
+
+    #[test]
+    fn a_drained_node_that_the_other_history_still_seats_is_replaced() {
+        let (cell, gone) = (CellId(0), NodeId(3));
+        let saved = join(&opened(), "n4");
+        let drained = write(&bear(&saved, [1, 2, 4], Stage::Open), |map| {
+            map.cells.values_mut().for_each(|it| *it = Wish::new([1, 2, 4].map(NodeId).into(), Stage::Open));
+            map.nodes.retain(|it| it.id != gone);
+            map.departed.push("n3".into());
+        });
+        let recovered = write(&saved, |map| map.cells.get_mut(&cell).unwrap().era = Era(7));
+        reconciled(&drained, &recovered, |map| {
+            let health = Health::from([1, 2, 4].map(|id| (NodeId(id), Report::default())));
+            let mut planner = Planner::new(Policy { replace_after: Default::default(), ..Policy::default() });
+            let next = planner.plan(Time(0), map, &health).unwrap_or(map.clone());
+            let is_replaced = next.member(gone).is_some_and(|it| it.lost && it.draining);
+            assert!(is_replaced || !next.needs(gone), "a node that has left keeps its seat for good");
         });
     }
 

@@ -35,6 +35,17 @@ pub(crate) async fn await_order(dir: &Path) -> Result<usize, ControlError> {
     }
 }
 
+/// Returns only if an order has been given for another number than this.
+pub(crate) async fn await_correction(dir: &Path, nodes: usize) {
+    while let Ok(Some(ordered)) = files::read::<usize>(&path(dir)) {
+        if ordered != nodes {
+            return;
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+    std::future::pending().await
+}
+
 /// One that stays does no harm, since it lies beside a map.
 pub(crate) fn forget_order(dir: &Path) {
     drop(std::fs::remove_file(path(dir)));

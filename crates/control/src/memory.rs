@@ -44,8 +44,7 @@ impl Memory {
             Ok(None) => return Ok(None),
             Err(ControlError::Damaged { cause, .. }) if !is_only_copy => {
                 warn!("{} is damaged ({cause}), so the map must come from etcd", path.display());
-                let moved = std::fs::rename(&path, path.with_extension(ASIDE));
-                return moved.map(|()| None).map_err(|cause| ControlError::File { path, cause });
+                return Ok(None);
             }
             Err(error) => return Err(error),
         };
@@ -60,6 +59,13 @@ impl Memory {
             return Err(ControlError::OtherMap { path, ours: owner.cluster, theirs: memory.map.cluster });
         }
         Ok(Some(memory))
+    }
+
+    /// Keeps a damaged map from being written over. Call it only once the folder has been accepted.
+    pub fn set_aside_if_damaged(settings: &Settings) -> Result<(), ControlError> {
+        let path = path(&settings.dir);
+        let Err(ControlError::Damaged { .. }) = read(&path, &settings.profile.build) else { return Ok(()) };
+        std::fs::rename(&path, path.with_extension(ASIDE)).map_err(|cause| ControlError::File { path, cause })
     }
 
     /// The copy, if it is sound, and goes with the data in the folder.
@@ -198,7 +204,11 @@ mod tests {
             fs::write(path(dir.path()), &damaged).unwrap();
             match Memory::load(&settings).unwrap() {
                 Some(memory) => assert_eq!((memory.id, &memory.map), (good.id, &good.map), "bit {bit}"),
-                None => assert_eq!(fs::read(dir.path().join("map.damaged")).unwrap(), damaged),
+                None => {
+                    assert!(path(dir.path()).exists(), "a folder that may yet be refused was written to");
+                    Memory::set_aside_if_damaged(&settings).unwrap();
+                    assert_eq!(fs::read(dir.path().join("map.damaged")).unwrap(), damaged);
+                }
             }
         }
     }

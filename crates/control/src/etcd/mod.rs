@@ -173,9 +173,15 @@ async fn attend(
                 () = founded.notified() => 0,
                 nodes = told => nodes?,
             };
+            let is_ordered = nodes != settings.policy.nodes && nodes > 0;
             let settings =
                 Settings { policy: Policy { nodes, ..settings.policy.clone() }, ..settings.clone() };
-            Ok(planning::run(etcd, &settings, presence.lease).await?)
+            tokio::select! {
+                ended = planning::run(etcd, &settings, presence.lease) => Ok(ended?),
+                () = founding::await_correction(&settings.dir, nodes), if is_ordered => {
+                    Err(Hiccup("`found` has been given another number of nodes".into()).into())
+                }
+            }
         };
         tokio::select! {
             ended = registry.follow(id, link, &founded) => ended,

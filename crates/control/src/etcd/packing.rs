@@ -37,7 +37,7 @@ pub(super) fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
 mod tests {
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
-    use unzoned_cell::{Layout, NodeId};
+    use unzoned_cell::{CellId, Layout, NodeId, Stage, Wish};
 
     use super::*;
     use crate::map::MAX_CELLS;
@@ -45,6 +45,11 @@ mod tests {
 
     /// Of a world that has seen much: its seats are anywhere, and every cell has held a muster.
     fn packed_bytes(nodes: u16, cells: usize) -> usize {
+        packed_bytes_after(0, nodes, cells)
+    }
+
+    /// So many more cells have come and gone, four at a time.
+    fn packed_bytes_after(retired: u32, nodes: u16, cells: usize) -> usize {
         let (mut map, mut rng) = (ClusterMap::new(ClusterId(1)), SmallRng::seed_from_u64(0));
         for number in 1..=nodes {
             let [play, admin, peer] =
@@ -58,13 +63,22 @@ mod tests {
         for wish in map.cells.values_mut() {
             (wish.granted, wish.roll.edition) = (Some(rng.random()), rng.random_range(0..1000));
         }
+        map.opened = true;
         for _ in 0..1000 {
             map.version += 1;
             map.mark(rng.random_range(0..map.births), rng.random());
         }
+        let living = std::mem::take(&mut map.cells);
+        for _ in 0..retired / 4 {
+            let mut wish = || Wish { granted: Some(rng.random()), ..Wish::new(Vec::new(), Stage::Open) };
+            map.cells = (map.births..map.births + 4).map(|cell| (CellId(cell), wish())).collect();
+            map.births += 4;
+            map.mark(map.births - 4, rng.random());
+        }
+        map.cells = living;
         let packed = pack(&map);
         assert_eq!(unpack::<ClusterMap>(&packed).unwrap(), map);
-        println!("{nodes} nodes, {cells} cells: {} KiB", packed.len() >> 10);
+        println!("{nodes} nodes, {cells} cells, {retired} retired: {} KiB", packed.len() >> 10);
         packed.len()
     }
 
@@ -72,6 +86,13 @@ mod tests {
     fn the_map_of_the_largest_world_takes_half_of_what_etcd_allows() {
         assert!(packed_bytes(1024, MAX_CELLS) < 768 << 10);
         assert!(packed_bytes(MAX_CELLS as u16, MAX_CELLS) < 768 << 10);
+    }
+
+    /// No birth is forgotten.
+    #[test]
+    fn the_largest_world_still_fits_when_eighty_thousand_cells_have_retired() {
+        packed_bytes_after(8_000, 3, 12);
+        assert!(packed_bytes_after(80_000, MAX_CELLS as u16, MAX_CELLS) < 1536 << 10);
     }
 
     /// With the flags of `deploy/kubernetes/etcd.yaml`, etcd needs about 11,000 times the map.

@@ -149,6 +149,7 @@ async fn a_node_with_a_damaged_map_keeps_a_cell_that_an_old_map_has_abandoned() 
     let _etcd = lose_the_map_beside_a_fork(&cluster, |fork| fork["ancestry"]["abandoned"] = json!([1])).await;
     cluster.up(&[]).await;
     assert_eq!(cluster.saved_map(0)["cells"]["1"]["stage"], "open");
+    assert_eq!(fs::read(cluster.node(0).data.join("map.damaged")).unwrap(), b"noise");
     assert_lists_are_whole(&cluster).await;
 }
 
@@ -170,7 +171,7 @@ async fn a_node_with_a_damaged_map_keeps_a_cell_whose_number_was_given_out_again
     let cluster = cluster(&["--nodes", "1"]).await;
     let _etcd = lose_the_map_beside_a_fork(&cluster, |it| it["ancestry"]["births"] = json!([[0, 1]])).await;
     assert_fork_is_refused(&cluster).await;
-    // The damaged file has been moved away by now.
+    assert_eq!(fs::read(cluster.node(0).data.join("map.json")).unwrap(), b"noise");
     assert_fork_is_refused(&cluster).await;
 
     ask_etcd(&cluster, "kv/deleterange", map_key()).await.unwrap();
@@ -371,6 +372,21 @@ async fn an_order_to_make_a_world_is_good_for_only_one() {
     let _emptied = another_node(&cluster, "new").start(&cluster.log("emptied"));
     cluster.until_logged("emptied", "etcd has no world").await;
     assert_eq!(map_in_etcd(&cluster).await["births"], 0);
+}
+
+#[tokio::test]
+async fn an_order_for_too_many_nodes_can_be_put_right() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    cluster.down().await;
+    fs::remove_dir_all(cluster.etcd().data).unwrap();
+    let _etcd = start_etcd(&cluster).await;
+    let found = |nodes| cluster.command(&["found", "--nodes", nodes, "--data", "DIR/another-new"]);
+    let _node = another_node(&cluster, "new").start(&cluster.log("new"));
+    cluster.until_logged("new", "etcd has no world").await;
+    found("11").succeeds().await;
+    cluster.until_logged("new", "this node is now the planner").await;
+    found("1").succeeds().await;
+    cluster.until_logged("new", "players connect to ").await;
 }
 
 /// Neither is the other's to touch, whichever has etcd.
