@@ -11,7 +11,7 @@ use super::log::Position;
 use super::membership::ReplicaId;
 use super::report::{Likeness, Report};
 use crate::disk::Stored;
-use crate::{Era, Uptime};
+use crate::{Era, NodeId, Uptime};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -70,6 +70,8 @@ pub(crate) enum Message {
     Contest(Era, Option<Uptime>),
     /// It was.
     GivenUp(Era),
+    /// The sender has stopped for this rival, and so must the other replicas of its era.
+    Rivalled(Era, NodeId),
 }
 
 impl Message {

@@ -11,6 +11,8 @@
 //! A replica that has been through a recovery of its own may have the later work, whatever the eras' numbers say. So it
 //! only stops, and asks. Unless the other era's [`Origin`](crate::Origin) proves that it came after, that one stops too.
 
+use std::collections::BTreeSet;
+
 use super::recovery::is_leaderless;
 use super::{Message, Position, Replication, Setting};
 use crate::planted::{self, Bug};
@@ -57,6 +59,30 @@ impl Replication {
         if self.rival.is_some() && Era::of(self.term()) == era && !self.dismissed {
             tracing::warn!("an operator has let the cell go on without this replica");
             self.dismissed = true;
+        }
+    }
+
+    /// Two eras need share no member, and then Raft would never have them meet.
+    pub(super) fn proclaim(&mut self, &Setting { now, wish, config, released, .. }: &Setting) {
+        if now < self.next_proclamation {
+            return;
+        }
+        self.next_proclamation = now + config.election_timeout;
+        if released == Era(0) && self.rival.is_none() {
+            return;
+        }
+        let wished = wish.seats.iter().chain(&wish.roll.nodes).copied();
+        let mut audience: BTreeSet<NodeId> = self.group.membership().nodes().chain(wished).collect();
+        audience.remove(&self.group.id.node());
+        let rivalled = self.rival.map(|rival| Message::Rivalled(Era::of(self.term()), rival));
+        for message in [Message::Succeeded(released)].into_iter().chain(rivalled) {
+            self.group.outbox.extend(audience.iter().map(|&node| (node, message.clone())));
+        }
+    }
+
+    pub(super) fn handle_rivalled(&mut self, era: Era, rival: NodeId) {
+        if Era::of(self.term()) == era {
+            self.rival.get_or_insert(rival);
         }
     }
 

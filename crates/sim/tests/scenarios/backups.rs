@@ -1,9 +1,11 @@
 //! Backups by a tool whose layout lacks a cell.
 
+use std::time::Duration;
+
 use unzoned_cell::{CellId, Era, NodeId, Role, Stage::Closing, Stage::Open, Status};
 use unzoned_sim::{Cut, Damage, Fault, MS, SECOND, Setup};
 
-use crate::one_death::{all, must_go_on};
+use crate::one_death::{N1, N2, N4, all, must_go_on};
 use crate::stage::{A, D, Stage, play};
 
 fn grow(stage: &mut Stage) {
@@ -129,4 +131,69 @@ fn two_recoveries_that_share_neither_etcd_nor_a_clock_both_stop_and_keep_their_d
         must_go_on(&mut stage, A, first);
         stage.finish();
     }
+}
+
+/// Each side goes on from one node, and has no other in its group.
+fn two_rivals(seed: u64, [first, second]: [NodeId; 2]) -> Stage {
+    let mut setup = Setup { nodes: 5, ..Setup::quiet(seed, 3, 3) };
+    setup.policy.replace_after = Duration::from_secs(10);
+    let mut stage = Stage::new(setup);
+    let others = |node| Vec::from_iter((1..=5).map(NodeId).filter(|&it| it != node));
+    stage.run_for(500 * MS);
+    stage.apply(Fault::EtcdDown(true));
+    all(&mut stage, others(first).into_iter().map(Fault::PowerCut));
+    assert!(stage.recovers_in_place(others(first)));
+    stage.apply(Fault::Crash(first));
+    stage.run_for(10 * MS);
+    stage.apply(Fault::Start(second));
+    assert!(stage.recovers_in_place(others(second)));
+    stage
+}
+
+#[track_caller]
+fn assert_all_stop(stage: &mut Stage, replicas: usize) {
+    stage.run_for(20 * SECOND);
+    assert_eq!(stage.cluster.statuses().count(), replicas);
+    for (node, it) in stage.cluster.statuses() {
+        let has_stopped = it.trouble.as_ref().is_some_and(|it| it.contains("which was the later"));
+        assert!(has_stopped && it.leader.is_none() && it.has_data, "n{node} has not stopped: {it:?}");
+    }
+}
+
+#[test]
+fn a_recovery_that_has_gained_replicas_stops_them_all_when_it_meets_a_rival() {
+    for (seed, [first, second]) in [(0, [N1, N2]), (1, [N2, N1]), (2, [N1, N2]), (3, [N2, N1])] {
+        let mut stage = two_rivals(seed, [first, second]);
+        all(&mut stage, [Fault::Crash(second), Fault::EtcdDown(false)]);
+        stage.run_for(10 * MS);
+        all(&mut stage, [first, N4, NodeId(5)].map(Fault::Start));
+        stage.until("three voters in each cell", |world| {
+            world.cluster.statuses().filter(|(_, it)| it.is_counted && it.voters.len() == 3).count() == 9
+        });
+        stage.apply(Fault::Start(second));
+        assert_all_stop(&mut stage, 12);
+    }
+}
+
+#[test]
+fn rivals_that_missed_each_others_elections_still_meet() {
+    for [first, second] in [[N1, N2], [N2, N1]] {
+        let mut stage = two_rivals(0, [first, second]);
+        let wall = stage.isolate(first);
+        stage.apply(Fault::Start(first));
+        stage.run_for(10 * SECOND);
+        stage.apply(Fault::Heal(wall));
+        assert_all_stop(&mut stage, 6);
+    }
+}
+
+/// Without a leader, it does not even know that it was released.
+#[test]
+fn a_leader_stops_for_a_rival_that_has_rebooted_and_waits_for_etcd() {
+    let mut stage = two_rivals(0, [N1, N2]);
+    stage.apply(Fault::PowerCut(N2));
+    stage.run_for(10 * MS);
+    all(&mut stage, [N1, N2].map(Fault::Start));
+    stage.run_for(20 * SECOND);
+    assert!(stage.cluster.statuses().all(|(_, it)| it.leader.is_none() && it.has_data), "one side serves");
 }
