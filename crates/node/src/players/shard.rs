@@ -65,6 +65,8 @@ pub struct Shard {
     lagging: FxHashSet<ConnectionId>,
     /// Those that may not have logged in yet.
     strangers: Vec<ConnectionId>,
+    /// Those that found the gateway full. Each has a stranger's place, so they are bounded.
+    waiting: VecDeque<Arrival>,
     buffers: Buffers,
     /// A stalled client has taken all that it was sent, so the gateway may have more for it.
     has_caught_up: bool,
@@ -97,6 +99,7 @@ impl Shard {
             to_flush,
             lagging,
             strangers: Vec::new(),
+            waiting: VecDeque::new(),
             buffers: Buffers::new(buffer_bytes),
             has_caught_up: false,
         }
@@ -134,7 +137,7 @@ impl Shard {
                 post_at = now.time + POST_INTERVAL;
                 progress.advance();
                 self.shed_laggards(now);
-                self.evict_strangers(now, Place::is_forfeit);
+                self.serve_the_waiting(now);
                 self.to_read.append(&mut self.flooding);
                 tally.post(&self.router.board, self.gateway.counters().iter());
                 tally.post_latencies(&self.router.board.task_latencies, self.gateway.latencies());
@@ -154,20 +157,10 @@ impl Shard {
 
     fn handle_mail(&mut self, now: Now, mail: Mail) {
         match mail {
-            Mail::Connection(Arrival { greeted: Greeted { stream, tls, encoding }, seat, place }) => {
-                if self.gateway.is_full() && self.may_have_idle_strangers(now) {
-                    self.evict_strangers(now, Place::has_had_grace);
-                }
-                self.last_id += 1;
-                let (mut stream, id) = (TcpStream::from_std(stream), ConnectionId(self.last_id));
-                let interest = Interest::READABLE | Interest::WRITABLE;
-                if self.poll.registry().register(&mut stream, Token(id.0 as usize), interest).is_ok() {
-                    self.connections
-                        .insert(id, Connection::new(Socket::new(stream, tls), encoding, seat, place));
-                    self.strangers.push(id);
-                    self.gateway.handle_connected(now, id);
-                }
+            Mail::Connection(arrival) if self.gateway.is_full() || !self.waiting.is_empty() => {
+                self.waiting.push_back(arrival)
             }
+            Mail::Connection(arrival) => self.let_in(now, arrival),
             Mail::Verdict(id, verdict, seat) => {
                 if let Some(connection) = self.connections.get_mut(&id) {
                     connection.seats.1 = seat;
@@ -337,10 +330,27 @@ impl Shard {
         }
     }
 
-    /// Goes by the oldest, so that a flood at a full gateway does not have it walk them all each time.
-    fn may_have_idle_strangers(&self, now: Now) -> bool {
-        let place = |id| self.connections.get(id)?.place.as_ref();
-        self.strangers.first().is_some_and(|id| place(id).is_none_or(|it| it.has_had_grace(now.time)))
+    fn let_in(&mut self, now: Now, arrival: Arrival) {
+        let Arrival { greeted: Greeted { stream, tls, encoding }, seat, place } = arrival;
+        self.last_id += 1;
+        let (mut stream, id) = (TcpStream::from_std(stream), ConnectionId(self.last_id));
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        if self.poll.registry().register(&mut stream, Token(id.0 as usize), interest).is_ok() {
+            self.connections.insert(id, Connection::new(Socket::new(stream, tls), encoding, seat, place));
+            self.strangers.push(id);
+            self.gateway.handle_connected(now, id);
+        }
+    }
+
+    /// Newcomers take their turns at what strangers hold. If players hold it all, the gateway sends them away.
+    fn serve_the_waiting(&mut self, now: Now) {
+        let is_awaited = self.gateway.is_full() && !self.waiting.is_empty();
+        self.evict_strangers(now, if is_awaited { Place::has_had_grace } else { Place::is_forfeit });
+        let is_hopeless = self.gateway.is_full() && self.strangers.is_empty();
+        while let Some(mut arrival) = self.waiting.pop_front_if(|_| is_hopeless || !self.gateway.is_full()) {
+            arrival.place.renew_grace(now.time);
+            self.let_in(now, arrival);
+        }
     }
 
     /// Makes room for newcomers.

@@ -25,6 +25,8 @@ pub struct Strangers {
     places: Arc<Semaphore>,
     /// With the end of its grace, oldest first. Some have been given back.
     taken: VecDeque<(Time, Weak<OwnedSemaphorePermit>)>,
+    /// When the first and the last of a run of newcomers found no file.
+    shortage: Option<(Time, Time)>,
     is_crowded: watch::Sender<bool>,
 }
 
@@ -38,7 +40,7 @@ pub struct Place {
 impl Strangers {
     pub fn new(places: usize) -> Strangers {
         let places = Semaphore::new(places.min(Semaphore::MAX_PERMITS)).into();
-        Strangers { places, taken: VecDeque::new(), is_crowded: watch::Sender::new(false) }
+        Strangers { places, taken: VecDeque::new(), shortage: None, is_crowded: watch::Sender::new(false) }
     }
 
     pub async fn enter(&mut self) -> Place {
@@ -57,19 +59,28 @@ impl Strangers {
         Place { _permit: permit, safe_until, is_crowded: self.is_crowded.subscribe() }
     }
 
-    /// Has those leave who have had their grace, if there are any, until a newcomer finds what it lacks.
+    /// Has strangers leave as their grace ends, until a newcomer finds what it lacks, or there are none.
+    ///
+    /// In a brief shortage a newcomer does better to try another node. In one that lasts it must wait its turn, or
+    /// strangers who come again and again would keep all that they have.
     pub async fn make_room<T>(&mut self, find: impl Fn() -> Option<T>) -> Option<T> {
         self.forget_the_gone();
-        let now = clock::time();
-        self.taken.front().filter(|(safe_until, _)| now >= *safe_until)?;
+        let (began, mut found) = (clock::time(), None);
+        let since = self.shortage.filter(|&(_, last)| began < last + 2 * GRACE).map_or(began, |it| it.0);
+        self.shortage = Some((since, began));
+        self.taken.front().filter(|(safe_until, _)| began >= (*safe_until).min(since + GRACE))?;
         self.is_crowded.send_replace(true);
-        let mut found = None;
-        while found.is_none() && clock::time() < now + EVICTION {
+        while found.is_none() {
+            self.forget_the_gone();
+            match self.taken.front() {
+                Some(&(safe_until, _)) if clock::time() < safe_until.max(began) + EVICTION => {}
+                _ => break,
+            }
             tokio::time::sleep(EVICTION / 100).await;
             found = find();
         }
         self.is_crowded.send_replace(false);
-        found
+        found.or_else(find)
     }
 
     fn forget_the_gone(&mut self) {
@@ -78,6 +89,11 @@ impl Strangers {
 }
 
 impl Place {
+    /// For one who has had to wait, and could not log in meanwhile.
+    pub fn renew_grace(&mut self, now: Time) {
+        self.safe_until = now + GRACE;
+    }
+
     pub fn has_had_grace(&self, now: Time) -> bool {
         now >= self.safe_until
     }

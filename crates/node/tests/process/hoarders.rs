@@ -145,3 +145,25 @@ async fn output_that_is_not_read_counts_against_the_same_limit() {
     until(async || counter(&world, "connections_shed").await > 0).await;
     assert_eq!(count(&player).await, 1);
 }
+
+#[tokio::test]
+async fn a_player_waits_for_the_connection_of_a_stranger_who_has_just_come() {
+    let world = World::start_with(1, |config| config.max_connections = 1).await;
+    let mut stranger = Raw::connect(&world).await;
+    assert_eq!(stranger.ask(r#"{"type":"ping"}"#).await["type"], "pong");
+    let mut player = Raw::connect(&world).await;
+    assert_eq!(player.ask(r#"{"type":"open","token":"dev:2"}"#).await["type"], "opened");
+}
+
+#[tokio::test]
+async fn a_stranger_who_takes_the_last_file_again_and_again_does_not_keep_a_player_out() {
+    let world = World::start(1).await;
+    let mut players = fill_with_players(&world).await;
+    players.pop();
+    until(async || {
+        let Ok(_stranger) = within(connect_async(world.url(0))).await else { return false };
+        let Ok((player, _)) = within(connect_async(world.url(0))).await else { return false };
+        Raw(player).ask(r#"{"type":"open","token":"dev:2"}"#).await["type"] == "opened"
+    })
+    .await;
+}
