@@ -64,13 +64,13 @@ class Memory(Stage):
                     await asyncio.sleep(1)
             await asyncio.gather(*(sweep("reads", part) for part in range(8)))
 
-    async def most_memory(self, job):
+    async def most_memory(self, job, to_the_end=False):
         """Runs the job, and says how much memory the nodes had. That must be within their budget and what docs/configuration.md puts on top."""
         job, most = asyncio.ensure_future(job), collections.Counter()
-        while not job.done() and max(most.values(), default=0) <= BUDGET_MIB + ON_TOP_MIB:
+        while not job.done() and (to_the_end or max(most.values(), default=0) <= BUDGET_MIB + ON_TOP_MIB):
             await asyncio.sleep(0.2)
             most |= collections.Counter({node.name: node.megabytes() for node in self.nodes if node.process})
-        job.cancel()
+        job.result() if job.done() else job.cancel()
         self.say("the most MiB:", dict(most))
         if max(most.values()) > BUDGET_MIB + ON_TOP_MIB:
             self.broken(f"a node with a budget of {BUDGET_MIB} MiB went beyond {BUDGET_MIB + ON_TOP_MIB}", dict(most))
@@ -101,11 +101,11 @@ class Memory(Stage):
         self.expect("made-up names that the nodes show", kept, 0)
 
     async def heavy_writes(self, how):
-        """Players write faster than checkpoints can, for 30 s or up to 1.5 GB. With `lagging`, one node's syncs are slow too.
+        """Players write faster than checkpoints can, for 30 s or up to 1.5 GB. With `lagging`, one node's syncs are slow too, and with `hung` they do not end.
         They must get `busy` before memory runs over. With `still`, the world must go on within 30 s of their end, though that disk is still slow."""
         end, made = time.monotonic() + 30, itertools.count()
-        if "lagging" in how:
-            self.slow_syncs(self.nodes[0], "delay_enter=300ms")
+        if "lagging" in how or "hung" in how:
+            self.slow_syncs(self.nodes[0], "delay_enter=100s" if "hung" in how else "delay_enter=300ms")
 
         async def smith(me):
             with self.stranger(me) as session:

@@ -59,6 +59,8 @@ struct Take {
     chunks: VecDeque<Chunk>,
     /// The number of the first of them.
     first: u64,
+    /// The chunks that are numbered below this have been sent.
+    sent: u64,
     bytes: usize,
     dropped: u64,
 }
@@ -82,11 +84,13 @@ impl Spool {
         let collected_at_us = self.gateways.entry(gateway).or_default();
         let Some(take) = &mut self.take else { return *tape = None };
         *collected_at_us = Some(now_us);
+        // Even an empty one, so that a machine which goes back to before its first tape has forgotten a chunk.
+        let is_first = tape.is_none();
         let Tape { bytes, tasks, dropped } = tape.replace(Tape::default()).unwrap_or_default();
         take.dropped += dropped;
         if take.bytes >= MAX_BYTES {
             take.dropped += tasks;
-        } else if tasks > 0 {
+        } else if tasks > 0 || is_first {
             take.bytes += bytes.len();
             take.chunks.push_back(Chunk { bytes: bytes.into(), preceded_until_us });
         }
@@ -101,6 +105,10 @@ impl Spool {
         fresh_id: u64,
     ) -> Result<impl FnOnce() -> Vec<u8> + use<>, Occupied> {
         self.expire(now_us);
+        // The machine has gone back in time, and would give its next chunks numbers that the recorder has.
+        if self.take.as_ref().is_some_and(|take| take.id == ask.take && take.sent < ask.next) {
+            self.stop(ask.recording);
+        }
         let collected_until_us = self.collected_until_us();
         let take = self.take.get_or_insert_with(|| Take {
             id: fresh_id,
@@ -129,6 +137,7 @@ impl Spool {
             next: take.first + chunks.len() as u64,
             chunks,
         };
+        take.sent = take.sent.max(batch.next);
         Ok(move || postcard::to_stdvec(&batch).expect("a batch is plain data"))
     }
 

@@ -28,7 +28,7 @@ pub enum DiskRequest {
     /// Read objects in an order of the store's own, from the first after `after`, until they exceed `max_bytes`. Checkpoints
     /// may be written meanwhile. Answered by `Scanned`.
     Scan { ticket: u64, after: Option<Key>, max_bytes: usize },
-    /// Name the objects in these slots, but stop at the end of the slot in which they reach `enough`. Answered by
+    /// Name the objects in these slots, slot by slot, but stop at the end of the slot in which they reach `enough`. Answered by
     /// `Listed`.
     List { ticket: u64, slots: Range<u32>, enough: usize },
     /// Put objects aside, unseen by `Load` and `Scan`. If `first`, drop what was put aside earlier.
@@ -98,7 +98,20 @@ pub struct Append {
 pub struct Checkpoint {
     pub index: u64,
     pub term: u64,
+    /// They end with the digest of the log up to that entry.
     pub books: Bytes,
+}
+
+impl Checkpoint {
+    pub(crate) fn new(index: u64, term: u64, books: Bytes, digest: u64) -> Checkpoint {
+        let mut books = Vec::from(books);
+        books.extend(digest.to_le_bytes());
+        Checkpoint { index, term, books: books.into() }
+    }
+
+    pub(crate) fn digest(&self) -> u64 {
+        self.books.last_chunk().copied().map_or(0, u64::from_le_bytes)
+    }
 }
 
 /// An object in the store.
