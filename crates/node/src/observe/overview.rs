@@ -141,6 +141,7 @@ impl Gathered {
             }
         }
         let accounts_of = |cell| accounts.get(&cell).map_or(&[][..], Vec::as_slice);
+        let is_led = |cell| newest(accounts_of(cell)).is_some_and(|it| it.role == Role::Leader);
 
         let mut history: Vec<_> =
             self.history.range(..=now_s).map(|(&at_s, step)| point(at_s, step)).collect();
@@ -154,7 +155,7 @@ impl Gathered {
             served_by: served_by.into(),
             at_ms: now.wall_ms(),
             history,
-            nodes: words.iter().map(|&(member, word)| node_row(member, word)).collect(),
+            nodes: words.iter().map(|&(member, word)| node_row(member, word, is_led)).collect(),
             cells: map
                 .cells
                 .iter()
@@ -211,7 +212,7 @@ fn round(number: f64) -> f64 {
     (number * 100.0).round() / 100.0
 }
 
-fn node_row(member: &Member, word: Result<&Digest, &str>) -> NodeRow {
+fn node_row(member: &Member, word: Result<&Digest, &str>, is_led: impl Fn(CellId) -> bool) -> NodeRow {
     let (name, zone) = (member.profile.name.clone(), member.profile.zone.clone());
     let admin = asking::address(&member.profile);
     let Digest { status, vitals, steps, .. } = match word {
@@ -234,7 +235,7 @@ fn node_row(member: &Member, word: Result<&Digest, &str>) -> NodeRow {
         (false, false) => "catching up",
     };
     let troubles = [
-        status.waiting_for.as_ref().filter(|_| !member.draining).map(|what| format!("waiting for {what}")),
+        status.waiting_given(is_led).filter(|_| !member.draining).map(|what| format!("waiting for {what}")),
         (!vitals.etcd_reachable).then(|| "cannot reach etcd".into()),
         vitals
             .disk_bytes

@@ -103,11 +103,15 @@ fn a_replica_that_hears_no_leader_is_believed_only_if_the_cell_has_none() {
             if node != leader || !is_led {
                 (replica.role, replica.leader) = (Role::Follower, None);
                 replica.trouble = Some("see `recover`".into());
+                digest.status.waiting_for = Some("the replica of cell 0 to catch up (see `recover`)".into());
             }
             cluster.gathered.ask(node);
             cluster.gathered.hear(cluster.now().time, node, Ok(digest), true);
         }
-        cluster.gathered.overview(cluster.now(), &cluster.map, "n1").cells[0].troubles.join("; ")
+        let Overview { cells, nodes, .. } = cluster.gathered.overview(cluster.now(), &cluster.map, "n1");
+        let of_nodes = Vec::from_iter(nodes.into_iter().flat_map(|it| it.troubles)).join("; ");
+        assert_eq!(of_nodes.contains("recover"), !is_led, "{of_nodes}");
+        cells[0].troubles.join("; ")
     };
     assert!(advice(false).contains("recover"), "{}", advice(false));
     assert!(!advice(true).contains("recover") && advice(true).contains("does not hear"), "{}", advice(true));

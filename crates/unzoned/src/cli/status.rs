@@ -38,6 +38,9 @@ struct Node {
 struct Cell {
     cell: CellId,
     leader: Option<String>,
+    /// Whether that leader says so itself.
+    #[serde(skip)]
+    is_led: bool,
     term: u64,
     voters: Vec<String>,
     tasks_per_s: u64,
@@ -164,15 +167,25 @@ fn cells(nodes: &[Node]) -> Vec<Cell> {
         let mut troubles = Vec::from_iter(best.leader.is_none().then(|| "no leader".to_string()));
         let unseen = best.voters.iter().filter(|&&id| statuses().all(|node| node.id != id));
         troubles.extend(unseen.map(|&id| format!("no word from {}", label(id))));
+        let is_led = best.role == Role::Leader;
         for (node, replica) in &replicas {
             let recovering = (!replica.is_counted).then_some("catching up");
-            let trouble = replica.trouble_given(best.role == Role::Leader);
+            let trouble = replica.trouble_given(is_led);
             troubles.extend(trouble.or(recovering).map(|text| format!("{node}: {text}")));
         }
         let mut voters: Vec<String> = best.voters.iter().copied().map(label).collect();
         voters.sort();
         let &&unzoned_cell::Status { cell, term, tasks_per_s, waiting, .. } = best;
-        Some(Cell { cell, leader: best.leader.map(label), term, voters, tasks_per_s, waiting, troubles })
+        Some(Cell {
+            cell,
+            leader: best.leader.map(label),
+            is_led,
+            term,
+            voters,
+            tasks_per_s,
+            waiting,
+            troubles,
+        })
     });
     cells.collect()
 }
@@ -197,8 +210,9 @@ fn tables(nodes: &[Node], cells: &[Cell]) -> String {
         let header = ["CELL", "LEADER", "TERM", "VOTERS", "TASKS/S", "WAITING", "HEALTH"];
         text = format!("{text}\n\n{}", table(header, cells.iter().map(row)));
     }
+    let is_led = |cell| cells.iter().any(|it| it.cell == cell && it.is_led);
     for node in nodes.iter().filter_map(Node::status) {
-        text.extend(node.waiting_for.iter().map(|what| format!("\n{} is waiting for {what}.", node.name)));
+        text.extend(node.waiting_given(is_led).map(|what| format!("\n{} is waiting for {what}.", node.name)));
     }
     let mut slowed: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
     for node in nodes.iter().filter_map(Node::status) {
@@ -218,4 +232,37 @@ fn tables(nodes: &[Node], cells: &[Cell]) -> String {
         nodes.len(),
         cells.len()
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What is printed if n1 has this role and trouble, and n2 hears no leader.
+    fn printed(role: &str, trouble: Option<&str>) -> String {
+        let nodes = [(1, role, trouble), (2, "follower", Some("it is lost"))].map(|(id, role, trouble)| {
+            let replica = json!({
+                "cell": 0, "role": role, "leader": (role == "leader").then_some(id), "trouble": trouble, "term": 1,
+                "is_counted": true, "voters": [1, 2], "applied": 1, "begun": true, "is_handing_over": false,
+                "tasks_per_s": 0, "waiting": 0, "cached_bytes": 0,
+            });
+            let status = json!({
+                "name": format!("n{id}"), "id": id, "ready": trouble.is_none(), "replicas": [replica],
+                "waiting_for": trouble.map(|it| format!("the replica of cell 0 to catch up ({it})")),
+                "cpu_us": 0, "rss_bytes": 1, "connections": 0, "sessions": 0, "counters": {}, "wal_bytes": 0, "wal_syncs": 0,
+            });
+            Node { admin: String::new(), name: None, answer: Ok(serde_json::from_value(status).unwrap()) }
+        });
+        tables(&nodes, &cells(&nodes))
+    }
+
+    #[test]
+    fn a_cell_is_called_lost_only_if_it_has_no_leader() {
+        let led = printed("leader", None);
+        assert!(!led.contains("it is lost") && led.contains("n2: it does not hear"), "{led}");
+        let lost = printed("follower", None);
+        assert_eq!(lost.matches("it is lost").count(), 2, "{lost}");
+        let held = printed("leader", Some("it is held"));
+        assert_eq!(held.matches("it is held").count(), 2, "{held}");
+    }
 }
