@@ -145,15 +145,15 @@ write the change checks it. These verdicts come from reading the changes to test
 | `038bdc4`, `b7e409e` | Its timed sessions do not dial nodes that it has paused, and it does not demand a resume after the grace period. | **The old checks were wrong.** The first timed its own dialling, and the limits are the same. The second is lenient by the time of one login. |
 | `dd4f917` | It judges a trace from when the command prints `Recording`, and not from 3 s after its start. | **Right, but gentler:** nothing bounded how late that was printed. |
 | `35c0e46`, `6805a0a` | Two new stages take a refused logout for an end, and give timers 30 s after an outage. | **Both match the documents.** The second followed a failure, seed 20186, whose record could not say whether a timer was late or lost. With the wait, it rang. |
-| `chaos`, `commit` and `insist` | They try again only after `unavailable`, and not after any rejection. | **Stricter.** |
-| `chaos/tests/faults/rebuild.rs` | Each of the three power cuts is the first in a test of its own, so each is shown to come during the rebuild. | **Stricter.** The old test is the first of the three, unchanged. |
-| `e2e`, `moving.rs`; `cluster.test.ts` | In both clients, a new test kills the node that players are moving to. | **Stricter.** The old TypeScript test keeps its steps, and still allows no rejection. |
-| `fuzz`, `recovered` | A second poll keeps the ops of all entries that the first did not apply. | **Stricter.** The old poll is still made. |
-| `relayed_by` | It passes over a call only if the sender hung up, and at most five. | **Stricter.** |
-| `gateway/src/tests/transcripts.rs` | Transcripts run with `early_below` 1 and with the default. The six that differ have a twin each, for the default. | **Stricter.** No old line changed. |
-| `scenarios/planted.rs` | One table has each planted bug, its scenario, and the words that the failure must have. Every bug that the seeds are spared must be in it. | **Stricter.** It has all 20 old pairs. `skip-freeze` used to be caught by the scenario's own count of orphans, and is now caught by a checker. |
-| `restarts.rs` | After a death that follows a muster, the cell must find a leader and commit without the dead node. Two stagings assert that they reach their point. | **Stricter.** It showed that `muster_on_an_old_roll` no longer comes to a petition unless a bug is planted: another log shows that the roll is old, and the caller objects. The planner's own test covers its refusal of an old petition. |
-| `node/tests/process/bad_input.rs` | The crowd that uses up a node's files logs in. | **The old tests relied on [a bug](bugs/strangers-keep-players-out.md)** if they took over 2 s. Their assertions are the same. |
+| `chaos`, `commit` and `insist` | They try again only after `unavailable`, and not after any rejection. | **Stricter,** as a second reader confirms. |
+| `chaos/tests/faults/rebuild.rs` | Each of the three power cuts is the first in a test of its own, so each is shown to come during the rebuild. | **Stricter,** as a second reader confirms. The old test is the first of the three, unchanged. |
+| `e2e`, `moving.rs`; `cluster.test.ts` | In both clients, a new test kills the node that players are moving to. | **Stricter,** as a second reader confirms. The old TypeScript test keeps its steps, and still allows no rejection. |
+| `fuzz`, `recovered` | A second poll keeps the ops of all entries that the first did not apply. | **Stricter,** as a second reader confirms. The old poll is still made. |
+| `relayed_by` | It passes over a call only if the sender hung up, and at most five. | **Stricter,** as a second reader confirms. |
+| `gateway/src/tests/transcripts.rs` | Transcripts run with `early_below` 1 and with the default. The six that differ have a twin each, for the default. | **Stricter,** as a second reader confirms. No old line changed. |
+| `scenarios/planted.rs` | One table has each planted bug, its scenario, and the words that the failure must have. Every bug that the seeds are spared must be in it. | **Stricter,** as a second reader confirms. It has all 20 old pairs. `skip-freeze` used to be caught by the scenario's own count of orphans, and is now caught by a checker. |
+| `restarts.rs` | After a death that follows a muster, the cell must find a leader and commit without the dead node. Two stagings assert that they reach their point. | **Stricter,** as a second reader confirms. It showed that `muster_on_an_old_roll` no longer comes to a petition unless a bug is planted: another log shows that the roll is old, and the caller objects. The planner's own test covers its refusal of an old petition. Its new assertion is loose, since a leader satisfies it too, but the planted bugs pin that staging. |
+| `node/tests/process/bad_input.rs` | The crowd that uses up a node's files logs in. | **The old tests relied on [a bug](bugs/strangers-keep-players-out.md)** if they took over 2 s. Their assertions are the same. A second reader finds them **as strict:** the door counts files before it knows who has them, and `hoarders.rs` has strangers at that limit. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.

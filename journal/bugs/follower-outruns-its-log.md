@@ -27,3 +27,6 @@ The leader sends those entries again.
 
 By reading, a follower cannot decline for good: the backlog counts only while a write is with the disk, and starts again from nothing with the next.
 Every seed that ever failed passed with the fix, and so did 700 others, 400 of them with strains such as disks that hang.
+
+Then 400 random runs in the simulator had a limit of 1, 100 or 2,000 bytes, tasks that wrote up to 30 objects, disks with up to 50 ms of latency that also hung, and a node away for 8 s, half the time with its disk lost.
+So the leader needed a follower that declined, and many runs took snapshots. Every task was answered and every replica caught up while the disks stayed slow, and the histories were sound. No entry was larger than some kilobytes.

@@ -23,6 +23,8 @@ That left a case. With etcd down during either recovery, and a second clock that
 - **An era has an origin,** which travels in the cell's membership: the eras that the map or a survivor knew of, and the boot id and uptime of the machine on which the command ran.
 - **A replica that has been through a recovery is erased only on proof.** When it hears of a higher era it stops, and asks. The other side says that it was given up only if its origin names that era, or has a later reading
   of the same boot's uptime. Otherwise it stops too, and both tell the operator what to do. A replica that has been through none is erased as before, since every recovery gives it up.
+- **The stop reaches both sides whole.** A replica that has been through a recovery names its era to the cell's other nodes once in each election timeout, and one that has stopped has the others of its era stop.
+  A leader also stops for the hello of a replica of a higher era. See [below](#attempts-to-break-it).
 - **Two recoveries never choose one era.** Its low eight bits are those of the lowest survivor's id.
 - **A cell takes no mail from an era that `recover` has not named to it.** We had not foreseen this one. In the first form of the fix, cells of the lower side logged mail from the higher in the moment before they stopped, and then refused each other's for good.
 
@@ -30,10 +32,12 @@ That left a case. With etcd down during either recovery, and a second clock that
 
 The map has `era` for each cell, and a membership has its origin. After a recovery a cell's term has 18 digits, which a float rounds, as in the metric `term`. A term has 24 bits to count an era's elections.
 Without etcd, `recover` takes three seconds longer. Two recoveries that share no etcd and were run on different machines now need an operator when they meet, even if both clocks were right.
+A cell that has been recovered sends a few bytes between each two of its nodes in every election timeout, for good. There is one more message on the wire.
 
 ## What is left
 
 Until the two sides hear of each other, each serves its own players, as a lost majority that is still running does. Nothing can prevent that. The stop is kept in memory, so the same holds after a restart, until they meet again.
+The map keeps only the latest era. So after three recoveries from three nodes, run on different machines, the first and the third stop when they meet, though etcd was up. That is from reading.
 Two survivors whose ids differ by a multiple of 256 can still choose one era, if the clocks read the same second.
 
 ## Tests
@@ -49,3 +53,18 @@ Two survivors whose ids differ by a multiple of 256 can still choose one era, if
 
 One survivor was recovered without etcd, and the two lost nodes returned. Then etcd did, and a fourth node joined under checked payments, so that cells with terms of 18 digits traded slots with cells in term 2.
 A backup was taken and restored, and a node killed. Nothing went wrong, and `status` printed the terms in full. No minted key has a term in it, and neither the console nor a client reads one.
+
+**A second attempt broke it in three ways.** Random runs in the simulator made two recoveries, with etcd up or down, let either side gain two nodes, and had them meet under lost packets, crashes and reboots.
+The later side was never erased. But in 27 of 200 runs a side still had a leader 40 s after they could reach each other, and in 21 of those it was the earlier, which lacked an acknowledged task.
+
+| what went wrong | its test, which failed before the cure |
+|---|---|
+| Only the replica that was asked stopped. In a side with three, the other two elected a leader and served on, and `status` took the stopped one for cut off | `a_recovery_that_has_gained_replicas_stops_them_all_when_it_meets_a_rival` |
+| The sides share no member, so they met only by the news of an election. If that was lost, both led for good | `rivals_that_missed_each_others_elections_still_meet` |
+| A side that had rebooted and waited for etcd did not know that it was released, so it never said so | `a_leader_stops_for_a_rival_that_has_rebooted_and_waits_for_etcd` |
+
+With the cures, 1,606 such runs had no leader on the earlier side and no loss on the later. They were not repeated on real processes.
+
+Only read: a term that outgrows its 24 bits begins an era, so the cell is held, says so, and goes on after `recover`. That takes 16 million elections that each passed a pre-vote.
+No way was found for a cell to miss the note of a second recovery, since none is released before all cells have it, and a cell that is born later knows no era and takes any.
+The last of the three cures is for a side that has been through a recovery. Replicas that have been through none still lead, if they return as a majority while the survivor has rebooted and waits for etcd.

@@ -22,8 +22,12 @@ Nothing.
 ## Tests
 
 `a_replica_that_hears_no_leader_is_believed_only_if_the_cell_has_none`, in `crates/node/src/observe/tests.rs`, failed without the fix. `deploy/checks/stories.yml` has a story for a lost cell, and one for a lone replica.
-`status` shares the console's function, and has no test of its own for this.
+`a_cell_is_called_lost_only_if_it_has_no_leader` has what `status` prints for a cell that is led, one that is lost, and one that `recover` holds.
 
 ## Attempts to break it
 
-None yet.
+The check from outside found that `status` still advised `recover`, in its last lines (`stage.py lone_replica`, seeds 42062 and 42066). They give each node's reason for not being ready, which quotes the replica. The console's row for the node did too.
+Both now reword it as they do the cell's row (`NodeStatus::waiting_given`).
+
+By reading, a lost cell still raises the alert, since no replica hears a leader, and so does a held one, whose leader hears itself. One real trouble was hidden: a replica that had stopped for a
+[rival recovery](same-era-twice.md#attempts-to-break-it) while the others led on. Now they all stop.
