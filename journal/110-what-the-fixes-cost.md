@@ -34,6 +34,7 @@ Measured once each, on a crowded machine:
 - Two replicas whose [logs have forked](bugs/resumed-leader-forks-its-log.md) wait for an operator, unless one of them made the fork. Each replica hashes each entry once, and a message has a mark of about 13 bytes, or up to three.
 - A new connection between nodes [waits for a read from etcd](bugs/memory-goes-back.md): 250 ms if etcd is silent, at most once in 10 s.
 - Two `recover`s of one cell that share neither etcd nor a machine [both stop](bugs/same-era-twice.md) when they meet, until an operator chooses. The nodes of a recovered cell send each other a few bytes in every election timeout.
+- With one node of three dead and a second one's disk lost, the cell [waits](bugs/etcd-goes-back-unnoticed.md) if the third has restarted or lost touch with etcd too.
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up.
 - A node whose map cannot be joined with etcd's [stops](bugs/forked-map.md), and needs an operator. So does a lone node with [a damaged log](bugs/damage-cuts-the-log.md).
 - A leader that is [far ahead of its disk](bugs/leader-outruns-its-disk.md) takes no work, and a node whose disk [hangs](bugs/hung-disk-keeps-the-lead.md) for two minutes stops.
@@ -41,6 +42,7 @@ Measured once each, on a crowded machine:
 - A newcomer at a node that is out of files [may hold up the door](bugs/strangers-keep-players-out.md) for 2.5 s, until strangers are closed.
 - A timer or a hook that the runtime refuses [waits](bugs/hooks-used-up.md), and a waiting hook holds up its player's resume or logout.
 - A failover that takes over 1.2 s, or at worst half a second, [has tasks rejected](bugs/not-rejected-at-once.md) that would have waited.
+- A node that leads over eight cells gives each [a smaller window](bugs/feed-storm.md) for its watchers.
 - A watch [shows nothing](bugs/stuck-asks.md) while its right cannot be confirmed.
 - A node whose disk was [often behind](bugs/slow-disk-keeps-the-lead.md) gets its leads back 20 s after that has ended. A slot that is handed over [in pieces](bugs/slot-stalls-its-leader.md) has two records for each key at its old home.
 - A node is [not ready](bugs/ready-too-early.md) while it takes on a replica, so a load balancer must not go by `/readyz`.
@@ -51,7 +53,9 @@ Measured once each, on a crowded machine:
 - `node` [founds a world](bugs/second-world.md) only by `found` or with `--initial-nodes`.
 - Each packet between nodes has up to 13 more bytes for each cell that it names, and the map [remembers every birth](bugs/forked-map.md), at about 20 bytes for each cell that there has ever been.
 - Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.
-- Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each.
+- Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each, and may have to connect twice to a node that has just started or been cut off.
+- Each resume is [announced to every node](bugs/late-resume.md), and carries up to 16 bytes for each cell.
+- A session's [unacknowledged answers](bugs/fat-session.md) count against its player's rate.
 - New limits: [8,192 values](bugs/costly-arguments.md) in a task's arguments, whose size also counts against the rate, [1,000 levels](bugs/too-deep.md) in an object, and
   [100,000 distant timers](bugs/dead-alarms.md) that an account may cancel in a day.
 - An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one. So does any build for an unknown field in [a flattened struct](bugs/renamed-out-of-sight.md).

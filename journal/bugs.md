@@ -7,10 +7,16 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | bug | its test |
 |---|---|
 | [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on` |
+| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md) | `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones` |
+| [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
+| [same-era-twice](bugs/same-era-twice.md) | `a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock` |
 | [late-resume](bugs/late-resume.md) | `a_task_that_trails_a_late_resume_twice_does_not_run` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once`, `a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies` |
+| [slot-stalls-its-leader](bugs/slot-stalls-its-leader.md) | `no_step_of_a_handover_grows_with_its_slot` |
+| [slow-disk-keeps-the-lead](bugs/slow-disk-keeps-the-lead.md) | `a_leader_whose_disk_stalls_again_and_again_hands_over` |
+| [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
 | [slot-stalls-its-leader](bugs/slot-stalls-its-leader.md) | `no_piece_of_a_handover_moves_all_the_records_before_it` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
 | [starved-by-newcomers](bugs/starved-by-newcomers.md) | "watchers that join faster than a node starts a watch do not starve the earlier ones", in the TypeScript client |
@@ -18,13 +24,17 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [three-objects-bar-views](bugs/three-objects-bar-views.md) | `objects_whose_views_run_away_bar_no_other_objects_view` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_while_one_cached_object_is_dropped_go_no_further` |
+| [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
 | [recording-begins-late](bugs/recording-begins-late.md) | `a_recording_begins_without_a_paused_node_after_three_seconds` |
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
+- Links between nodes do not compare the histories of their maps ([forked-map](bugs/forked-map.md)).
 - A node that leads more than about 25 cells could still overflow a link with feeds ([feed-storm](bugs/feed-storm.md)).
 - A session of 2 MiB costs more processor time than its player is charged for ([fat-session](bugs/fat-session.md)).
+- A game with an allocator of its own can still hang after a runaway ([runaway-holds-allocator](bugs/runaway-holds-allocator.md)).
+- A task that reads hundreds of megabytes may cost its cell elections, and be barred as a runaway. It was seen once, on a crowded machine.
 - An operator can end a sound session that is overdue, before its alarm has rung ([sound-session-ended](bugs/sound-session-ended.md)).
 - A drain need not end while players make keys faster than `--move-rate`, and a replica that is slower than its cell's log never catches up.
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. One run of `overload cheap` had not recovered when it ended ([111](111-suspicions.md#not-settled)).
@@ -111,6 +121,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `independent/judge_chores.py`, `late_timers` | If `stuck` listed timers as waiting during `lost_cells`, the audit reads at 5 s, at 35 s after each return of the cells, and 30 s after its first reading. A reading may lack only the rings of those timers, and only if their cells had been back for less than 35 s. The features' audit follows the first reading, so a watch may end on that or on an excused ring after it. | **The old audit was wrong.** The first replacement was as strict for timers that were never listed as waiting, but gave an excused timer up to 65 s and the features' audit up to 30 s more; both are closed in the commit "End a timer's excuse 35 s after its cells are back". The reader accepted that the check takes `stuck`'s word for which timers waited during a real outage. A second reader found both gaps closed, and the rule for watches as strict as the promise allows. That was read, and not run. |
 | `trial.rs`, `audit` | A list of over 40,000 marks is read in pieces. Seed 2750030067 had one that was too long for a reply. | **The old test was wrong, and the new one is as strict.** The pieces are checked against a digest that one task took. The check of a restored world has no such way out, and stops with a message if it meets such a list. |
 | `sim/src/outrunning.rs`, `settle` | While slots are moving, the simulator gives back the time that the seed's own `move_bytes_per_s` has cost. Seed 9000030328 has to move some 50,000 objects at 305 a second, and had 100 s. | **The old test was wrong, and the first replacement was gentler than it had to be.** It excused every obstacle while a move was pending, and added up the time of movers that run side by side. As the reader asked, every cell must now be well after 100 s, but for a newborn one that waits for slots, and only the busiest replica's time is given back. A second reader found that the first form of that still added up a node's cells. |
+| `sim/src/outrunning.rs`, `settle` | A cell that is closing counts as still moving. | **The old test was wrong, by its author's reading. Nobody else has checked this yet.** It looks again each time the time that it has given back runs out. In seed 9000030328 one such look fell 0.1 s after the last slot had moved, while the cell was closing, and failed the run with time still left. The deadline is the same, and every cell must be well as before. |
 | `outrunning.rs`, `BATCHES_PER_S` | 40, and not 10. | **The old figure no longer described the mover, and the new one is stricter:** the excuse is harder to earn. |
 | `Setup::late_listings` | The simulated disk answers listings late, in new seeds and in one scenario, and `checkpoint-while-listing` is sought there. | **The simulated disk was too quick, and the change is as strict:** 3 of 93 such seeds catch the bug. Its first form changed the dice of every recorded seed, and was rejected for that. The reader asked for the new seeds to be run without the bug too, and they now are. |
 | `founding.rs`, the test of empty disks | e061ee6 dropped an assertion that a muster is refused if no leader has followed the last one. | **The old test was right, and the change was rejected.** It hid a fault in the runtime. The assertion is back. |

@@ -63,7 +63,7 @@ After two maps are joined, a muster also waits for the nodes that only the older
 - On real processes, and each failed before the births were kept with the data: `a_node_that_has_lost_both_its_maps_keeps_a_cell_whose_number_was_given_out_again`, which was an expected failure,
   `a_node_that_has_lost_both_its_maps_keeps_a_cell_that_an_old_map_has_abandoned`, `a_replica_does_not_follow_the_leader_of_another_cell_of_its_number`, and
   `a_node_stops_and_changes_nothing_if_its_cells_have_been_founded_again_on_empty_disks`. In the last two, both histories are played by real nodes. There are three more in `births.rs`, and two in `descent.rs`, for code that is new.
-- Seed 32060 was run again, and passed with 56,575 commits. The old map had been edited to version 34, against the real one's 32, and cells 6 and 7 kept their seats.
+- Seed 32060 was run again, and passed with 56,575 commits. The old map had been edited to version 34, against the real one's 32, and cells 6 and 7 kept their seats. It passed once more with the births in the logs, with 40,477 commits.
 
 ## Attempts to break it
 
