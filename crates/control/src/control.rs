@@ -67,7 +67,7 @@ impl Control {
     /// earlier process of this name is dead.
     pub async fn join(settings: Settings) -> Result<Control, ControlError> {
         let memory = Memory::load(&settings)?;
-        let (reports, reported) = watch::channel(Report::default());
+        let (reports, reported) = watch::channel(Report::starting());
         let (admit, admission) = oneshot::channel();
         let (expel, expulsion) = watch::channel(None);
         let (touch, in_touch) = watch::channel(settings.backend == Backend::Embedded);

@@ -12,6 +12,12 @@ pub type Health = BTreeMap<NodeId, Report>;
 /// quiet cluster writes no reports.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
+    /// The node has yet to open its store, and so to learn its lineage.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_starting: bool,
+    /// That of its disk, under which all the rest holds.
+    #[serde(default)]
+    pub lineage: Option<u64>,
     pub led: Vec<LedCell>,
     /// The cells in which this node's replica has caught up, and votes.
     pub voting: Vec<CellId>,
@@ -41,6 +47,16 @@ pub struct LedCell {
 }
 
 impl Report {
+    pub(crate) fn starting() -> Report {
+        Report { is_starting: true, ..Report::default() }
+    }
+
+    /// The report of a node whose disk has this lineage. A replica takes a moment to hear of a new one.
+    pub fn under<'a>(lineage: u64, replicas: impl IntoIterator<Item = &'a Status> + Clone) -> Report {
+        let is_known = replicas.clone().into_iter().all(|status| status.lineage == lineage);
+        Report { lineage: is_known.then_some(lineage), ..Report::new(replicas) }
+    }
+
     /// The report of a node with these replicas, in any order.
     pub fn new<'a>(replicas: impl IntoIterator<Item = &'a Status>) -> Report {
         let replicas: Vec<&Status> = replicas.into_iter().collect();
@@ -70,7 +86,7 @@ impl Report {
             .collect();
         led.sort_by_key(|led| led.cell);
         led.iter_mut().for_each(|led| led.voters.sort());
-        Report { led, voting, learning, new_holder, petitions, objections }
+        Report { is_starting: false, lineage: None, led, voting, learning, new_holder, petitions, objections }
     }
 }
 

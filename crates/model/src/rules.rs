@@ -170,6 +170,20 @@ pub enum Rule {
     DoubtTheRoll,
     /// A muster on such a wish also hears the nodes that the best log names.
     HearTheNamed,
+    /// A replica whose membership is from before the last muster counts nobody.
+    Fence,
+    /// So does one whose log has a membership from after a muster, while it has one from before in force.
+    FenceInTheLog,
+    /// A muster does without a node only if the others on the roll are trusted to have what they have acknowledged.
+    HearTheTrusted,
+    /// A node that a muster has given a vote is trusted only once it has an entry from after that muster.
+    TrustAfterCatchingUp,
+    /// A node is not trusted if the best log counts a voter of its that is on another machine.
+    NoForeignVoter,
+    /// A voter that comes back onto the roll is counted only on the machine that etcd has enrolled.
+    CountTheEnrolledMachine,
+    /// A leader that a muster did without takes up its roster only when it no longer leads.
+    StepDownFirst,
 }
 
 /// The rules that are in force.

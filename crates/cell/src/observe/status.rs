@@ -50,6 +50,9 @@ pub struct Status {
     /// Whether any of the cell's log is on this node's disk.
     #[serde(skip)]
     pub has_data: bool,
+    /// That of the disk, as far as the replica knows.
+    #[serde(skip)]
+    pub lineage: u64,
     /// If it has data and is on the roll, but is not yet among [the holders](crate::Wish::holders), that roll's edition.
     #[serde(skip)]
     pub new_holder: Option<u64>,

@@ -54,7 +54,7 @@ impl<'a> Presence<'a> {
             }
         }
         let presence = Presence { etcd, profile, key, lease: etcd.client.grant(LEASE_TTL).await? };
-        presence.put(Guard::LastChanged(&presence.key, Revision::default()), Report::default()).await?;
+        presence.put(Guard::LastChanged(&presence.key, Revision::default()), Report::starting()).await?;
         Ok(presence)
     }
 
@@ -75,7 +75,7 @@ impl<'a> Presence<'a> {
 
     /// Writes the node's report whenever it changes.
     pub async fn report(&self, mut reports: watch::Receiver<Report>) -> Result<Infallible, Hiccup> {
-        let mut written = Report::default();
+        let mut written = Report::starting();
         loop {
             let Ok(report) = reports.wait_for(|report| *report != written).await.map(|it| it.clone()) else {
                 return Err(Hiccup("the node is stopping".into()));

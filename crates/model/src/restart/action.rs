@@ -42,6 +42,8 @@ pub enum PlannerStep {
     Object(Nodes),
     /// A leader's report ends the doubt.
     Confirm(Log),
+    /// It sees this node's report from another machine.
+    Notice(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -69,6 +71,10 @@ pub enum Fault {
     Replace,
     /// It obeys this edition's order to erase its replica.
     Erase(Edition),
+    /// It is started on a second machine, where its log ends here. The first keeps its disk and its proof.
+    Move(Log),
+    /// It goes on where it left off on its other machine.
+    GoBack,
 }
 
 impl fmt::Display for Action {
@@ -110,6 +116,7 @@ impl fmt::Display for PlannerStep {
             }
             PlannerStep::PutBack(edition) => write!(f, "etcd is wiped, and edition {edition} is put back"),
             PlannerStep::Object(nodes) => write!(f, "the planner adds {nodes} to the roll, on an objection"),
+            PlannerStep::Notice(node) => write!(f, "the planner sees {node} on its other machine"),
             PlannerStep::Confirm(report) => write!(f, "the planner takes the roll from a report of {report}"),
         }
     }
@@ -139,6 +146,9 @@ impl fmt::Display for Fault {
             Fault::Reboot => write!(f, "reboots"),
             Fault::Damage(Log::EMPTY) => write!(f, "gets an empty disk"),
             Fault::Damage(log) => write!(f, "gets an old disk, which ends at {log}"),
+            Fault::Move(Log::EMPTY) => write!(f, "moves to another machine, with an empty disk"),
+            Fault::Move(log) => write!(f, "moves to another machine, with a disk that ends at {log}"),
+            Fault::GoBack => write!(f, "goes back to the machine that it left"),
             Fault::Replace => write!(f, "is drained, and added again"),
             Fault::Erase(edition) => write!(f, "erases its replica, as edition {edition} tells it to"),
         }

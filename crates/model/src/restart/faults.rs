@@ -8,7 +8,7 @@ use super::action::Fault;
 use super::logs::Log;
 use super::muster::leave_rounds;
 use super::nodes::NodeId;
-use super::world::{Node, Role, World};
+use super::world::{Machine, Node, Role, Twin, World};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, id: NodeId, offer: &mut impl FnMut(Fault)) {
@@ -20,14 +20,22 @@ pub fn offer(model: &Restart, world: &World, id: NodeId, offer: &mut impl FnMut(
     if size.reboots {
         offer(Fault::Reboot);
     }
-    if (node.term, node.log) == (0, Log::EMPTY) {
-        return;
-    }
     let may_be_damaged = if world.wish().roll.has(id) {
         world.spent.disk_faults < size.disk_faults && 2 * (world.damaged | id).len() < size.replicas
     } else {
         size.strays
     };
+    let may_switch = may_be_damaged && world.spent.switches < model.extras.switches;
+    if may_switch && world.twin.is_some_and(|twin| twin.id == id) {
+        offer(Fault::GoBack);
+    }
+    if (node.term, node.log) == (0, Log::EMPTY) {
+        return;
+    }
+    if may_switch && world.twin.is_none() {
+        offer(Fault::Move(Log::EMPTY));
+        world.logs.entries(node.log).filter(|_| size.old_disks).for_each(|log| offer(Fault::Move(log)));
+    }
     if may_be_damaged {
         // Any log that it could once have had, so nobody need have taken a copy.
         let is_older = |&log: &Log| {
@@ -54,16 +62,29 @@ pub fn take(model: &Restart, world: &mut World, id: NodeId, fault: Fault) {
     if !keeps_id {
         leave_rounds(model, world, id);
     }
-    world[id].role = Role::Follower;
+    // A leader that is left behind may only have been paused.
+    if !matches!((fault, world[id].role), (Fault::Move(_) | Fault::GoBack, Role::Leader)) {
+        world[id].role = Role::Follower;
+    }
+    if matches!(fault, Fault::Damage(_) | Fault::Move(_) | Fault::GoBack) && world.wish().roll.has(id) {
+        world.spent.disk_faults += 1;
+        world.damaged = world.damaged | id;
+    }
+    if matches!(fault, Fault::Reboot | Fault::Damage(_) | Fault::Replace) {
+        world.trusted = world.trusted - id;
+    }
     match fault {
+        Fault::Move(log) => {
+            let left = Node { term: world.logs[log].term, log, ..Node::default() };
+            let (runs_on, was_trusted, has_been_seen, is_refuted) = (Machine::First, false, false, false);
+            world.twin = Some(Twin { id, runs_on, left, was_trusted, has_been_seen, is_refuted });
+            switch(world);
+        }
+        Fault::GoBack => switch(world),
         Fault::Restart if model.has(Rule::SyncFloor) => {}
         Fault::Restart => world[id].floor = Log::EMPTY,
         Fault::Reboot => world.drop_identity(id),
         Fault::Damage(log) => {
-            if world.wish().roll.has(id) {
-                world.spent.disk_faults += 1;
-                world.damaged = world.damaged | id;
-            }
             world[id] = Node { term: world.logs[log].term, log, ..Node::default() };
             if model.has(Rule::Proof) || log == Log::EMPTY {
                 world.drop_identity(id);
@@ -73,6 +94,25 @@ pub fn take(model: &Restart, world: &mut World, id: NodeId, fault: Fault) {
             world[id] = Node::default();
             world.drop_identity(id);
         }
+    }
+}
+
+fn switch(world: &mut World) {
+    let Twin { id, runs_on, left, was_trusted, has_been_seen, is_refuted } =
+        world.twin.expect("it was offered");
+    world.spent.switches += 1;
+    world.twin = Some(Twin {
+        id,
+        runs_on: if runs_on == Machine::First { Machine::Second } else { Machine::First },
+        left: std::mem::replace(&mut world[id], left),
+        was_trusted: world.trusted.has(id),
+        has_been_seen: is_refuted,
+        is_refuted: has_been_seen,
+    });
+    world.trusted = if was_trusted { world.trusted | id } else { world.trusted - id };
+    for it in world.all_memberships() {
+        let (here, there) = (it.alive & id.into(), it.foreign & id.into());
+        (it.alive, it.foreign) = ((it.alive - id) | there, (it.foreign - id) | here);
     }
 }
 

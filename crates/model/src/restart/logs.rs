@@ -34,8 +34,12 @@ pub struct Membership {
     /// The voters that still have the Raft id by which this membership names them. No id is used twice, so
     /// this is all that the model needs to know of ids. No replica can see it.
     pub alive: Nodes,
+    /// The voters whose ids are on the machine that their node is not running on.
+    pub foreign: Nodes,
     pub roll: Nodes,
     pub edition: Edition,
+    /// That of the muster which founded its group, if there is a fence.
+    pub mustered: Edition,
 }
 
 impl Membership {

@@ -12,6 +12,7 @@ mod muster;
 mod nodes;
 mod planner;
 mod raft;
+mod trust;
 mod world;
 
 use action::Action;
@@ -95,6 +96,12 @@ pub struct Extras {
     /// etcd may lose its data once, and any earlier wish is put back.
     #[arg(long, conflicts_with = "slow_musters")]
     pub wipe: bool,
+    /// A muster may do without a minority of the roll, if etcd trusts the disks of all the others.
+    #[arg(long, requires = "kept_ids")]
+    pub stand_ins: bool,
+    /// Times that one node changes machines. The second has any earlier log, and the one that it leaves keeps its id.
+    #[arg(long, default_value_t = 0)]
+    pub switches: u8,
 }
 
 #[derive(Clone, Debug)]
@@ -112,7 +119,9 @@ impl Restart {
     }
 
     pub fn with(self, extras: Extras) -> Restart {
-        Restart { extras, ..self }
+        let mut model = Restart { extras, ..self };
+        model.start.trusted = if extras.stand_ins { Nodes::first(model.size.replicas) } else { Nodes::NONE };
+        model
     }
 
     /// Only the executions that begin with these steps, one a line. They count towards the size.
@@ -127,6 +136,11 @@ impl Restart {
 
     fn has(&self, rule: Rule) -> bool {
         self.rules.has(rule)
+    }
+
+    /// The fence only withholds steps, so what holds without it holds with it. It is put up where ids outlive a muster.
+    fn is_fenced(&self) -> bool {
+        self.has(Rule::Fence) && (self.extras.stand_ins || self.extras.switches > 0)
     }
 
     fn nodes(&self) -> Nodes {
@@ -166,6 +180,7 @@ impl Model for Restart {
         raft::commit(self, &mut next);
         muster::tidy(self, &mut next);
         faults::heal(&mut next);
+        trust::vouch(self, &mut next);
         (next != *world).then_some(next)
     }
 
@@ -210,22 +225,35 @@ impl Model for Restart {
         reachable(musters > 1 && self.size.slow_musters, "two musters are under way", |_, world| {
             world.musters.iter().filter(|it| matches!(it, Muster::Called(_))).count() > 1
         });
-        let Extras { kept_ids, swaps, wipe } = self.extras;
-        reachable(kept_ids && elections > 0, "a voter that a muster did without is elected", |_, world| {
-            let leads = |node| world[node].role == Role::Leader && world.has_committed(world[node].log);
-            let kept = |it: &Muster| match *it {
-                Muster::Founded { roster, term } => {
-                    (roster.alive - roster.roll).iter().any(|node| leads(node) && world[node].term > term)
-                }
-                _ => false,
-            };
-            world.musters.iter().any(kept)
-        });
+        let Extras { kept_ids, swaps, wipe, stand_ins, .. } = self.extras;
+        reachable(
+            kept_ids && !stand_ins && elections > 0,
+            "a voter that a muster did without is elected",
+            |_, world| {
+                let leads = |node| world[node].role == Role::Leader && world.has_committed(world[node].log);
+                let kept = |it: &Muster| match *it {
+                    Muster::Founded { roster, term } => {
+                        (roster.alive - roster.roll).iter().any(|node| leads(node) && world[node].term > term)
+                    }
+                    _ => false,
+                };
+                world.musters.iter().any(kept)
+            },
+        );
         reachable(swaps, "a joint membership commits", |_, world| {
             world.logs.changes(world.acknowledged).any(|(_, it)| !it.outgoing.is_empty())
         });
         reachable(wipe && musters > 0, "a muster is held on a wish that was put back", |_, world| {
             world.wish().doubted && world.musters.iter().any(|it| matches!(it, Muster::Founded { roster, .. } if roster.edition == world.wish().edition))
+        });
+        reachable(stand_ins, "a muster does without a node on the roll", |_, world| {
+            let does_without = |roster: &logs::Membership, nonce| {
+                (roster.alive & roster.roll).iter().any(|node| world[node].roster < Some(nonce))
+            };
+            let mut musters = world.musters.iter().zip(0..);
+            musters.any(
+                |(it, nonce)| matches!(it, Muster::Founded { roster, .. } if does_without(roster, nonce)),
+            )
         });
         properties
     }

@@ -7,11 +7,11 @@
 //! the founding are one step here, in which the word may fail to reach any of them. Unless the size asks for slow
 //! musters, the call and the reports are part of that step too, which leaves room for longer executions.
 
-use super::Restart;
 use super::action::MusterStep;
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Muster, Nonce, Role, Round, Wish, World};
+use super::{Restart, trust};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep)) {
@@ -21,6 +21,9 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep))
             if unheard(model, world).is_empty() {
                 offer(MusterStep::Whole(wish.roll, nonce));
             }
+            let suffices = |&heard: &Nodes| trust::suffices(model, world, wish.roll, heard, world.trusted);
+            let fewer = wish.roll.subsets().filter(|&heard| model.extras.stand_ins && heard != wish.roll);
+            fewer.filter(suffices).for_each(|heard| offer(MusterStep::Whole(heard, nonce)));
         } else if model.size.guess.is_some() || needs_current_edition(model) {
             // A muster that is sure to be refused only makes nodes drop their ids, as a reboot does.
             offer(MusterStep::Call(nonce, wish.edition));
@@ -30,9 +33,11 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep))
     }
     for (muster, nonce) in world.musters.iter().zip(0..) {
         if let Muster::Founded { roster, .. } = muster {
-            let unaware =
-                (roster.alive - roster.roll).iter().filter(|&node| world[node].roster < Some(nonce));
-            unaware.for_each(|node| offer(MusterStep::Hear(node, nonce)));
+            let absent = if model.extras.stand_ins { roster.alive } else { roster.alive - roster.roll };
+            let unaware = absent.iter().filter(|&node| world[node].roster < Some(nonce));
+            let is_free =
+                |&node: &NodeId| world[node].role != Role::Leader || !model.has(Rule::StepDownFirst);
+            unaware.filter(is_free).for_each(|node| offer(MusterStep::Hear(node, nonce)));
         }
         let Muster::Called(round) = muster else { continue };
         unchanged(model, world, round).iter().for_each(|node| offer(MusterStep::Report(node, nonce)));
@@ -44,7 +49,10 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep))
         let has_heard_enough = match model.size.guess {
             // In those days a second round confirmed that all still stood by their reports.
             Some(guess) => guess.is_content(world, round) && pledged == round.reported,
-            None => round.reported.len() >= needed(model, round),
+            None => {
+                round.reported.len() >= needed(model, round)
+                    || trust::suffices(model, world, round.called, round.reported, round.trusted)
+            }
         };
         for adopters in pledged.subsets().filter(|adopters| has_heard_enough && !adopters.is_empty()) {
             offer(MusterStep::Found(adopters, nonce));
@@ -72,8 +80,9 @@ pub fn take(model: &Restart, world: &mut World, step: MusterStep) {
             }
             leave_rounds(model, world, node);
             world[node].role = Role::Pledged(nonce);
-            let (own, logs) = (world[node], world.logs);
+            let (own, logs, trusted) = (world[node], world.logs, world.trusted & node.into());
             let round = round_mut(world, nonce);
+            round.trusted = round.trusted | trusted;
             (round.awaited, round.hellos) = (round.awaited - node, round.hellos - node);
             (round.reported, round.term) = (round.reported | node, round.term.max(own.term));
             round.best = std::cmp::max_by_key(round.best, own.log, |&log| logs.rank(log));
@@ -125,7 +134,8 @@ pub fn tidy(model: &Restart, world: &mut World) {
                 round.logs[usize::from(node.0)] = Log::EMPTY;
             }
             let is_late = round.edition != edition && needs_current_edition(model);
-            let is_short = (round.reported | round.awaited).len() < needed(model, round);
+            let least = if model.extras.stand_ins { 2 } else { needed(model, round) };
+            let is_short = (round.reported | round.awaited).len() < least;
             if (is_late || is_short) && model.size.guess.is_none() {
                 muster = Muster::Failed;
             }
@@ -159,10 +169,16 @@ fn needed(model: &Restart, round: &Round) -> u8 {
 }
 
 fn found(model: &Restart, world: &mut World, adopters: Nodes, nonce: Nonce) {
-    let Round { reported, best, term, mut edition, .. } = *round_mut(world, nonce);
+    let Round { called, reported, best, term, mut edition, .. } = *round_mut(world, nonce);
     if model.has(Rule::Grant) && model.has(Rule::GrantRaisesEdition) {
-        let wish = world.wish();
-        world.wishes.push(Wish { edition: wish.edition + 1, ..wish });
+        let mut wish = Wish { edition: world.wish().edition + 1, ..world.wish() };
+        if model.is_fenced() {
+            wish.mustered = wish.edition;
+        }
+        if model.extras.stand_ins {
+            trust::notice(world, &mut wish);
+        }
+        world.wishes.push(wish);
         edition += 1;
     }
     for id in adopters.iter() {
@@ -181,10 +197,14 @@ fn found(model: &Restart, world: &mut World, adopters: Nodes, nonce: Nonce) {
     let short = if model.has(Rule::Padding) { model.size.replicas.saturating_sub(reported.len()) } else { 0 };
     let former = world.logs.changes(best).take(2).filter(|_| model.extras.kept_ids);
     let kept = former.fold(Nodes::NONE, |all, (_, it)| all | it.alive) - reported;
+    let foreign = world.logs.changes(best).take(2).fold(Nodes::NONE, |all, (_, it)| all | it.foreign);
     let padding: Nodes =
         kept.iter().chain((model.nodes() - reported - kept).iter()).take(short.into()).collect();
     let (voters, alive) = (reported | padding, adopters | (kept & padding));
-    let roster = Membership { voters, outgoing: Nodes::NONE, alive, roll: reported, edition };
+    let foreign = if model.extras.kept_ids { (foreign & padding) - alive } else { Nodes::NONE };
+    let roll = if model.extras.stand_ins { called } else { reported };
+    let mustered = world.wish().mustered;
+    let roster = Membership { voters, outgoing: Nodes::NONE, alive, foreign, roll, edition, mustered };
     world.musters[usize::from(nonce)] = Muster::Founded { roster, term: term + 1 };
 }
 

@@ -4,7 +4,7 @@ use super::action::PlannerStep;
 use super::logs::Log;
 use super::nodes::{NodeId, Nodes};
 use super::world::{Wish, World};
-use super::{Restart, muster};
+use super::{Restart, muster, trust};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(PlannerStep)) {
@@ -25,6 +25,9 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(PlannerStep)
 
     if model.extras.wipe && !world.spent.wiped {
         world.wishes.iter().for_each(|copy| offer(PlannerStep::PutBack(copy.edition)));
+    }
+    if let Some(twin) = world.twin.filter(|twin| model.extras.stand_ins && !twin.has_been_seen) {
+        offer(PlannerStep::Notice(twin.id));
     }
     let unheard = muster::unheard(model, world);
     if !unheard.is_empty() {
@@ -83,12 +86,15 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
             let away = if model.has(Rule::DoubtTheRoll) { Nodes::NONE } else { copy.away };
             wish = Wish { edition: wish.edition, away, doubted: true, ..copy };
         }
+        PlannerStep::Notice(_) => trust::notice(world, &mut wish),
         PlannerStep::Object(nodes) => wish.roll = wish.roll | nodes,
         PlannerStep::Confirm(report) => {
             (wish.roll, wish.doubted) = (world.logs[report].change.expect("it was offered").roll, false);
         }
     }
-    wish.roll = wish.roll | wish.enrolled();
+    let new = wish.enrolled() - wish.roll;
+    trust::enrol(model, world, &mut wish, new);
+    wish.roll = wish.roll | new;
     wish.dismissed = wish.dismissed - wish.roll;
     wish.edition += u8::from(raises_edition);
     world.wishes.push(wish);

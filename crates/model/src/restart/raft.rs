@@ -4,11 +4,11 @@
 //! of that late only does less. No replica records what it has applied: it may act on any membership that it
 //! could have in force.
 
-use super::Restart;
 use super::action::RaftStep;
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Role, World};
+use super::{Restart, trust};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(RaftStep)) {
@@ -35,7 +35,12 @@ pub fn take(model: &Restart, world: &mut World, step: RaftStep) {
                 promoted.iter().for_each(|node| world[node].admitted = world[node].admitted.max(edition));
             }
             let alive = (old.alive & (voters | outgoing)) | promoted;
-            propose(world, leader, Some(Membership { voters, outgoing, alive, roll, edition }));
+            let foreign = old.foreign & (voters | outgoing);
+            propose(
+                world,
+                leader,
+                Some(Membership { voters, outgoing, alive, foreign, roll, edition, ..old }),
+            );
         }
         RaftStep::Acknowledge { follower, entry } => acknowledge(world, follower, entry),
     }
@@ -82,7 +87,9 @@ fn in_force(model: &Restart, world: &World, node: NodeId, log: Log) -> impl Iter
 fn counts(model: &Restart, world: &World, node: NodeId, log: Log, rule: Rule) -> Nodes {
     let effective = |membership: Membership| {
         let is_heeded = |edition| edition >= membership.edition || !model.has(Rule::IgnoreOlderEditions);
-        let copies = world.wishes.iter().filter(|copy| is_heeded(copy.edition));
+        // A copy that has the fence counts nobody.
+        let copies =
+            world.wishes.iter().filter(|it| is_heeded(it.edition) && it.mustered <= membership.edition);
         copies.fold(membership.roll, |roll, copy| roll | copy.enrolled())
     };
     if !model.has(rule) {
@@ -116,7 +123,12 @@ fn offer_elections(model: &Restart, world: &World, candidate: NodeId, offer: &mu
             let wins = |voters: Nodes| membership.is_quorum(voters | candidate);
             wins(voters) && !voters.iter().any(|node| wins(voters - node))
         };
-        for voters in (willing & membership.alive).subsets().filter(is_enough) {
+        let newest = newest(world, candidate, log);
+        let barred = trust::barred(model, world, &membership, &newest);
+        if barred.has(candidate) || membership.mustered < newest.mustered && model.has(Rule::FenceInTheLog) {
+            continue;
+        }
+        for voters in ((willing & membership.alive) - barred).subsets().filter(is_enough) {
             offer(RaftStep::Elect { candidate, voters, entry: world.logs.next() });
         }
     }
@@ -167,7 +179,7 @@ fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut
     let itself = if model.has(Rule::LeaderOnRoll) { leader.into() } else { old.roll & leader.into() };
 
     for voters in removals.chain(promotions).chain(swaps).chain([old.voters]) {
-        for copy in world.wishes.iter().filter(|copy| copy.edition >= old.edition) {
+        for copy in world.wishes.iter().filter(|it| it.edition >= old.edition && it.mustered <= old.edition) {
             let (leaving, joining) = (old.voters - voters, voters - old.voters);
             if !(leaving & old.alive & copy.seats).is_empty() || !(copy.seats | old.roll).covers(joining) {
                 continue;
@@ -203,7 +215,15 @@ fn may_receive(model: &Restart, world: &World, follower: NodeId, entry: Log) -> 
     let catches_up = |leader: NodeId| world.damaged.has(follower) && world[leader].log == entry;
     let is_addressed = is_voter || leader.is_some_and(|leader| model.size.learners || catches_up(leader));
     let asked = || counts(model, world, leader.unwrap_or(follower), entry, Rule::AcksOnRoll);
-    is_addressed && (!model.has(Rule::AskOnlyTheRoll) || asked().has(follower))
+    let is_barred = || {
+        let sender = leader.unwrap_or(follower);
+        let newest = newest(world, sender, entry);
+        let mut voting = in_force(model, world, sender, entry).filter(|it| it.alive.has(follower)).peekable();
+        voting.peek().is_some() && voting.all(|it| trust::barred(model, world, &it, &newest).has(follower))
+    };
+    is_addressed
+        && !(world.twin.is_some() && is_barred())
+        && (!model.has(Rule::AskOnlyTheRoll) || asked().has(follower))
 }
 
 fn acknowledge(world: &mut World, follower: NodeId, entry: Log) {

@@ -49,6 +49,10 @@ pub struct Wish {
     pub dismissed: Nodes,
     /// It has been put back, and no leader has confirmed its roll.
     pub doubted: bool,
+    /// The edition that granted the last muster, if there is a fence.
+    pub mustered: Edition,
+    /// The node that has two machines was enrolled on this one.
+    pub machine: Option<Machine>,
     /// For the old guesses only: the membership that the seats were planned from.
     pub since: Log,
 }
@@ -81,10 +85,30 @@ pub struct Round {
     /// The log that each of those had at the call.
     pub logs: [Log; MAX_NODES],
     pub reported: Nodes,
+    /// Those of them that were trusted.
+    pub trusted: Nodes,
     pub term: Term,
     pub best: Log,
     /// Nodes from which only an old hello has come.
     pub hellos: Nodes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Machine {
+    First,
+    Second,
+}
+
+/// A node with two machines, and what is on the one that it is not running on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Twin {
+    pub id: NodeId,
+    pub runs_on: Machine,
+    pub left: Node,
+    pub was_trusted: bool,
+    /// etcd has seen the node here, and so knows that the other machine's proof is false.
+    pub has_been_seen: bool,
+    pub is_refuted: bool,
 }
 
 /// How much of the size an execution has used.
@@ -96,6 +120,7 @@ pub struct Spent {
     pub lapses: u8,
     pub disk_faults: u8,
     pub wiped: bool,
+    pub switches: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -107,6 +132,9 @@ pub struct World {
     pub musters: ArrayVec<[Muster; MAX_MUSTERS]>,
     /// The nodes that lost data while on the roll, are still on it, and have not caught up.
     pub damaged: Nodes,
+    /// The nodes whose disks have the lineage that etcd trusts.
+    pub trusted: Nodes,
+    pub twin: Option<Twin>,
     pub spent: Spent,
 
     /// All that has committed.
@@ -129,6 +157,8 @@ impl World {
             wishes: ArrayVec::from_iter([wish]),
             musters: ArrayVec::new(),
             damaged: Nodes::NONE,
+            trusted: Nodes::NONE,
+            twin: None,
             spent: Spent::default(),
             acknowledged: log,
             led_without_acknowledged: false,
@@ -171,12 +201,16 @@ impl World {
 
     /// The node's Raft id is gone for good. It has a new one, which no membership names.
     pub fn drop_identity(&mut self, node: NodeId) {
+        self.all_memberships().for_each(|it| it.alive = it.alive - node);
+        self[node].floor = Log::EMPTY;
+    }
+
+    pub fn all_memberships(&mut self) -> impl Iterator<Item = &mut Membership> {
         let rosters = self.musters.iter_mut().filter_map(|muster| match muster {
             Muster::Founded { roster, .. } => Some(roster),
             _ => None,
         });
-        self.logs.memberships_mut().chain(rosters).for_each(|it| it.alive = it.alive - node);
-        self[node].floor = Log::EMPTY;
+        self.logs.memberships_mut().chain(rosters)
     }
 }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use unzoned_cell::{CellId, NodeId, Status};
-use unzoned_sim::{Cut, Damage, ETCD, Fault, SECOND, Setup, World};
+use unzoned_cell::{CellId, NodeId, Role, Status};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
 
 use crate::restarts::{await_strike, seats};
 use crate::stage::{A, Stage, play, play_on};
@@ -162,7 +162,6 @@ fn a_cell_outlives_a_death_at_each_step_of_the_replacement_of_a_voter() {
 
 /// See journal/bugs/death-and-reboot.md. All that has committed since the strike is on the third node, which never stops.
 #[test]
-#[should_panic(expected = "it has lost its majority, and waits for the nodes")]
 fn a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies() {
     play(3, 3, |stage| {
         let ([first, away, third], x) = (seats(stage, A), &stage.list_in(A, "x"));
@@ -173,6 +172,75 @@ fn a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies
         stage.commit(player, &[], &[x]);
         all(stage, [Fault::PowerCut(first), Fault::Start(away)]);
         must_go_on(stage, A, third);
+    });
+}
+
+/// Returns the leader, a node that is down and off the roll, and the third.
+fn strike_one_off(stage: &mut Stage, x: &str) -> [NodeId; 3] {
+    let [first, away, third] = seats(stage, A);
+    let player = stage.add_player(Some(third));
+    stage.commit(player, &[], &[x]);
+    all(stage, [Fault::BackUp(away), Fault::Crash(away)]);
+    await_strike(stage, away);
+    stage.commit(player, &[], &[x]);
+    [first, away, third]
+}
+
+#[test]
+fn a_node_that_was_off_the_roll_can_stand_in_with_any_disk_at_any_moment_of_its_return() {
+    for delay_ms in [0, 100, 200, 300, 500, 1000, 3000] {
+        let damages = [None, Some(Damage::OldCopy), Some(Damage::Empty)];
+        for (seed, damage) in (delay_ms..).zip(damages) {
+            let mut stage = Stage::new(Setup::quiet(seed, 3, 3));
+            let x = &stage.list_in(A, "x");
+            let [first, away, third] = strike_one_off(&mut stage, x);
+            let slow = keep_blank(&mut stage, away, A);
+            all(
+                &mut stage,
+                [damage.map_or(Fault::PowerCut(away), |it| Fault::Damage(away, it)), Fault::Start(away)],
+            );
+            stage.run_for(delay_ms * MS);
+            all(&mut stage, [Fault::PowerCut(first), Fault::Heal(slow)]);
+            must_go_on(&mut stage, A, third);
+            stage.finish();
+        }
+    }
+}
+
+#[test]
+fn a_node_that_has_been_counted_since_its_return_cannot_stand_in_with_an_old_disk() {
+    play(3, 3, |stage| {
+        let x = &stage.list_in(A, "x");
+        let [first, away, third] = strike_one_off(stage, x);
+        reboot(stage, away);
+        stage.run_for(5 * SECOND);
+        let (cut, player) = (stage.isolate(third), stage.player_in(A));
+        stage.commit(player, &[], &[x]);
+        all(stage, [Fault::PowerCut(first), Fault::Damage(away, Damage::OldCopy)]);
+        all(stage, [Fault::Start(away), Fault::Heal(cut)]);
+        stage.run_for(20 * SECOND);
+        assert!(stage.cluster.leader(A).is_none(), "the cell goes on without its last commit");
+    });
+}
+
+/// The node that the muster did without keeps its identity, and so does the machine that the stand-in has left.
+#[test]
+fn a_stand_in_that_goes_back_to_its_first_machine_elects_no_leader_with_the_node_that_was_left_out() {
+    play(3, 3, |stage| {
+        let x = &stage.list_in(A, "x");
+        let [first, moved, third] = strike_one_off(stage, x);
+        let old_machine = stage.cluster.copy_machine(moved);
+        let cut = stage.isolate(first);
+        all(stage, [Fault::Damage(moved, Damage::Empty), Fault::Start(moved)]);
+        stage.run_for(SECOND);
+        stage.cut(Cut::between(&[first], &[ETCD]));
+        must_go_on(stage, A, third);
+
+        stage.cluster.go_back_to(moved, old_machine);
+        stage.cut(Cut::between(&[first, moved], &[third, ETCD]));
+        all(stage, [Fault::Heal(cut), Fault::Start(moved)]);
+        stage.run_for(10 * SECOND);
+        assert!([first, moved].iter().all(|&node| status(stage, node, A).unwrap().leader.is_none()));
     });
 }
 
@@ -279,4 +347,69 @@ fn no_cell_needs_an_operator_after_one_death() {
         (0..100).filter_map(|seed| Some((seed, unzoned_sim::trace::catch(|| die_at_random(seed)).err()?)));
     let (seeds, words): (Vec<u64>, Vec<String>) = stuck.unzip();
     assert!(seeds.is_empty(), "seeds {seeds:?} fail. The first: {}", words[0]);
+}
+
+/// A node reboots while it is off the roll. Crashes, pauses, cuts and outages of etcd come before and after another's
+/// death, which is at any moment that the simulator calls fair. Returns whether there was one before the first voted again.
+fn die_beside_a_reboot(seed: u64) -> bool {
+    let dice = &mut SmallRng::seed_from_u64(seed);
+    let replicas = *[3, 3, 3, 3, 5].choose(dice).unwrap();
+    let mut setup =
+        Setup { nodes: replicas + dice.random_range(0..=1), ..Setup::quiet(seed, replicas, replicas) };
+    setup.policy.replace_after = Duration::from_millis(dice.random_range(3000..30_000));
+    let stage = &mut Stage::new(setup);
+    let (nodes, x) = (stage.cluster.node_ids(), &stage.list_in(A, "x"));
+    all(stage, nodes.iter().copied().map(Fault::Start));
+    let players = Vec::from_iter(nodes.iter().map(|&node| stage.add_player(Some(node))));
+    let [away, victim] = nodes[..replicas].choose_multiple_array(dice).unwrap();
+    stage.run_for(SECOND);
+    stage.apply(Fault::PowerCut(away));
+    await_strike(stage, away);
+
+    let (returns_at, dies_at) = (dice.random_range(0..4), dice.random_range(0..6));
+    let (mut undo, mut is_dead, mut is_early) = (Vec::new(), false, false);
+    for step in 0..12 {
+        if step == returns_at {
+            stage.apply(Fault::Start(away));
+        }
+        if step >= dies_at && !is_dead && stage.cluster.may_retire(victim) {
+            is_early = status(stage, away, A).is_none_or(|it| it.role == Role::Recovering);
+            stage.apply(Fault::PowerCut(victim));
+            is_dead = true;
+        }
+        let node = *stage.others(victim).choose(dice).unwrap();
+        let word = ["MsgAppend", "Hello", "Found", "Report", "MsgRequestVote"].choose(dice).unwrap();
+        let held = Cut { holds: true, only: Some(word.to_string()), ..Cut::one_way(&nodes, &[node]) };
+        match dice.random_range(0..10) {
+            0 if node != away || step >= returns_at => all(stage, [Fault::Crash(node), Fault::Start(node)]),
+            1 => {
+                stage.apply(Fault::Pause(node));
+                undo.push(Fault::Resume(node));
+            }
+            2 => undo.push(Fault::Heal(stage.isolate(*nodes.choose(dice).unwrap()))),
+            3 => undo.push(Fault::Heal(stage.cut(held))),
+            4 => {
+                stage.apply(Fault::EtcdDown(true));
+                undo.push(Fault::EtcdDown(false));
+            }
+            5..8 => all(stage, std::mem::take(&mut undo)),
+            _ => {}
+        }
+        stage.send(*players.choose(dice).unwrap(), &[x], &[x], None);
+        let longest = *[20 * MS, 300 * MS, 3 * SECOND].choose(dice).unwrap();
+        stage.run_for(dice.random_range(0..longest));
+    }
+    all(stage, undo);
+    must_go_on(stage, A, away);
+    stage.finish();
+    is_early
+}
+
+#[test]
+fn no_cell_needs_an_operator_after_a_death_beside_a_node_that_rebooted_off_the_roll() {
+    let early = (0..40).filter(|&seed| {
+        let outcome = std::panic::catch_unwind(|| die_beside_a_reboot(seed));
+        outcome.unwrap_or_else(|_| panic!("seed {seed} failed"))
+    });
+    assert!(early.count() >= 15, "too few deaths come before the rebooted node has its vote again");
 }

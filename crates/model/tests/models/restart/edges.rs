@@ -7,7 +7,7 @@ use unzoned_model::rules::{Rule, Rules};
 use super::{LAPSE, MOVE, after};
 use crate::{finds, holds};
 
-const STRUCK: &str = "
+pub const STRUCK: &str = "
     n3's lease lapses
     n1 proposes entry 2: voters n1+n2+n3, roll n1+n2, edition 1
     n2 acknowledges entry 2

@@ -4,6 +4,7 @@ mod edges;
 mod guesses;
 mod musters;
 mod roll;
+mod stand_ins;
 
 use expect_test::expect;
 use unzoned_model::restart::{Restart, Size};

@@ -1,0 +1,79 @@
+//! Whose disk etcd trusts, and the muster that does without a node on that word.
+//!
+//! etcd notes a node's lineage when it comes onto the roll, and when it has caught up and votes. A fault that draws a
+//! new lineage ends the trust. The model trusts as early as the runtime ever could.
+
+use super::Restart;
+use super::logs::{Log, Membership};
+use super::nodes::{NodeId, Nodes};
+use super::world::{Machine, Wish, World};
+use crate::rules::Rule;
+
+pub fn vouch(model: &Restart, world: &mut World) {
+    for node in model.nodes().iter().filter(|_| model.extras.stand_ins) {
+        let applied = world.memberships(node, world[node].log).find(|&(at, _)| world.has_committed(at));
+        let has_caught_up = |at| at != Log::EMPTY || !model.has(Rule::TrustAfterCatchingUp);
+        if applied.is_some_and(|(at, it)| it.alive.has(node) && has_caught_up(at)) {
+            trust(world, node);
+        }
+    }
+}
+
+/// These nodes are coming onto the roll, in this wish.
+pub fn enrol(model: &Restart, world: &mut World, wish: &mut Wish, nodes: Nodes) {
+    let is_noted = model.extras.stand_ins && !wish.doubted;
+    for node in nodes.iter().filter(|_| is_noted) {
+        if let Some(twin) = world.twin.filter(|twin| twin.id == node) {
+            notice(world, wish);
+            wish.machine = Some(twin.runs_on).filter(|_| !twin.is_refuted);
+        }
+        trust(world, node);
+    }
+}
+
+/// The planner sees where the node with two machines runs, and forgets the other machine's lineage.
+pub fn notice(world: &mut World, wish: &mut Wish) {
+    if let Some(twin) = &mut world.twin {
+        (twin.was_trusted, twin.has_been_seen) = (false, true);
+        wish.machine.take_if(|machine| *machine != twin.runs_on);
+    }
+}
+
+fn trust(world: &mut World, node: NodeId) {
+    if world.twin.is_none_or(|twin| twin.id != node || !twin.is_refuted) {
+        world.trusted = world.trusted | node;
+    }
+}
+
+/// The voters that a replica does not count, if it has this membership in force and that one last in its log.
+pub fn barred(model: &Restart, world: &World, in_force: &Membership, newest: &Membership) -> Nodes {
+    let Some(twin) = world.twin.filter(|_| model.has(Rule::CountTheEnrolledMachine)) else {
+        return Nodes::NONE;
+    };
+    let admits = |copy: &Wish| {
+        let is_here = copy.machine.is_none_or(|machine: Machine| machine == twin.runs_on);
+        (copy.mustered..=copy.edition).contains(&newest.edition) && copy.enrolled().has(twin.id) && is_here
+    };
+    if world.wishes.iter().any(admits) {
+        Nodes::NONE
+    } else {
+        (in_force.alive - (in_force.roll & newest.roll)) & twin.id.into()
+    }
+}
+
+/// Whether a muster may do with those who were `heard`: they are a majority, and no majority can be made of the rest
+/// of the roll and those that may have forgotten.
+pub fn suffices(model: &Restart, world: &World, roll: Nodes, heard: Nodes, trusted: Nodes) -> bool {
+    let majority = model.size.replicas / 2 + 1;
+    let Some(best) = heard.iter().max_by_key(|&node| world.logs.rank(world[node].log)) else { return false };
+    let memberships = || world.memberships(best, world[best].log);
+    // Its replica may have applied the last, and forgotten the one before.
+    let known = if memberships().next().is_some_and(|(at, _)| world.has_committed(at)) { 1 } else { 2 };
+    let named = memberships().take(known).filter(|_| model.has(Rule::NoForeignVoter));
+    let foreign = named.fold(Nodes::NONE, |all, (_, it)| all | (it.foreign & it.roll));
+    let sound = if model.has(Rule::HearTheTrusted) { (heard & trusted) - foreign } else { heard };
+    model.extras.stand_ins
+        && !world.wish().doubted
+        && heard.len() >= majority
+        && (roll - sound).len() < majority
+}

@@ -1,0 +1,186 @@
+//! Ids that outlive a muster: on a node that it did without, or on a machine that a node has left.
+
+use expect_test::expect;
+use unzoned_model::restart::{Extras, NOT_LOST, Restart, Size};
+use unzoned_model::rules::{Rule, Rules};
+
+use super::edges::STRUCK;
+use super::{FIXED, LAPSE, after};
+use crate::{finds, holds};
+
+fn with_two_machines(rules: Rules, proposals: u8, opening: &str) -> Restart {
+    let extras = Extras { kept_ids: true, switches: 2, ..Extras::default() };
+    after(opening, Restart::new(Size { proposals, disk_faults: 2, ..LAPSE }, rules).with(extras))
+}
+
+const MOVED: &str = "
+    n3's lease lapses
+    n1 proposes entry 2: voters n1+n2+n3, roll n1+n2, edition 1
+    n2 acknowledges entry 2
+    the planner strikes n3, on a report of entry 2
+    n2 moves to another machine, with an empty disk
+    n1+n2 hold a muster
+";
+
+#[test]
+fn a_node_can_go_back_to_its_first_machine_after_a_muster() {
+    holds(with_two_machines(Rules::ALL, 1, ""), expect!["694600 states"]);
+    holds(with_two_machines(Rules::ALL, 2, MOVED), expect!["1387 states"]);
+}
+
+#[test]
+fn without_the_fence_ids_from_before_a_muster_elect_a_leader_after_it() {
+    finds(
+        with_two_machines(Rules::ALL.without(Rule::Fence), 1, STRUCK),
+        NOT_LOST,
+        &[],
+        expect![[r#"
+        n1 moves to another machine, with an empty disk
+        n1+n2 hold a muster
+        n3 is enrolled again
+        n2 is elected by n1, and appends entry 3
+        n1 acknowledges entry 3
+        n1 goes back to the machine that it left
+        n1 is elected by n3, and appends entry 4
+    "#]],
+    );
+}
+
+#[test]
+fn an_old_id_that_has_the_new_groups_entries_is_elected_by_the_old_voters_on_the_new_roll() {
+    finds(
+        with_two_machines(Rules::ALL.without(Rule::FenceInTheLog), 2, MOVED),
+        NOT_LOST,
+        &[],
+        expect![[r#"
+        n3 is enrolled again
+        n1 is elected by n2, and appends entry 3
+        n1 appends entry 4
+        n2 acknowledges entry 4
+        n3 acknowledges entry 3
+        n2 goes back to the machine that it left
+        n3 is elected by n2, and appends entry 5
+    "#]],
+    );
+}
+
+fn with_stand_ins(rules: Rules, size: Size, switches: u8) -> Restart {
+    Restart::new(size, rules).with(Extras { kept_ids: true, stand_ins: true, switches, ..Extras::default() })
+}
+
+const BAD_DISKS: Size = Size { strays: true, old_disks: true, ..LAPSE };
+const TWO_MUSTERS: Size = Size { musters: 2, disk_faults: 2, old_disks: true, ..FIXED };
+const REPLACED: Size = Size { proposals: 3, elections: 0, disk_faults: 2, ..FIXED };
+
+fn after_a_return_elsewhere(rules: Rules) -> Restart {
+    let opening = format!(
+        "{STRUCK}
+        n3 moves to another machine, with an empty disk
+        n3 is enrolled again"
+    );
+    after(&opening, with_stand_ins(rules, BAD_DISKS, 2))
+}
+
+#[test]
+fn a_muster_can_do_without_a_node_if_the_others_are_trusted() {
+    holds(with_stand_ins(Rules::ALL, BAD_DISKS, 0), expect!["289585 states"]);
+    holds(
+        with_stand_ins(Rules::ALL, Size { elections: 0, slow_musters: true, ..BAD_DISKS }, 0),
+        expect!["55644 states"],
+    );
+    holds(with_stand_ins(Rules::ALL, TWO_MUSTERS, 0), expect!["148312 states"]);
+    holds(with_stand_ins(Rules::ALL, REPLACED, 2), expect!["251808 states"]);
+    holds(after_a_return_elsewhere(Rules::ALL), expect!["1488 states"]);
+}
+
+#[test]
+fn a_disk_that_is_not_trusted_may_have_lost_the_last_commit() {
+    finds(
+        with_stand_ins(Rules::ALL.without(Rule::HearTheTrusted), FIXED, 0),
+        NOT_LOST,
+        &[],
+        expect![[r#"
+        n1 is elected by n2, and appends entry 2
+        n2 acknowledges entry 2
+        n1 gets an empty disk
+        n1+n3 hold a muster
+        n3 is elected by n1, and appends entry 3
+    "#]],
+    );
+}
+
+#[test]
+fn a_vote_from_a_muster_does_not_show_that_a_disk_has_caught_up() {
+    let model = with_stand_ins(Rules::ALL.without(Rule::TrustAfterCatchingUp), TWO_MUSTERS, 0);
+    finds(
+        model,
+        NOT_LOST,
+        &[],
+        expect![[r#"
+        n1 is elected by n2, and appends entry 2
+        n2 acknowledges entry 2
+        n1 gets an empty disk
+        n1+n2+n3 hold a muster
+        n1+n3 hold a muster
+        n3 is elected by n1, and appends entry 3
+    "#]],
+    );
+}
+
+#[test]
+fn a_trusted_disk_lacks_what_its_node_has_acknowledged_on_another_machine() {
+    finds(
+        with_stand_ins(Rules::ALL.without(Rule::NoForeignVoter), REPLACED, 2),
+        NOT_LOST,
+        &[],
+        expect![[r#"
+        n2 moves to another machine, with an empty disk
+        n1 proposes entry 2: voters n1+n3, roll n1+n2+n3, edition 0
+        n3 acknowledges entry 2
+        n1 proposes entry 3: voters n1+n2+n3, roll n1+n2+n3, edition 0
+        n1 appends entry 4
+        n2 acknowledges entry 4
+        n3 acknowledges entry 3
+        n2 goes back to the machine that it left
+        n2+n3 hold a muster
+        n3 is elected by n2, and appends entry 5
+    "#]],
+    );
+}
+
+#[test]
+fn the_machine_that_a_stand_in_has_left_elects_the_node_that_was_done_without() {
+    let model = after_a_return_elsewhere(Rules::ALL.without(Rule::CountTheEnrolledMachine));
+    finds(
+        model,
+        NOT_LOST,
+        &[],
+        expect![[r#"
+        n1+n3 hold a muster
+        n1 is elected by n2, and appends entry 3
+        n3 acknowledges entry 3
+        n3 goes back to the machine that it left
+        n2 is elected by n3, and appends entry 4
+    "#]],
+    );
+}
+
+#[test]
+fn a_leader_that_was_done_without_commits_in_its_old_term_with_the_new_voters() {
+    finds(
+        with_stand_ins(Rules::ALL.without(Rule::StepDownFirst), REPLACED, 2),
+        NOT_LOST,
+        &[],
+        expect![[r#"
+        n2 moves to another machine, with an empty disk
+        n1 proposes entry 2: voters n1+n3, roll n1+n2+n3, edition 0
+        n3 acknowledges entry 2
+        n1 proposes entry 3: voters n1+n2+n3, roll n1+n2+n3, edition 0
+        n2 acknowledges entry 3
+        n2 goes back to the machine that it left
+        n2+n3 hold a muster
+        n1 hears of muster 1
+        n3 is elected by n2, and appends entry 4
+    "#]],
+    );
+}
