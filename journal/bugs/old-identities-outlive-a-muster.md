@@ -15,6 +15,9 @@ etcd enrolled it. Nothing told that group that a muster had been held.
 The planner records the edition at which it last granted a muster (`Wish::mustered`). A replica whose newest membership is older counts nobody (`Roll::is_ended`). n3 can be counted only through a new map, and the
 fence comes in that map. A leader of such a group proposes no membership either, since a new roll would lift the fence.
 
+**The model later found a gap.** The old identity can be sent the new group's entries, as a learner. If its log then has a membership from after the muster that it has not applied, the newest roll is not fenced, and the old voters are still in force.
+With a voter that the muster did without, they elect a leader that may lack commits. The same goes for that voter. So a membership names its muster (`founded_in`), and a replica counts nobody while the one in force and the newest differ in that. This was not staged in the simulator.
+
 etcd now also tells such a node that its proof is false: see [memory-goes-back](memory-goes-back.md).
 
 ## What it cost
@@ -26,6 +29,7 @@ survivors are fenced when it returns, and `recover` must be repeated. A lone sur
 
 - `identities_from_before_a_muster_do_not_elect_a_leader_after_it` (simulator). Before the fix: "nodes 1 and 3 both led in one term".
 - `a_leader_from_before_a_muster_does_not_take_up_the_new_roll` and `survivors_are_not_taken_for_a_group_that_a_muster_has_ended_though_the_callers_map_is_old` (`cell`).
+- In the model: `a_node_can_go_back_to_its_first_machine_after_a_muster`, and with a rule taken out `without_the_fence_ids_from_before_a_muster_elect_a_leader_after_it` and `an_old_id_that_has_the_new_groups_entries_is_elected_by_the_old_voters_on_the_new_roll`.
 - The review's staging on real processes was run again, and the payment was there.
 
 ## Attempts to break it
