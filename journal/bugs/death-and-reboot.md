@@ -57,3 +57,4 @@ An identity has 32 random bits in place of 48.
 
 The random test ran for 400 seeds, with crashes, pauses, cuts and outages of etcd before and after the death. In 284 the death came before the rebooted node had its vote. None failed. [The model](../../docs/models.md#sizes-that-have-been-checked) was checked to 120 million states.
 It has one node with two machines, and does not have `recover`. A machine that [goes back with its memory](memory-goes-back.md) keeps its lineage, and so is trusted, as its vote is.
+From reading, an etcd that is [restored unnoticed](etcd-goes-back-unnoticed.md) to a time when a node was off the roll trusts that node anew. If its disk is an old copy too, and another node dies, a commit can be lost where the cell used to wait.
