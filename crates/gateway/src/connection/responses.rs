@@ -25,6 +25,9 @@ impl Connection {
                 session.at = session_at;
             }
         }
+        if let Phase::Open(session) = &mut self.phase {
+            session.charge_for_size(path.session_bytes as usize, &context.config);
+        }
         // A late answer to earlier tasks must not pass for the answer to a keep-alive.
         let may_land = asked.is_some() || self.has_tasks_out();
         let is_logging_out = matches!(&self.phase, Phase::Open(session) if session.is_logging_out());
@@ -75,7 +78,17 @@ impl Connection {
             Outcome::Alive if asked.is_some() => {
                 self.flight.iter_mut().for_each(|flight| flight.progressed_at = now.time)
             }
-            Outcome::Busy { .. } | Outcome::Alive | Outcome::Verdict(_) | Outcome::Push(_) => {}
+            Outcome::Overtaken if matches!(self.phase, Phase::Opening { .. }) => {
+                context.counters.count(Event::ResumesOvertaken);
+                let message =
+                    "this connection may be older than the session's last resume; connect and resume again";
+                self.close(code::UNAVAILABLE, message, context);
+            }
+            Outcome::Busy { .. }
+            | Outcome::Alive
+            | Outcome::Overtaken
+            | Outcome::Verdict(_)
+            | Outcome::Push(_) => {}
             Outcome::Superseded => {
                 self.close(code::SUPERSEDED, "the session has been resumed on another connection", context);
             }

@@ -86,7 +86,7 @@ impl Serving<'_> {
                 Outcome::UnknownSession
             }
             (Some(session), _) if session.presence == Presence::Leaving => presence::still_leaving(),
-            (Some(session), Work::Resume { recency, .. }) => self.resume(request, *recency, key, session)?,
+            (Some(session), Work::Resume { recency, .. }) => self.resume(request, recency, key, session)?,
             (Some(session), Work::Tasks { epoch, .. }) if session.epoch == *epoch => {
                 return Ok(self.run_tasks(request, key, session, owner)?);
             }
@@ -133,11 +133,16 @@ impl Serving<'_> {
     fn resume(
         &mut self,
         request: &Request,
-        recency: Recency,
+        recency: &Recency,
         key: Key,
         mut session: Session,
     ) -> Result<Outcome, Halt> {
         if let Some(refusal) = session.outcome_if_late(request.connection, recency) {
+            if refusal == Outcome::Overtaken {
+                // The node may have missed the last one, whose cell may be gone. It hears of this.
+                session.renew_takeover(self.peers.count_takeover(self.cx));
+                self.write(key, &session);
+            }
             return Ok(refusal);
         }
         let is_login = session.presence == Presence::Arriving;
@@ -145,7 +150,8 @@ impl Serving<'_> {
             return Ok(refusal);
         }
         self.cx.counters.add(Event::SessionsResumed, (!is_login).into());
-        if let Some(shut_out) = session.resume(request.connection, recency) {
+        let takeover = || self.peers.count_takeover(self.cx);
+        if let Some(shut_out) = session.resume(request.connection, recency.number, takeover) {
             self.notify(shut_out, Outcome::Superseded);
         }
         let outcome = self.opened(&key, &session);
@@ -166,6 +172,7 @@ impl Serving<'_> {
         owner: CellId,
     ) -> Result<(), Needs> {
         let Work::Tasks { ack, tasks, .. } = &mut request.work else { unreachable!("it has tasks") };
+        let mut session_bytes = session.unacknowledged_bytes() as u32;
         session.acknowledge(*ack);
         let mut tasks = std::mem::take(tasks);
         let (first, mut blocked) = (session.next, None);
@@ -178,7 +185,9 @@ impl Serving<'_> {
                 }
                 let is_busy = matches!(outcome, Outcome::Busy { .. });
                 self.cx.counters.count(if is_busy { Event::RequestsRefused } else { Event::AnswersRepeated });
-                self.respond(request, owner, outcome);
+                let mut response = request.response(owner, outcome);
+                response.path.session_bytes = std::mem::take(&mut session_bytes);
+                self.objects.draft.respond(request.connection.gateway, response);
                 tasks.drain(..if is_busy { tasks.len() } else { 1 });
                 continue;
             }
@@ -194,6 +203,7 @@ impl Serving<'_> {
                     let (outcome, mut path) =
                         (Outcome::Finished { seq: task.seq, answer }, self.path.finish(self.cx.now.time));
                     path.is_of_known_task = self.runner.logic.has_task(&task.name);
+                    path.session_bytes = std::mem::take(&mut session_bytes);
                     let response = Response { path, ..request.response(owner, outcome) };
                     let early = Released::forged(Bug::ReadWithoutConfirming, |early| {
                         early
@@ -275,8 +285,13 @@ impl Serving<'_> {
     }
 
     pub fn save(&mut self, key: Key, session: &mut Session) {
-        session.used_ms = self.cx.now.wall_ms();
+        (session.used_ms, session.is_stuck) = (self.cx.now.wall_ms(), false);
         self.objects.note_use(self.cx.now.time, &key, Access::Write);
+        self.write(key, session);
+    }
+
+    /// Unlike a save, this does not count as a use.
+    pub fn write(&mut self, key: Key, session: &Session) {
         self.objects
             .write_with(self.cx.now.time, key, Some(session.to_value()), |old, new| session.delta(old, new));
     }
