@@ -57,7 +57,7 @@ Nothing that we know of is left to try:
 - `a_running_node_asks_etcd_whether_it_has_gone_back_when_another_connects` (real processes) puts into etcd what a resumed process would find there. It shows that the node asks. That it waits for the answer is tested in `milestones.rs`,
   and the new connections after a pause in `peers/link`. No real process has been put back.
 - The model `witnesses` holds whenever both other replicas have seen something, and finds what remains with `--unwitnessed`.
-- The review's stage was run again with its seed, and lost nothing.
+- The review's stage was run again with its seed, after each of the two fixes, and lost nothing.
 - **Expected to fail:** `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`.
 
 ## Attempts to break it

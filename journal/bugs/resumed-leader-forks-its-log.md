@@ -50,4 +50,5 @@ Nothing stages this on real processes, since we cannot put one back.
 
 - The model found a hole in the first draft. A leader that had forgotten a whole term, and whose log had grown again, was elected by a follower that compared only indexes. That is now a rule, and a scenario.
 - The new seeds found [resumed-recording](resumed-recording.md).
+- 1,200 more seeds failed once, at 790000001811, and the check was wrong: it read a log that a snapshot had just replaced. It now starts afresh after each snapshot and each start.
 - We looked for an honest replica that drops an entry on which a commit has counted. It takes two leaders in one term, and so a voter that has gone back unwitnessed, after which commits are lost in any case.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use unzoned_cell::{CellId, NodeId, Stage, Status};
+use unzoned_cell::{CellId, Event, NodeId, Stage, Status};
 use unzoned_control::ClusterMap;
 
 use crate::env::Life;
@@ -13,7 +13,8 @@ use crate::node::Node;
 pub(crate) struct Applied {
     /// By cell, term and index, with the first node that was seen to apply it.
     entries: BTreeMap<(CellId, u64, u64), (Bytes, NodeId)>,
-    checked: BTreeMap<(NodeId, Life, CellId), u64>,
+    /// The last number counts snapshots. For a moment after one, or after a start, the disk may still have the log that it replaced.
+    checked: BTreeMap<(NodeId, Life, CellId, u64), u64>,
 }
 
 impl Applied {
@@ -24,7 +25,10 @@ impl Applied {
             let is_founded = |map: &ClusterMap| {
                 map.opened && map.cells.get(&cell).is_some_and(|wish| wish.stage != Stage::Founding)
             };
-            let checked = self.checked.insert((id, node.machine.life, cell), applied).unwrap_or(0);
+            let mut snapshots = node.vitals.process.iter().flat_map(|it| it.count(Event::SnapshotsInstalled));
+            let snapshots = snapshots.find(|&(of, _)| of == cell).map_or(0, |(_, count)| count);
+            let checked =
+                self.checked.insert((id, node.machine.life, cell, snapshots), applied).unwrap_or(applied);
             if !is_founded(map) || !disk.map.as_deref().is_some_and(is_founded) {
                 continue;
             }

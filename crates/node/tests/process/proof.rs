@@ -66,12 +66,18 @@ async fn etcd_tells_a_node_that_has_run_elsewhere_that_its_proof_is_false() {
 }
 
 /// A process cannot be put back. So etcd is given what a resumed one would find there: a milestone of its own run, which it
-/// does not remember. The node is idle, so only a new connection makes it look.
+/// does not remember. The node is idle, and shares no cell, so only a new connection makes it look.
 #[tokio::test]
 async fn a_running_node_asks_etcd_whether_it_has_gone_back_when_another_connects() {
     use base64::prelude::{BASE64_STANDARD, Engine};
-    let mut world = World::start(3).await;
-    until(async || !milestone(&world).await.is_null()).await;
+    let mut world = World::start_with(3, |config| config.replicas = 1).await;
+    // It also looks 1.5 s after each milestone. If this wait is too short, the test only proves less.
+    until(async || {
+        let before = milestone(&world).await;
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        !before.is_null() && milestone(&world).await == before
+    })
+    .await;
     let stored = BASE64_STANDARD.decode(milestone(&world).await.as_str().unwrap()).unwrap();
     let mut forgotten: serde_json::Value = serde_json::from_slice(&stored).unwrap();
     forgotten["write"] = 1_000_000.into();
@@ -80,8 +86,9 @@ async fn a_running_node_asks_etcd_whether_it_has_gone_back_when_another_connects
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     http.post(format!("{}/v3/kv/put", world.configs[0].etcd[0])).body(request).send().await.unwrap();
 
-    world.nodes[2].signal("KILL");
-    world.nodes[2].ending().await;
-    world.nodes[2] = world.spawn(&world.configs[2]);
+    // After this long, the third node makes new connections.
+    world.nodes[2].signal("STOP");
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    world.nodes[2].signal("CONT");
     until(async || world.nodes[1].log().contains("this node has been further than its disk")).await;
 }
