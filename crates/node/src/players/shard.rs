@@ -154,7 +154,7 @@ impl Shard {
 
     fn handle_mail(&mut self, now: Now, mail: Mail) {
         match mail {
-            Mail::Connection(Arrival { greeted: Greeted { stream, tls, encoding }, seat, place }) => {
+            Mail::Connection(Arrival { greeted: Greeted { stream, tls, encoding }, heard, seat, place }) => {
                 if self.gateway.is_full() && self.may_have_idle_strangers(now) {
                     self.evict_strangers(now, Place::has_had_grace);
                 }
@@ -165,7 +165,7 @@ impl Shard {
                     self.connections
                         .insert(id, Connection::new(Socket::new(stream, tls), encoding, seat, place));
                     self.strangers.push(id);
-                    self.gateway.handle_connected(now, id);
+                    self.gateway.handle_connected_after(now, id, heard);
                 }
             }
             Mail::Verdict(id, verdict, seat) => {
