@@ -12,7 +12,7 @@ use super::marks::Mark;
 use super::membership::ReplicaId;
 use super::report::{Likeness, Report};
 use crate::disk::Stored;
-use crate::{Era, Uptime};
+use crate::{Era, NodeId, Uptime};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -75,6 +75,8 @@ pub(crate) enum Message {
     Contest(Era, Option<Uptime>),
     /// It was.
     GivenUp(Era),
+    /// The sender has stopped for this rival, and so must the other replicas of its era.
+    Rivalled(Era, NodeId),
 }
 
 impl Message {
