@@ -18,7 +18,7 @@ Each etcd pod asks for 2 GiB in place of 1.
 
 ## Tests
 
-`the_maps_of_four_hundred_nodes_fit_in_the_memory_that_etcd_is_given` holds the map's size against the manifest. The review's measurement was repeated with 12,000 writes of 69 KiB and that flag, on etcd 3.4:
+`the_maps_of_four_hundred_nodes_fit_in_the_memory_that_etcd_is_given` holds the map's size against the manifest, and fails with the packing taken out, at 504 KiB. The review's measurement was repeated with 12,000 writes of 69 KiB and that flag, on etcd 3.4:
 memory levelled off at 756 MiB, and a restart needed 31. Neither the manifest's etcd 3.5 nor a real limit on memory was tried.
 
 ## Attempts to break it

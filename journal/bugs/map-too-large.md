@@ -18,7 +18,7 @@ A large map must go through `gunzip` to be read with `etcdctl`. Each write of on
 
 ## Tests
 
-`the_map_of_the_largest_world_takes_half_of_what_etcd_allows`. A real cluster was started by hand with a map of 119 KiB, which etcd held gzipped. No world of that size was run.
+`the_map_of_the_largest_world_takes_half_of_what_etcd_allows`. With the packing taken out it fails, at 2,151 KiB. A real cluster was started by hand with a map of 119 KiB, which etcd held gzipped. No world of that size was run.
 
 ## Attempts to break it
 

@@ -24,5 +24,8 @@ Nothing.
 
 ## Attempts to break it
 
-It was only read, with the engine's own recovery, and nothing was found. The engine refuses to open a tree that lacks one of its tables, and never reads a file that it does not list.
+Real tables, whose objects were full of the engine's markers, were cut short or filled up with zeros in 600 random ways, and 336 of them were given an end that points at a bad count. Each was put among a sound store's tables,
+or in `doubtful/` as a crash after the move would leave it, or both. The store opened every time with all its data, and set nothing aside.
+
+The engine's own recovery was read, and nothing was found. The engine refuses to open a tree that lacks one of its tables, and never reads a file that it does not list.
 So a crash between the move and the opening ends in the same way at the next start.
