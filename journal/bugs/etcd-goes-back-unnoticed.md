@@ -16,7 +16,7 @@ It is noticed, and nothing is lost, if any node with a newer map reaches etcd be
 This page used to say that nothing more could be done, because n1, n2 and etcd are just as they are when n3 has been dead all along and n1 has lost its disk. **That was too quick.** In that story n2 need not have stopped, and
 etcd need not have restarted. And with two replicas of three gone, the cell may well wait if they have.
 
-So a replica now keeps a *vigil* (`cell/src/replication/vigil.rs`). It vouches for etcd if its node has been in touch with etcd, without a break, ever since a leader last counted it. A restore breaks every node's contact.
+So a replica now keeps a *vigil* (`cell/src/replication/vigil.rs`). It vouches for etcd if its node has been in touch with etcd, without a break, ever since a leader last counted it as caught up, and until the muster's grant has reached it. A restore breaks every node's contact.
 A muster that hears an emptied disk, and no majority with data, does without an absent seat only if some replica vouches. Otherwise it waits, and says for whom.
 
 The first draft took any word from a leader for enough. The scenario still failed: a heartbeat of the dead leader's can reach n2 after it has restarted. Now the leader must have counted the replica as caught up.
@@ -50,3 +50,17 @@ In the simulator, unless it says otherwise.
 - `a_node_that_has_had_etcd_all_along_goes_on_beside_a_dead_one_and_an_emptied_one`, on real processes, shows that the rule does not always wait.
 - The independent check's `old_etcd --how restored,empty` passed on real processes, with seed 7001 and 26,869 commits. The cells said that they waited, and went on when the absent node was back.
 - By hand, on three real nodes: with the absent node gone for good, `status` showed the wait, and `recover` ended it.
+
+## Attempts to break it
+
+**Two broke it,** each with an empty disk, in the simulator. Each test failed before its fix.
+
+- **A replica that lagged vouched.** It got heartbeats and no entries, so its log lacked the later roll, and the leader was cut off from the restored etcd. It had *once* caught up, which was enough.
+  Now the leader must say that it is caught up, in a heartbeat that arrives after the present contact began. A first cure, which took the last heartbeat of any age, still failed.
+  The test is `a_node_that_has_lagged_since_before_etcd_came_back_does_not_vouch_for_it`.
+- **A resumed machine vouched.** Its clock has stood still, so it sees no pause, and it learns that it has lost etcd only at its next call. A muster is quicker. Now its word counts only once the grant has reached it through
+  the same contact, and the caller asks again until then. The test is `a_node_that_does_not_know_yet_that_it_has_lost_etcd_does_not_vouch_for_it`. It stages what such a node believes: no real machine was suspended.
+  If etcd's machine is resumed with it, from the same moment, their connection may never break. That is an old copy of etcd and of a node, as above.
+
+By reading, no single fault needs an operator. The rule applies only if one seat is off the roll and another's disk is empty, and with five replicas only after a third fault.
+The models do not have the vigil, since their etcd never goes back unnoticed.

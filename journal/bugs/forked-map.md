@@ -78,4 +78,13 @@ After two maps are joined, a muster also waits for the nodes that only the older
 - **That mending had three flaws,** found by reading. It wrote `map.copy` before the folder had been accepted, it copied a `map.json` of another cluster than the store's, and it passed over a copy that could not be read in silence.
   Now the copy is mended only when the node is admitted, such a `map.json` is refused before anything is written, and an unreadable copy is reported and left alone, since it may be the newer.
   `another_clusters_map_is_refused_and_not_copied` failed before, and so did the test of cells that are founded again, with "the folder was written to". The two warnings have no test.
-  A `map.json` that is damaged is still renamed to `map.damaged` before etcd is asked.
+- **A damaged `map.json` was renamed before its folder was refused.** Now that waits until there is a map to save in its place. `a_node_with_a_damaged_map_keeps_a_cell_whose_number_was_given_out_again` demands it, and failed before.
+- **A joined map could seat a node that had left it,** if the cell came from the other history. Only members are replaced, so the cell stayed a replica short, and the world was never reshaped again.
+  Such a node is now a member again, and draining. `a_drained_node_that_the_other_history_still_seats_is_replaced` failed before.
+- **No honest cluster stopped, or dropped a packet,** in these runs on real processes. Four clusters each grew by a node and shrank again three times, under checked payments. As the new cells were founded, or left `Founding`,
+  etcd's map was deleted or set back to their birth, in half the runs with a power cut of every node. Each drain had a power cut of one node. Each world was then backed up, restored into a new one, and lost its power.
+  In another, two cells were abandoned, and their data was kept. The world grew again, and was restarted and backed up, and a node was drained.
+- **By reading, one honest node can be stopped.** Only a node without a seat in a new cell has saved the map in which that leaves `Founding`. Then etcd is wiped, the seats lose power, and they hold a second muster before that node is back.
+  The cell then has two foundings, though its data is one. The node's data is kept, and the others go on. The window is the time that a map takes to reach the nodes. It was not staged.
+- **The map's size** had been measured without the foundings. With them, the largest world's takes 504 KiB. With 80,000 retired cells too, it takes 1,277 KiB of the 1,536 that etcd allows, and
+  three nodes with 8,000 retired cells take 85 KiB. Nothing is ever forgotten, so that is a limit on a world's life.

@@ -10,7 +10,7 @@ The map is one value, in JSON.
 
 ## Fix
 
-A value of more than 32 KiB is gzipped (`control/src/etcd/packing.rs`). With random seats and a muster in every cell, 8,192 cells take 319 KiB on 1,024 nodes, and 432 KiB on 8,192.
+A value of more than 32 KiB is gzipped (`control/src/etcd/packing.rs`). With random seats and a muster in every cell, 8,192 cells take 389 KiB on 1,024 nodes, and 504 KiB on 8,192. Cells that have retired [add to that](forked-map.md#attempts-to-break-it).
 
 ## What it cost
 

@@ -53,3 +53,9 @@ Three nodes with empty folders and `--initial-nodes` were started at a wiped etc
 The cure in operations.md brought the real world back. The scripts in `bench/`, `checks/`, `deploy/` and `scripts/` were read: each that founds a world passes the flag, or uses `cluster up`.
 
 A folder whose `map.json` was the second world's, beside the real store, was registered there, and had both its maps overwritten before the store was refused. This was found by reading. It is now refused first.
+
+- **A wrong number could not be put right.** After `found --nodes 11`, `found --nodes 1` said that it would make a world, but the node had read the first order, and kept the planner's key. Now it reads the order until it has a world.
+  `an_order_for_too_many_nodes_can_be_put_right` failed before. An order to *another* node still waits for the first one's.
+- The Kubernetes steps waited for a pod that might not exist yet. They now wait for its creation first. That was only read, as were the steps for systemd. No other script or page starts a first node without `found` or the flag.
+- Three nodes with `--await-restore` were given `found`, and lost their power after the first muster and before the world opened, four times. Once etcd was set back too. Each time a second muster followed, and a backup was restored.
+  A lone node refused `found` and `--etcd`, and kept its data.

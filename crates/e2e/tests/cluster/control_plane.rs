@@ -153,6 +153,17 @@ async fn a_node_with_a_damaged_map_keeps_a_cell_that_an_old_map_has_abandoned() 
     assert_lists_are_whole(&cluster).await;
 }
 
+/// No new map can come, and be saved over it.
+#[tokio::test]
+async fn a_start_mends_the_copy_of_the_map_without_etcd() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    cluster.down().await;
+    let [map, copy] = ["map.json", "map.copy"].map(|file| cluster.node(0).data.join(file));
+    fs::write(&copy, "noise").unwrap();
+    let _node = cluster.start_by_hand(0);
+    until("a sound copy", async || fs::read(&copy).unwrap() == fs::read(&map).unwrap()).await;
+}
+
 /// Starts the first node, which must refuse etcd's map, and not take its own cell 1 for the one that is gone.
 async fn assert_fork_is_refused(cluster: &Cluster) {
     let mut node = cluster.start_by_hand(0);
