@@ -211,3 +211,27 @@ fn a_verdict_that_is_late_does_not_lengthen_a_right() {
     scene.respond(2, request.connection.number, request.ticket, Outcome::Verdict(verdict));
     assert_eq!(scene.run(10), 0);
 }
+
+#[test]
+fn renewals_do_not_keep_a_watch_that_has_met_busy_from_starting() {
+    let mut scene = Scene::new();
+    scene.ships_are_lost = false;
+    scene.watch_lost_ships(100);
+    scene.run(1);
+    let mut allowed = std::collections::BTreeSet::new();
+    // The cell has one place, and takes a tick for each ask. So more renewals are due than it can answer.
+    for tick in 0..2400 {
+        if tick == 100 {
+            (0..8).for_each(|raft| scene.watch(&format!("raft/~0.{raft}")));
+        }
+        scene.now_ms += 50;
+        let mut verdict = ALLOWED;
+        for (_, request) in scene.gateway.take_requests(at_ms(scene.now_ms)) {
+            let Work::Watch { key, .. } = request.work else { continue };
+            let verdict = std::mem::replace(&mut verdict, Verdict::Busy);
+            allowed.extend((verdict == ALLOWED && tick >= 100).then_some(key));
+            scene.respond(2, request.connection.number, request.ticket, Outcome::Verdict(verdict));
+        }
+    }
+    assert_eq!(allowed.len(), 108, "some were never answered in two minutes");
+}
