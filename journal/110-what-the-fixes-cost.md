@@ -26,7 +26,7 @@ Measured once each, on a crowded machine:
 - The store writes about 1.5 times the bytes, since [large values stay in its tables](bugs/garbage-never-collected.md). It also [scrubs](bugs/rot-goes-unnoticed.md) at up to 8 MiB a second.
 - A `create` of a name that is not at hand [ends the attempt](bugs/zombie-create.md). A thousand of them take 6.6 s in a debug build, against 15 ms, unless they are prefetched.
 - A task that reads much that is not decoded yet [starts again for each 4 MiB](bugs/cold-reads-run-away.md). One whose needs keep changing [makes one more attempt](bugs/unsettled-too-late.md). Neither was timed.
-- A large object with added, renamed or unknown fields inside a tagged enum takes [about twice as long to read](bugs/renamed-out-of-sight.md).
+- A large object with added, renamed or unknown fields inside a tagged enum takes [about twice as long to read](bugs/renamed-out-of-sight.md), and 10 to 20% more since the items of sets are matched up.
 
 ## Availability
 
@@ -59,5 +59,5 @@ Measured once each, on a crowded machine:
 - A session's [unacknowledged answers](bugs/fat-session.md) count against its player's rate.
 - New limits: [8,192 values](bugs/costly-arguments.md) in a task's arguments, whose size also counts against the rate, [1,000 levels](bugs/too-deep.md) in an object, and
   [100,000 distant timers](bugs/dead-alarms.md) that an account may cancel in a day.
-- An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one. So does any build for an unknown field in [a flattened struct](bugs/renamed-out-of-sight.md).
+- An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one. So does any build for an unknown field in [most flattened structs](bugs/renamed-out-of-sight.md), or one that [would complete another untagged variant](bugs/untagged-falls-through.md).
 - A game with an allocator of its own [must wrap it](bugs/runaway-holds-allocator.md), or its nodes do not start.

@@ -25,3 +25,6 @@ Such a task runs again from the top for each 4 MiB. Its deadline of 5 s is not p
 ## Attempts to break it
 
 On three real nodes and a crowded machine, six players in turn read 300 such objects. In that one run all six got the right answer, the first after 9 s, and there was no election and no runaway.
+
+`tasks_and_timers_that_decode_more_than_the_cache_holds_run_once_while_others_want_their_objects`, in the simulator, has tasks and timers read and borrow 14 MB with a cache of 4 MiB, while two other cells write the same objects. Each ran once.
+On one real node and on three, with caches of 16 MiB and of 1 GiB, a task read 80 cold objects of 1 MB. All 16 calls were answered rightly within 1.7 s, with no runaway. Hooks and the rules of watches were only read: to them a pause is a missing object.

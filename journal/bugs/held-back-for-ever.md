@@ -18,8 +18,11 @@ A node that has not led the timer's cell in those two minutes forgets a real run
 
 ## Tests
 
-`a_runaway_that_is_not_seen_again_is_not_held_back_for_ever`, in `crates/node/src/runaway/deaths.rs`. It calls the new function, so it could not be run before the fix.
+`a_runaway_that_is_not_seen_again_is_not_held_back_for_ever`, in `crates/node/src/runaway/deaths.rs`. It calls the new function, so it could not be run before the fix. It fails if `sweep` forgets nothing.
 
 ## Attempts to break it
 
 Quick restarts still keep the list: `a_runaway_is_held_back_after_two_quick_restarts` is unchanged.
+
+The whole case was run once on a real node, with the supervisor's call of `sweep` and without it. A timer ran away and was cancelled, and the node was restarted, ran for 125 s, and was restarted again. Without the call, the same
+timer was held back. With it, it was not. That run is not among the tests, since it has to wait for two minutes.

@@ -23,4 +23,4 @@ In `crates/api/tests/handlers/changing_types.rs`. `an_unknown_field_is_kept_thou
 
 ## Attempts to break it
 
-None yet.
+Its code was read, and sets of 6,000 items in another order were read with unknown fields in each. No new case of a write was staged.

@@ -33,4 +33,6 @@ The first cases were run again: 40 worlds with four cells and a loop, 40 with a 
 Its two tests were run again on a crowded machine, and passed. Reading found no way to be parked between the two flags. Other locks that a parked handler holds, such as that of `println!`, stay held, as the documents say.
 
 **A game with an allocator of its own was not covered.** With plain jemalloc, that is just the case in which the two tests had hung. Any allocator can now be wrapped in `unzoned::Stoppable`, and `node` and `dev` refuse to start
-with one that is not, and say what to write. `an_allocator_that_is_not_wrapped_is_refused` and `a_thread_is_known_to_be_inside_any_allocator_that_is_wrapped` test the two parts. No whole game with such an allocator was built and run.
+with one that is not, and say what to write. `an_allocator_that_is_not_wrapped_is_refused` and `a_thread_is_known_to_be_inside_any_allocator_that_is_wrapped` test the two parts.
+`a_game_whose_own_allocator_is_not_wrapped_starts_no_node` runs both commands with the system's allocator, and fails without the check. Nothing in this repository turns the `allocator` feature off, so no game, example or benchmark is refused.
+A small copy of the check also recognised a wrapped allocator when optimised, with and without LTO. No whole game with an allocator of its own was built and run.

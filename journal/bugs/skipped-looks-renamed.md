@@ -7,7 +7,8 @@
 A struct has an `Option` with `skip_serializing_if`, and a newer build adds a field to it. Wherever the `Option` is `None`, the older build gives `wrong_type`. With fc20509 it could read the object.
 Nothing is lost, and the newer build reads it. A type that has dropped a field without a new version is refused in the same way, until it lists that field again.
 
-Since [`renamed-out-of-sight`](renamed-out-of-sight.md) was fixed, the same holds for any unknown field in a flattened struct, where serde does not even say whether one was skipped.
+Since [`renamed-out-of-sight`](renamed-out-of-sight.md) was fixed, the same holds for an unknown field in a flattened struct, where serde does not even say whether one was skipped.
+That is narrowed: the object is read if the fields that are written take up all of the struct's memory, since then there is no other. Padding could hide one, and of an item in a list or a map we see only a reference.
 
 ## Cause
 
@@ -33,4 +34,6 @@ Nothing.
 Two tests in `crates/api/tests/handlers/changing_types.rs` are expected to fail:
 
 - `an_older_build_reads_an_added_field_beside_one_that_was_skipped`. Its object is now written by the newer type. It used to be planted as bytes that another test demands be refused, so that no fix could have passed both.
-- `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct`
+- `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct`. Its struct has padding.
+
+`a_flattened_struct_with_no_room_for_a_skipped_field_may_have_an_unknown_one` has both sides of that line.

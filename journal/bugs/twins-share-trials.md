@@ -22,4 +22,6 @@ More trials, each of which is now cheaper.
 
 ## Attempts to break it
 
-The property test in `renames.rs` has such twins in every shape. By reading, two untagged variants with the same names can still share a trial, if the stored name means another field in each, and the value equals the second one's default.
+The property test in `renames.rs` has such twins in every shape. Two untagged variants with the same names did still share a trial, if the stored name meant another field in each, and the value equalled the second one's default.
+`an_untagged_twins_default_is_not_taken_for_the_stored_value` showed that wrong answer. Without a tag, structs must now also have fields of the same types, and be stored with the same names: those are what serde tells
+such variants by. By reading, twins that only a `deserialize_with` tells apart could still share one.

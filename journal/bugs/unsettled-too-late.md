@@ -16,7 +16,7 @@ A lower count would have blamed sound tasks whose objects change under them. To 
 
 ## What it cost
 
-One more attempt for a task that has made two in vain. A handler that asks in a random order, as from a `HashSet`, and then meets its deadline, is `unsettled` where it was `unavailable`.
+One more attempt for a task that has made two in vain. A handler that asks in a random order, as from a `HashSet`, and is still finding its objects at its deadline, is `unsettled` where it was `unavailable`.
 
 ## Tests
 
@@ -24,4 +24,7 @@ One more attempt for a task that has made two in vain. A handler that asks in a 
 
 ## Attempts to break it
 
-None yet. A task that needs a cell which has been silent for 1.5 s is still `unavailable`, as any is.
+A sound task that reads the same 16 objects in any order was `unsettled` when a disk hung under one of them: `a_sound_task_that_asks_in_any_order_is_not_blamed_for_an_object_that_does_not_come` failed. Now the handler is
+not blamed if the task has spent the second half of its time on a single wait. Reading found no way for a bad task to hang, since it can be blamed only once, and is then rejected at its next attempt.
+
+A task that needs a cell which has been silent for 1.5 s is still `unavailable`, as any is.

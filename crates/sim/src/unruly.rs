@@ -32,6 +32,16 @@ pub enum Unruly {
     Chase(u8),
     /// Cancels the timers that the account's last such task set, and sets this many for next year.
     Renew(usize),
+    /// Writes the tome with this number, of nearly a megabyte.
+    Pen(u8),
+    /// Prefetches this many tomes for reading or writing, and decodes them. That counts as a timer's run.
+    Study {
+        tomes: u8,
+        writes: bool,
+        later: bool,
+    },
+    /// Reads the same tokens in every attempt, in another order each time, as from a `HashSet`.
+    Browse,
 }
 
 #[derive(Object, Serialize, Deserialize, Clone)]
@@ -43,8 +53,11 @@ struct Tally(u64);
 #[derive(Object, Serialize, Deserialize, Clone)]
 struct Leases(Vec<TimerHandle>);
 
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Tome(u64, String);
+
 pub(crate) fn add_to(handlers: Handlers) -> Handlers {
-    let handlers = handlers.task(renew).task(christen_at_once);
+    let handlers = handlers.task(renew).task(christen_at_once).task(pen).task(study).task(browse);
     handlers.task(christen).task(wander).task(wander_later).task(flood).task(count).scheduled(tick)
 }
 
@@ -65,6 +78,9 @@ pub(crate) fn order(mark: Mark, task: Unruly) -> Order {
         Unruly::Count(expected) => Order::new(mark, count(mark, expected), &[]),
         Unruly::Chase(hops) => Order::new(mark, chase(mark, 0, 1000, hops), &[]),
         Unruly::Renew(timers) => Order::new(mark, renew(mark, timers), &[]),
+        Unruly::Pen(number) => Order::new(mark, pen(mark, number), &[]),
+        Unruly::Study { tomes, writes, later } => Order::new(mark, study(mark, tomes, writes, later), &[]),
+        Unruly::Browse => Order::new(mark, browse(mark), &[]),
     }
 }
 
@@ -110,6 +126,40 @@ fn wander(tx: &mut Tx, mark: Mark) -> Result<Reply> {
 }
 
 #[task]
+fn browse(tx: &mut Tx, mark: Mark) -> Result<Reply> {
+    thread_local!(static ATTEMPTS: Cell<u64> = const { Cell::new(0) });
+    let first = ATTEMPTS.replace(ATTEMPTS.get() + 7);
+    (0..16)
+        .try_for_each(|n| tx.exists(Ref::<Token>::named(format!("shelf-{}", (first + n) % 16))).map(drop))?;
+    Ok(Witness::new(tx, mark).notes)
+}
+
+#[task]
+fn pen(tx: &mut Tx, mark: Mark, number: u8) -> Result<Reply> {
+    let tome = Ref::<Tome>::named(number);
+    match tx.try_write(&tome)? {
+        Some(mut tome) => tome.0 += 1,
+        None => tx.create(&tome, Tome(0, "a".repeat(900_000)))?,
+    }
+    Ok(Witness::new(tx, mark).notes)
+}
+
+#[task]
+fn study(tx: &mut Tx, mark: Mark, tomes: u8, writes: bool, later: bool) -> Result<Reply> {
+    if later {
+        tx.schedule(study(mark, tomes, writes, false))?;
+        return Ok(Witness::new(tx, mark).notes);
+    }
+    let tomes = Vec::from_iter((0..tomes).map(Ref::<Tome>::named));
+    tx.prefetch(tomes.iter().map(if writes { Ref::for_write } else { Ref::for_read }))?;
+    tomes
+        .iter()
+        .try_for_each(|tome| if writes { tx.write(tome).map(drop) } else { tx.read(tome).map(drop) })?;
+    add_to_tally(tx)?;
+    Ok(Witness::new(tx, mark).notes)
+}
+
+#[task]
 fn wander_later(tx: &mut Tx, mark: Mark) -> Result<Reply> {
     tx.schedule(wander(mark))?;
     Ok(Witness::new(tx, mark).notes)
@@ -138,6 +188,10 @@ fn renew(tx: &mut Tx, mark: Mark, timers: usize) -> Result<Reply> {
 
 #[task]
 pub fn tick(tx: &mut Tx) -> Result<()> {
+    add_to_tally(tx)
+}
+
+fn add_to_tally(tx: &Tx) -> Result<()> {
     let tally = Ref::<Tally>::named(tx.caller());
     match tx.try_write(&tally)? {
         Some(mut tally) => tally.0 += 1,

@@ -116,7 +116,7 @@ pub mod prelude {
     pub use crate::Game;
 }
 
-// The fuzzer brings an allocator that counts.
-#[cfg(all(feature = "allocator", not(fuzzing)))]
+// The fuzzer brings an allocator that counts, and the unit tests stand for a game that has its own.
+#[cfg(all(feature = "allocator", not(fuzzing), not(test)))]
 #[global_allocator]
 static ALLOCATOR: unzoned_node::Allocator = unzoned_node::Allocator;

@@ -1,10 +1,12 @@
 //! Compares what is stored with what a type has made of it, for where serde reads out of our sight: in tagged
 //! and untagged enums, and in flattened structs.
 //!
-//! A stored name that is not written again is harmless if its struct is known to lack no field. Otherwise a
-//! [trial](super::trials) must show that the struct reads it. Whatever cannot be shown is refused.
+//! A stored name that is not written again is harmless if its struct is known to lack no field, and no other
+//! field would take its value. Otherwise a [trial](super::trials) must show that the struct reads it. Whatever cannot be shown is refused.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::mem::discriminant;
 
 use rmpv::ValueRef as Value;
 use rmpv::decode::read_value_ref_with_max_depth;
@@ -55,20 +57,19 @@ struct Written<'a> {
     tag: Option<&'a Field<'a>>,
     /// `None` if there is no telling.
     skipped: Option<&'a [Value<'a>]>,
+    /// Stands for the types of its fields.
+    types: Option<&'a Value<'a>>,
 }
 
 impl<'a> Written<'a> {
     fn of(entries: &'a [Field<'a>]) -> Written<'a> {
         match entries {
-            [(key, _), fields @ ..] if text(key) == Some(NOTE) && !fields.is_empty() => {
-                Written { fields, ..Written::default() }
-            }
             [fields @ .., (key, note)] if text(key) == Some(NOTE) => {
                 let Value::Array(note) = note else { return Written::default() };
                 let tag = fields.first().filter(|_| note.get(1) == Some(&Value::Boolean(true)));
                 let skipped =
                     if let Some(Value::Array(names)) = note.get(2) { Some(&names[..]) } else { None };
-                Written { fields, name: note.first(), tag, skipped }
+                Written { fields, name: note.first(), tag, skipped, types: note.get(3) }
             }
             fields => Written { fields, skipped: Some(&[]), ..Written::default() },
         }
@@ -85,13 +86,32 @@ impl<'a> Comparison<'a> {
         match (stored, understood) {
             (Value::Array(items), _) => {
                 let read = if let Some(Value::Array(read)) = understood { &read[..] } else { &[] };
-                items.iter().enumerate().try_for_each(|(at, item)| self.enter(at, item, read.get(at)))
+                let moves = self.moves(items, read);
+                let partner = |at| read.get(*moves.get(&at).unwrap_or(&at));
+                items.iter().enumerate().try_for_each(|(at, item)| self.enter(at, item, partner(at)))
             }
             (Value::Map(fields), Some(Value::Map(read))) => self.check_map(fields, Some(Written::of(read))),
             (Value::Map(fields), _) => self.check_map(fields, None),
             (_, Some(read)) if is_rounded(stored, read) => Err(would_be_rounded(format_args!("{stored}"))),
             _ => Ok(()),
         }
+    }
+
+    /// Where the items have gone, if this is a set that has come back in another order. They are known by the fields
+    /// that the type neither drops nor adds.
+    fn moves(&self, stored: &[Value], read: &[Value]) -> BTreeMap<usize, usize> {
+        if stored.len() < 2 || !stored.iter().any(|item| matches!(item, Value::Array(_) | Value::Map(_))) {
+            return BTreeMap::new();
+        }
+        let [stored, read] = [stored, read].map(|items| {
+            let digests = items.iter().map(|item| digest_by(item, &|name| self.balance.is_even(name)));
+            let mut places = Vec::from_iter(digests.zip(0..));
+            places.sort_unstable();
+            places
+        });
+        let is_same_set = stored.iter().map(|it| it.0).eq(read.iter().map(|it| it.0));
+        let moves = stored.iter().zip(&read).map(|(from, to)| (from.1, to.1));
+        moves.filter(|(from, to)| is_same_set && from != to).collect()
     }
 
     fn enter(&mut self, at: usize, part: &'a Value<'a>, read: Option<&'a Value<'a>>) -> Result<(), String> {
@@ -126,12 +146,20 @@ impl<'a> Comparison<'a> {
             let echoes = Vec::from_iter(candidates.iter().copied().filter(|it| is_same(value, &it.1)));
             if let Some(name) = text(key).filter(|name| self.is_hidden(name)) {
                 if is_struct && lacks_nothing {
+                    let counts = (stored.len(), written.tag.map(|_| written.fields.len() - 1));
+                    let question = question_of_fit(&written, stored, &stored[at]);
+                    if self.trials.has_field_for(&self.path, (name, value), counts, question)? {
+                        return Err(format!(
+                            "`{name}` is stored but unknown, and may be a field that is missing"
+                        ));
+                    }
                     continue;
                 }
                 let is_suspect = if is_paired { is_struct } else { self.balance.has_lost(name) };
                 let may_share = is_paired && !may_be_another;
                 let question = || {
-                    may_share.then(|| question(&written, &self.guesses, &stored[at], &echoes, &candidates))
+                    may_share
+                        .then(|| question(&written, stored, &self.guesses, &stored[at], &echoes, &candidates))
                 };
                 if is_suspect && !self.trials.reads(&self.path, name, question())? {
                     return Err(refusal(missing.keys().find_map(|it| it.as_ref().ok().copied()), name));
@@ -154,10 +182,12 @@ impl<'a> Comparison<'a> {
 }
 
 /// Two structs share a trial only if they are written with the same name, tag and fields, and the `lost` value has
-/// turned up in the same fields. Untagged variants may be alike in all that if it has turned up nowhere, so
-/// those must also have made the same of the same value.
+/// turned up in the same fields. Untagged variants may be alike in all that, so those must also have the same types
+/// and stored names, which are what serde tells them by. If the value has turned up nowhere, they must have made the
+/// same of the same value.
 fn question(
     written: &Written,
+    stored: &[Field],
     guesses: &[&Value],
     lost: &Field,
     echoes: &[&Field],
@@ -169,10 +199,21 @@ fn question(
         Vec::from_iter([written.name, written.tag.map(|it| &it.1)].map(|it| it.unwrap_or(&Value::Nil)));
     parts.extend(guesses.iter().copied().chain([&Value::Nil]));
     parts.extend(names.into_iter().chain([&Value::Nil, &lost.0]).chain(echoes.iter().map(|it| &it.0)));
+    if written.tag.is_none() {
+        parts.extend([&Value::Nil].into_iter().chain(written.types).chain(stored.iter().map(|it| &it.0)));
+    }
     if written.tag.is_none() && echoes.is_empty() {
         parts.extend([&Value::Nil, &lost.1].into_iter().chain(candidates.iter().map(|it| &it.1)));
     }
     encode(parts)
+}
+
+/// The same for whether a `lost` value would fit some field. That is taken to depend only on its kind.
+fn question_of_fit(written: &Written, stored: &[Field], (name, value): &Field) -> Vec<u8> {
+    let about =
+        [written.name, written.tag.map(|it| &it.1), written.types].map(|it| it.unwrap_or(&Value::Nil));
+    let kind = Value::from(BuildHasherDefault::<DefaultHasher>::new().hash_one(discriminant(value)));
+    encode([&kind, name].into_iter().chain(about).chain(stored.iter().map(|it| &it.0)))
 }
 
 fn text<'a>(value: &Value<'a>) -> Option<&'a str> {
@@ -184,15 +225,30 @@ fn spelling<'a>(key: &'a Value<'a>) -> Result<&'a str, u64> {
     text(key).ok_or_else(|| digest(key))
 }
 
+/// Whether these two encodings differ at most in the order of lists and maps.
+pub(super) fn is_reordering(one: &[u8], other: &[u8]) -> bool {
+    let digest = |mut bytes| read_value_ref_with_max_depth(&mut bytes, MAX_LEVELS).ok().map(|it| digest(&it));
+    one == other || digest(one) == digest(other)
+}
+
 /// Leaves out notes, and the order of lists and maps.
 fn digest(value: &Value) -> u64 {
+    digest_by(value, &|_| true)
+}
+
+/// The same, of the fields whose names are `chosen`.
+fn digest_by(value: &Value, chosen: &impl Fn(&str) -> bool) -> u64 {
+    let digest = |value: &Value| digest_by(value, chosen);
     let sum = |digests: &mut dyn Iterator<Item = u64>, seed| {
         xxh3_64_with_seed(&digests.fold(0, u64::wrapping_add).to_le_bytes(), seed)
     };
     let entry = |(key, it): &Field| xxh3_64_with_seed(&digest(it).to_le_bytes(), digest(key));
     match value {
         Value::Array(items) => sum(&mut items.iter().map(digest), 1),
-        Value::Map(entries) => sum(&mut Written::of(entries).fields.iter().map(entry), 2),
+        Value::Map(entries) => sum(
+            &mut Written::of(entries).fields.iter().filter(|it| text(&it.0).is_none_or(chosen)).map(entry),
+            2,
+        ),
         Value::String(text) => xxh3_64_with_seed(text.as_bytes(), 3),
         other => other
             .as_u64()

@@ -114,7 +114,7 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
     let reread = |body: &[u8]| {
         let value =
             decode::<T, false>(body, &Notes::default()).or_else(|_| decode_carefully(body).map(|it| it.0));
-        rewrite::<T, false>(&value.ok()?, body, what).ok().map(|bytes| bytes.len())
+        rewrite::<T, false>(&value.ok()?, body, what).ok()
     };
     let find = |value: &T, understood: &[u8], notes| {
         let noted = rewrite::<T, true>(value, body, what)?;

@@ -143,6 +143,10 @@ impl<'a> Balance<'a> {
         self.0.iter().find(|(_, count)| **count > 0).map(|(name, _)| *name)
     }
 
+    pub fn is_even(&self, name: &str) -> bool {
+        self.0.get(name).is_none_or(|count| *count == 0)
+    }
+
     pub fn has_lost(&self, name: &str) -> bool {
         self.0.get(name).is_some_and(|count| *count > 0)
     }

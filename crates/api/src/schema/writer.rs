@@ -3,22 +3,38 @@
 //! It can also note the fields that `skip_serializing_if` leaves out, for [a comparison](super::misread).
 
 use std::any::type_name;
+use std::cell::Cell;
+use std::ops::Range;
 
 use serde::ser::{self, Serialize, Serializer};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::numbers::write_wide;
 
 /// Acts as any of the pieces that serde passes between a type and a format. If it is `NOTING`, each struct ends
-/// in one more field: its name, whether its first field is a tag, and the names that it has skipped, or nil if serde
-/// does not tell. A flattened struct, which is written as a map, begins with a nil. None of that is ever stored.
+/// in one more field: its name, whether its first field is a tag, the names that it has skipped or nil if there is no
+/// telling, and a digest of its fields' types. So does any map but a collection. None of that is ever stored.
 pub(super) struct Writer<T, const NOTING: bool>(pub T);
 
 /// The name of that field.
 pub(super) const NOTE: &str = "\0note";
 
+thread_local! {
+    /// The memory of the value that was last asked to write itself with notes.
+    static LATEST: Cell<Range<usize>> = const { Cell::new(0..0) };
+}
+
+fn memory_of<T: ?Sized>(value: &T) -> Range<usize> {
+    let start = std::ptr::from_ref(value).addr();
+    start..start + size_of_val(value)
+}
+
 impl<T: Serialize + ?Sized, const NOTING: bool> Serialize for Writer<&T, NOTING> {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if NOTING {
+            LATEST.set(memory_of(self.0));
+        }
         self.0.serialize(Writer::<_, NOTING>(serializer))
     }
 }
@@ -65,7 +81,8 @@ macro_rules! opening_fields {
         #[inline]
         fn $method(self, $($name: $type,)* length: usize) -> Result<Self::$compound, S::Error> {
             let inner = self.0.$method($($name,)* length + usize::from(NOTING))?;
-            Ok(Fields { inner, name: $title, count: 0, has_tag: false, is_copy: false, skipped: Vec::new() })
+            let (count, types, skipped) = Default::default();
+            Ok(Fields { inner, name: $title, count, types, has_tag: false, is_copy: false, skipped })
         }
     )*};
 }
@@ -99,15 +116,27 @@ impl<S: Serializer, const NOTING: bool> Serializer for Writer<S, NOTING> {
         serialize_struct_variant(name: Name, index: u32, variant: Name) -> SerializeStructVariant named variant
     }
 
-    type SerializeMap = Writer<S::SerializeMap, NOTING>;
+    type SerializeMap = Entries<S::SerializeMap, NOTING>;
 
     #[inline]
     fn serialize_map(self, length: Option<usize>) -> Result<Self::SerializeMap, S::Error> {
-        let mut map = self.0.serialize_map(length)?;
-        if NOTING && length.is_none() {
-            ser::SerializeMap::serialize_entry(&mut map, NOTE, &())?;
+        let inner = self.0.serialize_map(length.map(|length| length + usize::from(NOTING)))?;
+        Ok(Entries { inner, whole: if NOTING { LATEST.take() } else { 0..0 }, parts: Vec::new(), types: 0 })
+    }
+
+    #[inline]
+    fn collect_map<K: Serialize, V: Serialize, I: IntoIterator<Item = (K, V)>>(
+        self,
+        entries: I,
+    ) -> Result<S::Ok, S::Error> {
+        use ser::SerializeMap;
+        let entries = entries.into_iter();
+        let (least, most) = entries.size_hint();
+        let mut map = self.0.serialize_map(most.filter(|most| *most == least))?;
+        for (key, value) in entries {
+            map.serialize_entry(&Writer::<_, NOTING>(&key), &Writer::<_, NOTING>(&value))?;
         }
-        Ok(Writer(map))
+        map.end()
     }
 
     fn serialize_i128(self, number: i128) -> Result<S::Ok, S::Error> {
@@ -146,16 +175,59 @@ macro_rules! compounds {
 
 compounds! {
     SerializeSeq { serialize_element() }
-    SerializeMap { serialize_key() serialize_value() }
     SerializeTuple { serialize_element() }
     SerializeTupleStruct { serialize_field() }
     SerializeTupleVariant { serialize_field() }
+}
+
+/// A struct that is written as a map, because it flattens another or writes itself by hand. Nobody tells us what
+/// it skips. But it has no other field if those that it writes take up all of its memory.
+pub(super) struct Entries<S, const NOTING: bool> {
+    inner: S,
+    whole: Range<usize>,
+    parts: Vec<Range<usize>>,
+    types: u64,
+}
+
+impl<S: ser::SerializeMap, const NOTING: bool> ser::SerializeMap for Entries<S, NOTING> {
+    type Ok = S::Ok;
+    type Error = S::Error;
+
+    #[inline]
+    fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Result<(), S::Error> {
+        self.inner.serialize_key(&Writer::<_, NOTING>(key))
+    }
+
+    #[inline]
+    fn serialize_value<T: Serialize + ?Sized>(&mut self, part: &T) -> Result<(), S::Error> {
+        if NOTING {
+            self.parts.push(memory_of(part));
+            self.types = with_type::<T>(self.types);
+        }
+        self.inner.serialize_value(&Writer::<_, NOTING>(part))
+    }
+
+    #[inline]
+    fn end(mut self) -> Result<S::Ok, S::Error> {
+        if NOTING {
+            self.parts.sort_by_key(|part| part.start);
+            let extend = |end, part: &Range<usize>| if part.start == end { part.end } else { end };
+            let is_full = self.parts.iter().fold(self.whole.start, extend) >= self.whole.end;
+            self.inner.serialize_entry(NOTE, &("", false, is_full.then_some([""; 0]), self.types))?;
+        }
+        self.inner.end()
+    }
+}
+
+fn with_type<T: ?Sized>(digest: u64) -> u64 {
+    xxh3_64_with_seed(type_name::<T>().as_bytes(), digest)
 }
 
 pub(super) struct Fields<S, const NOTING: bool> {
     inner: S,
     name: Name,
     count: usize,
+    types: u64,
     has_tag: bool,
     /// It comes from a buffer of serde's, as a flattened variant does. That has forgotten what was skipped.
     is_copy: bool,
@@ -174,6 +246,7 @@ macro_rules! structs {
                     self.has_tag |= self.count == 0 && type_name::<T>() == "str";
                     self.is_copy |= type_name::<T>().ends_with("::content::Content");
                     self.count += 1;
+                    self.types = with_type::<T>(self.types);
                 }
                 self.inner.serialize_field(name, &Writer::<_, NOTING>(part))
             }
@@ -189,7 +262,7 @@ macro_rules! structs {
                 if NOTING {
                     // An empty struct may be a copy too.
                     let is_told = !self.is_copy && self.count + self.skipped.len() > 0;
-                    let note = (self.name, self.has_tag, is_told.then_some(&self.skipped));
+                    let note = (self.name, self.has_tag, is_told.then_some(&self.skipped), self.types);
                     self.inner.serialize_field(NOTE, &note)?;
                 }
                 self.inner.end()

@@ -281,10 +281,31 @@ fn an_older_build_reads_an_added_field_beside_one_that_was_skipped() {
 #[should_panic(expected = "an added field is taken for a rename")]
 fn an_older_build_reads_a_field_that_was_added_to_a_flattened_struct() {
     heroes! {
-        struct Flat { #[serde(flatten)] sword: Sword }
+        /// Its padding has room for a skipped field.
+        struct Flat { gold: u32, #[serde(flatten)] sword: Sword }
     }
-    let outcome = read::<Flat>(&mut world_with(json!({"edge": 1, "new": 1})));
-    assert!(outcome == Ok(Flat { sword: Sword { edge: 1 } }), "an added field is taken for a rename");
+    let outcome = read::<Flat>(&mut world_with(json!({"gold": 5, "edge": 1, "new": 1})));
+    assert!(
+        outcome == Ok(Flat { gold: 5, sword: Sword { edge: 1 } }),
+        "an added field is taken for a rename"
+    );
+}
+
+#[test]
+fn a_flattened_struct_with_no_room_for_a_skipped_field_may_have_an_unknown_one() {
+    parts! {
+        struct Purse { gold: u64, name: String }
+        struct Belt { #[serde(default, skip_serializing_if = "std::ops::Not::not")] sword: bool }
+    }
+    heroes! {
+        struct Full { level: u64, #[serde(flatten)] purse: Purse }
+        struct Padded { level: u64, #[serde(flatten)] belt: Belt }
+        struct Boxed { level: u64, #[serde(flatten)] belt: Box<Belt> }
+    }
+    let world = || world_with(json!({"level": 1, "gold": 5, "name": "Ann", "weapon": true}));
+    assert_eq!(read::<Full>(&mut world()).map(|hero| hero.purse.gold), Ok(5));
+    assert_rejected(read::<Padded>(&mut world()), "wrong_type", "is stored but unknown");
+    assert_rejected(read::<Boxed>(&mut world()), "wrong_type", "is stored but unknown");
 }
 
 #[test]
@@ -406,6 +427,113 @@ fn one_variants_alias_does_not_vouch_for_another_with_the_same_fields() {
     assert_rejected(read::<A>(&mut world_with(items)), "wrong_type", "missing field `sword`");
     let items = json!([{"weapon": 7, "a": 1}, {"weapon": 7, "a": true}]);
     assert_rejected(read::<B>(&mut world_with(items)), "wrong_type", "missing field `sword`");
+}
+
+#[test]
+fn an_untagged_twins_default_is_not_taken_for_the_stored_value() {
+    fn seven() -> u8 {
+        7
+    }
+    heroes! {
+        #[serde(untagged)]
+        enum Gear {
+            Ring { #[serde(alias = "weapon")] sword: u8, shield: Option<u8>, a: u8 },
+            Belt { #[serde(default = "seven")] sword: u8, shield: Option<u8>, a: bool },
+        }
+        struct Bag(Vec<Gear>);
+    }
+    // The newer build calls a belt's shield `weapon`.
+    let items = json!([{"weapon": 7, "a": 1}, {"weapon": 7, "a": true}]);
+    assert_rejected(read::<Bag>(&mut world_with(items)), "wrong_type", "`weapon`");
+}
+
+#[test]
+fn a_rename_does_not_turn_an_untagged_variant_into_another() {
+    heroes! {
+        #[serde(untagged)] enum Gear { Armed { a: u8, sword: u8 }, Plain { a: u8 }, Other { b: u8 } }
+    }
+    assert_rejected(read::<Gear>(&mut world_with(json!({"a": 1, "weapon": 7}))), "wrong_type", "`weapon`");
+    assert_eq!(read(&mut world_with(json!({"a": 1, "title": "Sir"}))), Ok(Gear::Plain { a: 1 }));
+    assert_eq!(
+        read(&mut world_with(json!({"a": 1, "sword": 2, "b": 3}))),
+        Ok(Gear::Armed { a: 1, sword: 2 })
+    );
+    assert_eq!(read(&mut world_with(json!({"b": 1, "level": 7}))), Ok(Gear::Other { b: 1 }));
+}
+
+/// A known bug: `journal/bugs/untagged-falls-through.md`.
+#[test]
+#[should_panic(expected = "one untagged variant is read as another")]
+fn a_rename_further_in_does_not_turn_an_untagged_variant_into_another() {
+    heroes! {
+        #[serde(untagged)] enum Gear { Armed { a: u8, sword: Sword }, Plain { a: u8 } }
+    }
+    let outcome = read::<Gear>(&mut world_with(json!({"a": 1, "sword": {"sharpness": 7}})));
+    assert!(outcome != Ok(Gear::Plain { a: 1 }), "one untagged variant is read as another");
+}
+
+#[test]
+fn a_renamed_field_is_noticed_in_a_set_that_comes_back_in_another_order() {
+    parts! {
+        #[serde(untagged)] enum Gear { Ring { a: Vec<u8> }, Belt { a: Vec<bool>, sword: Option<u8> } }
+    }
+    heroes! {
+        struct Bag(BTreeSet<Gear>);
+    }
+    let items = json!([{"a": [true], "weapon": 7}, {"a": [1]}]);
+    assert_rejected(read::<Bag>(&mut world_with(items)), "wrong_type", "`weapon`");
+}
+
+#[test]
+fn a_renamed_field_is_noticed_in_a_type_that_writes_itself_by_hand() {
+    use serde::ser::{SerializeMap, SerializeStruct};
+
+    #[derive(Deserialize, Clone, Debug, PartialEq)]
+    struct Belt<const AS_MAP: bool> {
+        sword: Option<u8>,
+        a: u8,
+    }
+    impl<const AS_MAP: bool> Serialize for Belt<AS_MAP> {
+        fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            let fields =
+                Vec::from_iter(self.sword.map(|it| ("sword", it)).into_iter().chain([("a", self.a)]));
+            if AS_MAP {
+                let mut map = to.serialize_map(Some(fields.len()))?;
+                fields.iter().try_for_each(|(name, it)| map.serialize_entry(name, it))?;
+                return map.end();
+            }
+            let mut belt = to.serialize_struct("Belt", fields.len())?;
+            fields.iter().try_for_each(|(name, it)| belt.serialize_field(name, it))?;
+            belt.end()
+        }
+    }
+    heroes! {
+        #[serde(tag = "is")] enum Gear { Map(Belt<true>), Struct(Belt<false>) }
+    }
+    let is_read = |is, name: &str| read::<Gear>(&mut world_with(json!({"is": is, name: 7, "a": 1}))).is_ok();
+    assert_eq!(["Map", "Struct"].map(|is| [is_read(is, "sword"), is_read(is, "weapon")]), [[true, false]; 2]);
+}
+
+#[test]
+fn a_field_that_was_added_to_every_variant_is_read_in_a_large_object() {
+    parts! {
+        #[derive(Hash)] struct Gem { cuts: u16, name: String }
+        #[derive(Hash)] #[serde(tag = "is")] enum Tagged { Ring { gem: Gem }, Belt { worth: u16 }, Cloak(Gem) }
+        #[serde(untagged)] enum Untagged { Ring { gem: Gem }, Belt { worth: u16 }, Cloak(Gem) }
+    }
+    heroes! {
+        struct A { list: std::collections::HashSet<Tagged>, grid: Vec<Vec<Tagged>> }
+        struct B { list: BTreeSet<Untagged>, grid: Vec<Vec<Untagged>> }
+    }
+    let item = |n: u16| match n % 3 {
+        0 => json!({"is": "Ring", "gem": {"cuts": n, "name": "a", "new": n}, "new": [n]}),
+        1 => json!({"is": "Belt", "worth": n, "new": format!("{n}")}),
+        _ => json!({"is": "Cloak", "cuts": n, "name": "b", "new": n}),
+    };
+    let items = |count| Vec::from_iter((0..count).rev().map(item));
+    let hero = json!({"list": items(6000), "grid": vec![items(32); 32]});
+    assert_eq!(read::<A>(&mut world_with(hero.clone())).unwrap().list.len(), 6000);
+    assert_eq!(read::<B>(&mut world_with(hero)).unwrap().list.len(), 6000);
 }
 
 #[test]
@@ -574,8 +702,7 @@ fn a_newer_field_is_noticed_however_serde_hides_it() {
     let sail = json!({"it": {"is": "Sail", "knots": 1}});
     check::<A>(sail, json!({"it": {"is": "Sail", "knots": 1, "new": 1}}), |a| a.it = None);
     check::<B>(json!({"it": {"knots": 1}}), json!({"it": {"knots": 1, "new": 1}}), |b| b.it = None);
-    change::<C>(&mut world_with(json!({"edge": 1})), |c| c.it.sword.edge = 2).unwrap();
-    assert_rejected(read::<C>(&mut world_with(json!({"edge": 1, "new": 1}))), "wrong_type", "`new`");
+    check::<C>(json!({"edge": 1}), json!({"edge": 1, "new": 1}), |c| c.it.sword.edge = 2);
     check::<D>(json!({"Sail": {"knots": 1}}), json!({"Sail": {"knots": 1, "new": 1}}), |d| d.0 = Order::Rest);
     check::<E>(json!([{"edge": 2}, {"edge": 1}]), json!([{"edge": 2}, {"edge": 1, "new": 1}]), |e| {
         e.0.clear()

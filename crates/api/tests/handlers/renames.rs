@@ -1,10 +1,14 @@
 //! Each of several builds reads what each other has written, in every shape that serde offers. It gets the right
 //! answer or a refusal, and it is refused only where `docs/changing-types.md` says so.
 
+use std::any::Any;
+use std::cell::Cell;
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use proptest::prelude::*;
-use serde::de::DeserializeOwned;
+use serde::{Deserializer, Serializer};
 use unzoned_api::host::{Rejection, Value};
 use unzoned_api::prelude::*;
 
@@ -13,15 +17,17 @@ use crate::world::World;
 /// What an item means, whatever a build calls it: whether it is a belt, its sword, and its age.
 type Meaning = (bool, Option<u8>, Option<u8>);
 
-trait Item: Serialize + DeserializeOwned + Clone + Ord + Send + Sync + 'static {
-    fn new(meaning: Meaning) -> Self;
+trait Item: Any + Send + Sync {
+    fn new(meaning: Meaning) -> Self
+    where
+        Self: Sized;
     fn meaning(&self) -> Meaning;
 }
 
 /// Makes an enum whose two variants have the fields of a ring and of a belt, or hold those structs.
 macro_rules! shape {
     ($(#[$how:meta])? $name:ident, $sword:ident, $ring:tt, $belt:tt) => {
-        #[derive(Serialize, Deserialize, Clone, PartialEq, Eq, PartialOrd, Ord)]
+        #[derive(Serialize, Deserialize)]
         $(#[$how])?
         pub enum $name { Ring $ring, Belt $belt }
 
@@ -37,7 +43,7 @@ macro_rules! shape {
         }
     };
     ($(#[$how:meta])? $name:ident holds $(#[$field:meta])? $inner:ty) => {
-        #[derive(Serialize, Deserialize, Clone, PartialEq, Eq, PartialOrd, Ord)]
+        #[derive(Serialize, Deserialize)]
         $(#[$how])?
         pub enum $name { Only { $(#[$field])? inner: $inner } }
 
@@ -71,11 +77,6 @@ macro_rules! build {
             shape!(#[serde(tag = "of")] Nested holds Tagged);
             shape!(FlatTagged holds #[serde(flatten)] Tagged);
             shape!(FlatPlain holds #[serde(flatten)] Plain);
-
-            pub const SHAPES: [Shape; 7] = [
-                Shape::of::<Plain>(), Shape::of::<Tagged>(), Shape::of::<Adjacent>(), Shape::of::<Untagged>(),
-                Shape::of::<Nested>(), Shape::of::<FlatTagged>(), Shape::of::<FlatPlain>(),
-            ];
         }
     };
 }
@@ -91,43 +92,85 @@ build!(
     gem(skip)
 );
 
-const BUILDS: [(&str, [Shape; 7]); 4] = [
-    ("old", old::SHAPES),
-    ("sparse", sparse::SHAPES),
-    ("wider", wider::SHAPES),
-    ("renamed", renamed::SHAPES),
-];
+const BUILDS: [&str; 4] = ["old", "sparse", "wider", "renamed"];
 /// The shapes from here on are flattened.
 const FIRST_FLAT: usize = 5;
 
-#[derive(Serialize, Deserialize, Clone)]
-#[serde(bound = "")]
-struct Bag<T: Item> {
-    list: Vec<T>,
-    set: BTreeSet<T>,
-    map: BTreeMap<usize, T>,
-    keys: BTreeMap<T, ()>,
+thread_local! {
+    /// The build and the shape that are in use.
+    static TYPE: Cell<(&'static str, usize)> = const { Cell::new(("", 0)) };
 }
 
-impl<T: Item> Object for Bag<T> {
-    const KIND: &'static str = "bag";
+/// Evaluates `$body` with `$T` as that type.
+macro_rules! with_type {
+    ($T:ident => $body:expr) => {
+        match TYPE.get().0 {
+            "old" => with_type!(old, $T => $body),
+            "sparse" => with_type!(sparse, $T => $body),
+            "wider" => with_type!(wider, $T => $body),
+            _ => with_type!(renamed, $T => $body),
+        }
+    };
+    ($build:ident, $T:ident => $body:expr) => {
+        with_type!($build [0 Plain 1 Tagged 2 Adjacent 3 Untagged 4 Nested 5 FlatTagged 6 FlatPlain] $T => $body)
+    };
+    ($build:ident [$($number:literal $shape:ident)*] $T:ident => $body:expr) => {
+        match TYPE.get().1 {
+            $($number => { type $T = $build::$shape; $body })*
+            _ => unreachable!("there are seven shapes"),
+        }
+    };
 }
 
-#[derive(Clone, Copy)]
-struct Shape {
-    write: fn(Vec<Meaning>, u8) -> Bytes,
-    read: fn(Bytes) -> Result<BTreeSet<Meaning>, Rejection>,
-}
+/// An item of that type. A bag for each type would take minutes to compile.
+#[derive(Clone)]
+struct Held(Arc<dyn Item>);
 
-impl Shape {
-    const fn of<T: Item>() -> Shape {
-        Shape { write: write::<T>, read: read::<T> }
+impl Serialize for Held {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        with_type!(T => (&*self.0 as &dyn Any).downcast_ref::<T>().unwrap().serialize(to))
     }
 }
 
+impl<'de> Deserialize<'de> for Held {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Held, D::Error> {
+        with_type!(T => Ok(Held(Arc::new(T::deserialize(from)?))))
+    }
+}
+
+impl Ord for Held {
+    fn cmp(&self, other: &Held) -> Ordering {
+        self.0.meaning().cmp(&other.0.meaning())
+    }
+}
+
+impl PartialOrd for Held {
+    fn partial_cmp(&self, other: &Held) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Held {
+    fn eq(&self, other: &Held) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Held {}
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Bag {
+    list: Vec<Held>,
+    set: BTreeSet<Held>,
+    map: BTreeMap<usize, Held>,
+    keys: BTreeMap<Held, ()>,
+}
+
 /// Puts the items in one of the bag's fields.
-fn write<T: Item>(items: Vec<Meaning>, field: u8) -> Bytes {
-    let items = |of| items.iter().filter(move |_| field == of).copied().map(T::new);
+fn write(build: &'static str, shape: usize, items: &[Meaning], field: u8) -> Bytes {
+    TYPE.set((build, shape));
+    let hold = |&meaning| with_type!(T => Held(Arc::new(T::new(meaning))));
+    let items = |of| items.iter().filter(move |_| field == of).map(hold);
     let bag = Bag {
         list: items(0).collect(),
         set: items(1).collect(),
@@ -139,12 +182,13 @@ fn write<T: Item>(items: Vec<Meaning>, field: u8) -> Bytes {
     world.objects[&"bag".into()].bytes().clone()
 }
 
-fn read<T: Item>(bytes: Bytes) -> Result<BTreeSet<Meaning>, Rejection> {
+fn read(build: &'static str, shape: usize, bytes: Bytes) -> Result<BTreeSet<Meaning>, Rejection> {
+    TYPE.set((build, shape));
     let mut world = World::default();
     world.objects.insert("bag".into(), Value::new(bytes));
     world.eval(|tx| {
-        let Bag { list, set, map, keys } = &*tx.read(Ref::<Bag<T>>::singleton())?;
-        Ok(list.iter().chain(set).chain(map.values()).chain(keys.keys()).map(T::meaning).collect())
+        let Bag { list, set, map, keys } = &*tx.read(Ref::<Bag>::singleton())?;
+        Ok(list.iter().chain(set).chain(map.values()).chain(keys.keys()).map(|it| it.0.meaning()).collect())
     })
 }
 
@@ -168,11 +212,11 @@ proptest! {
         field in 0..4u8,
     ) {
         for shape in 0..7 {
-            for (writer, writes) in BUILDS {
-                let bytes = (writes[shape].write)(items.clone(), field);
-                for (reader, reads) in BUILDS {
+            for writer in BUILDS {
+                let bytes = write(writer, shape, &items, field);
+                for reader in BUILDS {
                     let case = format!("{reader} reads shape {shape} of {writer}");
-                    match (reads[shape].read)(bytes.clone()) {
+                    match read(reader, shape, bytes.clone()) {
                         Ok(read) => prop_assert_eq!(read, BTreeSet::from_iter(items.clone()), "{}", case),
                         Err(why) => prop_assert!(may_refuse(writer, reader, shape, field, &items), "{case}: {why}"),
                     }

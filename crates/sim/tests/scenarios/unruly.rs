@@ -6,9 +6,9 @@ use unzoned_api::Key;
 use unzoned_api::host::Patience;
 use unzoned_cell::{CellId, Config, NodeId};
 use unzoned_check::Answer;
-use unzoned_sim::{Fault, Latency, MS, SECOND, Setup, Unruly};
+use unzoned_sim::{Fault, Hang, Latency, MS, SECOND, Setup, Unruly};
 
-use crate::stage::{A, B, D, Stage, play, play_with};
+use crate::stage::{A, B, C, D, Stage, play, play_on, play_with};
 
 fn answer(stage: &mut Stage, player: usize, task: Unruly) -> String {
     let mark = stage.send_unruly(player, task);
@@ -58,6 +58,47 @@ fn a_task_that_never_settles_is_named_as_the_cause_however_slow_its_attempts_are
             assert_eq!(answer(stage, player, Unruly::Wander), "unsettled");
         });
     }
+}
+
+#[test]
+fn a_sound_task_that_asks_in_any_order_is_not_blamed_for_an_object_that_does_not_come() {
+    let setup = |seed| {
+        let mut setup = Setup::quiet(seed, 3, 3);
+        setup.client.silence = Duration::from_secs(60);
+        setup
+    };
+    play_on(setup, |stage| {
+        let player = stage.player_in(A);
+        let (before, mark) =
+            (stage.coverage().times("attempts_abandoned"), stage.send_unruly(player, Unruly::Browse));
+        stage.until("some attempts", |world| world.coverage().times("attempts_abandoned") > before + 6);
+        (1..=3).for_each(|node| stage.apply(Fault::DiskHang(NodeId(node), Hang::Reads, 6 * SECOND)));
+        let answer = stage.await_answer(mark);
+        assert!(matches!(&answer, Answer::Rejected { code, .. } if code == "unavailable"), "{answer:?}");
+        stage.run_for(2 * SECOND);
+    });
+}
+
+#[test]
+fn tasks_and_timers_that_decode_more_than_the_cache_holds_run_once_while_others_want_their_objects() {
+    play_with(Config { cache_bytes: 4 << 20, ..Config::default() }, 3, 3, |stage| {
+        let ([student, _, first], second) = ([A, A, B].map(|cell| stage.player_in(cell)), stage.player_in(C));
+        (0..16).for_each(|tome| assert_eq!(answer(stage, first, Unruly::Pen(tome)), "committed"));
+        for (writes, later) in [(false, false), (true, false), (false, true), (true, true)] {
+            let mark = stage.send_unruly(student, Unruly::Study { tomes: 16, writes, later });
+            for tome in 0..8 {
+                let marks = [(first, tome), (second, 15 - tome)]
+                    .map(|(by, it)| stage.send_unruly(by, Unruly::Pen(it)));
+                marks
+                    .into_iter()
+                    .for_each(|it| assert!(matches!(stage.await_answer(it), Answer::Committed(_))));
+            }
+            let answer = stage.await_answer(mark);
+            assert!(matches!(answer, Answer::Committed(_)), "{answer:?}");
+        }
+        stage.run_for(5 * SECOND);
+        assert_eq!(answer(stage, student, Unruly::Count(4)), "committed");
+    });
 }
 
 #[test]

@@ -85,7 +85,17 @@ enum Command {
 }
 
 pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
-    let outcome = match Cli::parse().command {
+    match run(Cli::parse().command, logic) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command, logic: Arc<Handlers>) -> anyhow::Result<()> {
+    match command {
         Command::Dev(dev) => check_allocator().and_then(|()| dev.run(logic)),
         Command::Node(mut node) => {
             node.0.only_joins = node.0.initial_nodes.is_none();
@@ -108,13 +118,6 @@ pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
         Command::Token(token) => token.run(),
         Command::Certs(command) => command.run(),
         Command::Types(types) => types.run(&logic),
-    };
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
     }
 }
 
@@ -136,4 +139,18 @@ fn node_config(command: &[String]) -> anyhow::Result<NodeConfig> {
 fn program() -> anyhow::Result<String> {
     let path = std::env::current_exe().context("cannot find the path of this program")?;
     Ok(path.display().to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// These tests have the system's allocator. No folder can be made at that path, so no node starts in any case.
+    #[test]
+    fn a_game_whose_own_allocator_is_not_wrapped_starts_no_node() {
+        for line in ["game dev --dir /dev/null/world", "game node --insecure --data /dev/null/world"] {
+            let error = run(Cli::parse_from(line.split(' ')).command, Arc::new(Handlers::new())).unwrap_err();
+            assert!(error.to_string().contains("unzoned::Stoppable"), "`{line}` got as far as: {error:#}");
+        }
+    }
 }
