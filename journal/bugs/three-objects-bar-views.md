@@ -12,12 +12,18 @@ A view is worked out once for all its watchers, so it has no caller, and all vie
 
 ## Fix
 
-None yet. Each runaway costs a thread for good, and a player can make objects without end, so at some point somebody must be refused. These were thought through, and none was built:
+None yet. Each runaway costs a thread for good, and a player can make objects without end, so at some point somebody must be refused.
+
+One cure was built, run on a real node, and thrown away: a task works out the views of all that it writes, so that the runaway is its own account's, and the object is never stored. That did cure the case above.
+The player's three tasks were `runaway`, and another's watch worked. But he then made three objects that were one hit short of looping, and three other players hit them. That barred the task `hit` for everybody, where
+without the cure only the views were barred. A fault in a view would so stop play, and every write would pay for the views of its kind.
+
+These were only thought through:
 
 - Bar only each object. One player could then cause failovers without end.
 - Charge the accounts that were watching. Where a view is public those are the victims, and three of them would bar the kind as before.
 - Spare the objects that have been shown before, or bar the account from new watches. A player can watch sound objects first, and spoil them afterwards.
-- Charge whoever wrote the object last. That is the right account, but it would have to be stored with every object, and travel with it.
+- Charge whoever wrote the object last. As that run shows, he may be a victim. And it would have to be stored with every object, and travel with it.
 
 ## What it cost
 

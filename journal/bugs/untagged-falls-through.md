@@ -19,10 +19,14 @@ That finds a rename of one of the variant's own fields. It does not find a varia
 where numbers are ignored. No trial can make up a value that such a variant would accept. To refuse every unknown field in an untagged enum would cure it, but the runtime cannot tell such an enum from a struct
 inside a tagged one, and an added field must be readable in both. So give the object a new version when an untagged variant changes in any other way than by a new field.
 
+The same advice covers what is left of [`twins-share-trials`](twins-share-trials.md). Two variants with the same fields and types, which only a `deserialize_with` tells apart, look like one to us. If one reads a name through an alias, and
+the other's default equals the stored value, a rename in the other goes unseen. A trial for each item would cure that, but would refuse any object with more than about 4,000 items that are read through an alias.
+
 ## What it cost
 
 A field that is added to an untagged variant is `wrong_type` for an older build, if its value would complete an earlier variant. Each kind of unknown field out of sight takes 2 trials in a tagged variant, and 10 or more elsewhere.
 
 ## Tests
 
-In `crates/api/tests/handlers/changing_types.rs`. `a_rename_does_not_turn_an_untagged_variant_into_another` failed before the fix. `a_rename_further_in_does_not_turn_an_untagged_variant_into_another` is expected to fail.
+In `crates/api/tests/handlers/changing_types.rs`. `a_rename_does_not_turn_an_untagged_variant_into_another` failed before the fix. `a_rename_further_in_does_not_turn_an_untagged_variant_into_another` and
+`untagged_twins_that_only_a_function_tells_apart_share_no_trial` are expected to fail.

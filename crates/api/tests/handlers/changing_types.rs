@@ -447,6 +447,28 @@ fn an_untagged_twins_default_is_not_taken_for_the_stored_value() {
     assert_rejected(read::<Bag>(&mut world_with(items)), "wrong_type", "`weapon`");
 }
 
+/// A known bug: `journal/bugs/untagged-falls-through.md`.
+#[test]
+#[should_panic(expected = "one untagged twin has answered for another")]
+fn untagged_twins_that_only_a_function_tells_apart_share_no_trial() {
+    fn seven() -> u8 {
+        7
+    }
+    fn odd<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u8, D::Error> {
+        Some(u8::deserialize(from)?).filter(|it| it % 2 == 1).ok_or(serde::de::Error::custom("even"))
+    }
+    heroes! {
+        #[serde(untagged)]
+        enum Gear {
+            Ring { #[serde(alias = "weapon")] sword: u8, shield: Option<u8>, #[serde(deserialize_with = "odd")] a: u8 },
+            Belt { #[serde(default = "seven")] sword: u8, shield: Option<u8>, a: u8 },
+        }
+        struct Bag(Vec<Gear>);
+    }
+    let outcome = read::<Bag>(&mut world_with(json!([{"weapon": 7, "a": 1}, {"weapon": 7, "a": 2}])));
+    assert!(outcome.is_err(), "one untagged twin has answered for another");
+}
+
 #[test]
 fn a_rename_does_not_turn_an_untagged_variant_into_another() {
     heroes! {
