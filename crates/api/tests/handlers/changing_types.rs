@@ -465,7 +465,7 @@ fn untagged_twins_that_only_a_function_tells_apart_share_no_trial() {
         }
         struct Bag(Vec<Gear>);
     }
-    let outcome = read::<Bag>(&mut world_with(json!([{"weapon": 7, "a": 1}, {"weapon": 7, "a": 2}])));
+    let outcome = read::<Bag>(&mut world_with(json!([{"weapon": 200, "a": 1}, {"weapon": 7, "a": 2}])));
     assert!(outcome.is_err(), "one untagged twin has answered for another");
 }
 
