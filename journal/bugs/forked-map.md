@@ -88,3 +88,4 @@ After two maps are joined, a muster also waits for the nodes that only the older
   The cell then has two foundings, though its data is one. The node's data is kept, and the others go on. The window is the time that a map takes to reach the nodes. It was not staged.
 - **The map's size** had been measured without the foundings. With them, the largest world's takes 504 KiB. With 80,000 retired cells too, it takes 1,277 KiB of the 1,536 that etcd allows, and
   three nodes with 8,000 retired cells take 85 KiB. Nothing is ever forgotten, so that is a limit on a world's life.
+- With the checks in `births.rs` taken out, both tests of a node that has lost both its maps fail, and so does `a_replica_does_not_follow_the_leader_of_another_cell_of_its_number`.
