@@ -69,7 +69,7 @@ pub(crate) enum Message {
     Succeeded(Era),
     /// The sender has this, where the receiver has said that it has another.
     Forked(Mark),
-    /// The sender's disk is often behind, so it is handed the lead only by a leader that is stopping.
+    /// The sender's disk is often behind, so it is handed the lead only by a leader that must go.
     Lagging,
     /// The sender has gone on from survivors too, and asks whether that was given up.
     Contest(Era, Option<Uptime>),

@@ -95,7 +95,9 @@ impl Steward {
         let (Setting { turn, stopping, .. }, is_leaving) = (*setting, setting.stopping || setting.lagging);
         let Survey { now, group, wish: Wish { seats: wished, .. }, election_timeout } = *survey;
         self.stopping.retain(|_, at| now - *at < STEADY_FOR * election_timeout);
-        self.lagging.retain(|_, at| !stopping && now - *at < STEADY_FOR * election_timeout);
+        // A leader that must go cannot wait for a better disk.
+        let may_stay = !stopping && wished.contains(&group.id.node());
+        self.lagging.retain(|_, at| may_stay && now - *at < STEADY_FOR * election_timeout);
         let fit_on = |node: NodeId| {
             let voter = group.membership().voters.iter().rfind(|id| id.node() == node).copied();
             let is_staying = |&id: &ReplicaId| {

@@ -2,9 +2,9 @@
 
 use unzoned_cell::{CellId, Config, NodeId};
 use unzoned_check::Answer;
-use unzoned_sim::{Fault, Hang, MS, SECOND, World};
+use unzoned_sim::{Fault, Hang, MS, SECOND, Setup, World};
 
-use crate::stage::{A, B, Stage, play_with};
+use crate::stage::{A, B, Stage, play_on, play_with};
 
 /// Some tens of tasks fill either.
 fn small_backlog() -> Config {
@@ -106,7 +106,13 @@ fn a_leader_whose_disk_stalls_again_and_again_hands_over() {
 }
 
 /// For so long, a player writes new lists while these stores stall for 4 s at a time, with `gap` in between.
-fn stall_again_and_again(stage: &mut Stage, player: usize, nodes: &[NodeId], gap: u64, lasting: u64) {
+fn stall_again_and_again(
+    stage: &mut Stage,
+    (player, cell): (usize, CellId),
+    nodes: &[NodeId],
+    gap: u64,
+    lasting: u64,
+) {
     let (start, mut last) = (stage.now(), None);
     let mut stalls = Vec::from_iter((0..nodes.len() as u64).map(|n| start + n * 1300 * MS));
     while stage.now() < start + lasting {
@@ -117,7 +123,7 @@ fn stall_again_and_again(stage: &mut Stage, player: usize, nodes: &[NodeId], gap
             }
         }
         if last.is_none_or(|mark| stage.answer(mark).is_some()) {
-            let list = stage.list_in(A, &stage.now().to_string());
+            let list = stage.list_in(cell, &stage.now().to_string());
             last = Some(stage.send(player, &[], &[&list], None));
         }
         stage.run_for(20 * MS);
@@ -133,7 +139,7 @@ fn term(stage: &Stage) -> u64 {
 fn a_leader_whose_disk_stalls_for_half_of_the_time_hands_over_once_and_gets_the_lead_back_when_it_is_well() {
     play_with(small_backlog(), 3, 3, |stage| {
         let (player, leader, before) = (stage.player_in(A), stage.leader(A), term(stage));
-        stall_again_and_again(stage, player, &[leader], 4 * SECOND, 60 * SECOND);
+        stall_again_and_again(stage, (player, A), &[leader], 4 * SECOND, 60 * SECOND);
         assert!(stage.leader(A) != leader && term(stage) == before + 1, "{} terms", term(stage) - before);
         stage.until("the lead to return", |world| world.cluster.leader(A).is_some_and(|it| it.0 == leader));
     });
@@ -143,15 +149,34 @@ fn a_leader_whose_disk_stalls_for_half_of_the_time_hands_over_once_and_gets_the_
 fn the_lead_does_not_go_round_while_all_disks_stall_but_leaves_one_that_hangs() {
     play_with(small_backlog(), 3, 3, |stage| {
         let (player, nodes, before) = (stage.player_in(A), stage.cluster.node_ids(), term(stage));
-        stall_again_and_again(stage, player, &nodes, SECOND, 90 * SECOND);
+        stall_again_and_again(stage, (player, A), &nodes, SECOND, 90 * SECOND);
         assert!(term(stage) <= before + 2, "the lead moved {} times", term(stage) - before);
 
         let leader = stage.leader(A);
         stage.apply(Fault::DiskHang(leader, Hang::Store, 20 * SECOND));
         let others = stage.others(leader);
-        stall_again_and_again(stage, player, &others, SECOND, 19 * SECOND);
+        stall_again_and_again(stage, (player, A), &others, SECOND, 19 * SECOND);
         assert_ne!(stage.leader(A), leader);
         // The audit wants the faults to be over.
+        stage.run_for(5 * SECOND);
+    });
+}
+
+/// The cell's turn to change its leader comes late, so its newest replica lags too by then.
+#[test]
+fn a_node_that_is_drained_gives_up_a_lead_though_all_other_disks_stall() {
+    let setup = |seed| Setup { cell: small_backlog(), shares: vec![8, 1, 1, 1], ..Setup::quiet(seed, 4, 3) };
+    play_on(setup, |stage| {
+        let layout = stage.cluster.layout();
+        let cell = layout.cell_ids().filter(|cell| layout.cells[cell].seats[0] == NodeId(1)).last().unwrap();
+        let (writer, node) = ((stage.player_in(cell), cell), layout.cells[&cell].seats[1]);
+        let others = stage.others(node);
+        stall_again_and_again(stage, writer, &others, SECOND, 30 * SECOND);
+        assert_eq!(stage.leader(cell), node, "the only sound disk leads");
+        stage.apply(Fault::Drain(node, true));
+        stall_again_and_again(stage, writer, &others, SECOND, 60 * SECOND);
+        assert!(!stage.cluster.layout().cells[&cell].seats.contains(&node));
+        assert_ne!(stage.leader(cell), node, "the drain waits for the other disks");
         stage.run_for(5 * SECOND);
     });
 }

@@ -32,7 +32,7 @@ fn a_cell_retires_though_the_others_never_stop_reading_one_of_its_objects() {
     });
 }
 
-/// The cell has about 100 keys and may move 20 a second. Each task makes one more, in any of four cells.
+/// The cell has about 400 idle keys and may move 20 a second. Each task makes one more, in any of four cells.
 fn drain_while_players_make_keys(tasks_per_s: u64) {
     let mut setup = Setup::quiet(0, 4, 3);
     (setup.cell.move_bytes_per_s, setup.cell.handover_keys) = (20 << 10, 10);
@@ -44,8 +44,11 @@ fn drain_while_players_make_keys(tasks_per_s: u64) {
         stage.send(players[id % 3], &[], &[], Some(&id.to_string()));
         stage.run_for(SECOND / tasks_per_s);
     };
-    (0..400).for_each(|_| make_key(&mut stage));
+    (0..1600).for_each(|_| make_key(&mut stage));
+    // Keys that are in use hold no slot back, and those made before the drain begins cannot outrun it.
+    stage.run_for(10 * SECOND);
     stage.apply(Fault::Drain(stage.leader(D), true));
+    stage.until("the drain to begin", |world| !world.cluster.layout().moves.is_empty());
     let give_up = stage.now() + 40 * SECOND;
     while stage.cluster.layout().stage(D).is_some() {
         assert!(stage.now() < give_up, "the players have outrun the drain");
