@@ -4,13 +4,10 @@
 
 ## How it showed
 
-It was suspected from [79](../79-seats-that-move.md), and then staged in the simulator. A retiring cell has about 100 keys, and may move 20 a second.
+It was suspected from [79](../79-seats-that-move.md), and then staged in the simulator. A retiring cell has about 400 idle keys, and may move 20 a second.
+If its slots gain 20 keys a second at first, the drain takes 28 s. With 200 it has not ended after 40 s.
 
-| new keys a second in its slots, at first | the drain took |
-|--:|--:|
-| 20 | 15 s |
-| 100 | 35 s |
-| 200 | over 40 s |
+The first staging did not show this. Its keys were all in use, so nearly all slots went within seconds. What it timed was the moving of the keys that players had made before the drain began.
 
 By default a cell moves about 4,000 small objects a second, so it would have to gain some tens of thousands.
 
@@ -25,6 +22,8 @@ None. Each of these was considered, and is worse than a slow drain, which an ope
 
 - Slots could go ahead of their objects. But each object that waits has a record in both cells' books, so players could fill their memory.
 - The mover could exceed `--move-rate` by as much as players add. But that rate is what an operator has said the disks can spare.
+  We tried it, in about ten lines: each byte that a retiring cell gained let one more go. Both drains above then took 20 s. But by default the mover's reads are the tighter limit, at 2,560 objects a second,
+  so it would have broken that flag's promise and helped mostly where the rate was lowered. To read further ahead needs a bound in bytes, and sizes are known only after the read.
 - The cell could answer `busy` to tasks that make keys. Then a drain would be an outage.
 
 ## Tests

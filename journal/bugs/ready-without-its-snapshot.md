@@ -21,3 +21,8 @@ Such a node is now not ready until it has caught up. So `heavy_writes --how lagg
 ## Tests
 
 `a_replica_that_is_slower_than_the_log_is_not_counted_and_catches_up_once_it_is_not`, in `sim/tests/scenarios/catching_up.rs`, failed without the fix.
+
+## Attempts to break it
+
+An honest follower did not flap. In the simulator it had a disk latency of 5, 40 or 100 ms, 2% of packets were lost, and its leader was killed every 10 s. In 12 runs of 40 s under load it was counted throughout.
+By reading, a new leader may count a replica until that has refused its first entries. That cannot make it ready again, since only the word that it has caught up does. The test fails with the fix taken out.

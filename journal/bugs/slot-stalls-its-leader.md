@@ -63,3 +63,16 @@ It fails if no title went ahead. `UNZONED_PIECE_SEEDS` tries more.
 
 That test passed with 2,000 seeds, 500 of each kind. But its usual 48 also pass if a title that changes is not sent again, since that seldom happens in time.
 So `books/wandering.rs` has three cells' books pass one slot and three keys around at random, with late letters, in 2,000 runs. It passes, and catches that fault, a missing `DropTitles` and a wrong stamp, each within 16 runs.
+
+Somebody else then tried, and found no fault. A trial build made the mover cut every handover into a few pieces, up to 30 ms apart, and give up at one piece in 25, calling the move off or not. It also checked after each handover
+that every guest at home has a title, and that no title is of another cell's slot.
+
+- 3,060 seeds that grow and shrink passed, with backups, advances, late listings, deletions and hanging disks. They had about 330,000 pieces, 10,000 moves called off and 66,000 `Untitle`. In the middle of a departure came
+  1,750 keeps, 31,000 loans, 1,400 deletions, 1,770 cuts of backups and 380 farewells. No seed handed on a slot whose guest had a title that named another cell: only the tests of the books can reach that.
+- `an_object_is_stored_only_by_its_owner_while_slots_wander` is new. Two slots move in ranges that differ, objects are made and deleted, receipts are late, and the books go through their encoding. It passed 20,000 runs.
+  It fails if a changed title is not sent again, or without `DropTitles`. The 48 seeds with small pieces fail if the mover does not look through its memory again before the last piece.
+- Real nodes of that build grew and shrank under faults in `operate.py`, with a restore (seed 9301) and with a `recover` that ended in a salvage (9302). No answer was wrong in 770,000 commits. The first run failed all the same, since one recording began
+  after 6.8 s where 4 are allowed, in a debug build on a crowded machine.
+- Two backups that `fc20509` took of a world that grew and shrank were restored by that build, and passed the check (9303).
+
+By reading, a new leader sends no title twice, but logs all of the slot's stored keys again. So a crowded slot moves only if one leader lasts through all its pieces.

@@ -40,3 +40,11 @@ A leader that is behind for a fifth of the time or less keeps the lead, and so d
 
 `a_leader_whose_disk_stalls_again_and_again_hands_over` was the expected failure, and is unchanged. It fails without this fix, and so does a test with 4 s between the stalls, in which the lead must move once and return.
 A third stalls all three disks for 90 s, and allows two changes of leader. Then the leader's disk hangs, and it must hand over.
+
+## Attempts to break the second fix
+
+**It had caused a new stall.** A leader that had lost its seat, as in a drain, would not hand over to a follower that lags either. So if the only sound disk was drained, the drain waited for as long as the others lagged.
+Such a leader now hands over as one that is stopping does. `a_node_that_is_drained_gives_up_a_lead_though_all_other_disks_stall` failed without that.
+
+The lead did not flap. In the simulator, stores stalled for 4 s at a time, for four minutes, with four seeds each. With only the leader's stalling, it moved once if the gaps had 8 or 12 s, and never with 15 or 20 s.
+With all three stalling, and gaps of 2 to 12 s, it moved twice. The two tests of a leader that stalls fail with the fix taken out.

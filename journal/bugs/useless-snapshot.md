@@ -39,3 +39,9 @@ within seconds of its recovery. Each cell installed one, and 920 MB were caught 
 This had been suspected as a bug of its own. It is true, and we do not mean to change it. Such a replica can catch up only if the cell slows down to its pace, and then
 [one slow disk would stop its cells](slow-disk-keeps-the-lead.md). What can be asked is that the cell goes on, that the node does not pass for ready, and that it catches up when it is fast enough again.
 Staging that found [ready-without-its-snapshot](ready-without-its-snapshot.md).
+
+## Attempts to break it
+
+In the simulator, with the limits of that test, bursts of 50 to 1,000 tasks came 1 to 10 s apart for as long as an empty replica was catching up. In all 24 runs it caught up within 40 s, and its node began four snapshots at most.
+Four of those patterns were also run with the fix taken out. The longest log that a replica kept was 145 to 249 kB with the fix, and 93 to 249 kB without: half as much again at worst. One pattern took 3 s longer with the fix, and two up to 15 s less.
+The test fails with the fix taken out.
