@@ -167,6 +167,8 @@ fn the_lead_does_not_go_round_while_all_disks_stall_but_leaves_one_that_hangs() 
 fn a_node_that_is_drained_gives_up_a_lead_though_all_other_disks_stall() {
     let setup = |seed| Setup { cell: small_backlog(), shares: vec![8, 1, 1, 1], ..Setup::quiet(seed, 4, 3) };
     play_on(setup, |stage| {
+        // The last cells have only just opened, and the gateways have yet to hear of that.
+        stage.run_for(2 * SECOND);
         let layout = stage.cluster.layout();
         let cell = layout.cell_ids().filter(|cell| layout.cells[cell].seats[0] == NodeId(1)).last().unwrap();
         let (writer, node) = ((stage.player_in(cell), cell), layout.cells[&cell].seats[1]);
