@@ -134,11 +134,12 @@ class Losses(Strains):
             if etcd != "up":
                 await self.wait(1, 4)
                 await self.wipe_etcd() if etcd == "wiped" else self.cluster.etcd.start()
-            if etcd == "wiped":
+            if etcd == "wiped" or (etcd, how) == ("late", "empty"):
                 # Nothing now shows that the dead node has no later commits, as it has in the stage `old_etcd`. So the world may wait for it.
+                # Beside an empty disk, an etcd that was away looks like one that was restored.
                 await asyncio.sleep(OFF_THE_ROLL)
                 await self.bring_back(dead, any_disk=False)
-                return await self.goes_on(f"a death, later {how}, etcd wiped, and the dead are back")
+                return await self.goes_on(f"a death, later {how}, etcd {etcd}, and the dead are back")
             await self.goes_on(f"a death, later {how}, etcd {etcd}")
             if not await self.settle():
                 break
