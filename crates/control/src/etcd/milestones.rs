@@ -34,12 +34,21 @@ struct State {
     witnessed: Option<Milestone>,
     judged: Option<Milestone>,
     reached: Option<Milestone>,
-    /// The last that this process has tried to write.
-    sent: Option<Milestone>,
+    /// The last that etcd has taken from this process, and those that it has tried to write since.
+    written: Option<Milestone>,
+    tried: Vec<Milestone>,
     /// How many checks have been asked for, and how many of those before the last read that has ended.
     asked: u64,
     answered: u64,
     unanswered_at: Option<Instant>,
+}
+
+impl State {
+    /// One that is merely before a try may be one that this process has forgotten.
+    fn is_ours(&self, it: &Milestone) -> bool {
+        self.tried.contains(it)
+            || self.written.is_some_and(|last| it.run == last.run && it.write <= last.write)
+    }
 }
 
 impl Milestones {
@@ -55,9 +64,10 @@ impl Milestones {
 
     /// Returns when etcd has been read afresh and the node has judged what it had, or else when etcd cannot be had.
     pub async fn check(&self) {
-        let State { sent, unanswered_at, .. } = *self.0.borrow();
         // Before its first write this may be another world's etcd, or there is no proof to refute.
-        if sent.is_none() || unanswered_at.is_some_and(|at| at.elapsed() < RESPITE) {
+        let is_new = |it: &State| it.written.is_none() && it.tried.is_empty();
+        let is_silent = |it: &State| it.unanswered_at.is_some_and(|at| at.elapsed() < RESPITE);
+        if is_new(&self.0.borrow()) || is_silent(&self.0.borrow()) {
             return;
         }
         self.0.send_modify(|state| state.asked += 1);
@@ -91,9 +101,7 @@ impl Milestones {
         let (entry, _) = etcd.client.get::<Milestone>(&key(etcd, name)).await?;
         let (stored, changed) = entry.map(|entry| (entry.value, entry.changed)).unzip();
         self.0.send_modify(|state| {
-            let is_ours =
-                |it: &Milestone| state.sent.is_some_and(|sent| it.run == sent.run && it.write <= sent.write);
-            state.witnessed = stored.filter(|it| !is_ours(it)).or(state.witnessed);
+            state.witnessed = stored.filter(|it| !state.is_ours(it)).or(state.witnessed)
         });
         Ok((stored, changed.unwrap_or_default()))
     }
@@ -105,13 +113,10 @@ impl Milestones {
             let is_news =
                 |it: &State| it.witnessed == it.judged && it.reached.is_some() && it.reached != stored;
             let reached = state.wait_for(is_news).await.expect("the sender is in `self`").reached;
-            let before = self.0.borrow().sent;
-            self.0.send_modify(|state| state.sent = reached);
+            self.0.send_modify(|state| state.tried.extend(reached));
             if etcd.client.put_if(&[Guard::LastChanged(&key, changed)], &key, &reached, None).await? {
+                self.0.send_modify(|state| (state.written, state.tried) = (reached, Vec::new()));
                 tokio::time::sleep(SHORTEST_PAUSE.max(TURN * nodes)).await;
-            } else {
-                // Or a milestone that this process has forgotten could pass for the one that was refused.
-                self.0.send_modify(|state| state.sent = before);
             }
         }
     }
@@ -123,12 +128,19 @@ fn key(etcd: &Etcd, name: &str) -> String {
 
 #[cfg(test)]
 mod tests {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    use serde_json::{Value, json};
+    use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::super::client::Client;
+    use super::super::packing::pack;
     use super::*;
 
     const SENT: Milestone = Milestone { lineage: 1, run: 2, write: 3, at_ms: 4 };
 
     fn in_touch() -> Milestones {
-        Milestones(watch::Sender::new(State { sent: Some(SENT), ..State::default() }))
+        Milestones(watch::Sender::new(State { written: Some(SENT), ..State::default() }))
     }
 
     #[tokio::test]
@@ -149,5 +161,71 @@ mod tests {
         milestones.check().await;
         milestones.check().await;
         assert_eq!(milestones.0.borrow().asked, 1);
+    }
+
+    /// Answers one call as etcd, or hangs up.
+    async fn answer(port: &TcpListener, method: &str, reply: Option<Value>) {
+        let mut stream = BufReader::new(port.accept().await.unwrap().0);
+        let mut request = Vec::new();
+        stream.read_until(b'{', &mut request).await.unwrap();
+        assert!(request.starts_with(format!("POST /v3/{method} ").as_bytes()));
+        let Some(reply) = reply else { return };
+        stream
+            .write_all(format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{reply}").as_bytes())
+            .await
+            .unwrap();
+        stream.shutdown().await.unwrap();
+        drop(stream.read_to_end(&mut request).await);
+    }
+
+    /// A process has read etcd, and its write of [`NEXT`] gets this reply. What it takes for another's when etcd then has `stored`.
+    async fn witnessed_after(reply: Option<Value>, stored: Milestone) -> Option<Milestone> {
+        let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::new(&[port.local_addr().unwrap().to_string()], None).unwrap();
+        let [map_key, live_prefix, planner_key, milestone_prefix] = Default::default();
+        let (etcd, milestones) =
+            (Etcd { client, map_key, live_prefix, planner_key, milestone_prefix }, in_touch());
+        milestones.exchange(|_| Ok::<_, ()>(Some(NEXT))).unwrap();
+        let listing = |it: Milestone| Some(json!({"kvs": [{"value": BASE64_STANDARD.encode(pack(&it))}]}));
+        let script = async {
+            answer(&port, "kv/range", listing(SENT)).await;
+            answer(&port, "kv/txn", reply).await;
+            answer(&port, "kv/range", listing(stored)).await;
+            milestones.exchange(|_| Ok::<_, ()>(Some(Milestone { write: 10, ..NEXT }))).unwrap();
+            // It either waits to have that judged, or writes again.
+            let mut state = milestones.0.subscribe();
+            tokio::select! {
+                _ = state.wait_for(|it| it.witnessed.is_some()) => {}
+                _ = port.accept() => {}
+            }
+        };
+        let keep = async {
+            loop {
+                drop(milestones.keep(&etcd, "n1", 3).await);
+            }
+        };
+        tokio::select! {
+            () = script => milestones.0.borrow().witnessed,
+            never = keep => never,
+        }
+    }
+
+    const NEXT: Milestone = Milestone { write: 9, at_ms: 50, ..SENT };
+    const FORGOTTEN: Milestone = Milestone { write: 8, at_ms: 20, ..SENT };
+
+    #[tokio::test]
+    async fn a_forgotten_milestone_does_not_pass_for_one_that_was_refused() {
+        assert_eq!(witnessed_after(Some(json!({})), FORGOTTEN).await, Some(FORGOTTEN));
+    }
+
+    /// A resumed process finds its connections to etcd dead, so this is what becomes of its first write.
+    #[tokio::test]
+    async fn a_forgotten_milestone_does_not_pass_for_one_that_got_no_answer() {
+        assert_eq!(witnessed_after(None, FORGOTTEN).await, Some(FORGOTTEN));
+    }
+
+    #[tokio::test]
+    async fn a_milestone_that_got_no_answer_is_known_again_if_etcd_took_it() {
+        assert_eq!(witnessed_after(None, NEXT).await, None);
     }
 }
