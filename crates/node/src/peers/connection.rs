@@ -22,7 +22,7 @@ use super::wire::Wire;
 const WAIT: Duration = Duration::from_millis(50);
 const DOUBT_AFTER: Duration = Duration::from_millis(200);
 /// Doubt comes later by as much as recent receipts were late, up to this. So a distant node is not doubted
-/// again and again.
+/// again and again. The first receipt may be that late in any case, since the receiver asks etcd before it reads.
 const MAX_LATENESS: Duration = Duration::from_millis(300);
 const DEAD_AFTER: Duration = Duration::from_millis(1500);
 
@@ -91,7 +91,7 @@ async fn expect_receipts(
     doubt: &Doubt,
     mut on_receipt: impl FnMut(),
 ) -> anyhow::Result<Infallible> {
-    let (mut silence, mut lateness) = (Duration::ZERO, Duration::ZERO);
+    let (mut silence, mut lateness) = (Duration::ZERO, None);
     loop {
         let wait = async {
             wire.debt().await;
@@ -102,14 +102,15 @@ async fn expect_receipts(
             receipt = wire.receipt() => {
                 ensure!(receipt?, "it hung up");
                 on_receipt();
-                lateness = silence.saturating_sub(RECEIPT_DELAY).clamp(lateness * 7 / 8, MAX_LATENESS);
+                let remembered = lateness.unwrap_or(Duration::ZERO) * 7 / 8;
+                lateness = Some(silence.saturating_sub(RECEIPT_DELAY).clamp(remembered, MAX_LATENESS));
                 silence = Duration::ZERO;
             }
             () = wait => silence += WAIT,
         }
         ensure!(silence < DEAD_AFTER, "it has gone silent");
         // Whole waits, or the last trace of an old delay would cost one more.
-        let is_in_doubt = silence + WAIT > DOUBT_AFTER + lateness;
+        let is_in_doubt = silence + WAIT > DOUBT_AFTER + lateness.unwrap_or(MAX_LATENESS);
         doubt.send_if_modified(|was| std::mem::replace(was, is_in_doubt) != is_in_doubt);
     }
 }

@@ -101,6 +101,17 @@ async fn a_connection_that_swallows_everything_is_replaced() {
     assert!(!has_frames(&mut silent).await);
 }
 
+/// Or an etcd that takes a tenth of a second would have each connection replaced by the next, for ever.
+#[tokio::test]
+async fn a_new_connection_is_kept_while_its_receiver_asks_etcd() {
+    let stage = Stage::new(1).await;
+    let mut slow = stage.in_debt().await;
+    // The sender counts its waits on this thread, so a busy machine cannot make them more.
+    sleep(Duration::from_millis(250) + crate::peers::inbound::RECEIPT_DELAY).await;
+    slow.write_all(&[0]).await.unwrap();
+    assert!(tokio::time::timeout(Duration::ZERO, stage.accept(0)).await.is_err(), "it has called again");
+}
+
 #[tokio::test]
 async fn an_idle_connection_is_replaced_after_its_sender_has_been_paused() {
     let stage = Stage::new(1).await;
