@@ -44,7 +44,7 @@ Nothing that we know of is left to try:
 ## What it cost
 
 - One small write to etcd for each node every 1.5 s while it writes its log, and twenty a second at most in a cluster. etcd should [compact its history](milestones-fill-etcd.md). A drained node's key stays.
-- A new connection between nodes waits for one read from etcd. If etcd is silent that is 250 ms, and then no read is tried for 10 s.
+- A new connection between nodes waits for one read from etcd. If etcd is silent that is 250 ms, and then no read is tried for 10 s. A new connection that carries nothing is doubted after 500 ms, not 200.
 - A heartbeat is about ten bytes longer for each voter.
 - A node that is refuted counts as rebooted, so if another is dead just then, [the cell waits](death-and-reboot.md).
 - Only clocks can order the milestones of two machines. A wrong clock can hide that a node has run elsewhere, or cost a node its votes for nothing.
@@ -64,7 +64,14 @@ Nothing that we know of is left to try:
 
 A leader that is resumed with its process lost commits with every node up: see [resumed-leader-forks-its-log](resumed-leader-forks-its-log.md).
 
-A resumed process could also take a forgotten milestone for its own, once its own write had been refused. That was found by reading, and is mended, without a test.
+A resumed process could also take a forgotten milestone for its own, once its own write had been refused. That was found by reading, and mended. Writing its test showed that it was still so if the write got *no answer*, which
+is what a resumed process should expect of its dead connections. A milestone now counts as the process's own only if it is exactly one that it has tried, or no later than one that etcd has confirmed. The tests are in `milestones.rs`.
+
+**The check of new connections caused a storm of them.** The receiver sent its first receipt 100 ms after etcd had answered, and the sender looks for a new connection after 200 ms. With an etcd that took 160 ms, two links of a restarted node
+were replaced five times a second for as long as we watched: three real processes read their milestones 111 times in 12 s. It happened after one of two restarts, and after no pause, since two checks at once run out of patience and end it.
+A sender now waits 500 ms for a connection's first receipt. The same run then had 24 reads both times, as many as it has without a check. `a_new_connection_is_kept_while_its_receiver_asks_etcd` fails without that.
+
+With one node paused for 2 s, and etcd sound, slow or hung, the cluster was committing as before 2 s later, and no node was refuted. A vote that races the new connections after a pause was not staged. Nothing holds it back, as is said above.
 
 The test on real processes and the unit test of milestones were seen to fail with etcd's word ignored. 1,500 new seeds passed, and none refuted a true proof. The simulator has no milestones, so their
 behaviour under clock steps and a restored etcd was only read: either can cost a node its votes for nothing, but not over and over.

@@ -27,15 +27,15 @@ speaks to it has been restarted, and remembers nothing; or it joins a muster, or
 - Nobody else drops anything on a fork. If a follower that had seen nothing since the snapshot has taken the new entries, either branch may have committed. The two followers then do not vote for each other,
   join no muster, and [say so](../../docs/operations.md#logs-that-have-forked).
 
-That follower can still help the resumed leader to commit, or elect it. This is what remains of [memory-goes-back](memory-goes-back.md). The replica with the old branch then stays out while the logs can be compared.
-If the leader's log no longer reaches back so far, it is sent a snapshot, which replaces its data.
+That follower can still help the resumed leader to commit, or elect it. This is what remains of [memory-goes-back](memory-goes-back.md). The replica with the old branch then stays out. Once it has seen a commit of the other branch, it notes that
+on its disk, and takes no snapshot. If it comes back only when the leader's log no longer reaches back so far, nothing can be compared, and a snapshot replaces its data.
 
 ## What it cost
 
 - One xxh3 of each entry on each replica, and 24 bytes of memory for each entry in the log. That was not measured.
 - About 13 bytes in each append and each answer, and up to three times that in a heartbeat or a vote. Eight bytes at the end of a checkpoint's books. Older backups lack them, and a restore does not read them.
 - A leader saves its state once more when it is elected. A refuted one writes its log since the last checkpoint once more.
-- A fork between two followers needs an operator, even if neither branch had been acknowledged.
+- A fork between two followers needs an operator, even if neither branch had been acknowledged. No snapshot ends that any more.
 
 ## Tests
 
@@ -52,3 +52,14 @@ Nothing stages this on real processes, since we cannot put one back.
 - The new seeds found [resumed-recording](resumed-recording.md).
 - 1,200 more seeds failed once, at 790000001811, and the check was wrong: it read a log that a snapshot had just replaced. It now starts afresh after each snapshot and each start.
 - We looked for an honest replica that drops an entry on which a commit has counted. It takes two leaders in one term, and so a voter that has gone back unwitnessed, after which commits are lost in any case.
+
+By somebody who did not write the fix:
+
+- **The last copy of the old branch was erased.** Its replica had seen the fork and said so, but as soon as the leader had dropped that part of its log, it took a snapshot, and the warning went away. It now refuses, also after a
+  restart, and logs an error. `the_last_copy_of_a_forgotten_branch_is_not_replaced_by_a_snapshot` fails without that.
+- That scenario also follows the operator's instructions. To keep the old branch, two replicas must be emptied, and the cell then waits for `recover`. The instructions did not say so. `recover` itself was not run there.
+- **No false fork was found.** Every seed now fails if a replica reports a fork though no machine has gone back. 1,300 seeds with backups, `recover`, plots, rollbacks and strains passed, and so did 1,300 with a resumed process.
+  None panicked, and none stalled.
+- Only read: the commit that was heard of cannot keep out a candidate that Raft could elect, since such a one has every commit, and `recover` and musters make the replica forget it. But where it does keep one out, `status` gives no reason.
+- Only read, and not cured: if a voter that has gone back unwitnessed elects two leaders in one term, each takes the fork for its own doing. One that has been restarted since then drops entries that it had acknowledged,
+  which may be their last copy. That needs all that [memory-goes-back](memory-goes-back.md) needs. Nothing in the two logs tells this from a leader that has gone back itself.

@@ -20,4 +20,9 @@ One empty chunk for each gateway in each take.
 
 ## Tests
 
-`the_first_seeds_in_which_a_process_is_resumed_pass` has both seeds. Nobody else has tried to break it yet.
+`the_first_seeds_in_which_a_process_is_resumed_pass` has both seeds.
+
+## Attempts to break it
+
+The simulator's excuse was wider than this page says: it also covered a task that was first sent in the forgotten stretch, and sent again and admitted afterwards. It now covers only tasks that were last sent in it. 1,300 seeds pass with that.
+The fix itself was only read.

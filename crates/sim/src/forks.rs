@@ -6,6 +6,7 @@ use bytes::Bytes;
 use unzoned_cell::{CellId, Event, NodeId, Stage, Status};
 use unzoned_control::ClusterMap;
 
+use crate::disk::Volume;
 use crate::env::Life;
 use crate::node::Node;
 
@@ -13,7 +14,7 @@ use crate::node::Node;
 pub(crate) struct Applied {
     /// By cell, term and index, with the first node that was seen to apply it.
     entries: BTreeMap<(CellId, u64, u64), (Bytes, NodeId)>,
-    /// The last number counts snapshots. For a moment after one, or after a start, the disk may still have the log that it replaced.
+    /// The last number counts snapshots. For a moment after one, the disk may still have the log that it replaced.
     checked: BTreeMap<(NodeId, Life, CellId, u64), u64>,
 }
 
@@ -27,8 +28,10 @@ impl Applied {
             };
             let mut snapshots = node.vitals.process.iter().flat_map(|it| it.count(Event::SnapshotsInstalled));
             let snapshots = snapshots.find(|&(of, _)| of == cell).map_or(0, |(_, count)| count);
-            let checked =
-                self.checked.insert((id, node.machine.life, cell, snapshots), applied).unwrap_or(applied);
+            let is_own_log =
+                || snapshots == 0 && !disk.volumes.get(&cell).is_some_and(Volume::has_replaced_log);
+            let checked = self.checked.insert((id, node.machine.life, cell, snapshots), applied);
+            let checked = checked.unwrap_or_else(|| if is_own_log() { 0 } else { applied });
             if !is_founded(map) || !disk.map.as_deref().is_some_and(is_founded) {
                 continue;
             }
@@ -43,5 +46,13 @@ impl Applied {
                 );
             }
         }
+    }
+}
+
+/// A replica that takes an honest log for a fork stays out until an operator comes.
+pub(crate) fn check_none_is_imagined(nodes: &[Node], statuses: &[Status]) {
+    let is_forked = |it: &&Status| it.trouble.as_ref().is_some_and(|it| it.contains("differ at entry"));
+    if let Some(status) = statuses.iter().find(is_forked) {
+        assert!(nodes.iter().any(|it| it.machine.has_gone_back), "no machine has gone back: {status:?}");
     }
 }

@@ -94,7 +94,7 @@ impl World {
             let (Some(turn), Some(heard)) = (task.turn, task.outcome()) else { continue };
             let place = (turn.session as usize, turn.seq);
             let is_forgotten = forgotten.as_ref().is_some_and(|(node, during)| {
-                node.0 == heard.node && task.sent.iter().any(|at| during.contains(at))
+                node.0 == heard.node && task.sent.last().is_some_and(|at| during.contains(at))
             });
             if recorded.contains_key(&place) || is_forgotten {
                 continue;

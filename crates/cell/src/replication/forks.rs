@@ -4,10 +4,13 @@
 //! it drops those entries, and its identity. If they have committed, another replica has them too.
 //!
 //! Nobody else drops anything, because either branch may have committed. Two such replicas neither vote for nor follow each
-//! other, and join no muster, until an operator has chosen.
+//! other, and join no muster, until an operator has chosen. If the cell goes on without one of them, that one takes no snapshot.
+
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
 
 use super::marks::Mark;
-use super::{Message, Replication, Setting};
+use super::{Message, ReplicaId, Replication, Setting};
 use crate::{NodeId, Time};
 
 /// In election timeouts: how long a fork counts after it was last seen. Hellos and heartbeats show it several times in each.
@@ -30,7 +33,35 @@ impl Fork {
     }
 }
 
+/// A leader has committed on another branch, so this log may be the last copy of its own. It is kept on disk, because the two
+/// cannot be compared once the leader has dropped that part of its log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stranded {
+    theirs: Mark,
+    /// It holds while the log ends here. If that changes, a leader has built on this branch.
+    last: Mark,
+}
+
 impl Replication {
+    /// The commit of another branch that keeps this replica from taking a snapshot, if there is one.
+    pub(super) fn stranded_by(&self) -> Option<Mark> {
+        self.group.log().state.stranded.filter(|it| it.last == self.group.marks.last()).map(|it| it.theirs)
+    }
+
+    pub(super) fn handle_forked_raft(&mut self, setting: &Setting, message: &eraftpb::Message, theirs: Mark) {
+        self.handle_fork(setting, ReplicaId(message.from).node(), theirs, true);
+        let has_committed = match message.get_msg_type() {
+            MessageType::MsgHeartbeat | MessageType::MsgSnapshot => true,
+            MessageType::MsgAppend => theirs.at.index <= message.commit,
+            _ => false,
+        };
+        if has_committed && self.group.marks.contradicts(theirs) && self.stranded_by().is_none() {
+            tracing::error!(index = theirs.at.index, "the cell has gone on from another branch of its log");
+            self.group.log_mut().state.stranded = Some(Stranded { theirs, last: self.group.marks.last() });
+            self.group.save_state();
+        }
+    }
+
     /// Compares a mark that came outside Raft.
     pub(super) fn handle_mark(&mut self, setting: &Setting, from: NodeId, theirs: Mark, may_answer: bool) {
         if self.group.marks.contradicts(theirs) {

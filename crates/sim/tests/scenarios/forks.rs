@@ -15,12 +15,16 @@ struct Plot {
     forgotten: usize,
     /// The third replica gets no such packets from the snapshot on, until the leader is resumed.
     third_misses: Option<&'static str>,
-    checkpoints: bool,
+    /// After how many bytes, and how many of the log are kept.
+    checkpoints: Option<(usize, usize)>,
     /// What it forgets is of a later term.
     election: bool,
+    /// The other two never elect one of themselves.
+    no_heir: bool,
 }
 
-const SHORTER: Plot = Plot { new: 1, forgotten: 5, third_misses: None, checkpoints: false, election: false };
+const SHORTER: Plot =
+    Plot { new: 1, forgotten: 5, third_misses: None, checkpoints: None, election: false, no_heir: false };
 const LONGER: Plot = Plot { new: 12, forgotten: 2, ..SHORTER };
 
 /// `then` gets the cell's seats, and the cuts between the first and each of the others.
@@ -28,8 +32,8 @@ fn fork(plot: Plot, then: impl Fn(&mut Stage, [NodeId; 3], [u64; 2])) {
     for seed in 0..3 {
         let [(mut stage, players), (mut twin, _)] = [(); 2].map(|()| {
             let mut setup = Setup::quiet(seed, 3, 3);
-            if plot.checkpoints {
-                (setup.cell.checkpoint_bytes, setup.cell.retained_log_bytes) = (300, 0);
+            if let Some(bytes) = plot.checkpoints {
+                (setup.cell.checkpoint_bytes, setup.cell.retained_log_bytes) = bytes;
             }
             let mut stage = Stage::new(setup);
             let players = [(); 5].map(|()| stage.player_in(A));
@@ -45,6 +49,9 @@ fn fork(plot: Plot, then: impl Fn(&mut Stage, [NodeId; 3], [u64; 2])) {
         let missing =
             plot.third_misses.map(|it| Cut { only: Some(it.into()), ..Cut::one_way(&[leader], &[third]) });
         let missing = missing.map(|cut| stage.cut(cut));
+        if plot.no_heir {
+            stage.cut(Cut { only: Some("MsgRequestPreVote ".into()), ..Cut::between(&[second], &[third]) });
+        }
         if plot.election {
             stage.cut(Cut { only: plot.third_misses.map(Into::into), ..Cut::one_way(&[second], &[third]) });
             let cut = stage.isolate(leader);
@@ -83,6 +90,13 @@ fn restart(stage: &mut Stage, node: NodeId) {
     all(stage, [Fault::Crash(node), Fault::Start(node)]);
 }
 
+fn keep_other_cells_from_telling(stage: &mut Stage, resumed: NodeId, witnesses: &[NodeId]) {
+    for cell in [B, C] {
+        let only = Some(format!("cell: {cell:?}, message"));
+        stage.cut(Cut { only, ..Cut::between(&[resumed], witnesses) });
+    }
+}
+
 fn heal_and_go_on(stage: &mut Stage, through: NodeId, cuts: [u64; 2]) {
     all(stage, cuts.map(Fault::Heal));
     must_go_on(stage, A, through);
@@ -103,8 +117,8 @@ pub fn a_resumed_leader_gives_way_to_followers_that_have_been_restarted() {
 
 #[test]
 pub fn a_resumed_leader_gives_way_to_followers_that_have_only_a_checkpoint_of_what_it_has_forgotten() {
-    restart_the_followers(Plot { checkpoints: true, ..SHORTER });
-    restart_the_followers(Plot { checkpoints: true, ..LONGER });
+    restart_the_followers(Plot { checkpoints: Some((300, 0)), ..SHORTER });
+    restart_the_followers(Plot { checkpoints: Some((300, 0)), ..LONGER });
 }
 
 /// The others cannot reach each other, so only the resumed one could win.
@@ -159,11 +173,7 @@ pub fn a_follower_that_has_only_heard_of_a_commit_elects_no_leader_over_it() {
 pub fn a_follower_that_has_only_heard_of_a_later_term_does_not_elect_a_leader_that_has_forgotten_it() {
     let plot = Plot { third_misses: Some("MsgAppend"), election: true, ..LONGER };
     fork(plot, |stage, [leader, second, third], cuts| {
-        // No other cell can tell.
-        for cell in [B, C] {
-            let only = Some(format!("cell: {cell:?}, message"));
-            stage.cut(Cut { only, ..Cut::between(&[leader], &[third]) });
-        }
+        keep_other_cells_from_telling(stage, leader, &[third]);
         restart(stage, leader);
         all(stage, [Fault::Crash(second), Fault::Heal(cuts[1])]);
         must_wait(stage, "a log that lacks a commit was elected");
@@ -191,5 +201,43 @@ pub fn two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied(
         }
         all(stage, [Fault::Damage(third, Damage::Empty), Fault::Start(third)]);
         must_go_on(stage, A, leader);
+    });
+}
+
+/// The third replica has seen nothing, so the cell goes on with the new branch, and commits are lost. They are still on one disk.
+#[test]
+fn the_last_copy_of_a_forgotten_branch_is_not_replaced_by_a_snapshot() {
+    let plot = Plot { third_misses: Some("Raft"), checkpoints: Some((300, 20_000)), no_heir: true, ..LONGER };
+    fork(plot, |stage, [leader, second, third], cuts| {
+        let is_forked = |stage: &Stage| {
+            status(stage, second, A)
+                .and_then(|it| it.trouble)
+                .is_some_and(|it| it.contains("differ at entry"))
+        };
+        stage.cluster.expect_a_fork();
+        keep_other_cells_from_telling(stage, leader, &[second, third]);
+        let apart = stage.cut(Cut::between(&[second], &[third]));
+        stage.apply(Fault::Heal(cuts[1]));
+        let (player, list) = (stage.add_player(Some(leader)), stage.list_in(A, "later"));
+        (0..10).for_each(|_| stage.commit(player, &[], &[&list]));
+        let (_, old_end) = stage.cluster.log_end(second, A).unwrap();
+        all(stage, [Fault::Heal(cuts[0]), Fault::Heal(apart)]);
+        stage.run_for(SECOND);
+        assert!(is_forked(stage));
+
+        stage.apply(Fault::Crash(second));
+        stage.run_for(SECOND);
+        (0..400).for_each(|_| stage.commit(player, &[], &[&list]));
+        stage.apply(Fault::Start(second));
+        stage.run_for(10 * SECOND);
+        assert!(status(stage, second, A).unwrap().applied <= old_end, "the branch has been erased");
+        assert!(is_forked(stage));
+
+        // The operator keeps the old branch.
+        all(stage, [leader, third].map(|node| Fault::Damage(node, Damage::Empty)));
+        all(stage, [leader, third].map(Fault::Start));
+        must_wait(stage, "a minority went on without `recover`");
+        let trouble = status(stage, second, A).and_then(|it| it.trouble).unwrap_or_default();
+        assert!(trouble.contains("have empty disks"), "{trouble}");
     });
 }
