@@ -7,7 +7,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | bug | its test |
 |---|---|
 | [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on` |
-| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md) | `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
