@@ -8,15 +8,12 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 |---|---|
 | [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
-| [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
 | [same-era-twice](bugs/same-era-twice.md) | `a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock` |
 | [late-resume](bugs/late-resume.md) | `a_task_that_trails_a_late_resume_twice_does_not_run` |
 | [renamed-out-of-sight](bugs/renamed-out-of-sight.md) | `a_renamed_field_in_a_flattened_struct_is_not_read_as_one_that_was_skipped`, `a_renamed_field_is_noticed_behind_three_aliases_in_a_large_object` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once`, `a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies` |
-| [slot-stalls-its-leader](bugs/slot-stalls-its-leader.md) | `no_step_of_a_handover_grows_with_its_slot` |
-| [slow-disk-keeps-the-lead](bugs/slow-disk-keeps-the-lead.md) | `a_leader_whose_disk_stalls_again_and_again_hands_over` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
 | [slot-stalls-its-leader](bugs/slot-stalls-its-leader.md) | `no_piece_of_a_handover_moves_all_the_records_before_it` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
@@ -32,7 +29,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
-- Links between nodes do not compare the histories of their maps ([forked-map](bugs/forked-map.md)).
+- If etcd loses its data just as a cell leaves `Founding`, and the power fails too, one honest node may stop with `parted ways` ([forked-map](bugs/forked-map.md#attempts-to-break-it)).
 - A node that leads more than about 25 cells could still overflow a link with feeds ([feed-storm](bugs/feed-storm.md)).
 - A session of 2 MiB costs more processor time than its player is charged for ([fat-session](bugs/fat-session.md)).
 - A game with an allocator of its own can still hang after a runaway ([runaway-holds-allocator](bugs/runaway-holds-allocator.md)).
@@ -170,6 +167,9 @@ write the change checks it. These verdicts come from reading the changes to test
 | `scenarios/planted.rs` | One table has each planted bug, its scenario, and the words that the failure must have. Every bug that the seeds are spared must be in it. | **Stricter,** as a second reader confirms. It has all 20 old pairs. `skip-freeze` used to be caught by the scenario's own count of orphans, and is now caught by a checker. |
 | `restarts.rs` | After a death that follows a muster, the cell must find a leader and commit without the dead node. Two stagings assert that they reach their point. | **Stricter,** as a second reader confirms. It showed that `muster_on_an_old_roll` no longer comes to a petition unless a bug is planted: another log shows that the roll is old, and the caller objects. The planner's own test covers its refusal of an old petition. Its new assertion is loose, since a leader satisfies it too, but the planted bugs pin that staging. |
 | `node/tests/process/bad_input.rs` | The crowd that uses up a node's files logs in. | **The old tests relied on [a bug](bugs/strangers-keep-players-out.md)** if they took over 2 s. Their assertions are the same. A second reader finds them **as strict:** the door counts files before it knows who has them, and `hoarders.rs` has strangers at that limit. |
+| `c574e95` | `no_step_of_a_handover_grows_with_its_slot` is an ordinary test, whose pieces send titles. The test of books from a checkpoint expects four letters, not three. The simulated disk lists keys slot by slot. | **As strict.** The first has the same keys and limit, and fails if no title goes ahead. The fourth letter is the one that went ahead. The real store lists in that order too. |
+| `3ec20ea`, `e0095f8` | The test of a disk that stalls again and again is an ordinary one. The test of a full disk limits the size of files where it used to skip itself. | **As strict, and stricter.** The first is unchanged, and fails without its fix. The second keeps every assertion (by reading). |
+| `draining.rs`, `drain_while_players_make_keys` | The cell has 400 idle keys, not 100 fresh ones, and the players go on only when the drain has begun. The limit is still 40 s. | **The old expected failure did not show [its bug](bugs/drain-is-outrun.md#how-it-showed).** Its twin is stricter now, with four times the keys. This verdict is by the change's author, and has had no second reader. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
@@ -182,6 +182,9 @@ gives a drain under load more time if players make keys faster than the seed let
 | `runaway_timers`, `runaway_hooks`, `try_tokens` | The vandals' own timers and hooks must run after the mended release. A session's grace is counted from its drop, not from before its login. | **Stricter.** The last takes back the leniency of `b7e409e`. |
 | `18b2547` | The simulator's check for forks starts afresh after each snapshot and each start. | **The old check was wrong, and the new one was gentler than it had to be.** In seeds 790000001811 and 790861630972 it looked within 8 ms of a snapshot, and took the log that was being replaced for applied. But the new one also skipped all that a replica applied in up to 100 ms after a start, which is when a restarted leader would apply its wrong branch. It now skips that only if the disk has a replaced log. After a snapshot it still skips one look. |
 | `8dfcf1b` | The check of recordings excuses a task that was sent to a node in the stretch which that node forgot. | **The old check would have been wrong for these new seeds, and the new one was gentler than it had to be.** Nobody can know of such a task if no chunk was fetched. But it also excused one that was sent again afterwards, and no longer does. It still does not ask whether a chunk was fetched. Other seeds have no such stretch. |
+| `51578c4` | The expected failure of a node that has lost both its maps became an ordinary test. `a_damaged_copy_is_mended_at_a_start` calls the mending itself. | **The first is stricter:** it has the same staging, starts the node twice, and reads all the data afterwards. **The second is gentler in one respect:** it no longer shows that a start mends the copy. `a_start_mends_the_copy_of_the_map_without_etcd` now does, on real processes. |
+| `9346535` | The rehearsal makes its world with `found`. A test of `descent.rs` gained a rival era. | **As strict, and stricter.** No assertion was dropped. |
+| `19e99d2` | The expected failure with an empty disk and a restored etcd became an ordinary test, and its staging backs the leader's disk up. | **As strict.** The backup is not used by that test, and the times and checks are the same. The old disk is a new expected failure. |
 
 ## Found by 100,800 seeds and by review, after the roll
 
