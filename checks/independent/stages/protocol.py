@@ -150,9 +150,10 @@ class Protocol(Clocks):
 
     async def absent_recording(self, how):
         """Each node in turn is paused for the whole of a recording. The command must begin without it in time, and name it.
-        In the control, the command is given only the address of a node that runs."""
-        for node in self.nodes:
+        With `dead`, which needs --nodes 5 --replicas 5, another is down as well. In the control, the command is given only the address of a node that runs."""
+        for node, dead in zip(self.nodes, self.nodes[1:] + self.nodes):
             await self.settle()
+            await self.kill_these([dead] * (how == "dead"))
             node.send(signal.SIGSTOP)
             path, began, waits = f"{self.options.out}/trace", time.monotonic(), []
 
@@ -164,6 +165,7 @@ class Protocol(Clocks):
             cluster = ",".join(f"http://{other.ip}:7002" for other in listed)
             _, said = await command([self.options.binary, "record", "--cluster", cluster, "--out", path, "--seconds", "2"], 60, note)
             node.send(signal.SIGCONT)
+            dead.start()
             pathlib.Path(path).unlink(missing_ok=True)
             waited = min(waits, default=float("inf"))
             self.say(f"{node.name} was paused. The recording began after {waited:.2f} s, and the command said", repr(said))
