@@ -254,6 +254,18 @@ test("watchers that keep joining do not starve the earlier ones, nor share their
   assert.deepEqual([seen, first.take()], [[[1, 2, "forbidden"], [2, "forbidden"], [3]], []]);
 });
 
+test("watchers that join at once share a start, and get nothing older than it", async (t) => {
+  const { client, first } = await scene(t);
+  const seen: unknown[][] = [[], [], []];
+  for (const mine of seen) client.watch("ship", 1, (value) => mine.push(value));
+  first.say("changed", { key: "ship/1", value: 1 });
+  first.say("changed", { key: "ship/1", value: 2 });
+  first.say("pong");
+  first.say("changed", { key: "ship/1", value: 3 });
+  assert.deepEqual(seen, [[1, 2, 3], [3], [3]]);
+  assert.deepEqual(first.take(), ["watch", "unwatch", "ping", "watch"]);
+});
+
 test("watchers that join faster than a node starts a watch do not starve the earlier ones", async (t) => {
   const { client, first } = await scene(t);
   const seen: unknown[] = [];

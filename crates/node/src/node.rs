@@ -193,6 +193,7 @@ async fn serve(
     let door = Door {
         gateways,
         greeters,
+        router: router.clone(),
         login,
         board,
         max_files: files.players,

@@ -55,7 +55,7 @@ impl Router {
                 true
             }
             Body::Takeover(takeover) => {
-                self.gateways.iter().for_each(|mailbox| mailbox.note_takeover(takeover));
+                self.links.briefing.note(takeover);
                 true
             }
         };

@@ -4,6 +4,7 @@
 //! new keys faster than the seed allows it to move them, which draws a drain out exponentially. They then play on at a
 //! rate that the cell can beat, and it has `PATIENCE` once more.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tracing::info;
@@ -20,6 +21,8 @@ const BATCHES_PER_S: u64 = 40;
 const KEY_BYTES: u64 = 1024;
 /// A batch grows by a key for this much cache: one in 32 of its entries, at 256 bytes each.
 const CACHE_PER_KEY: usize = 32 * 256;
+/// For how long after the last move a cell that is closing counts as still moving.
+const CLOSING: u64 = 2 * SECOND;
 
 impl World {
     pub(crate) fn reshape_under_load(&mut self) {
@@ -52,9 +55,14 @@ impl World {
     /// the seed's own `move_bytes_per_s` has cost the busiest replica, for no more objects than the world has stored.
     pub fn settle(&mut self) {
         let (start, before) = (self.now(), self.resettled());
-        let mut end = start + PATIENCE;
+        let (mut end, moving_at) = (start + PATIENCE, Cell::new(start));
         loop {
-            self.run_while(50 * MS, |world| world.cluster.unhealthy().filter(|_| world.now() < end));
+            self.run_while(50 * MS, |world| {
+                if !world.cluster.etcd.map.moves.is_empty() {
+                    moving_at.set(world.now());
+                }
+                world.cluster.unhealthy().filter(|_| world.now() < end)
+            });
             let Some(obstacle) = self.cluster.unhealthy() else { return };
             let moved = self
                 .resettled()
@@ -64,7 +72,8 @@ impl World {
             end = start + PATIENCE + bytes * SECOND / self.cluster.setup.cell.move_bytes_per_s;
             // A cell that has given up its last slot takes a moment more to close.
             let map = &self.cluster.etcd.map;
-            let is_closing = map.cells.values().any(|wish| wish.stage == Stage::Closing);
+            let is_closing = map.cells.values().any(|wish| wish.stage == Stage::Closing)
+                && self.now() - moving_at.get() < CLOSING;
             let is_moving = (!map.moves.is_empty() || is_closing) && self.cluster.unwell(true).is_none();
             assert!(is_moving && self.now() < end, "no progress: {obstacle}{}", self.describe());
         }

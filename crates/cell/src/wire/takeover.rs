@@ -18,6 +18,11 @@ pub struct Takeover {
     pub count: u64,
 }
 
+impl Takeover {
+    /// For a resume that was taken before the world was restored. Every connection is newer.
+    pub(crate) const BEFORE_ALL: Takeover = Takeover { cell: CellId(0), term: 0, count: 0 };
+}
+
 /// The latest that a node has heard of, from each cell. It is cheap to clone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Takeovers(Arc<BTreeMap<CellId, (u64, u64)>>);
@@ -31,7 +36,11 @@ impl Takeovers {
 
     /// Once a later term has begun, a leader can commit no resume that it has not yet taken.
     pub(crate) fn includes(&self, Takeover { cell, term, count }: Takeover) -> bool {
-        self.0.get(&cell).is_some_and(|&heard| heard >= (term, count))
+        self.0.get(&cell).copied().unwrap_or_default() >= (term, count)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Takeover> {
+        self.0.iter().map(|(&cell, &(term, count))| Takeover { cell, term, count })
     }
 
     /// Roughly its size on the wire.

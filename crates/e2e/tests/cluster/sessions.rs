@@ -1,10 +1,11 @@
 //! What a session promises: send order, at most once, and resuming anywhere.
 
 use futures_util::future::join_all;
-use serde_json::json;
+use serde_json::{Value, json};
 use unzoned_client::{Call, Client, Encoding, Options};
-use unzoned_e2e::{Socket, until, within};
+use unzoned_e2e::{Cluster, Socket, until, within};
 
+use crate::backups::{back_up, restore};
 use crate::{append, cluster, entries};
 
 #[tokio::test]
@@ -86,4 +87,48 @@ async fn an_unused_session_expires_and_is_never_started_afresh() {
     let is_unknown = async || Socket::resume(&url, "dev:1", &session).await.1["code"] == "unknown_session";
     until("the session to expire", is_unknown).await;
     assert!(is_unknown().await);
+}
+
+/// A session that has been resumed once, so that its next resume without a number needs a connection that is newer.
+async fn resumed_session(cluster: &Cluster) -> Value {
+    let session = Socket::open(&cluster.node(0).url, "dev:1").await.1;
+    assert_eq!(Socket::resume(&cluster.node(0).url, "dev:1", &session).await.1["type"], "opened");
+    session
+}
+
+/// On a slow machine a node may be `unavailable` for other reasons, which end the connection before any cell has judged it.
+async fn resume_unsuspected(cluster: &Cluster, node: usize, session: &Value) {
+    let resume = json!({"type": "resume", "token": "dev:1", "session": session}).to_string();
+    until("the resume to be taken", async || {
+        let mut socket = Socket::connect(&cluster.node(node).url).await;
+        socket.send(resume.as_str()).await;
+        let answer = socket.receive().await;
+        assert!(!answer.to_string().contains("may be older"), "{answer}");
+        answer["type"] == "opened"
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_node_that_has_restarted_takes_a_resume_without_a_number_at_the_first_try() {
+    let cluster = cluster(&[]).await;
+    let session = resumed_session(&cluster).await;
+    for node in [1, 2] {
+        cluster.kill(node).await;
+        cluster.up(&[]).await;
+        resume_unsuspected(&cluster, node, &session).await;
+    }
+}
+
+#[tokio::test]
+async fn so_does_a_world_that_has_restarted_or_been_restored() {
+    let old = cluster(&["--nodes", "1"]).await;
+    let session = resumed_session(&old).await;
+    for _ in 0..2 {
+        old.kill(0).await;
+        old.up(&[]).await;
+        resume_unsuspected(&old, 0, &session).await;
+    }
+    let new = restore(&back_up(&old, &[]).await, "1").await;
+    resume_unsuspected(&new, 0, &session).await;
 }

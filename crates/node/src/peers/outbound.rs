@@ -12,6 +12,7 @@ use unzoned_cell::NodeId;
 use unzoned_cell::packet::{Body, Packet};
 
 use super::Caller;
+use super::briefing::Briefing;
 use super::frame::{self, Kind};
 use super::link::Link;
 use super::outbox::Outbox;
@@ -38,7 +39,8 @@ fn report_too_long(packet: &Packet) {
 
 /// This node's links to all the others.
 pub struct Links {
-    pub births: Births,
+    pub births: Arc<Births>,
+    pub briefing: Arc<Briefing>,
     pub(super) caller: Arc<Caller>,
     reactor: Handle,
     outboxes: Arc<Outboxes>,
@@ -47,7 +49,8 @@ pub struct Links {
 
 impl Links {
     pub fn new(caller: Caller, reactor: Handle, board: Arc<Board>) -> Links {
-        Links { births: Births::default(), caller: caller.into(), reactor, outboxes: Arc::default(), board }
+        let (births, briefing, outboxes) = Default::default();
+        Links { births, briefing, caller: caller.into(), reactor, outboxes, board }
     }
 
     /// Sends packets, with one write for each link. Returns how many were dropped at once. More may be later.
@@ -128,6 +131,8 @@ impl Links {
             let link = Link {
                 to,
                 caller: self.caller.clone(),
+                births: self.births.clone(),
+                briefing: self.briefing.clone(),
                 outbox: Arc::default(),
                 others: self.outboxes.clone(),
                 board: self.board.clone(),

@@ -94,6 +94,15 @@ impl Outbox {
         if is_urgent { urgent.push(frame, URGENT_BYTES) } else { ordinary.push(frame, ORDINARY_BYTES) }
     }
 
+    /// Puts frames ahead of all that waits.
+    pub fn push_first(&self, frames: Vec<Vec<u8>>) {
+        let (urgent, bytes) = (&mut self.lanes.lock().0, frames.concat());
+        if !bytes.is_empty() {
+            urgent.bytes += bytes.len();
+            urgent.chunks.push_front((bytes, frames.len() as u64));
+        }
+    }
+
     /// Has what was pushed sent. It may cost a system call, so push all that there is first.
     pub fn flush(&self) {
         self.arrival.notify_one();

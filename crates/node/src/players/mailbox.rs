@@ -5,9 +5,9 @@ use std::sync::Arc;
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 use smol_str::SmolStr;
+use unzoned_cell::Layout;
 use unzoned_cell::packet::LeaderNews;
 use unzoned_cell::request::Response;
-use unzoned_cell::{Layout, Takeover, Takeovers};
 use unzoned_gateway::{Addresses, ConnectionId, Verdict};
 
 use super::Arrival;
@@ -32,8 +32,6 @@ pub enum Mail {
 pub struct Mailbox {
     state: Mutex<State>,
     waker: Waker,
-    /// For its greeter, since they must be read before a handshake is answered.
-    takeovers: Mutex<Takeovers>,
 }
 
 #[derive(Default)]
@@ -48,7 +46,7 @@ impl Mailbox {
     pub fn new() -> std::io::Result<(Arc<Mailbox>, Poll)> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), WAKER)?;
-        Ok((Arc::new(Mailbox { state: Mutex::default(), waker, takeovers: Mutex::default() }), poll))
+        Ok((Arc::new(Mailbox { state: Mutex::default(), waker }), poll))
     }
 
     pub fn push_connection(&self, arrival: Arrival) {
@@ -67,14 +65,6 @@ impl Mailbox {
 
     pub fn push_news(&self, news: LeaderNews) {
         self.push(Mail::News(news), Some(size_of::<Mail>()));
-    }
-
-    pub fn note_takeover(&self, takeover: Takeover) {
-        self.takeovers.lock().note(takeover);
-    }
-
-    pub(super) fn takeovers(&self) -> Takeovers {
-        self.takeovers.lock().clone()
     }
 
     pub fn push_layout(&self, layout: Arc<Layout>) {

@@ -38,7 +38,9 @@ use self::strangers::{Place, Strangers};
 use crate::board::Board;
 use crate::clock::Throttle;
 use crate::login::{Excess, Login, Seat};
+use crate::peers::briefing::{self, Briefing};
 use crate::process;
+use crate::router::Router;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A gateway keeps an idle player's session alive, so it must learn when the player's machine is gone.
@@ -58,6 +60,7 @@ pub struct Door {
     pub gateways: Vec<Arc<Mailbox>>,
     /// One for each gateway.
     pub greeters: Vec<Handle>,
+    pub router: Arc<Router>,
     pub login: Arc<Login>,
     pub board: Arc<Board>,
     pub max_files: u64,
@@ -69,8 +72,6 @@ pub struct Door {
 /// A connection whose handshakes are done.
 pub struct Arrival {
     greeted: Greeted,
-    /// Before the handshakes began.
-    heard: Takeovers,
     seat: Option<Seat<IpAddr>>,
     place: Place,
 }
@@ -79,6 +80,8 @@ struct Greeted {
     stream: std::net::TcpStream,
     tls: Option<Box<ServerConnection>>,
     encoding: Encoding,
+    /// Just before the handshake was answered.
+    heard: Takeovers,
 }
 
 /// Deals new connections to the gateways in turn, for ever.
@@ -86,10 +89,11 @@ struct Greeted {
 /// This thread only accepts, and each gateway has a greeter's thread for its handshakes. When a node dies
 /// its players all come at once, and one who finds the kernel's backlog full is not heard for a second.
 pub async fn serve(listener: TcpListener, door: Door) {
-    let Door { gateways, greeters, login, board, max_files, max_strangers, drop_after } = door;
+    let Door { gateways, greeters, router, login, board, max_files, max_strangers, drop_after } = door;
     let mut strangers = Strangers::new(max_strangers);
+    briefing::ask(&router.links).await;
     for (gateway, greeter) in gateways.into_iter().zip(greeters).cycle() {
-        let (stream, from) = process::accept(&listener).await;
+        let (stream, from) = briefing::ask_if_paused_in(&router.links, process::accept(&listener)).await;
         let Ok(mut stream) = stream.into_std() else { continue };
         // A new file gets the lowest free number, so all below this one are taken.
         let fits = |stream: &std::net::TcpStream| (stream.as_raw_fd() as u64) < max_files;
@@ -106,14 +110,13 @@ pub async fn serve(listener: TcpListener, door: Door) {
         };
         // Meanwhile, further connections wait in the kernel's backlog.
         let mut place = strangers.enter().await;
-        let (tls, board) = (login.tls(), board.clone());
+        let (tls, board, briefing) = (login.tls(), board.clone(), router.links.briefing.clone());
         greeter.spawn(async move {
-            let heard = gateway.takeovers();
             tokio::select! {
                 biased;
-                greeted = timeout(HANDSHAKE_TIMEOUT, greet(stream, tls, drop_after)) => {
+                greeted = timeout(HANDSHAKE_TIMEOUT, greet(stream, tls, drop_after, &briefing)) => {
                     if let Ok(Some(greeted)) = greeted {
-                        gateway.push_connection(Arrival { greeted, heard, seat, place });
+                        gateway.push_connection(Arrival { greeted, seat, place });
                     }
                 }
                 () = place.forfeited() => board.count("strangers_evicted"),
@@ -149,13 +152,14 @@ async fn greet(
     stream: std::net::TcpStream,
     tls: Option<TlsAcceptor>,
     drop_after: Option<Duration>,
+    briefing: &Briefing,
 ) -> Option<Greeted> {
     let mut stream = TcpStream::from_std(stream).ok()?;
     stream.set_nodelay(true).ok()?;
     watch_over(&SockRef::from(&stream), drop_after).ok()?;
     let Some(acceptor) = tls else {
-        let encoding = shake_hands(&mut rationed(&mut stream)).await?;
-        return Some(Greeted { stream: stream.into_std().ok()?, tls: None, encoding });
+        let (encoding, heard) = shake_hands(&mut rationed(&mut stream), briefing).await?;
+        return Some(Greeted { stream: stream.into_std().ok()?, tls: None, encoding, heard });
     };
     let mut first = [0];
     if stream.peek(&mut first).await.is_err() || first != [TLS_HANDSHAKE] {
@@ -167,9 +171,9 @@ async fn greet(
     // Boxed, so that a node without TLS does not make room for it in every greeting.
     Box::pin(async {
         let mut sealed = acceptor.accept(rationed(&mut stream)).await.ok()?;
-        let encoding = shake_hands(&mut sealed).await?;
+        let (encoding, heard) = shake_hands(&mut sealed, briefing).await?;
         let tls = sealed.into_inner().1;
-        Some(Greeted { stream: stream.into_std().ok()?, tls: Some(Box::new(tls)), encoding })
+        Some(Greeted { stream: stream.into_std().ok()?, tls: Some(Box::new(tls)), encoding, heard })
     })
     .await
 }
@@ -191,27 +195,32 @@ fn watch_over(socket: &SockRef<'_>, drop_after: Option<Duration>) -> std::io::Re
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(limit / 3).with_interval(interval).with_retries(4))
 }
 
-pub(crate) async fn shake_hands(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Option<Encoding> {
-    let mut encoding = Encoding::Json;
+pub(crate) async fn shake_hands(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    briefing: &Briefing,
+) -> Option<(Encoding, Takeovers)> {
+    let mut terms = (Encoding::Json, Takeovers::default());
     // Its WebSocket is never used, so it needs no buffer.
     let config = WebSocketConfig::default().read_buffer_size(0);
-    let upgraded = accept_hdr_async_with_config(&mut *stream, Negotiate(&mut encoding), Some(config));
+    let upgraded = accept_hdr_async_with_config(&mut *stream, Negotiate(&mut terms, briefing), Some(config));
     match upgraded.await.map(drop) {
-        Ok(()) => return Some(encoding),
+        Ok(()) => return Some(terms),
         Err(Error::Http(_) | Error::Io(_)) => {}
         Err(_) => drop(stream.write_all(NOT_A_WEBSOCKET).await),
     }
     None
 }
 
-/// Checks the path, and picks the first of the client's subprotocols that we speak.
-struct Negotiate<'a>(&'a mut Encoding);
+/// Checks the path, and picks the first of the client's subprotocols that we speak. Notes what the node has heard of resumes.
+struct Negotiate<'a>(&'a mut (Encoding, Takeovers), &'a Briefing);
 
 impl Callback for Negotiate<'_> {
     fn on_request(self, request: &Request, mut response: Response) -> Result<Response, ErrorResponse> {
         if request.uri().path() != "/play" {
             return Err(refusal(StatusCode::NOT_FOUND, "There is nothing here: connect to /play.\n"));
         }
+        let Negotiate((chosen, heard), briefing) = self;
+        *heard = briefing.heard();
         if !request.headers().contains_key(SEC_WEBSOCKET_PROTOCOL) {
             return Ok(response);
         }
@@ -221,7 +230,7 @@ impl Callback for Negotiate<'_> {
             let advice = "Unsupported subprotocol: ask for unzoned.json or unzoned.msgpack.\n";
             return Err(refusal(StatusCode::BAD_REQUEST, advice));
         };
-        *self.0 = encoding;
+        *chosen = encoding;
         response
             .headers_mut()
             .insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(encoding.subprotocol()));

@@ -331,7 +331,7 @@ impl Shard {
     }
 
     fn let_in(&mut self, now: Now, arrival: Arrival) {
-        let Arrival { greeted: Greeted { stream, tls, encoding }, heard, seat, place } = arrival;
+        let Arrival { greeted: Greeted { stream, tls, encoding, heard }, seat, place } = arrival;
         self.last_id += 1;
         let (mut stream, id) = (TcpStream::from_std(stream), ConnectionId(self.last_id));
         let interest = Interest::READABLE | Interest::WRITABLE;
