@@ -54,8 +54,8 @@ Measured once each, on a crowded machine:
 - `node` [founds a world](bugs/second-world.md) only by `found` or with `--initial-nodes`.
 - Each packet between nodes has up to 13 more bytes for each cell that it names, and the map [remembers every birth](bugs/forked-map.md), at about 20 bytes for each cell that there has ever been.
 - Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.
-- Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each, and may have to connect twice to a node that has just started or been cut off.
-- Each resume is [announced to every node](bugs/late-resume.md), and carries up to 16 bytes for each cell.
+- Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each, and may, rarely, have to connect twice.
+- Each resume is [announced to every node](bugs/late-resume.md), and carries up to 16 bytes for each cell. A node that starts or wakes calls all the others, and answers no new player until one has answered, for up to a second.
 - A session's [unacknowledged answers](bugs/fat-session.md) count against its player's rate.
 - New limits: [8,192 values](bugs/costly-arguments.md) in a task's arguments, whose size also counts against the rate, [1,000 levels](bugs/too-deep.md) in an object, and
   [100,000 distant timers](bugs/dead-alarms.md) that an account may cancel in a day.

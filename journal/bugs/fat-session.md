@@ -35,3 +35,5 @@ The review's test passes. Its script, with 16 connections, was run again in the 
 ## Attempts to break it
 
 The review's test was run again, and passes. `place_of_answer` was read against the session's fields, which have grown since: the new ones are at the end, so it still finds its place. Nothing else was tried.
+
+With the charge in place, the script's 16 connections got 813 tasks a second, the node logged 0.8 MB/s, and the bystander's median was 12 ms.

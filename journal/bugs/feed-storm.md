@@ -42,3 +42,5 @@ The shared window was then given 200 random runs in a unit test that is not kept
 Every edit applied, no value went back, and every subscriber ended on the latest. By reading, two gateways that stop confirming can fill the window, and hold up their node's others until their feeds lapse.
 
 At first each cell had 1 MiB, however many its node led. `the_feeds_of_a_node_that_leads_many_cells_fit_into_half_of_a_links_queue` then counted 35 MB on their way from 32 cells. That was not run on real nodes.
+
+The first case was run again with the shared windows: no feed broke, the links were idle within 15 s, and the slowest payment took 101 ms.

@@ -30,6 +30,9 @@ Only the client knows in which order it sent its resumes, so it now says.
 
 Lost or late news can only cause a refusal. A node that has heard of a later term knows enough, since an earlier leader can commit nothing that it takes after that.
 
+5. **A node catches up on what it has missed** (`node/src/peers/briefing.rs`). Each connection between nodes begins with all that its sender has heard. A node that starts, or wakes from a pause,
+   calls the others, and answers no handshake until one has answered or a second has passed. A new leader announces its term, which covers all earlier ones. A restore marks each session's last resume as older than any connection.
+
 ## Wrong guesses
 
 The first fix had, in place of 4, a guess by two gateways' wall clocks. With a clock that was ahead, a task that had been sent twice still ran, since its second copy passed for the answer to `busy`.
@@ -45,7 +48,7 @@ can order those. Rule 2 was kept for that case, and stops a task that was sent o
 ## What it cost
 
 A client without numbers gets one `busy`, and so a pause of 50 ms, at each resume but its first. It gets two if it sends tasks ahead of `opened`, as in a move.
-It must connect again if its node has missed the last resume, or if it had connected before that. In 600 simulated runs under faults, with all numbers left off, 2,443 resumes were refused and 20,329 were taken.
+It must connect again if its node has not yet heard of the last resume, or if it had connected before that. In 600 simulated runs under faults, with all numbers left off and without 5, which the simulator lacks but for the restore, 2,443 resumes were refused and 20,329 were taken.
 
 Each resume costs a small packet to every node, unless it shares one, and carries up to 16 bytes for each cell. That was not measured. `resume` has a new optional field, and the wire between nodes has changed.
 A stored session has its last resume at its end, if it has had one, so older backups read as before.
@@ -57,12 +60,31 @@ A stored session has its last resume at its end, if it has had one, so older bac
   played the cell and took the late resume. Now real cells decide. Two more tests show that clients without numbers are served.
 - `gateway/src/tests/transcripts.rs` has tasks before and after a late `opened`, and the late copy. Those three fail without 2 and 3.
 - `cell/src/state/session.rs` has the order of numbers, and a session in the old form.
+- `e2e/tests/cluster/sessions.rs` resumes without a number after a node's restart, a world's restart and a restore. Both tests fail without 5. `node/src/peers/link/tests.rs` has the node that wakes.
 
 The first case was run again on real processes: the earlier connection got `unavailable`, and nothing was bought. The 81 seeds pass, and also do with the numbers left off.
 
 ## Attempts to break it
 
-These were made before 4 had its present form.
+**4 turned honest clients away.** Twelve bare clients without numbers resumed at three real nodes, on a crowded machine. These were refused at the first try:
+
+| the node | without 5 | with it |
+|---|--:|--:|
+| had restarted, and was ready | 48 of 48 | 0 |
+| had only just opened its port | 48 of 48 | 0 |
+| had restarted with all the others | 48 of 48 | 0 |
+| had been paused for 2.5 s | 72 and 85 of 96 | 0 |
+| had been paused only for a failover | 0 of 48 | 0, and 6 in a run in which a pause counted only from 0.8 s |
+| was well, and the client came straight from `opened` at another | 1 and 9 of 2,400 | 0 and 8 |
+
+The last row is a race between the news and the player. It remains, though a node now looks at what it has heard just before its answer, and not when it accepts the connection. To end it, a resume or a handshake would have to wait for other nodes.
+By reading, one refusal also remains if all nodes have restarted, and either the cell that took the last resume is gone, or the client connects before that cell has a leader. A cut between nodes was not run.
+The TypeScript client of fc20509 then made 29,428 commits, 116 reconnections and 73 moves under faults, with no problem.
+
+Only read: `recover` raises a cell's term, a cell's number is not used twice, and news from a cell of another history is dropped. A resume counts as a login, of which an account with a signed token gets two a second
+at each node, and a leader sends one packet to each node however many resumes it has taken in a turn.
+
+The rest were made before 4 had its present form.
 
 On a `--secure` cluster, one session was resumed with numbers that were lower, equal, 2^64 - 1, negative and absent, at all three nodes, and by another account. Nobody was locked out:
 a resume without a number gets in even after 2^64 - 1. The protocol now says so, for a program that has lost its count.

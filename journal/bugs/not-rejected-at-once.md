@@ -53,3 +53,5 @@ Can a hint get the tasks of a sound cell rejected?
 - If the map calls a cell lost just as its leader dies, or one of five replicas has long been cut off and says so just then, it came after 0.5 to 0.6 s. So a slow failover at that moment gets tasks rejected that would have waited before.
 
 That is a cost of the fix, and was left: the error is explicit, and with more probes the rejections could not begin within 1.5 s of a real loss. The guarantee, which had been given an exception, reads as it did before.
+
+Once neighbours were probed too, that was tried in 64 simulated runs, with 3 or 5 replicas. One replica was cut from its fellows, and in 48 runs a neighbouring cell's leader lost power 0.9 or 2.5 s later. No task that needed the neighbour was rejected.

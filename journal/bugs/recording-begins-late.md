@@ -24,3 +24,9 @@ If the search takes its whole 2 s, the other nodes have only 1 s left to answer 
 `make promises ONLY=absent_recording` runs the stage and its control.
 
 `a_recording_begins_without_a_paused_node_after_three_seconds`, in `crates/e2e/tests/cluster/recording.rs`, was an expected failure until the fix.
+
+## Attempts to break it
+
+`operate.py` seed 9301 then saw `Recording` after 6.8 s, in the dev profile on a crowded machine with a node down. The trace does begin after 3 s, but the word is printed one round trip later, the slowest so far, since a task's time is known only to within that.
+With one node dead, and another's answers delayed by 0, 0.5 and 1 s, it came after 3.05, 3.6 and 4.1 s. By reading, a round trip may take 2 s, and both moments are noticed only when some node answers or times out. That may explain the 6.8 s, which was not
+reproduced. Nothing was changed: printed sooner, the word would promise tasks that the trace may lack.

@@ -28,3 +28,5 @@ The fix at first asked only whether the session was overdue. But a sound one is 
 present lost his session. Hence the mark, which needs no clock.
 
 A session stays marked between a release that mends its hook and its alarm's next ring. An operator who names it then still ends it, as he would have a moment earlier.
+
+A second reading of the mark found nothing: every use clears it, and a resume that is refused does not. No new case was run.

@@ -34,3 +34,5 @@ Twenty connections each held 256 watches whose rights may lapse, on three loaded
 once all had started, even while a node was paused for 12 s, or killed. While handlers of 5 ms saturated the cells, 56 of 9,936 waits were over a second, and the longest was 4 s. That is the cost named above.
 
 Asks themselves could be made costly: see [watches-of-a-fat-session](watches-of-a-fat-session.md).
+
+The first case was run again after renewals had been let past the queue: no value came later than 2.1 s after its right had ended, and the ninth watch had its value in 263 ms.

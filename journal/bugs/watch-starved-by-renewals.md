@@ -24,4 +24,5 @@ Nothing.
 
 ## Attempts to break it
 
-None yet.
+The seed and the 59 after it pass. By reading, an ask that met `busy` keeps its age and its place, and is the first to be hurried. A renewal that skips the queue is always younger, and an old ask that needs a lost cell falls behind
+the others at its first silence. No new case was staged. The five-node case of [stuck-asks](stuck-asks.md) was run again on it.

@@ -19,7 +19,7 @@ use crate::births::Births;
 /// The other nodes may all be down, so a node asks only so often.
 const ASKS: usize = 10;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-const PAUSE: Duration = Duration::from_millis(800);
+const PAUSE: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Briefing {
