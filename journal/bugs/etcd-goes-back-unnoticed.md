@@ -64,3 +64,5 @@ In the simulator, unless it says otherwise.
 
 By reading, no single fault needs an operator. The rule applies only if one seat is off the roll and another's disk is empty, and with five replicas only after a third fault.
 The models do not have the vigil, since their etcd never goes back unnoticed.
+
+After these fixes the independent check's `old_etcd --how restored,empty` passed again on real processes, with seed 7001, and so did `etcd_goes_back` with seed 32060.
