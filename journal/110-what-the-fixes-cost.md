@@ -32,7 +32,7 @@ Measured once each, on a crowded machine:
 
 - After etcd has lost its data, [a muster waits for dead nodes too](bugs/wiped-etcd-old-roll.md), until a leader has struck them off again.
 - Two replicas whose [logs have forked](bugs/resumed-leader-forks-its-log.md) wait for an operator, unless one of them made the fork. Each replica hashes each entry once, and a message has a mark of about 13 bytes, or up to three.
-- A new connection between nodes [waits for a read from etcd](bugs/memory-goes-back.md): 250 ms if etcd is silent, at most once in 10 s.
+- A new connection between nodes [waits for a read from etcd](bugs/memory-goes-back.md): 250 ms if etcd is silent, at most once in 10 s. So if it is cut before its first receipt, the search for a relay begins 300 ms later.
 - Two `recover`s of one cell that share neither etcd nor a machine [both stop](bugs/same-era-twice.md) when they meet, until an operator chooses. The nodes of a recovered cell send each other a few bytes in every election timeout.
 - A returning node is enrolled only [once its store is open](bugs/death-and-reboot.md). The map has a lineage for each replica, and a reboot makes one more edition of a roll.
 - With one node of three dead and a second one's disk lost, the cell [waits](bugs/etcd-goes-back-unnoticed.md) if the third has restarted or lost touch with etcd too.
@@ -52,7 +52,7 @@ Measured once each, on a crowded machine:
 
 - The format is 6 and the wire 7. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
 - `node` [founds a world](bugs/second-world.md) only by `found` or with `--initial-nodes`.
-- Each packet between nodes has up to 13 more bytes for each cell that it names, and the map [remembers every birth](bugs/forked-map.md), at about 20 bytes for each cell that there has ever been.
+- Each packet between nodes has up to 13 more bytes for each cell that it names, and the map [remembers every birth](bugs/forked-map.md), at about 20 bytes for each cell that there has ever been, or 10 when it is packed. So a world can retire about 100,000 cells in its life.
 - Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.
 - Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each, and may, rarely, have to connect twice.
 - Each resume is [announced to every node](bugs/late-resume.md), and carries up to 16 bytes for each cell. A node that starts or wakes calls all the others, and answers no new player until one has answered, for up to a second.
