@@ -1,6 +1,7 @@
 """How long players wait when nodes go and come."""
 
 import asyncio
+import gc
 import contextlib
 import time
 
@@ -58,6 +59,7 @@ class Waits(Stage):
     async def node_returns(self, how):
         """A node is killed, and comes back 5 s later. Players on other nodes must not be stalled by its return: no wait may be
         over 250 ms and five times the longest while it was away. In the control it stays away while they are timed."""
+        gc.disable()  # Its pauses grow to a second, and would be taken for the cluster's.
         [node], waits = self.pick(1), []
         self.steady_nodes = [other for other in self.nodes if other is not node]
 
