@@ -13,6 +13,8 @@ use crate::{CellId, Now};
 const MAX_STUCK: usize = 1024;
 /// Twice the longest pause between two tries. One that has not been tried for so long is in another cell, or gone.
 const LAPSES_MS: u64 = 60_000;
+/// A list that is passed on must fit in a packet.
+const MAX_WHY_BYTES: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stuck {
@@ -39,12 +41,14 @@ pub(crate) struct StuckTasks {
 
 impl StuckTasks {
     pub fn note(&mut self, stuck: Stuck) {
-        if let Some(known) = self.by_anchor.get_mut(&stuck.anchor) {
-            *known = stuck;
-            return;
+        if !self.by_anchor.contains_key(&stuck.anchor) {
+            self.complain(&stuck.task, &stuck.anchor, &format!("it is put off: {}", stuck.why));
         }
-        self.complain(&stuck.task, &stuck.anchor, &format!("it is put off: {}", stuck.why));
-        if self.by_anchor.len() >= MAX_STUCK {
+        self.keep(stuck);
+    }
+
+    pub fn keep(&mut self, stuck: Stuck) {
+        if self.by_anchor.len() >= MAX_STUCK && !self.by_anchor.contains_key(&stuck.anchor) {
             if self.latecomers.len() >= MAX_STUCK || self.latecomers.contains_key(&stuck.caller) {
                 return;
             }
@@ -63,6 +67,16 @@ impl StuckTasks {
 
     pub fn forget(&mut self, anchor: &Key) {
         self.by_anchor.remove(anchor);
+    }
+
+    /// Empties the list, which another replica is to keep.
+    pub fn take(&mut self, now: Now) -> Vec<Stuck> {
+        let mut all = self.list(now);
+        // The latecomers go last, so that they get their own places again.
+        all.sort_by_key(|stuck| self.latecomers.get(&stuck.caller) == Some(&stuck.anchor));
+        all.iter_mut().for_each(|stuck| stuck.why.truncate(stuck.why.floor_char_boundary(MAX_WHY_BYTES)));
+        *self = StuckTasks { count: self.count, ..StuckTasks::default() };
+        all
     }
 
     /// The longest overdue first.

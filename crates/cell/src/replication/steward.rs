@@ -91,7 +91,9 @@ impl Steward {
 
     /// The replica that the layout would rather see leading, once it has been fit for a while. If our own node
     /// is `stopping`, any that is fit will do. If it is only `lagging`, any that is not.
-    pub fn successor(&mut self, survey: &Survey, setting: &Setting) -> Option<ReplicaId> {
+    ///
+    /// A new leader would begin a snapshot again. So one that `is_uploading` goes only if it must.
+    pub fn successor(&mut self, survey: &Survey, setting: &Setting, is_uploading: bool) -> Option<ReplicaId> {
         let (Setting { turn, stopping, .. }, is_leaving) = (*setting, setting.stopping || setting.lagging);
         let Survey { now, group, wish: Wish { seats: wished, .. }, election_timeout } = *survey;
         self.stopping.retain(|_, at| now - *at < STEADY_FOR * election_timeout);
@@ -111,7 +113,11 @@ impl Steward {
                 health => health == Health::CaughtUp,
             })
         };
-        let rivals = if wished.contains(&group.id.node()) && !is_leaving { &wished[..1] } else { wished };
+        let rivals = match may_stay && !is_leaving {
+            true if is_uploading => &[],
+            true => &wished[..1],
+            false => &wished[..],
+        };
         let best = rivals.iter().find_map(|&node| fit_on(node));
         self.successor = best.map(|best| self.successor.filter(|(id, _)| *id == best).unwrap_or((best, now)));
         let wait = if is_leaving { 1 } else { STEADY_FOR } + TURN_LASTS * (turn % TURNS);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::request::{Request, Response};
 use crate::wire::mail::Mail;
-use crate::{CellId, NodeId, Postmark, Takeover, replication};
+use crate::{CellId, NodeId, Postmark, Stuck, Takeover, replication};
 
 /// `to` may equal `from`: a driver delivers such a packet without encoding it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +56,8 @@ pub(crate) enum Message {
         cell: CellId,
         lasted: Duration,
     },
+    /// For the next leader, which would learn of each only when it is next tried.
+    Stuck(Vec<Stuck>),
 }
 
 /// What a leader takes in.

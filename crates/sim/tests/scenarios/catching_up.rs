@@ -65,3 +65,24 @@ fn a_replica_that_is_slower_than_the_log_is_not_counted_and_catches_up_once_it_i
         stage.until("it to catch up", |world| is_counted(world, node));
     });
 }
+
+#[test]
+fn a_lead_does_not_go_back_to_its_place_while_a_snapshot_is_pulled_from_it() {
+    play_with(cramped(), 3, 3, |stage| {
+        fill(stage);
+        let first = stage.leader(A);
+        stage.apply(Fault::Crash(first));
+        stage.until("a new leader", |world| world.cluster.leader(A).is_some_and(|(node, _)| node != first));
+        stage.apply(Fault::Start(first));
+        stage.until("the first leader to be counted", |world| is_counted(world, first));
+        let second = stage.leader(A);
+        assert_ne!(second, first);
+        let third = stage.others(first).into_iter().find(|&node| node != second).unwrap();
+        stage.apply(Fault::Damage(third, Damage::Empty));
+        stage.apply(Fault::Start(third));
+        stage.settle();
+        let counts = ["started", "installed"].map(|it| stage.coverage().times(&format!("snapshots_{it}")));
+        assert_eq!(counts[0], counts[1], "a snapshot was begun and not installed");
+        stage.until("the lead to go back", |world| world.cluster.leader(A).is_some_and(|it| it.0 == first));
+    });
+}

@@ -102,6 +102,22 @@ fn tasks_and_timers_that_decode_more_than_the_cache_holds_run_once_while_others_
 }
 
 #[test]
+fn the_list_of_stuck_tasks_goes_with_the_lead() {
+    play(3, 3, |stage| {
+        let player = stage.player_in(A);
+        assert_eq!(answer(stage, player, Unruly::WanderLater), "committed");
+        stage.run_for(70 * SECOND);
+        let cell = stage.cluster.diaries().stuck[0].cell;
+        let old = stage.leader(cell);
+        assert_eq!(stage.cluster.stuck_at(old, cell).len(), 1);
+        stage.apply(Fault::Stop(old));
+        stage.until("a new leader", |world| world.cluster.leader(cell).is_some_and(|(node, _)| node != old));
+        let listed = [old, stage.leader(cell)].map(|node| stage.cluster.stuck_at(node, cell).len());
+        assert_eq!(listed, [0, 1], "by the old leader, and by the new");
+    });
+}
+
+#[test]
 fn a_scheduled_task_that_never_settles_is_named_and_backs_off_even_through_a_restart() {
     play(3, 3, |stage| {
         let (player, node) = (stage.player_in(A), stage.leader(A));

@@ -1,0 +1,25 @@
+# handover-restarts-snapshot: a lead that went back to its place made a replica begin its snapshot again
+
+## How it showed
+
+The independent check, at 83b4b47, with seeds 45138 and 45139 (`heavy_writes --how lagging`), on a crowded machine. A node was ready after 47 and 44 s, where 40 are allowed. No answer was wrong.
+
+## Cause
+
+A snapshot is pulled from the leader. 22 s into the pull, the leader gave its lead back to the node that the map prefers, and the pull began again from that one.
+
+## Fix
+
+A leader does not hand over for balance while a snapshot is being pulled from it (`Steward::successor`). It still goes if its node is stopping, its disk lags, or it has lost its seat.
+
+## What it cost
+
+Leads go back later. While a replica keeps needing snapshots, its cell's lead stays where it is.
+
+## Tests
+
+`a_lead_does_not_go_back_to_its_place_while_a_snapshot_is_pulled_from_it` failed before the fix: three snapshots were begun, and two installed.
+
+## Attempts to break it
+
+None yet.
