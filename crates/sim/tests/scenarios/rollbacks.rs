@@ -206,6 +206,38 @@ fn identities_from_before_a_muster_do_not_elect_a_leader_after_it() {
     });
 }
 
+/// The same, but the node that was away has the new group's roll in its log, and the old group's voters in force.
+#[test]
+fn nor_do_they_when_one_has_an_entry_from_after_the_muster() {
+    play(3, 3, |stage| {
+        let ([first, moved, away], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        stage.apply(Fault::Crash(away));
+        await_strike(stage, away);
+
+        let (old_machine, term) =
+            (stage.cluster.copy_machine(moved), status(stage, first, A).unwrap().term + 2);
+        let changes = Some(format!("EntryConfChange term: {term} "));
+        let stalled = stage.cut(Cut { only: changes, ..Cut::one_way(&[first], &[moved]) });
+        stage.cut(Cut { only: Some("Hello".into()), ..Cut::one_way(&[first], &[away]) });
+        all(stage, [Fault::Damage(moved, Damage::Empty), Fault::Start(moved)]);
+        stage.run_for(5 * SECOND);
+        stage.apply(Fault::Start(away));
+        let end = stage.cluster.log_end(first, A);
+        assert_eq!(end.map(|(term, _)| term), Some(term));
+        stage.run_while(10, |world| (world.cluster.log_end(away, A) < end).then(|| "no entries".into()));
+        let cut = stage.isolate(away);
+        stage.apply(Fault::Heal(stalled));
+        let player = stage.add_player(Some(first));
+        stage.commit(player, &[], &[x]);
+
+        stage.apply(Fault::Crash(first));
+        stage.cluster.go_back_to(moved, old_machine);
+        all(stage, [Fault::Start(moved), Fault::Heal(cut)]);
+        must_wait(stage, "identities from before a muster have elected a leader");
+        stage.apply(Fault::Start(first));
+    });
+}
+
 /// etcd goes back to a roll of two. One of those loses its disk, and the other has missed the last commit.
 fn lose_a_disk_and_etcd(is_noticed: bool, damage: Damage) {
     play(3, 3, |stage| {
