@@ -144,6 +144,9 @@ impl World {
         if setup.resumes_a_process {
             self.resume_a_process();
         }
+        if setup.needs_a_stand_in {
+            self.die_beside_a_reboot();
+        }
         self.run_for(self.nemesis.until.saturating_sub(self.now()));
         self.count_backups_in_storm();
 

@@ -124,6 +124,17 @@ fn the_first_seeds_in_which_a_process_is_resumed_pass() {
 }
 
 #[test]
+fn the_first_seeds_with_a_death_beside_a_reboot_pass() {
+    let mut coverage = unzoned_sim::Coverage::default();
+    for seed in (unzoned_sim::FIRST_SEED_WITH_STAND_INS..).take(20) {
+        let outcome = unzoned_sim::run(Setup::draw(seed));
+        assert_eq!(outcome.failure, None, "seed {seed}");
+        coverage.merge(&outcome.coverage);
+    }
+    assert!(coverage.times("sim_deaths_beside_a_reboot") >= 10);
+}
+
+#[test]
 fn the_first_seeds_with_refusals_pass() {
     // Alone, with talk and with watchers.
     let first = unzoned_sim::FIRST_SEED_WITH_REFUSALS;

@@ -53,6 +53,9 @@ pub struct Status {
     /// That of the disk, as far as the replica knows.
     #[serde(skip)]
     pub lineage: u64,
+    /// Whether it has run, in touch with etcd, ever since a leader last counted it as caught up.
+    #[serde(skip)]
+    pub vouches_for_etcd: bool,
     /// If it has data and is on the roll, but is not yet among [the holders](crate::Wish::holders), that roll's edition.
     #[serde(skip)]
     pub new_holder: Option<u64>,

@@ -350,8 +350,9 @@ fn no_cell_needs_an_operator_after_one_death() {
 }
 
 /// A node reboots while it is off the roll. Crashes, pauses, cuts and outages of etcd come before and after another's
-/// death, which is at any moment that the simulator calls fair. Returns whether there was one before the first voted again.
-fn die_beside_a_reboot(seed: u64) -> bool {
+/// death, which is at any moment that the simulator calls fair. If that is before the first votes again, the cell may wait only
+/// if a survivor cannot vouch for etcd. It then returns whether the cell went on without the dead node.
+fn die_beside_a_reboot(seed: u64) -> Option<bool> {
     let dice = &mut SmallRng::seed_from_u64(seed);
     let replicas = *[3, 3, 3, 3, 5].choose(dice).unwrap();
     let mut setup =
@@ -372,7 +373,10 @@ fn die_beside_a_reboot(seed: u64) -> bool {
         if step == returns_at {
             stage.apply(Fault::Start(away));
         }
-        if step >= dies_at && !is_dead && stage.cluster.may_retire(victim) {
+        if step >= dies_at
+            && !is_dead
+            && (stage.cluster.may_retire(victim) || stage.cluster.has_stand_ins(victim))
+        {
             is_early = status(stage, away, A).is_none_or(|it| it.role == Role::Recovering);
             stage.apply(Fault::PowerCut(victim));
             is_dead = true;
@@ -400,16 +404,25 @@ fn die_beside_a_reboot(seed: u64) -> bool {
         stage.run_for(dice.random_range(0..longest));
     }
     all(stage, undo);
+    stage.run_for(10 * SECOND);
+    // Once its old vote has been taken out, the rebooted node may have a new one in somebody's log.
+    let is_exempt = |node, it: &Status| node == away && it.voters.contains(&away);
+    let may_wait =
+        is_early && stage.cluster.statuses().any(|(node, it)| !it.vouches_for_etcd && !is_exempt(node, &it));
+    if may_wait {
+        stage.apply(Fault::Start(victim));
+    }
     must_go_on(stage, A, away);
     stage.finish();
-    is_early
+    is_early.then_some(!may_wait)
 }
 
 #[test]
 fn no_cell_needs_an_operator_after_a_death_beside_a_node_that_rebooted_off_the_roll() {
-    let early = (0..40).filter(|&seed| {
+    let early = Vec::from_iter((0..40).filter_map(|seed| {
         let outcome = std::panic::catch_unwind(|| die_beside_a_reboot(seed));
         outcome.unwrap_or_else(|_| panic!("seed {seed} failed"))
-    });
-    assert!(early.count() >= 15, "too few deaths come before the rebooted node has its vote again");
+    }));
+    assert!(early.len() >= 15, "too few deaths come before the rebooted node has its vote again");
+    assert!(early.iter().filter(|&&went_on| went_on).count() >= 5, "too few survivors vouch for etcd");
 }

@@ -1,0 +1,50 @@
+//! Seeds in which a node dies for good, while another is down for a reboot.
+//!
+//! See journal/bugs/death-and-reboot.md.
+
+use crate::dice::Dice;
+use crate::env::{MS, SECOND};
+use crate::faults::{Damage, Fault};
+use crate::nemesis::Menace;
+use crate::{Setup, World};
+
+/// Each of the thousand million seeds from here is one of the first, with no other harm to nodes or to etcd.
+pub const FIRST_SEED_WITH_STAND_INS: u64 = 791_000_000_000;
+
+pub(crate) fn is_for(seed: u64) -> bool {
+    seed / 1_000_000_000 == FIRST_SEED_WITH_STAND_INS / 1_000_000_000
+}
+
+pub(crate) fn draw(seed: u64) -> Setup {
+    use Menace::*;
+    let mut setup = Setup::draw(seed % 125_000_000);
+    setup.temper.menaces.retain(|(it, _)| matches!(it, Weather | Censor | Slander | SlowNotice));
+    setup.temper.menaces.push((Slander, 1));
+    (setup.needs_a_stand_in, setup.temper.early) = (setup.policy.replicas >= 3, false);
+    setup.storm = setup.storm.max(8 * SECOND);
+    setup
+}
+
+impl World {
+    pub(crate) fn die_beside_a_reboot(&mut self) {
+        let dice = &mut Dice::new(self.cluster.setup.seed.rotate_left(10));
+        let mut seats = self.cluster.layout().cells.into_values().next().expect("it has cells").seats;
+        dice.shuffle(&mut seats);
+        let (away, dead) = (seats[0], seats[1]);
+        self.cluster.apply(Fault::BackUp(away));
+        self.run_for(dice.scale(MS..=SECOND));
+        let damage = dice.pick(&[None, None, Some(Damage::OldCopy), Some(Damage::Empty)]);
+        self.cluster.apply(damage.map_or(Fault::PowerCut(away), |it| Fault::Damage(away, it)));
+        while self.now() < self.nemesis.until && !self.cluster.has_stand_ins(dead) {
+            self.run_for(10 * MS);
+        }
+        // No fault of these seeds can end a vigil.
+        let vouches = |(_, it): (_, unzoned_cell::Status)| it.vouches_for_etcd;
+        if self.cluster.has_stand_ins(dead) && self.cluster.statuses().all(vouches) {
+            self.cluster.env.coverage.count("sim_deaths_beside_a_reboot");
+            self.cluster.node_mut(dead).retired = true;
+            self.cluster.apply(Fault::Damage(dead, Damage::Empty));
+        }
+        self.nemesis.later(&mut self.cluster, dice.scale(MS..=SECOND), Fault::Start(away));
+    }
+}
