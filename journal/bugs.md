@@ -6,7 +6,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 
 | bug | its test |
 |---|---|
-| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on` |
+| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md) | `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
@@ -15,7 +15,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [late-resume](bugs/late-resume.md) | `a_task_that_trails_a_late_resume_twice_does_not_run` |
 | [renamed-out-of-sight](bugs/renamed-out-of-sight.md) | `a_renamed_field_in_a_flattened_struct_is_not_read_as_one_that_was_skipped`, `a_renamed_field_is_noticed_behind_three_aliases_in_a_large_object` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
-| [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once`, `a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies` |
 | [slot-stalls-its-leader](bugs/slot-stalls-its-leader.md) | `no_step_of_a_handover_grows_with_its_slot` |
 | [slow-disk-keeps-the-lead](bugs/slow-disk-keeps-the-lead.md) | `a_leader_whose_disk_stalls_again_and_again_hands_over` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
@@ -171,6 +170,9 @@ write the change checks it. These verdicts come from reading the changes to test
 | `scenarios/planted.rs` | One table has each planted bug, its scenario, and the words that the failure must have. Every bug that the seeds are spared must be in it. | **Stricter,** as a second reader confirms. It has all 20 old pairs. `skip-freeze` used to be caught by the scenario's own count of orphans, and is now caught by a checker. |
 | `restarts.rs` | After a death that follows a muster, the cell must find a leader and commit without the dead node. Two stagings assert that they reach their point. | **Stricter,** as a second reader confirms. It showed that `muster_on_an_old_roll` no longer comes to a petition unless a bug is planted: another log shows that the roll is old, and the caller objects. The planner's own test covers its refusal of an old petition. Its new assertion is loose, since a leader satisfies it too, but the planted bugs pin that staging. |
 | `node/tests/process/bad_input.rs` | The crowd that uses up a node's files logs in. | **The old tests relied on [a bug](bugs/strangers-keep-players-out.md)** if they took over 2 s. Their assertions are the same. A second reader finds them **as strict:** the door counts files before it knows who has them, and `hoarders.rs` has strangers at that limit. |
+| `74ff3b1` | `a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock` became `two_recoveries_that_share_neither_etcd_nor_a_clock_both_stop_and_keep_their_data`. | **The old test was wrong,** a second reader finds: the two orders leave the same evidence, so no rule can pick the later. **The new one is as strict about answers,** in both orders, and also follows a task. It demands no progress without an operator. The variant with etcd keeps all its assertions. |
+| `e4a8105` | `may_retire` let a node die beside one that had rebooted off the roll. | **It was stricter, but demanded something unsafe,** and none of 500 seeds drew it. It is as it was before, and a stretch of seeds draws that death. |
+| `one_death.rs`, `die_beside_a_reboot` | It demands progress without the dead node only if the survivors can vouch for etcd. Otherwise that node returns, and progress and a sound history are demanded then. | **The old test was wrong:** to go on after the third node has restarted [loses commits](bugs/death-and-reboot.md#attempts-to-break-it). The seeds and the faults are the same. It is gentler in 18 of its 28 early deaths, and takes the runtime's word for who vouches, so it also demands that five go on. This has had no second reader. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.

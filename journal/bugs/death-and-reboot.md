@@ -1,6 +1,7 @@
 # death-and-reboot: a death and a reboot need an operator (narrowed)
 
-Fixed if the rebooted node was away long enough to leave the roll. Open if both happen within seconds, where no fix is possible.
+Fixed if the rebooted node was away long enough to leave the roll, and the third has run all along. Open otherwise, where no fix is possible.
+**The fix widened [memory-goes-back](memory-goes-back.md),** which loses commits: see [below](#what-it-cost).
 
 ## How it showed
 
@@ -18,6 +19,8 @@ A disk need not prove all of its past. A strike commits without the node that it
 - **etcd trusts a lineage** (`Wish::trusted`): the one under which a node comes onto the roll, or under which it has caught up and votes. Any other lineage ends that, and raises the edition. A returning node is enrolled only once it has opened its store.
 - **A muster may do without nodes that are away** if they, and the nodes that are not trusted, are a minority of the seats (`can_do_without_the_rest`). The last commit was acknowledged by a majority, so a trusted node has it.
   This asks nothing of which voters were in force, which is easy to get wrong. It does not hold for a doubted roll, or just after `recover`, when a minority commits.
+- **It relies only on voters that have run all along.** A node that has a voter of its trusted lineage in the best log must [vouch for etcd](etcd-goes-back-unnoticed.md), and so must one replica at least. They must still do so
+  when the grant has reached them. That rules out an etcd that has been restored, and a folder that has gone back with its note.
 
 The node that is left out may be alive, and keeps its identity. That takes three more rules, each of which the model shows to be needed.
 
@@ -37,24 +40,51 @@ until that node has caught up.
 **We did not shorten the six seconds.** It would be safe: the model strikes nodes at any time. But five of them are the lease in etcd, and the leader's three run meanwhile. With a lease of two seconds, any pause that long would take a node off the roll, and it would
 then need etcd to be counted again. That trades a rare stop for a commoner one, and closes nothing. A node that shuts down in good order could leave its last write in etcd, as proof after the reboot. That was not tried.
 
-The cell also still waits if the stand-in reboots a second time before it has caught up, or if etcd has lost its data. With an even number of replicas the old voter cannot be removed first, so a stand-in does not count while it catches up.
+The cell also still waits if the third node has restarted, been paused for five seconds or lost touch with etcd since the cell last had a leader: a folder that has gone back, or a restored etcd, looks the same.
+It waits if the death comes just as the stand-in is given its vote, before it can vouch. And it waits if the stand-in reboots a second time before it has caught up, or if etcd has lost its data. With an even number of replicas the old voter cannot be removed first, so a stand-in does not count while it catches up.
 
 ## What it cost
 
 A lineage for each replica in the map, and in each node's report. A reboot makes one more edition of each of the node's rolls. A returning node is enrolled a moment later. The muster waits for the dead node's lease to lapse, so such a cell stops for five seconds or more.
 An identity has 32 random bits in place of 48.
 
+**It can lose a commit that used to be kept.** n3 is down for a reboot, and off the roll. n2's running machine is copied, n1 and n2 commit x, and n1 stops. n2 is resumed from the copy with its process, so soon that its connection to etcd
+and its lease still work. That leaves about 1.5 s for the commit, and five for the whole. n3 returns and stands in, and x is lost. The cell used to wait for n1, which has x. No rule can prevent it: to n2, n3 and etcd
+this is the very run that the fix is for.
+
+We built the undoing of the fix, and kept the fix. An ordinary failover loses x in the same run, if only n3's process has restarted and not its machine. And without the fix a routine reboot and a death stop the cell until
+`recover`, which may itself lose tasks. We judged that to be the worse.
+
 ## Tests
 
 - **Expected to fail:** `a_cell_outlives_a_death_and_a_reboot_at_once`. `a_death_and_an_old_disk_at_once_lose_nothing` is the run that it cannot be told from, and passes.
 - `a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies` was an expected failure, and passes unchanged. `a_node_that_was_off_the_roll_can_stand_in_with_any_disk_at_any_moment_of_its_return` varies it.
 - `a_node_that_has_been_counted_since_its_return_cannot_stand_in_with_an_old_disk` and `a_stand_in_that_goes_back_to_its_first_machine_elects_no_leader_with_the_node_that_was_left_out`. Each fails with its rule taken out.
-- The simulator's seeds no longer withhold this death, but seldom draw it: none of the first 500 did. So `no_cell_needs_an_operator_after_a_death_beside_a_node_that_rebooted_off_the_roll` aims at it.
+- `no_cell_needs_an_operator_after_a_death_beside_a_node_that_rebooted_off_the_roll` aims random faults at it. The seeds from 791,000,000,000 do so under load, and about two in three draw the death. Other seeds withhold it, since a crash could follow.
+- The scenarios in `stand_ins.rs`, which are described below. One is **expected to fail:** `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`.
 - The model's `stand_ins` tests, with one for each rule taken out.
 - `stage.py reboot_then_death`, on real processes.
 
 ## Attempts to break it
 
 The random test ran for 400 seeds, with crashes, pauses, cuts and outages of etcd before and after the death. In 284 the death came before the rebooted node had its vote. None failed. [The model](../../docs/models.md#sizes-that-have-been-checked) was checked to 120 million states.
-It has one node with two machines, and does not have `recover`. A machine that [goes back with its memory](memory-goes-back.md) keeps its lineage, and so is trusted, as its vote is.
-From reading, an etcd that is [restored unnoticed](etcd-goes-back-unnoticed.md) to a time when a node was off the roll trusts that node anew. If its disk is an old copy too, and another node dies, a commit can be lost where the cell used to wait.
+It has one node with two machines. It does not have `recover` or the vigil, which only withholds steps.
+
+**A second attempt lost commits in five ways,** in the simulator. In each, one disk has forgotten a commit, and the nodes that have it are only down for a while. Each test failed with its rule missing.
+
+| what happened | its test | now |
+|---|---|---|
+| etcd is restored to when n3 was off the roll, and trusts n3's old disk anew | `an_old_disk_does_not_stand_in_on_the_word_of_an_etcd_that_is_restored_in_silence` | some replica must vouch |
+| The third node's folder goes back with its note, and so keeps its lineage | `no_node_stands_in_beside_a_folder_that_has_gone_back_with_its_note` | the same |
+| That, with five replicas, where another node vouches | `of_five_replicas_each_voter_that_a_muster_relies_on_must_have_run_all_along` | each voter must vouch |
+| Its process is resumed, and notices only during the muster that it has lost etcd | `no_node_stands_in_beside_a_resumed_process_that_loses_etcd_at_any_moment_before_the_grant` | it must vouch after the grant |
+| Its process is resumed, and never loses etcd | `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` | **open** |
+
+These did not break it, and are tests now: a leader that was left out while it was only paused or cut off, and returns with or without etcd; a death at five moments after `recover`; and a stand-in once that cell has grown again.
+TWOMACHINES
+
+The first 200 seeds of the new stretch also let the node return just before the death. Six then waited, with only two voters in force: the stand-in was being given its vote, and could not yet vouch. It could have committed with the dead node
+and then gone back, so that wait stays, and those seeds now bring the node back after the death. SEEDS
+
+Only read: if the 16 bits of two lineages collide, the old voter is taken for the stand-in's own and must vouch, so the cell waits. But the machine that the node has left would then be counted when it returns. So one
+in 65,536 of the moves that [the rule about enrolled lineages](#fix) guards against is not guarded, unless etcd's milestones find it out. A paused twin that wakes on the first machine, and rolling reboots while the world grows, were not staged.

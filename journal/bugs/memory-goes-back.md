@@ -31,6 +31,9 @@ With three replicas that cannot be closed. Cut n3 off, and take n2's snapshot. I
 same in both, and the cell must go on in the second. Only a witness of *every* commit could tell them apart, and that is a fourth replica. With `--replicas 4` any two majorities share two nodes, so one that forgets
 loses nothing, except during a change of voters.
 
+**The fix of [death-and-reboot](death-and-reboot.md#what-it-cost) widened this.** If the second replica had rebooted while it was off the roll, the cell used to wait for the third, and kept the commit. Now it goes on and loses it, if the
+resumed process has kept its connection to etcd and its lease. We kept that fix, because a routine reboot and a death would otherwise need `recover`, and because an ordinary failover loses the commit in the same run.
+
 Nothing that we know of is left to try:
 
 | idea | what became of it |
@@ -58,7 +61,7 @@ Nothing that we know of is left to try:
   and the new connections after a pause in `peers/link`. No real process has been put back.
 - The model `witnesses` holds whenever both other replicas have seen something, and finds what remains with `--unwitnessed`.
 - The review's stage was run again with its seed, after each of the two fixes, and lost nothing.
-- **Expected to fail:** `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`.
+- **Expected to fail:** `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on` and `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`.
 
 ## Attempts to break it
 
