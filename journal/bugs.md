@@ -8,6 +8,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 |---|---|
 | [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md) | `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones` |
+| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
 | [same-era-twice](bugs/same-era-twice.md) | `a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock` |
@@ -186,6 +187,8 @@ gives a drain under load more time if players make keys faster than the seed let
 | `judge.resumes` | `unknown_session` is allowed after the session has sent `logout`, on a connection that no later resume shut out, if its diary ends with that logout. A resume that succeeds after `logged_out` now fails the check. | **The old rule was wrong** (seed 32008). The new stage `late_logout` meets the case: the old judge fails the record of seed 42036, and the new one passes it. Five new plants are caught. **It awaits a second reader.** |
 | `judge_operations.Sequel` | The excuse for a task that ran on both sides of `recover`'s cut begins when the first task that the survivors lack was answered, if that is before the cut was reported complete. As before, it never begins within 250 ms of the cut's start. | **The old rule was wrong** (seed 21034): it took the time of the report for that of the cut. With such an answer forged into the record of seed 42021, the old verdict changes when only the report is made 4 s later, and the new one does not. Four plants just outside the excuse are caught. **It awaits a second reader.** |
 | `runaway_timers`, `runaway_hooks`, `try_tokens` | The vandals' own timers and hooks must run after the mended release. A session's grace is counted from its drop, not from before its login. | **Stricter.** The last takes back the leniency of `b7e409e`. |
+| `18b2547` | The simulator's check for forks starts afresh after each snapshot and each start. | **The old check was wrong, and the new one was gentler than it had to be.** In seeds 790000001811 and 790861630972 it looked within 8 ms of a snapshot, and took the log that was being replaced for applied. But the new one also skipped all that a replica applied in up to 100 ms after a start, which is when a restarted leader would apply its wrong branch. It now skips that only if the disk has a replaced log. After a snapshot it still skips one look. |
+| `8dfcf1b` | The check of recordings excuses a task that was sent to a node in the stretch which that node forgot. | **The old check would have been wrong for these new seeds, and the new one was gentler than it had to be.** Nobody can know of such a task if no chunk was fetched. But it also excused one that was sent again afterwards, and no longer does. It still does not ask whether a chunk was fetched. Other seeds have no such stretch. |
 | `51578c4` | The expected failure of a node that has lost both its maps became an ordinary test. `a_damaged_copy_is_mended_at_a_start` calls the mending itself. | **The first is stricter:** it has the same staging, starts the node twice, and reads all the data afterwards. **The second is gentler in one respect:** it no longer shows that a start mends the copy. `a_start_mends_the_copy_of_the_map_without_etcd` now does, on real processes. |
 | `9346535` | The rehearsal makes its world with `found`. A test of `descent.rs` gained a rival era. | **As strict, and stricter.** No assertion was dropped. |
 | `19e99d2` | The expected failure with an empty disk and a restored etcd became an ordinary test, and its staging backs the leader's disk up. | **As strict.** The backup is not used by that test, and the times and checks are the same. The old disk is a new expected failure. |
