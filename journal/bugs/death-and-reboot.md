@@ -81,10 +81,11 @@ It has one node with two machines. It does not have `recover` or the vigil, whic
 | Its process is resumed, and never loses etcd | `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` | **open** |
 
 These did not break it, and are tests now: a leader that was left out while it was only paused or cut off, and returns with or without etcd; a death at five moments after `recover`; and a stand-in once that cell has grown again.
-TWOMACHINES
+Nor did 150 random runs in which two nodes had each changed machines, and went back in turn beside a node that was cut off. In 100 runs of rolling reboots while the world grew, with three to five replicas, no cell stalled.
 
 The first 200 seeds of the new stretch also let the node return just before the death. Six then waited, with only two voters in force: the stand-in was being given its vote, and could not yet vouch. It could have committed with the dead node
-and then gone back, so that wait stays, and those seeds now bring the node back after the death. SEEDS
+and then gone back, so that wait stays, and those seeds now bring the node back after the death. One of 600 then waited, with a death right after the strike and 30% of packets lost. It seems that the follower
+did not yet know that the strike had committed, and so still counted the old voter. The seeds now wait until it does, and 600 pass, of which 385 draw the death. `stage.py reboot_then_death` passed with the new rules.
 
 Only read: if the 16 bits of two lineages collide, the old voter is taken for the stand-in's own and must vouch, so the cell waits. But the machine that the node has left would then be counted when it returns. So one
-in 65,536 of the moves that [the rule about enrolled lineages](#fix) guards against is not guarded, unless etcd's milestones find it out. A paused twin that wakes on the first machine, and rolling reboots while the world grows, were not staged.
+in 65,536 of the moves that [the rule about enrolled lineages](#fix) guards against is not guarded, unless etcd's milestones find it out. A paused twin that wakes on the first machine was not staged.
