@@ -7,16 +7,11 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | bug | its test |
 |---|---|
 | [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` |
-| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md) | `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones` |
-| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
 | [same-era-twice](bugs/same-era-twice.md) | `a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock` |
 | [renamed-out-of-sight](bugs/renamed-out-of-sight.md) | `a_renamed_field_in_a_flattened_struct_is_not_read_as_one_that_was_skipped`, `a_renamed_field_is_noticed_behind_three_aliases_in_a_large_object` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
-| [slot-stalls-its-leader](bugs/slot-stalls-its-leader.md) | `no_step_of_a_handover_grows_with_its_slot` |
-| [slow-disk-keeps-the-lead](bugs/slow-disk-keeps-the-lead.md) | `a_leader_whose_disk_stalls_again_and_again_hands_over` |
-| [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once`, `a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
 | [slot-stalls-its-leader](bugs/slot-stalls-its-leader.md) | `no_piece_of_a_handover_moves_all_the_records_before_it` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
