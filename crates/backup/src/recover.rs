@@ -175,7 +175,8 @@ fn judge(
         survivors.values().map(|looks| Era::of(looks.term)).chain(wish.map(|it| it.era)).fold(era, Era::max);
     let survivors = Vec::from_iter(survivors.into_keys());
     let era = newest.next(reach.unix_s(), survivors.first().copied().unwrap_or(NodeId(0)));
-    let origin = Origin { era, after: wish.iter().map(|it| it.era).collect(), at: reach.uptime() };
+    let after = wish.iter().flat_map(|it| it.past_eras.iter().copied().chain([it.era])).collect();
+    let origin = Origin { era, after, at: reach.uptime() };
     Ok(Some(Wreck { cell, survivors, is_whole, origin }))
 }
 

@@ -558,6 +558,39 @@ fn a_field_that_was_added_to_every_variant_is_read_in_a_large_object() {
     assert_eq!(read::<B>(&mut world_with(hero)).unwrap().list.len(), 6000);
 }
 
+/// A known bug: `journal/bugs/added-field-refused.md`.
+#[test]
+#[should_panic(expected = "is stored in too many places")]
+fn an_untagged_variant_is_read_with_every_choice_of_eight_added_fields() {
+    heroes! {
+        #[serde(untagged)] enum Gear { Ring { id: u16 }, Belt { worth: u16 } }
+        struct Bag(Vec<Gear>);
+    }
+    let item = |n: u16| {
+        let added = (0..8).filter(|bit| n >> bit & 1 == 1).map(|bit| (format!("new{bit}"), json!("gem")));
+        Json::Object(added.chain([("id".into(), json!(n))]).collect())
+    };
+    assert_eq!(read::<Bag>(&mut world_with((0..256).map(item).collect())).unwrap().0.len(), 256);
+}
+
+/// A known bug: `journal/bugs/added-field-refused.md`.
+#[test]
+#[should_panic(expected = "an added field is refused beside a converted one")]
+fn an_added_field_is_read_beside_one_that_is_converted_out_of_sight() {
+    fn lower<'de, D: serde::Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+        Ok(String::deserialize(from)?.to_lowercase())
+    }
+    parts! {
+        struct Pet { #[serde(deserialize_with = "lower")] name: String }
+    }
+    heroes! {
+        #[serde(tag = "is")] enum Stable { Pets { pets: BTreeSet<Pet> } }
+    }
+    let pets = json!([{"name": "Zed", "new": 1}, {"name": "ann", "new": 2}]);
+    let outcome = read::<Stable>(&mut world_with(json!({"is": "Pets", "pets": pets})));
+    assert!(outcome.is_ok(), "an added field is refused beside a converted one");
+}
+
 #[test]
 fn a_renamed_field_is_noticed_inside_a_field_that_is_aliased_or_skipped() {
     fn is_bare(item: &Item) -> bool {

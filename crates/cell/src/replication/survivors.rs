@@ -45,6 +45,18 @@ impl Replication {
         }
     }
 
+    /// This reaches the disk before any entry that is proposed after it.
+    pub fn note_released(&mut self, era: Era) {
+        if era > self.released() {
+            self.group.log_mut().state.released = era;
+            self.group.save_state();
+        }
+    }
+
+    pub fn released(&self) -> Era {
+        self.group.log().state.released
+    }
+
     /// The cell has been released in this era, as that node knows.
     pub fn handle_successor(&mut self, node: NodeId, era: Era) {
         let own = Era::of(self.term());

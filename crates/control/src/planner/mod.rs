@@ -100,7 +100,10 @@ impl Planner {
             self.tend(now, &survey, &mut next);
         }
         for (cell, wish) in &mut next.cells {
-            wish.era = survey.led.get(cell).map_or(wish.era, |led| wish.era.max(Era::of(led.term)));
+            if let Some(era) = survey.led.get(cell).map(|led| Era::of(led.term)).filter(|&era| era > wish.era)
+            {
+                wish.past_eras.insert(std::mem::replace(&mut wish.era, era));
+            }
         }
         rolls::keep(&survey, |node| map.opened && self.away_since.contains_key(&node), &mut next);
         if next == *map {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use unzoned_cell::{CellId, Era, NodeId, Role, Stage::Closing, Stage::Open, Status};
 use unzoned_sim::{Cut, Damage, Fault, MS, SECOND, Setup};
 
-use crate::one_death::{N1, N2, N4, all, must_go_on};
+use crate::one_death::{N1, N2, N3, N4, all, must_go_on};
 use crate::stage::{A, D, Stage, play};
 
 fn grow(stage: &mut Stage) {
@@ -196,4 +196,124 @@ fn a_leader_stops_for_a_rival_that_has_rebooted_and_waits_for_etcd() {
     all(&mut stage, [N1, N2].map(Fault::Start));
     stage.run_for(20 * SECOND);
     assert!(stage.cluster.statuses().all(|(_, it)| it.leader.is_none() && it.has_data), "one side serves");
+}
+
+#[test]
+fn a_lost_majority_is_erased_by_a_survivor_that_has_rebooted_and_waits_for_etcd() {
+    for [loss, back] in
+        [[Fault::Pause, Fault::Resume], [Fault::Crash, Fault::Start], [Fault::PowerCut, Fault::Start]]
+    {
+        let mut stage = Stage::new(Setup::quiet(0, 3, 3));
+        let x = &stage.list_in(A, "x");
+        stage.run_for(500 * MS);
+        all(&mut stage, [N2, N3].map(loss));
+        assert!(stage.recovers_in_place(vec![N2, N3]));
+        let player = stage.add_player(Some(N1));
+        stage.commit(player, &[], &[x]);
+        all(&mut stage, [Fault::EtcdDown(true), Fault::PowerCut(N1)]);
+        all(&mut stage, [N2, N3].map(back));
+        stage.run_for(5 * SECOND);
+        stage.apply(Fault::Start(N1));
+        stage.run_for(10 * SECOND);
+        assert!(stage.cluster.statuses().all(|(_, it)| it.role != Role::Leader), "the lost majority leads");
+        for (node, it) in stage.cluster.statuses() {
+            assert!(node == N1 || !it.has_data, "n{node} was given up, and is still there: {it:?}");
+        }
+        stage.apply(Fault::EtcdDown(false));
+        must_go_on(&mut stage, A, N2);
+        stage.finish();
+    }
+}
+
+/// The survivor is held, so it must not have them erased. One that has missed the release is in the same state.
+#[test]
+fn a_lost_majority_does_not_take_in_a_survivor_and_its_era() {
+    let mut stage = Stage::new(Setup::quiet(0, 6, 3));
+    let x = &stage.list_in(A, "x");
+    let [writer, reader] = [A, D].map(|cell| stage.player_in(cell));
+    let mut lost = stage.cluster.layout().replicas(A).to_vec();
+    let survivor = lost.remove(2);
+    let only = Some(format!("{A:?}, message: CellMessage(Replication"));
+    let lag = stage.cut(Cut { only, ..Cut::between(&lost, &[survivor]) });
+    stage.commit(writer, &[], &[x]);
+    stage.commit(reader, &[x], &[]);
+    stage.apply(Fault::EtcdDown(true));
+    all(&mut stage, lost.iter().copied().map(Fault::Pause).chain([Fault::Heal(lag)]));
+    assert!(!stage.recovers_in_place(lost.clone()));
+
+    stage.apply(Fault::PowerCut(survivor));
+    stage.run_for(SECOND);
+    all(&mut stage, lost.iter().copied().map(Fault::Resume));
+    stage.run_for(5 * SECOND);
+    stage.apply(Fault::Start(survivor));
+    stage.run_for(10 * SECOND);
+    for node in &lost {
+        let (_, it) = stage.cluster.statuses().find(|(at, it)| at == node && it.cell == A).unwrap();
+        assert!(it.has_data && Era::of(it.term) == Era(0), "the lost log passes for the survivor's: {it:?}");
+    }
+
+    // What `docs/backup.md` says to do if the lost nodes turn up.
+    let held = stage.cluster.statuses().filter(|(_, it)| Era::of(it.term) > Era(0));
+    let survivors = Vec::from_iter(held.map(|(node, _)| node));
+    all(&mut stage, survivors.iter().map(|&node| Fault::Damage(node, Damage::Empty)));
+    stage.run_for(SECOND);
+    all(&mut stage, survivors.into_iter().map(Fault::Start).chain([Fault::EtcdDown(false)]));
+    must_go_on(&mut stage, A, lost[0]);
+    stage.finish();
+}
+
+#[test]
+fn replicas_that_a_recovery_has_erased_unseen_by_etcd_are_not_taken_for_lost_disks() {
+    let mut stage = Stage::new(Setup::quiet(0, 3, 3));
+    let x = &stage.list_in(A, "x");
+    stage.run_for(500 * MS);
+    all(&mut stage, [Fault::EtcdDown(true), Fault::PowerCut(N2), Fault::PowerCut(N3)]);
+    assert!(stage.recovers_in_place(vec![N2, N3]));
+    let player = stage.add_player(Some(N1));
+    stage.commit(player, &[], &[x]);
+    stage.apply(Fault::PowerCut(N1));
+    stage.run_for(10 * MS);
+    all(&mut stage, [N1, N2, N3].map(Fault::Start));
+    stage.run_for(5 * SECOND);
+    stage.apply(Fault::EtcdDown(false));
+    must_go_on(&mut stage, A, N2);
+    stage.finish();
+}
+
+#[test]
+fn a_third_recovery_outranks_the_first_if_etcd_has_seen_them_all() {
+    let mut stage = Stage::new(Setup::quiet(0, 3, 3));
+    stage.run_for(500 * MS);
+    for survivor in [N1, N2, N3] {
+        let lost = stage.others(survivor);
+        all(&mut stage, lost.iter().copied().map(Fault::PowerCut));
+        stage.apply(Fault::Start(survivor));
+        assert!(stage.recovers_in_place(lost));
+    }
+    let (player, x) = (stage.add_player(Some(N3)), &stage.list_in(A, "x"));
+    stage.commit(player, &[], &[x]);
+    stage.apply(Fault::Start(N1));
+    must_go_on(&mut stage, A, N1);
+    assert_eq!(stage.coverage().times("sim_replicas_dismissed"), 3);
+    stage.apply(Fault::Start(N2));
+    must_go_on(&mut stage, A, N2);
+    stage.finish();
+}
+
+/// It cannot tell that from the operator's choice of its side.
+#[test]
+fn a_rival_that_is_restarted_serves_only_until_it_hears_of_the_other_again() {
+    for (restarted, is_cut_off) in [(N1, false), (N2, false), (N1, true), (N2, true)] {
+        let mut stage = two_rivals(0, [N1, N2]);
+        stage.apply(Fault::Start(N1));
+        assert_all_stop(&mut stage, 6);
+        let wall = is_cut_off.then(|| stage.isolate(restarted));
+        stage.apply(Fault::Crash(restarted));
+        stage.run_for(10 * MS);
+        stage.apply(Fault::Start(restarted));
+        stage.run_for(5 * SECOND);
+        assert_eq!(stage.cluster.leader(A).map(|it| it.0), wall.map(|_| restarted));
+        all(&mut stage, wall.map(Fault::Heal));
+        assert_all_stop(&mut stage, 6);
+    }
 }
