@@ -30,14 +30,17 @@ That left a case. With etcd down during either recovery, and a second clock that
 
 ## What it cost
 
-The map has `era` for each cell, and a membership has its origin. After a recovery a cell's term has 18 digits, which a float rounds, as in the metric `term`. A term has 24 bits to count an era's elections.
+The map has `era` and `past_eras` for each cell, and a membership has its origin. After a recovery a cell's term has 18 digits, which a float rounds, as in the metric `term`. A term has 24 bits to count an era's elections.
 Without etcd, `recover` takes three seconds longer. Two recoveries that share no etcd and were run on different machines now need an operator when they meet, even if both clocks were right.
 A cell that has been recovered sends a few bytes between each two of its nodes in every election timeout, for good. There is one more message on the wire.
 
 ## What is left
 
-Until the two sides hear of each other, each serves its own players, as a lost majority that is still running does. Nothing can prevent that. The stop is kept in memory, so the same holds after a restart, until they meet again.
-The map keeps only the latest era. So after three recoveries from three nodes, run on different machines, the first and the third stop when they meet, though etcd was up. That is from reading.
+Until the two sides hear of each other, each serves its own players, as a lost majority that is still running does. `docs/backup.md` has always said so, and tells the operator to switch the lost nodes off.
+Nothing can prevent it: to a survivor, a side that it does not hear looks just like the dead nodes that it was ordered to do without.
+The stop is kept in memory, so the same holds after a restart, until they meet again. To be restarted and hear no rival is also how a side learns that the operator has chosen it.
+A stop that was kept on disk would need an order of its own to lift it. That could be built, but would not close the first gap.
+`a_rival_that_is_restarted_serves_only_until_it_hears_of_the_other_again` stages this.
 Two survivors whose ids differ by a multiple of 256 can still choose one era, if the clocks read the same second.
 
 ## Tests
@@ -67,4 +70,11 @@ With the cures, 1,606 such runs had no leader on the earlier side and no loss on
 
 Only read: a term that outgrows its 24 bits begins an era, so the cell is held, says so, and goes on after `recover`. That takes 16 million elections that each passed a pre-vote.
 No way was found for a cell to miss the note of a second recovery, since none is released before all cells have it, and a cell that is born later knows no era and takes any.
-The last of the three cures is for a side that has been through a recovery. Replicas that have been through none still lead, if they return as a majority while the survivor has rebooted and waits for etcd.
+
+**A third attempt staged two suspicions, and both were true.**
+
+- After three recoveries from three nodes, the first and the third stopped each other though etcd had been up, because the map kept only the latest era. It now keeps the earlier ones too (`past_eras`).
+  `a_third_recovery_outranks_the_first_if_etcd_has_seen_them_all` failed before.
+- A lost majority led on beside a survivor that had rebooted and waited for etcd. That is [survivor-forgets-release](survivor-forgets-release.md).
+
+It also looked for a false rivalry after a single recovery, in the random runs that that page describes. There was none.

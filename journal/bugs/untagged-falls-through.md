@@ -22,9 +22,15 @@ inside a tagged one, and an added field must be readable in both. So give the ob
 The same advice covers what is left of [`twins-share-trials`](twins-share-trials.md). Two variants with the same fields and types, which only a `deserialize_with` tells apart, look like one to us. If one reads a name through an alias, and
 the other's default equals the stored value, a rename in the other goes unseen. A trial for each item would cure that, but would refuse any object with more than about 4,000 items that are read through an alias.
 
+**Two fixes are left to try.** Both are from reading, and neither has been built.
+
+- Serde drops the errors of the variants that did not fit, but makes them with the deserializer's own error type. With a type of ours there, we would see them. If they differ when the unknown field is taken out,
+  an earlier variant knows that name, and the read can be refused. That would catch a change further in, and a rename in a flattened struct only if serde makes the same difference there.
+- Twins could have a trial for each item while the budget lasts, and be refused or share one only beyond it.
+
 ## What it cost
 
-A field that is added to an untagged variant is `wrong_type` for an older build, if its value would complete an earlier variant. Each kind of unknown field out of sight takes 2 trials in a tagged variant, and 10 or more elsewhere.
+A field that is added to an untagged variant is `wrong_type` for an older build, if its value would complete an earlier variant. Each kind of unknown field out of sight takes 2 trials in a tagged variant, and 10 or more elsewhere. That [can use up the trials](added-field-refused.md).
 
 ## Tests
 

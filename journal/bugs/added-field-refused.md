@@ -1,0 +1,29 @@
+# `added-field-refused`: an older build refuses two more kinds of added field
+
+**Open.** Nothing is lost, and the newer build reads the object.
+
+## How it showed
+
+Some sixty ordinary upgrades were tried on the comparison that [`untagged-falls-through`](untagged-falls-through.md) and [`renamed-out-of-sight`](renamed-out-of-sight.md) brought in. These gave `wrong_type`.
+
+| what the newer build stored | refused | still read |
+|---|---|---|
+| a list of untagged variants, with every choice of some optional added fields | 8 fields | 6 |
+| 32 maps of 32 untagged variants, each with the same added fields | 10 fields | 3 |
+| the same of tagged variants | 30 fields | 10 |
+| an added field beside one whose value `deserialize_with` changes, in a set of untagged variants, or of structs inside a tagged variant | always | sets of tagged variants, and of structs that are in sight |
+
+Lists of 2,000 variants with 30 added fields each were read, and so was every object without an added field.
+
+## Cause
+
+In the first three, the trials use up their 4 MiB. Each unknown name takes ten or more for each set of names that it is stored with, and each trial copies every map of up to 32 entries.
+In the last, an item that comes back with another value may be another item of a set, so its struct is not known to lack no field.
+
+## Fix
+
+None yet. To read on when the trials are used up, or to trust the pairing, would bring back wrong answers. Trials that left out more of a map would help the second and third.
+
+## Tests
+
+`an_untagged_variant_is_read_with_every_choice_of_eight_added_fields` and `an_added_field_is_read_beside_one_that_is_converted_out_of_sight`, in `crates/api/tests/handlers/changing_types.rs`, are expected to fail.

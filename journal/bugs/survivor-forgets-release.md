@@ -1,0 +1,44 @@
+# survivor-forgets-release: after one `recover` and a reboot, the lost replicas could take the cell back
+
+Fixed.
+
+## How it showed
+
+In the simulator. `recover` went on from n1, a task was acknowledged, and n1 lost its power. n2 and n3 came back, and so did n1, which then waited for etcd.
+`docs/backup.md` promises that such replicas erase themselves when they hear of the survivor. They led on.
+
+Random runs followed: one recovery of three or five replicas, with or without etcd, and then 25 crashes, reboots, returns, cuts and outages of etcd. Four of 150 ended badly, in two ways.
+
+- In one, the old majority led in the survivor's era, with the log that lacked the survivor's tasks. It was held, and advised finishing `recover`, which would have lost them.
+- In three, the cell never had a leader again. It said that disks were empty or lost. By reading, `recover` refuses such a cell, since none of its voters is missing.
+
+## Cause
+
+1. A replica learned that its cell was released from the committed log. After a restart it does not know what is committed until there is a leader, and a held cell writes no checkpoint. So it told nobody to erase anything.
+2. A leader took in any replica that said hello, even one of a later era. Raft then took over that replica's term, and with it its era.
+3. etcd lists the nodes that have had a cell's data, and a muster refuses if most of those are empty. The list could still have the replicas that the survivor had told to erase themselves.
+
+## Fix
+
+1. The release is saved with the replica's term and vote. It reaches the disk before any task that follows it.
+2. A leader takes in no replica of a later era.
+3. Until a recovered cell has logged a membership of full size, only its own voters count as emptied.
+
+## What it cost
+
+A byte or a few in a replica's saved state, and one write of it for each recovery. A survivor that is held stays out of the cell when the lost majority returns, until its folder is moved away as `docs/backup.md` says.
+A cell no longer notices that most of its disks are empty, if the rest are also old copies from just after a recovery.
+
+## Tests
+
+In `sim/tests/scenarios/backups.rs`, one for each cause. Each was seen to fail without its cure, the third without a first form of it.
+
+1. `a_lost_majority_is_erased_by_a_survivor_that_has_rebooted_and_waits_for_etcd`
+2. `a_lost_majority_does_not_take_in_a_survivor_and_its_era`
+3. `replicas_that_a_recovery_has_erased_unseen_by_etcd_are_not_taken_for_lost_disks`
+
+## Attempts to break it
+
+The first cure alone made the stall more common, in 9 of the 150 runs, since more replicas were erased. The first form of the third ignored etcd's list only if the map had missed the recovery.
+That passed the 150, but left at least six stalls in 600. The second form passed all 600, with no false rivalry. It was then made to go by the newest membership in the log, not the applied one, and the 600 were not run again.
+The random runs are not in the repository, and nothing here was repeated on real processes.
