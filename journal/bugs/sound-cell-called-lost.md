@@ -31,3 +31,5 @@ Both now reword it as they do the cell's row (`NodeStatus::waiting_given`).
 
 By reading, a lost cell still raises the alert, since no replica hears a leader, and so does a held one, whose leader hears itself. One real trouble was hidden: a replica that had stopped for a
 [rival recovery](same-era-twice.md#attempts-to-break-it) while the others led on. Now they all stop.
+
+The two tests of that rewording were then seen to fail, both without it and with it done for a cell that has no leader. The test of `status` also fails if every cell is taken to be led, or none.
