@@ -47,6 +47,7 @@ Measured once each, on a crowded machine:
 - A node that leads over eight cells gives each [a smaller window](bugs/feed-storm.md) for its watchers.
 - A watch [shows nothing](bugs/stuck-asks.md) while its right cannot be confirmed.
 - A node whose disk was [often behind](bugs/slow-disk-keeps-the-lead.md) gets its leads back 20 s after that has ended. A slot that is handed over [in pieces](bugs/slot-stalls-its-leader.md) has two records for each key at its old home.
+- A lead [does not go back to its place](bugs/handover-restarts-snapshot.md) while a snapshot is pulled from it.
 - A node is [not ready](bugs/ready-too-early.md) while it takes on a replica, so a load balancer must not go by `/readyz`.
 
 ## Compatibility

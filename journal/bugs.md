@@ -9,8 +9,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
-| [same-era-twice](bugs/same-era-twice.md) | `a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock` |
-| [renamed-out-of-sight](bugs/renamed-out-of-sight.md) | `a_renamed_field_in_a_flattened_struct_is_not_read_as_one_that_was_skipped`, `a_renamed_field_is_noticed_behind_three_aliases_in_a_large_object` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
 | [slot-stalls-its-leader](bugs/slot-stalls-its-leader.md) | `no_piece_of_a_handover_moves_all_the_records_before_it` |
@@ -18,19 +16,13 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [three-objects-bar-views](bugs/three-objects-bar-views.md) | `objects_whose_views_run_away_bar_no_other_objects_view` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_while_one_cached_object_is_dropped_go_no_further` |
-| [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped` |
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_rename_further_in_does_not_turn_an_untagged_variant_into_another`, `untagged_twins_that_only_a_function_tells_apart_share_no_trial` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
 - If etcd loses its data just as a cell leaves `Founding`, and the power fails too, one honest node may stop with `parted ways` ([forked-map](bugs/forked-map.md#attempts-to-break-it)).
-- A node that leads more than about 25 cells could still overflow a link with feeds ([feed-storm](bugs/feed-storm.md)).
-- A session of 2 MiB costs more processor time than its player is charged for ([fat-session](bugs/fat-session.md)).
-- A game with an allocator of its own can still hang after a runaway ([runaway-holds-allocator](bugs/runaway-holds-allocator.md)).
-- A task that reads hundreds of megabytes may cost its cell elections, and be barred as a runaway. It was seen once, on a crowded machine.
-- An operator can end a sound session that is overdue, before its alarm has rung ([sound-session-ended](bugs/sound-session-ended.md)).
-- A drain need not end while players make keys faster than `--move-rate`, and a replica that is slower than its cell's log never catches up.
+- A node that leads more than about 128 cells could still overflow a link with feeds ([feed-storm](bugs/feed-storm.md)).
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. One run of `overload cheap` had not recovered when it ended ([111](111-suspicions.md#not-settled)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases, so that the planner moves sound replicas ([111](111-suspicions.md#not-settled)).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
