@@ -17,7 +17,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [three-objects-bar-views](bugs/three-objects-bar-views.md) | `objects_whose_views_run_away_bar_no_other_objects_view` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_while_one_cached_object_is_dropped_go_no_further` |
-| [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped` |
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_rename_further_in_does_not_turn_an_untagged_variant_into_another`, `untagged_twins_that_only_a_function_tells_apart_share_no_trial` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
 | [added-field-refused](bugs/added-field-refused.md) | `an_untagged_variant_is_read_with_every_choice_of_eight_added_fields`, `an_added_field_is_read_beside_one_that_is_converted_out_of_sight` |
@@ -25,12 +24,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
 - If etcd loses its data just as a cell leaves `Founding`, and the power fails too, one honest node may stop with `parted ways` ([forked-map](bugs/forked-map.md#attempts-to-break-it)).
-- A node that leads more than about 25 cells could still overflow a link with feeds ([feed-storm](bugs/feed-storm.md)).
-- A session of 2 MiB costs more processor time than its player is charged for ([fat-session](bugs/fat-session.md)).
-- A game with an allocator of its own can still hang after a runaway ([runaway-holds-allocator](bugs/runaway-holds-allocator.md)).
-- A task that reads hundreds of megabytes may cost its cell elections, and be barred as a runaway. It was seen once, on a crowded machine.
-- An operator can end a sound session that is overdue, before its alarm has rung ([sound-session-ended](bugs/sound-session-ended.md)).
-- A drain need not end while players make keys faster than `--move-rate`, and a replica that is slower than its cell's log never catches up.
+- A node that leads more than about 128 cells could still overflow a link with feeds ([feed-storm](bugs/feed-storm.md)).
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. One run of `overload cheap` had not recovered when it ended ([111](111-suspicions.md#not-settled)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases, so that the planner moves sound replicas ([111](111-suspicions.md#not-settled)).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
