@@ -4,7 +4,7 @@
 //! one piece at a time, and shows it to Raft when it has all. The sender keeps those books meanwhile. Its store moves
 //! on, which does no harm: each object is stamped with the last entry that it reflects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -143,6 +143,8 @@ impl Download {
 #[derive(Debug, Default)]
 pub(crate) struct Uploads {
     last_pulled: BTreeMap<NodeId, Time>,
+    /// Who has not been heard from since its last offer.
+    offered: BTreeSet<NodeId>,
     /// By ticket, who waits for a scan.
     scanning: BTreeMap<u64, NodeId>,
     /// Or a puller would have to start over at each new checkpoint.
@@ -152,6 +154,16 @@ pub(crate) struct Uploads {
 impl Uploads {
     pub fn note_activity(&mut self, now: Time, node: NodeId) {
         self.last_pulled.insert(node, now);
+        self.offered.remove(&node);
+    }
+
+    pub fn note_offer(&mut self, now: Time, node: NodeId) {
+        self.last_pulled.insert(node, now);
+        self.offered.insert(node);
+    }
+
+    pub fn has_taken_up_offer(&self, node: NodeId) -> bool {
+        !self.offered.contains(&node)
     }
 
     pub fn idle_for(&self, now: Time, node: NodeId) -> Duration {

@@ -1,7 +1,7 @@
 //! Replicas that need a snapshot, while their cell's log runs away from them.
 
 use unzoned_cell::{Config, NodeId};
-use unzoned_sim::{Damage, Fault, Hang, MS, SECOND, World};
+use unzoned_sim::{Cut, Damage, Fault, Hang, MS, SECOND, World};
 
 use crate::stage::{A, Stage, play_with};
 
@@ -84,5 +84,36 @@ fn a_lead_does_not_go_back_to_its_place_while_a_snapshot_is_pulled_from_it() {
         let counts = ["started", "installed"].map(|it| stage.coverage().times(&format!("snapshots_{it}")));
         assert_eq!(counts[0], counts[1], "a snapshot was begun and not installed");
         stage.until("the lead to go back", |world| world.cluster.leader(A).is_some_and(|it| it.0 == first));
+    });
+}
+
+/// Returns the node that should lead A, and the follower whose store hangs. The third node leads.
+fn misplace_the_lead_beside_a_hung_store(stage: &mut Stage) -> (NodeId, NodeId) {
+    let (player, list, _) = fill(stage);
+    let first = stage.leader(A);
+    stage.apply(Fault::Crash(first));
+    stage.until("a new leader", |world| world.cluster.leader(A).is_some_and(|(node, _)| node != first));
+    let seats = stage.cluster.layout().replicas(A).to_vec();
+    let hung = seats.into_iter().find(|&node| node != first && node != stage.leader(A)).unwrap();
+    let orders =
+        stage.cut(Cut { only: Some("MsgTimeoutNow".into()), ..Cut::between(&[first], &stage.others(first)) });
+    stage.apply(Fault::Start(first));
+    stage.until("the first leader to be counted", |world| is_counted(world, first));
+    stage.apply(Fault::DiskHang(hung, Hang::Store, 80 * SECOND));
+    (0..500).for_each(|_| stage.commit(player, &[&list], &[]));
+    stage.run_for(3 * SECOND);
+    assert!(!is_counted(stage, hung) && stage.leader(A) != first);
+    stage.apply(Fault::Heal(orders));
+    (first, hung)
+}
+
+#[test]
+fn a_lead_goes_back_to_its_place_though_a_snapshot_is_offered_that_nobody_pulls() {
+    play_with(cramped(), 3, 3, |stage| {
+        let (first, hung) = misplace_the_lead_beside_a_hung_store(stage);
+        stage.run_for(20 * SECOND);
+        assert!(!is_counted(stage, hung), "it still needs a snapshot");
+        assert_eq!(stage.leader(A), first);
+        stage.until("it to catch up", |world| is_counted(world, hung));
     });
 }

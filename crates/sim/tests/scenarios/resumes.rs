@@ -2,7 +2,7 @@
 
 use unzoned_sim::{Cut, FIRST_SEED_WITH_STRAINS, Fault, MS, SECOND, Setup, World};
 
-use crate::stage::{A, B, C, Stage, play};
+use crate::stage::{A, B, C, D, Stage, play};
 
 /// A task is lost with its connection. The player resumes at a node that is paused just then, with the task right behind
 /// the resume if it `is_eager`. It tires of that, and resumes elsewhere. That answer says that the task has not run and never
@@ -118,4 +118,20 @@ fn players_that_give_no_numbers_are_served_in_order_under_random_faults() {
         coverage.merge(&outcome.coverage);
     }
     assert!(coverage.times("gateway_resumes_overtaken") > 0);
+}
+
+/// If it is founded again from nothing, its terms begin again. A node that had heard of a higher one would then take
+/// every connection for newer than the cell's resumes.
+#[test]
+fn a_cell_announces_no_term_while_it_may_still_be_founded_again() {
+    play(3, 3, |stage| {
+        stage.apply(Fault::Resize(stage.leader(A), 2));
+        stage.until("a new cell with a leader", |world| world.cluster.leader(D).is_some());
+        while stage.cluster.layout().stage(D) == Some(unzoned_cell::Stage::Founding) {
+            assert_eq!(stage.cluster.latest_takeover(D), None);
+            stage.run_for(MS);
+        }
+        stage.settle();
+        assert!(stage.cluster.latest_takeover(D).is_some());
+    });
 }

@@ -6,7 +6,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Patience;
 use unzoned_cell::{CellId, Config, NodeId};
 use unzoned_check::Answer;
-use unzoned_sim::{Fault, Hang, Latency, MS, SECOND, Setup, Unruly};
+use unzoned_sim::{Cut, Fault, Hang, Latency, MS, SECOND, Setup, Unruly};
 
 use crate::stage::{A, B, C, D, Stage, play, play_on, play_with};
 
@@ -114,6 +114,24 @@ fn the_list_of_stuck_tasks_goes_with_the_lead() {
         stage.until("a new leader", |world| world.cluster.leader(cell).is_some_and(|(node, _)| node != old));
         let listed = [old, stage.leader(cell)].map(|node| stage.cluster.stuck_at(node, cell).len());
         assert_eq!(listed, [0, 1], "by the old leader, and by the new");
+    });
+}
+
+#[test]
+fn a_leader_whose_handover_comes_to_nothing_still_lists_its_stuck_tasks() {
+    play(3, 3, |stage| {
+        let player = stage.player_in(A);
+        assert_eq!(answer(stage, player, Unruly::WanderLater), "committed");
+        stage.run_for(70 * SECOND);
+        let cell = stage.cluster.diaries().stuck[0].cell;
+        let (old, term) = stage.cluster.leader(cell).map(|(node, it)| (node, it.term)).unwrap();
+        let only = Some("MsgTimeoutNow".into());
+        stage.cut(Cut { only, ..Cut::one_way(&[old], &stage.others(old)) });
+        let started = stage.coverage().times("leaders_started");
+        stage.apply(Fault::Stop(old));
+        stage.until("it to lead again", |world| world.coverage().times("leaders_started") > started);
+        assert!(stage.cluster.leader(cell).is_some_and(|(node, it)| (node, it.term) == (old, term)));
+        assert_eq!(stage.cluster.stuck_at(old, cell).len(), 1);
     });
 }
 
