@@ -407,8 +407,10 @@ fn die_beside_a_reboot(seed: u64) -> Option<bool> {
     stage.run_for(10 * SECOND);
     // Once its old vote has been taken out, the rebooted node may have a new one in somebody's log.
     let is_exempt = |node, it: &Status| node == away && it.voters.contains(&away);
-    let may_wait =
-        is_early && stage.cluster.statuses().any(|(node, it)| !it.vouches_for_etcd && !is_exempt(node, &it));
+    let is_excused = |(node, it): (_, Status)| {
+        !it.vouches_for_etcd && !is_exempt(node, &it) && stage.cluster.leader(it.cell).is_none()
+    };
+    let may_wait = is_early && stage.cluster.statuses().any(is_excused);
     if may_wait {
         stage.apply(Fault::Start(victim));
     }
