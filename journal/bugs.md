@@ -107,7 +107,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `independent/judge_chores.py`, `late_timers` | If `stuck` listed timers as waiting during `lost_cells`, the audit reads at 5 s, at 35 s after each return of the cells, and 30 s after its first reading. A reading may lack only the rings of those timers, and only if their cells had been back for less than 35 s. The features' audit follows the first reading, so a watch may end on that or on an excused ring after it. | **The old audit was wrong.** The first replacement was as strict for timers that were never listed as waiting, but gave an excused timer up to 65 s and the features' audit up to 30 s more; both are closed in the commit "End a timer's excuse 35 s after its cells are back". The reader accepted that the check takes `stuck`'s word for which timers waited during a real outage. A second reader found both gaps closed, and the rule for watches as strict as the promise allows. That was read, and not run. |
 | `trial.rs`, `audit` | A list of over 40,000 marks is read in pieces. Seed 2750030067 had one that was too long for a reply. | **The old test was wrong, and the new one is as strict.** The pieces are checked against a digest that one task took. The check of a restored world has no such way out, and stops with a message if it meets such a list. |
 | `sim/src/outrunning.rs`, `settle` | While slots are moving, the simulator gives back the time that the seed's own `move_bytes_per_s` has cost. Seed 9000030328 has to move some 50,000 objects at 305 a second, and had 100 s. | **The old test was wrong, and the first replacement was gentler than it had to be.** It excused every obstacle while a move was pending, and added up the time of movers that run side by side. As the reader asked, every cell must now be well after 100 s, but for a newborn one that waits for slots, and only the busiest replica's time is given back. A second reader found that the first form of that still added up a node's cells. |
-| `sim/src/outrunning.rs`, `settle` | A cell that is closing counts as still moving, for 2 s after the last move. | **The old test was wrong, and the first replacement was gentler than it had to be.** It looks again each time the time that it has given back runs out. In seed 9000030328 one such look fell 0.1 s after the last slot had moved, while the cell was closing, and failed the run with time still left. The first replacement also gave that time to a cell that had hung in closing since long before. The reader added the 2 s, and the seed passes. |
+| `sim/src/outrunning.rs`, `settle` | A cell that is closing counts as still moving, for 2 s after the last move. | **The old test was wrong, and the first replacement was gentler than it had to be.** It looks again each time the time that it has given back runs out. In seed 9000030328 one such look fell 0.1 s after the last slot had moved, while the cell was closing, and failed the run with time still left. The first replacement also gave that time to a cell that had hung in closing since long before. The reader added the 2 s, and the seed passes. A second reader agrees. One that passes that look gets all the time that is left, as it would have 2 s earlier. |
 | `a_task_that_trails_a_late_resume_twice_does_not_run` | It moved from the gateway's transcripts to the simulator. | **The old test was wrong, and the new one is as strict.** The old one played the cell, took the late resume, and then demanded `busy` for the very bytes that an honest client sends after `busy`: no gateway that serves such a client could pass. The new one has real cells, the same two copies, a clock that is ahead and three mixes of numbers, and demands that the task never runs. That was read. |
 | TypeScript, "watchers that keep joining" | The third watcher joins after the second has had a value. | **The old test was wrong, and the new one is as strict, with one more beside it.** It expected a fresh start for each newcomer at once, which is what starved the others. All must see what they had to before. The case of three that join at once had been lost, and the reader added "watchers that join at once share a start". |
 | `outrunning.rs`, `BATCHES_PER_S` | 40, and not 10. | **The old figure no longer described the mover, and the new one is stricter:** the excuse is harder to earn. |
@@ -158,25 +158,31 @@ write the change checks it. These verdicts come from reading the changes to test
 | `node/tests/process/bad_input.rs` | The crowd that uses up a node's files logs in. | **The old tests relied on [a bug](bugs/strangers-keep-players-out.md)** if they took over 2 s. Their assertions are the same. A second reader finds them **as strict:** the door counts files before it knows who has them, and `hoarders.rs` has strangers at that limit. |
 | `74ff3b1` | `a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock` became `two_recoveries_that_share_neither_etcd_nor_a_clock_both_stop_and_keep_their_data`. | **The old test was wrong,** a second reader finds: the two orders leave the same evidence, so no rule can pick the later. **The new one is as strict about answers,** in both orders, and also follows a task. It demands no progress without an operator. The variant with etcd keeps all its assertions. |
 | `e4a8105` | `may_retire` let a node die beside one that had rebooted off the roll. | **It was stricter, but demanded something unsafe,** and none of 500 seeds drew it. It is as it was before, and a stretch of seeds draws that death. |
-| `one_death.rs`, `die_beside_a_reboot` | It demands progress without the dead node only if the survivors can vouch for etcd. Otherwise that node returns, and progress and a sound history are demanded then. | **The old test was wrong:** to go on after the third node has restarted [loses commits](bugs/death-and-reboot.md#attempts-to-break-it). The seeds and the faults are the same. It is gentler in 18 of its 28 early deaths, and takes the runtime's word for who vouches, so it also demands that five go on. This has had no second reader. |
+| `one_death.rs`, `die_beside_a_reboot` | It demands progress without the dead node only if the survivors can vouch for etcd. Otherwise that node returns, and progress and a sound history are demanded then. | **The old test was wrong:** to go on after the third node has restarted [loses commits](bugs/death-and-reboot.md#attempts-to-break-it). The seeds and the faults are the same. It is gentler in 18 of its 28 early deaths, and takes the runtime's word for who vouches, so it also demands that five go on. A second reader agrees. It also excused a cell that had a leader, and no longer does: all 18 really wait. A replica that wrongly ceased to vouch would be noticed only by that count of five. |
 | `c574e95` | `no_step_of_a_handover_grows_with_its_slot` is an ordinary test, whose pieces send titles. The test of books from a checkpoint expects four letters, not three. The simulated disk lists keys slot by slot. | **As strict.** The first has the same keys and limit, and fails if no title goes ahead. The fourth letter is the one that went ahead. The real store lists in that order too. |
 | `3ec20ea`, `e0095f8` | The test of a disk that stalls again and again is an ordinary one. The test of a full disk limits the size of files where it used to skip itself. | **As strict, and stricter.** The first is unchanged, and fails without its fix. The second keeps every assertion (by reading). |
 | `draining.rs`, `drain_while_players_make_keys` | The cell has 400 idle keys, not 100 fresh ones, and the players go on only when the drain has begun. The limit is still 40 s. | **The old expected failure did not show [its bug](bugs/drain-is-outrun.md#how-it-showed).** Its twin is stricter now, with four times the keys. This verdict is by the change's author, and has had no second reader. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
-| `paused_recording`, read by another | A stage of the independent check: a node is paused as a recording begins. | **It checks what it says, and can fail, but was gentler than it had to be.** It failed on `fc20509` (seed 42032). Naming the paused node excused the other nodes' tasks too, and even losses in the control, and it went only by the trace's first task. Its reader has closed all three, so that change has had no second reader. |
+| `paused_recording`, read by another | A stage of the independent check: a node is paused as a recording begins. | **It checks what it says, and can fail, but was gentler than it had to be.** It failed on `fc20509` (seed 42032). Naming the paused node excused the other nodes' tasks too, and even losses in the control, and it went only by the trace's first task. Its reader has closed all three, and a second reader finds that stricter. |
 | `death_in_replacement`, read by another | It kills a node at the first change of a cell's voters, and no longer waits for a cell that has two. | **As strict, and it can fail.** On `fc20509` it struck at two voters, and the world stopped (seed 42033). It finds its moment by polling, and does not assert that the change was still under way, so a pass says less than the simulator's scenario does. |
 | `cold_start_without_etcd`, read by another | After a reboot without etcd it demands that the replicas say that they need etcd, and progress only once that is back. | **Right for the narrowed promise, and it can fail:** it did on `fc20509` (seed 42034). The control demands progress without etcd. A node that did not answer was passed over, and now fails it. |
 | `5aa7070` | `prompt_recordings` and `absent_recording` allow 4 s from the command's start to `Recording`. | **Stricter, and it closes the gap of `dd4f917`.** The stage failed on `fc20509` (seed 42035). The time includes the check's own delays, so it errs towards failing. `operate.py` still judges no `record` that ends with an error. The stage does. |
-| `judge.resumes` | `unknown_session` is allowed after the session has sent `logout`, on a connection that no later resume shut out, if its diary ends with that logout. A resume that succeeds after `logged_out` now fails the check. | **The old rule was wrong** (seed 32008). The new stage `late_logout` meets the case: the old judge fails the record of seed 42036, and the new one passes it. Five new plants are caught. **It awaits a second reader.** |
-| `judge_operations.Sequel` | The excuse for a task that ran on both sides of `recover`'s cut begins when the first task that the survivors lack was answered, if that is before the cut was reported complete. As before, it never begins within 250 ms of the cut's start. | **The old rule was wrong** (seed 21034): it took the time of the report for that of the cut. With such an answer forged into the record of seed 42021, the old verdict changes when only the report is made 4 s later, and the new one does not. Four plants just outside the excuse are caught. **It awaits a second reader.** |
+| `judge.resumes` | `unknown_session` is allowed after the session has sent `logout`, on a connection that no later resume shut out, if its diary ends with that logout. A resume that succeeds after `logged_out` now fails the check. | **The old rule was wrong** (seed 32008). The new stage `late_logout` meets the case: the old judge fails the record of seed 42036, and the new one passes it. Five new plants are caught. **A second reader agrees, and finds it as strict:** a session that has sent no `logout` has no excuse. One without a diary is excused on its `logout` alone. |
+| `judge_operations.Sequel` | The excuse for a task that ran on both sides of `recover`'s cut begins when the first task that the survivors lack was answered, if that is before the cut was reported complete. As before, it never begins within 250 ms of the cut's start. | **The old rule was wrong** (seed 21034): it took the time of the report for that of the cut. With such an answer forged into the record of seed 42021, the old verdict changes when only the report is made 4 s later, and the new one does not. Four plants just outside the excuse are caught. **A second reader agrees, but it is a little gentler than it has to be.** The survivors may also lack a task because they lagged, so the excuse can begin early. It still needs a task that only lost nodes answered, 250 ms or more into the cut. |
 | `runaway_timers`, `runaway_hooks`, `try_tokens` | The vandals' own timers and hooks must run after the mended release. A session's grace is counted from its drop, not from before its login. | **Stricter.** The last takes back the leniency of `b7e409e`. |
-| `18b2547` | The simulator's check for forks starts afresh after each snapshot and each start. | **The old check was wrong, and the new one was gentler than it had to be.** In seeds 790000001811 and 790861630972 it looked within 8 ms of a snapshot, and took the log that was being replaced for applied. But the new one also skipped all that a replica applied in up to 100 ms after a start, which is when a restarted leader would apply its wrong branch. It now skips that only if the disk has a replaced log. After a snapshot it still skips one look. |
-| `8dfcf1b` | The check of recordings excuses a task that was sent to a node in the stretch which that node forgot. | **The old check would have been wrong for these new seeds, and the new one was gentler than it had to be.** Nobody can know of such a task if no chunk was fetched. But it also excused one that was sent again afterwards, and no longer does. It still does not ask whether a chunk was fetched. Other seeds have no such stretch. |
+| `18b2547` | The simulator's check for forks starts afresh after each snapshot and each start. | **The old check was wrong, and the new one was gentler than it had to be.** In seeds 790000001811 and 790861630972 it looked within 8 ms of a snapshot, and took the log that was being replaced for applied. But the new one also skipped all that a replica applied in up to 100 ms after a start, which is when a restarted leader would apply its wrong branch. It now skips that only if the disk has a replaced log. After a snapshot it still skips one look. A second reader confirms that `f27c1db` is stricter. One new scenario turns the check off, since its fork is meant. |
+| `8dfcf1b` | The check of recordings excuses a task that was sent to a node in the stretch which that node forgot. | **The old check would have been wrong for these new seeds, and the new one was gentler than it had to be.** Nobody can know of such a task if no chunk was fetched. But it also excused one that was sent again afterwards, and no longer does. It still does not ask whether a chunk was fetched. Other seeds have no such stretch. A second reader confirms that `f27c1db` excuses nothing new. |
 | `51578c4` | The expected failure of a node that has lost both its maps became an ordinary test. `a_damaged_copy_is_mended_at_a_start` calls the mending itself. | **The first is stricter:** it has the same staging, starts the node twice, and reads all the data afterwards. **The second is gentler in one respect:** it no longer shows that a start mends the copy. `a_start_mends_the_copy_of_the_map_without_etcd` now does, on real processes. |
 | `9346535` | The rehearsal makes its world with `found`. A test of `descent.rs` gained a rival era. | **As strict, and stricter.** No assertion was dropped. |
 | `19e99d2` | The expected failure with an empty disk and a restored etcd became an ordinary test, and its staging backs the leader's disk up. | **As strict.** The backup is not used by that test, and the times and checks are the same. The old disk is a new expected failure. |
+| `9a53418` | The test of flipped bits and two tests of a damaged map expect the file to be renamed later. The packed maps include their foundings. | **The old tests pinned a write to a folder that might yet be refused, and the new ones are stricter.** The first now calls the renaming itself, but real nodes must leave the file alone when they are refused, and keep it aside when they are not. A start with no map at all has tests of its own. The packed maps are larger, under the same limits. |
+| `f384c2e` | `check_roll` passes over a leader that is out of touch with an etcd that was restored in silence. The vigil's unit test gives the time at which it caught up. | **The old check was wrong there:** that roll is older than the leader's, and only the leader could say so. No seed restores etcd in that way, and the check is back once the leader is in touch. The unit test keeps every case, and is **stricter** by two words that come from before a break. |
+| `b8fd5de` | The link tests' map is `opened`. | **As strict.** Only the new briefing reads that, and no assertion changed. |
+| `dbfb7ba`, seeds from 791,000,000,000 | After stalls in 6 of 200 seeds and 1 of 600, the rebooted node returns only after the death, and the death waits until all know of the strike. | **It changed a workload after failures, and is gentler.** The first wait is needed for safety. The second's cause is a guess. Both are cases of [the open bug](bugs/death-and-reboot.md#what-is-left), but the README and the guarantees said that the cell would go on, and have been corrected. Neither has an expected failure of its own. The seeds are new, and at least 10 of the first 20 must draw the death. |
+| `9231ba7` | `blackout` waits for the dead node if a second disk was emptied and etcd restarted. | **The old demand was unsafe** where a cell seats both nodes: no majority has data, and a restart of etcd looks like a restore. **The new one is gentler than it has to be** with `--rebuild`, where the dead node may have been replaced, or share no cell with the other. Progress and a sound history are still demanded once it is back. |
+| the independent check, from `da82160` to `f83ea94` | Three expected failures must pass. `most_memory` passes on its job's errors. Upgrades have more types and a new task. `node_returns` turns Python's collector off. | **Stricter, and the last is as strict:** its limits are the same, and the collector's pauses no longer raise the baseline either. |
 
 ## Found by 100,800 seeds and by review, after the roll
 

@@ -14,7 +14,7 @@ A leader does not hand over for balance while a snapshot is being pulled from it
 
 ## What it cost
 
-Leads go back later. While a replica keeps needing snapshots, its cell's lead stays where it is.
+Leads go back later. While a replica keeps pulling snapshots, or hangs in the middle of one, its cell's lead stays where it is.
 
 ## Tests
 
@@ -22,4 +22,9 @@ Leads go back later. While a replica keeps needing snapshots, its cell's lead st
 
 ## Attempts to break it
 
-None yet.
+**An offer counted as a pull.** A follower whose store hung took up no snapshot, was offered one again and again, and so kept the lead from its place for as long as it hung. Now only a follower that has
+answered its last offer holds the lead. `a_lead_goes_back_to_its_place_though_a_snapshot_is_offered_that_nobody_pulls` failed before that.
+
+In the simulator, with four seeds each, a leader that was stopped beside that follower handed over within 3 s. A leader was drained, or given another cell, a second after a follower had come back empty, and the cluster settled.
+
+Only read: the planner waits for no lead to be in its place, and `cluster restart` waits for that only for a limited time. A follower whose disk hangs while it stages a chunk still holds the lead, which costs only balance.

@@ -84,6 +84,13 @@ The TypeScript client of fc20509 then made 29,428 commits, 116 reconnections and
 Only read: `recover` raises a cell's term, a cell's number is not used twice, and news from a cell of another history is dropped. A resume counts as a login, of which an account with a signed token gets two a second
 at each node, and a leader sends one packet to each node however many resumes it has taken in a turn.
 
+**5 could tell of a term that was yet to come.** A cell that is being founded may be founded again from nothing, and its terms then begin again. Its first leader had announced its term, and briefings would have kept that alive.
+Until the cell reached it again, every connection would have passed for newer than its resumes. That was found by reading, and the late task was not staged. Such a cell now announces nothing:
+`a_cell_announces_no_term_while_it_may_still_be_founded_again` failed before.
+
+Also by reading, two cases remain in which a node could have heard too much, both on top of another rare fault. A leader's count goes back with [its machine's memory](memory-goes-back.md). And a node that hears of a cell before it knows its birth
+would apply that to another cell of that number. A restore's mark is sound, unless a connection to the new world is older than the backup. A briefing keeps players out for at most a second, after a start and after each pause.
+
 The rest were made before 4 had its present form.
 
 On a `--secure` cluster, one session was resumed with numbers that were lower, equal, 2^64 - 1, negative and absent, at all three nodes, and by another account. Nobody was locked out:

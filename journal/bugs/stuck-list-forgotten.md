@@ -6,12 +6,12 @@
 
 ## Cause
 
-The list was only in the leader's memory. After a restart the leads go back to their places, one at a time, and a new leader listed nothing until it had tried each timer again. The old leader meanwhile kept showing its
-own list in `top stuck`, even after a cancellation. The failed run's logs were gone, so that a lead moved just then is inferred, and the simulator shows the effect.
+The list was only in the leader's memory. After a restart the leads go back to their places, one at a time, and a new leader listed nothing until it had tried each timer again.
+The failed run's logs were gone, so that a lead moved just then is inferred, and the simulator shows the effect.
 
 ## Fix
 
-A leader that hands over sends its list to its successor, and forgets it.
+A leader that hands over sends its list to its successor, and forgets it. If the handover comes to nothing, it takes the list back.
 
 After a crash or an election, or if that packet is lost, the list still fills again only as the tasks are tried, within 35 s. No timer is lost by that, and operations.md says so.
 
@@ -25,4 +25,11 @@ One new message between nodes, at a handover, if anything is stuck.
 
 ## Attempts to break it
 
-None yet.
+**A handover that failed emptied the list.** If the successor never stood, the old leader went on in the same term, and listed nothing. It now takes its list back, but only in that term, in which nobody else can have cancelled anything.
+`a_leader_whose_handover_comes_to_nothing_still_lists_its_stuck_tasks` failed before that.
+
+The rest was only read.
+
+- A timer can be listed after it was cancelled: if the list reaches the successor after the cancellation, or if a replica that kept a list leads later. The entry lapses a minute after its last try, and `cancel` says that there is no such timer, and succeeds.
+- The list is not urgent, and the handover is. So a new leader may list too little for a moment.
+- The message has at most 2,048 entries, each with 1 KiB of words and three short names: a few MB, where a link's queue takes 32 MiB.
