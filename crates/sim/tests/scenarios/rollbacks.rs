@@ -413,6 +413,33 @@ fn a_muster_on_a_map_that_was_put_back_hears_the_voters_that_the_logs_name() {
     });
 }
 
+/// The same, but the entry that names the new seat is gone: one disk that had it is old, and the other was drained.
+/// See journal/bugs/moved-seat-forgotten.md.
+#[test]
+#[should_panic(expected = "the cell goes on without the seat that has moved")]
+fn a_muster_on_a_map_that_was_put_back_takes_no_drained_node_for_a_witness() {
+    play_on(with_a_spare, |stage| {
+        let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+        stage.apply(Fault::Start(N4));
+        stage.run_for(SECOND);
+        stage.apply(Fault::BackUp(N1));
+        let cuts = [stage.cut(Cut::between(&[N2], &[ETCD])), stage.isolate(N2)];
+        all(stage, [Fault::Resize(N4, 1), Fault::Drain(N3, true)]);
+        stage.until("the move", |world| {
+            status(world, N1, A).is_some_and(|it| it.voters.contains(&N4) && !it.voters.contains(&N3))
+        });
+        stage.commit(player, &[], &[x]);
+
+        all(stage, [Fault::Crash(N4), Fault::Damage(N1, Damage::OldCopy), Fault::Damage(N3, Damage::Empty)]);
+        all(stage, cuts.map(Fault::Heal));
+        stage.cluster.wipe_etcd();
+        all(stage, [Fault::Start(N1), Fault::Start(N3)]);
+        must_wait(stage, "the cell goes on without the seat that has moved");
+        stage.apply(Fault::Start(N4));
+        stage.cluster.offer_maps();
+    });
+}
+
 #[test]
 fn a_cell_elects_or_musters_though_etcd_has_gone_back_behind_its_log() {
     for is_noticed in [true, false] {
