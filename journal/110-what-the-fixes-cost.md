@@ -21,6 +21,19 @@ So a task costs about a tenth more CPU. We did not profile it. The likeliest cau
 [the allocator is wrapped](bugs/runaway-holds-allocator.md). Every run was within the tick, and passed its check and its audit. 5c923a3 has the fixes of the review's
 bugs, but not most of those that were found by attacking them. The highest rate that a cluster holds was not measured again.
 
+The same was done again for 68a0bd0, which has nearly all the fixes. Both builds were slower that day.
+
+| | fc20509 | 68a0bd0 |
+|---|---|---|
+| tasks a second, of 50,000 offered | all | all |
+| CPU for each task, µs | 265, 252, 247 | 276, 270, 265 |
+| median, ms | 9.4, 8.2, 8.2 | 9.9, 11.0, 10.2 |
+| slowest 1%, ms | 35.0, 24.3, 25.8 | 39.3, 41.4, 40.5 |
+| log for each task, bytes | 1,872, 1,874, 1,858 | 1,914, 1,901, 1,857 |
+| within the tick | 3 of 3 | **0 of 3** |
+
+So a task cost 7% more CPU, and the slowest 1% took about half as long again. **At that rate the fixed build missed the tick, where fc20509 kept it.** Every run passed its check and its audit.
+
 Measured once each, on a crowded machine:
 
 - The store writes about 1.5 times the bytes, since [large values stay in its tables](bugs/garbage-never-collected.md). It also [scrubs](bugs/rot-goes-unnoticed.md) at up to 8 MiB a second.
