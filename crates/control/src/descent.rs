@@ -346,6 +346,19 @@ mod tests {
     }
 
     #[test]
+    fn no_drained_node_is_released_until_the_rolls_of_a_map_that_was_put_back_are_confirmed() {
+        let drained = NodeId(4);
+        let saved = write(&join(&opened(), "n4"), |map| map.nodes[3].draining = true);
+        let is_released = |map: &ClusterMap| {
+            let health = Health::from([1, 2, 3].map(|id| (NodeId(id), Report::default())));
+            let next = Planner::new(Policy::default()).plan(Time(0), map, &health);
+            next.is_some_and(|next| next.member(drained).is_none())
+        };
+        assert!(is_released(&saved));
+        assert!(!is_released(&saved.put_back(None)), "it may have had a seat in a map that was lost");
+    }
+
+    #[test]
     fn a_cell_that_the_old_map_has_abandoned_is_not_taken_for_retired() {
         let saved = bear(&join(&opened(), "n4"), [4, 1, 2], Stage::Founding);
         let health = Health::from([1, 2, 3].map(|id| (NodeId(id), Report::default())));

@@ -31,9 +31,9 @@ pub(super) fn advance(survey: &Survey, next: &mut ClusterMap) {
     });
 }
 
-/// Takes out of the map the draining nodes that no cell needs.
+/// Takes out of the map the draining nodes that no cell needs. A cell whose roll is doubted may need any.
 pub(super) fn release(_: &Survey, next: &mut ClusterMap) {
-    let is_needed = |id| next.cells.values().any(|wish| wish.needs(id));
+    let is_needed = |id| next.cells.values().any(|wish| wish.doubted || wish.needs(id));
     let released = next.nodes.extract_if(.., |member| member.draining && !is_needed(member.id));
     next.departed.extend(released.map(|member| member.profile.name));
     next.departed.drain(..next.departed.len().saturating_sub(DEPARTED));
