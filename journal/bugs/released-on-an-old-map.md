@@ -25,4 +25,8 @@ After etcd has lost its data, a drain ends only when every cell has had a leader
 
 ## Attempts to break it
 
-None yet.
+3,000 more new seeds with rollbacks passed. By reading, the doubt always ends, since any leader ends it. These gaps were only read, and are not cured:
+
+- A node can still be released in the very pass in which the planner first notices an etcd that was restored in silence.
+- A cell that was born in the lost history is not in the map, and so holds back no release.
+- `drain` believes the old map's list of nodes that have left. While it waits for a doubted roll, it may say that no replica is left to move, and give no reason.
