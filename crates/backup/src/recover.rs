@@ -167,8 +167,11 @@ fn judge(
     let is_half_done = survivors.values().any(|looks| Era::of(looks.term) > era);
     let waits_for_none =
         survivors.values().flat_map(|looks| &looks.seats).chain(wished).all(|node| looked.contains_key(node));
+    // Beside a blank disk, a muster on a doubted roll may wait for a node that nobody can name.
+    let may_have_moved =
+        wish.is_some_and(|it| it.doubted) && looked.values().flatten().any(|looks| looks.last.index == 0);
     ensure!(
-        !(is_whole && waits_for_none) || is_half_done,
+        !(is_whole && waits_for_none) || is_half_done || may_have_moved,
         "cell {cell} has all the nodes that it needs, and should recover by itself. Can they reach each other, and etcd?"
     );
     let newest =

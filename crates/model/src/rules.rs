@@ -185,6 +185,8 @@ pub enum Rule {
     DoubtTheRoll,
     /// A muster on such a wish also hears the nodes that the best log names.
     HearTheNamed,
+    /// Nor is a muster held on such a roll if blank disks and a minority of old ones could be a majority of the voters.
+    AllowForErasure,
     /// A replica whose membership is from before the last muster counts nobody.
     Fence,
     /// So does one whose log has a membership from after a muster, while it has one from before in force.

@@ -28,6 +28,7 @@ impl World {
     pub(crate) fn reshape_under_load(&mut self) {
         info!("calm, with players");
         self.cluster.mend(self.latest_wall_us());
+        self.recover_if_asked();
         let batches = |world: &World| world.coverage().times("slots_handed_over");
         let (keys_before, batches_before) = (self.keys_made(), batches(self));
         let Some(obstacle) = self.reshape_patiently() else { return };

@@ -13,7 +13,7 @@ use crate::etcd::Etcd;
 use crate::faults::Fault;
 use crate::nemesis::{Menace, Nemesis};
 use crate::network::ETCD;
-use crate::{FIRST_SEED_WITH_PLOTS, FIRST_SEED_WITH_RESHAPING, Setup};
+use crate::{FIRST_SEED_WITH_PLOTS, FIRST_SEED_WITH_RESHAPING, Setup, World};
 
 /// Each of the hundred thousand million seeds from here is some older seed, in which machines or etcd go back.
 pub const FIRST_SEED_WITH_ROLLBACKS: u64 = 700_000_000_000;
@@ -45,6 +45,33 @@ impl Nemesis {
             cluster.env.coverage.count("sim_machines_gone_back");
             let copy = cluster.node_mut(id).snapshot.take().expect("it has one");
             cluster.go_back_to(id, copy);
+        }
+    }
+}
+
+impl World {
+    /// For when all faults have ended. If etcd has lost data and so has a disk, a cell may be unable to rule out that a
+    /// seat has moved. Only then does an operator help, and the history must show no loss for it.
+    pub(crate) fn recover_if_asked(&mut self) {
+        if !self.cluster.nodes.iter().any(|node| node.forgetful) {
+            return;
+        }
+        let asks = |world: &World, cell| {
+            let mut replicas = world.cluster.statuses().filter(|(_, it)| it.cell == cell);
+            replicas.any(|(_, it)| it.trouble.is_some_and(|it| it.contains("may have been moved")))
+        };
+        let doubted = |world: &World| {
+            let cells = world.cluster.map().cells.iter().filter(|(_, wish)| wish.doubted);
+            Vec::from_iter(cells.map(|(&cell, _)| cell))
+        };
+        self.run_while(10 * MS, |world| {
+            let cell = doubted(world).into_iter().find(|&cell| !asks(world, cell))?;
+            Some(format!("the roll of cell {cell} stays doubted"))
+        });
+        if !doubted(self).is_empty() {
+            self.cluster.env.coverage.count("sim_doubts_ended_by_an_operator");
+            let dead = self.cluster.nodes.iter().filter(|node| node.retired).map(|node| node.machine.id);
+            assert!(self.recovers_in_place(dead.collect()), "`recover` has found commits to be lost");
         }
     }
 }

@@ -66,6 +66,7 @@ impl World {
         }
         let has_had_faults = !self.cluster.setup.temper.menaces.is_empty();
         if has_had_faults {
+            self.recover_if_asked();
             self.await_return();
             // A write would freshen what a watcher or a listener has missed, before that is checked.
             let setup = &self.cluster.setup;

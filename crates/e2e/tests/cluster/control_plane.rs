@@ -510,6 +510,46 @@ async fn running_nodes_refill_an_etcd_that_was_wiped_under_them() {
     load.audit(&cluster).await;
 }
 
+/// n2 is replaced while it is down, and n3 is drained. Then n1 gets an old disk, etcd is wiped, and n3 is started with
+/// an empty folder. None of those three has heard of the nodes that have the last commit.
+#[tokio::test]
+async fn a_wiped_etcd_and_an_old_disk_lose_nothing_that_has_moved_to_nodes_which_the_old_map_lacks() {
+    let cluster = Cluster::new(crate::TESTBED);
+    cluster.up(&["--cells-per-node", "1", "--", "--replace-after-ms", "3000"]).await;
+    append(&cluster.client(0, 1).await, "l", 1).await;
+    let (data, copy) = (cluster.node(0).data, cluster.dir().join("n1-copy"));
+    tokio::join!(cluster.kill(0), cluster.kill(1));
+    Program::new(["cp".as_ref(), "-a".as_ref(), data.as_os_str(), copy.as_os_str()]).succeeds().await;
+    let first = cluster.start_by_hand(0);
+    let newcomer = |name| {
+        let node =
+            another_node(&cluster, name).args(&["--cells-per-node", "1", "--replace-after-ms", "3000"]);
+        node.start(&cluster.log(name))
+    };
+    let newcomers = ["n4", "n5"].map(newcomer);
+    for name in ["n4", "n5"] {
+        cluster.until_logged(name, "players connect to ").await;
+    }
+    cluster.command(&["drain", "--cluster", "DIR", "n3"]).succeeds().await;
+    append(&cluster.client(0, 1).await, "l", 2).await;
+    let third = cluster.node(2);
+    let call = || std::net::TcpStream::connect(third.admin.trim_start_matches("http://"));
+    until("the drained node to stop", async || call().is_err()).await;
+
+    cluster.kill_etcd().await;
+    for mut node in newcomers.into_iter().chain([first]) {
+        node.kill().await.unwrap();
+    }
+    for folder in [&data, &third.data, &cluster.etcd().data] {
+        fs::remove_dir_all(folder).unwrap();
+    }
+    fs::rename(copy, data).unwrap();
+    let _old = (start_etcd(&cluster).await, [0, 1, 2].map(|node| cluster.start_by_hand(node)));
+    crate::recovery::await_doubt(&cluster).await;
+    let _newcomers = ["n4", "n5"].map(newcomer);
+    assert_eq!(entries(&cluster.client(0, 2).await, "l").await, [1, 2]);
+}
+
 #[tokio::test]
 async fn a_node_that_has_had_etcd_all_along_goes_on_beside_a_dead_one_and_an_emptied_one() {
     let cluster = cluster(&[]).await;

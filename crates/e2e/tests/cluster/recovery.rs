@@ -110,6 +110,37 @@ async fn a_world_whose_survivors_are_behind_the_other_cells_is_salvaged() {
     assert_eq!(append(&client, "l", 1).await, 1);
 }
 
+#[tokio::test]
+async fn a_power_cut_that_costs_a_disk_and_etcds_data_is_explained_and_recover_then_loses_nothing() {
+    let cluster = cluster(&[]).await;
+    append(&cluster.client(0, 1).await, "l", 1).await;
+    cluster.kill_etcd().await;
+    cluster.crash(&[0, 1, 2], Crash::PowerCut).await;
+    for folder in [cluster.etcd().data, cluster.node(2).data] {
+        std::fs::remove_dir_all(folder).unwrap();
+    }
+    let _etcd = Program::new(cluster.etcd().command).start(&cluster.log("etcd"));
+    let _nodes = [0, 1, 2].map(|node| cluster.start_by_hand(node));
+    await_doubt(&cluster).await;
+
+    let said = cluster.command(&["recover", "--cluster", "DIR", "--accept-data-loss"]).succeeds().await;
+    assert!(said.contains("a majority is left"), "{said}");
+    assert_eq!(entries(&cluster.client(2, 2).await, "l").await, [1]);
+}
+
+/// Until `status` says that a cell waits, since n3's replica may have been moved. None may have a leader meanwhile.
+pub async fn await_doubt(cluster: &Cluster) {
+    unzoned_e2e::until("cells to say why they wait", async || {
+        let (admin, url) = (cluster.admin(), cluster.node(0).admin);
+        let status: Value = admin.fetch(&url, "status", unzoned_e2e::PATIENCE).await.unwrap_or_default();
+        let mut replicas = status["replicas"].as_array().into_iter().flatten();
+        assert!(replicas.all(|it| it["leader"].is_null()), "a cell goes on, though a seat may have moved");
+        let said = cluster.command(&["status", "--cluster", "DIR"]).prints().await;
+        said.contains("the node with id 3 has none of this cell")
+    })
+    .await;
+}
+
 /// Until this many nodes say that they have a cell which waits for others.
 async fn await_trouble(cluster: &Cluster, nodes: usize) {
     let is_troubled = async |admin: String| {

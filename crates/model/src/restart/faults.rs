@@ -48,7 +48,8 @@ pub fn offer(model: &Restart, world: &World, id: NodeId, offer: &mut impl FnMut(
     if size.strays && world.wish().dismissed.has(id) {
         offer(Fault::Replace);
     }
-    if size.erasures {
+    // A real leader has stopped counting a node by the time that it reports so. Here one may begin again after a wipe.
+    if size.erasures && !world.spent.wiped {
         let newest =
             world.memberships(id, node.log).next().map_or(0, |(_, it)| it.edition).max(node.admitted);
         let orders = world.wishes.iter().filter(|copy| copy.dismissed.has(id));

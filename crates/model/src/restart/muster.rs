@@ -18,7 +18,7 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep))
     if world.musters.len() < model.size.musters.into() {
         let (nonce, wish) = (world.musters.len() as Nonce, world.wish());
         if !model.size.slow_musters {
-            if unheard(model, world).is_empty() {
+            if unheard(model, world).is_empty() && !may_have_forgotten_a_move(model, world) {
                 offer(MusterStep::Whole(wish.roll, nonce));
             }
             let suffices = |&heard: &Nodes| trust::suffices(model, world, wish.roll, heard, world.trusted);
@@ -96,18 +96,33 @@ pub fn take(model: &Restart, world: &mut World, step: MusterStep) {
     }
 }
 
-/// The nodes that the best log on a doubted roll names, and that are not on it. If the last membership in that log has
-/// committed, its replica may have forgotten the one before.
-pub fn unheard(model: &Restart, world: &World) -> Nodes {
+/// Those of the best log on the roll, if that is doubted. If the last has committed, its replica may have forgotten the
+/// one before.
+fn doubted_memberships(world: &World) -> impl Iterator<Item = Membership> {
     let wish = world.wish();
     let best = wish.roll.iter().max_by_key(|&node| world.logs.rank(world[node].log));
-    let Some(best) = best.filter(|_| wish.doubted && model.has(Rule::HearTheNamed)) else {
-        return Nodes::NONE;
-    };
-    let memberships = || world.memberships(best, world[best].log);
-    let known = if memberships().next().is_some_and(|(at, _)| world.has_committed(at)) { 1 } else { 2 };
-    memberships().take(known).fold(Nodes::NONE, |all, (_, it)| all | it.voters | it.outgoing | it.roll)
-        - wish.roll
+    best.filter(|_| wish.doubted).into_iter().flat_map(|best| {
+        let memberships = || world.memberships(best, world[best].log);
+        let known = if memberships().next().is_some_and(|(at, _)| world.has_committed(at)) { 1 } else { 2 };
+        memberships().take(known).map(|(_, it)| it)
+    })
+}
+
+/// The nodes that the best log on a doubted roll names, and that are not on it.
+pub fn unheard(model: &Restart, world: &World) -> Nodes {
+    let named = doubted_memberships(world).filter(|_| model.has(Rule::HearTheNamed));
+    named.fold(Nodes::NONE, |all, it| all | it.voters | it.outgoing | it.roll) - world.wish().roll
+}
+
+/// Whether the blank disks, with a minority of those that have lost their ids, could have committed more.
+fn may_have_forgotten_a_move(model: &Restart, world: &World) -> bool {
+    let blank: Nodes = model.nodes().iter().filter(|&node| world[node].log == Log::EMPTY).collect();
+    doubted_memberships(world).filter(|_| model.has(Rule::AllowForErasure)).any(|it| {
+        let old = |voters: Nodes| (voters - blank - it.alive).len().min((model.size.replicas - 1) / 2);
+        let could =
+            |voters: Nodes| voters.is_empty() || (voters & blank).len() + old(voters) >= voters.majority();
+        !((it.voters | it.outgoing) & blank).is_empty() && could(it.voters) && could(it.outgoing)
+    })
 }
 
 /// The node has a new id, which no muster that has been called can have named.

@@ -414,11 +414,10 @@ fn a_muster_on_a_map_that_was_put_back_hears_the_voters_that_the_logs_name() {
 }
 
 /// The same, but the entry that names the new seat is gone: one disk that had it is old, and the other was drained.
-/// See journal/bugs/moved-seat-forgotten.md.
 #[test]
-#[should_panic(expected = "the cell goes on without the seat that has moved")]
 fn a_muster_on_a_map_that_was_put_back_takes_no_drained_node_for_a_witness() {
-    play_on(with_a_spare, |stage| {
+    for seed in 0..4 {
+        let stage = &mut Stage::new(with_a_spare(seed));
         let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
         stage.apply(Fault::Start(N4));
         stage.run_for(SECOND);
@@ -437,7 +436,50 @@ fn a_muster_on_a_map_that_was_put_back_takes_no_drained_node_for_a_witness() {
         must_wait(stage, "the cell goes on without the seat that has moved");
         stage.apply(Fault::Start(N4));
         stage.cluster.offer_maps();
+        // The other cells had not left the third node yet. They have lost two disks of three, and stay down.
+        stage.until("a leader", |world| world.cluster.leader(A).is_some());
+        stage.commit(player, &[x], &[x]);
+        unzoned_check::check(&stage.history()).unwrap_or_else(|anomaly| panic!("{anomaly}"));
+    }
+}
+
+/// To the three nodes and to etcd, this is the same as the last.
+#[test]
+fn a_power_cut_that_costs_a_disk_and_etcds_data_is_explained_and_recover_then_loses_nothing() {
+    play(3, 3, |stage| {
+        let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+        stage.commit(player, &[], &[x]);
+        all(stage, [Fault::PowerCut(N1), Fault::PowerCut(N2), Fault::Damage(N3, Damage::Empty)]);
+        all(stage, [N1, N2, N3].map(Fault::Start));
+        stage.cluster.wipe_etcd();
+        must_wait(stage, "the cell goes on though its seat may have moved");
+        for node in [N1, N2, N3] {
+            let trouble = status(stage, node, A).and_then(|it| it.trouble).unwrap_or_default();
+            assert!(trouble.contains("the node with id 3 has none of this cell"), "{trouble}");
+        }
+        assert!(stage.recovers_in_place(Vec::new()));
+        must_go_on(stage, A, N1);
     });
+}
+
+/// Whole disks need no operator, wherever a move has got to.
+#[test]
+fn a_power_cut_that_costs_only_etcds_data_stops_no_cell_in_the_middle_of_a_drain() {
+    for steps in 0..12 {
+        play_on(with_a_spare, |stage| {
+            let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+            stage.apply(Fault::Start(N4));
+            stage.commit(player, &[], &[x]);
+            stage.run_for(SECOND);
+            all(stage, [Fault::Resize(N4, 1), Fault::Drain(N3, true)]);
+            stage.until("the plan", |world| world.cluster.layout().replicas(A).contains(&N4));
+            stage.run_for(steps * 100 * MS);
+            all(stage, [N1, N2, N3, N4].map(Fault::PowerCut));
+            all(stage, [N1, N2, N3, N4].map(Fault::Start));
+            stage.cluster.wipe_etcd();
+            must_go_on(stage, A, N1);
+        });
+    }
 }
 
 #[test]

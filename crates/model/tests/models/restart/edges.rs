@@ -80,7 +80,41 @@ fn a_wiped_etcd_and_a_bad_disk_lose_nothing() {
         with_a_wipe(Rules::ALL, Size { elections: 0, proposals: 2, old_disks: true, ..LAPSE }),
         expect!["115455 states"],
     );
-    holds(with_a_wipe(Rules::ALL, Size { elections: 0, proposals: 3, ..MOVE }), expect!["1750079 states"]);
+    holds(with_a_wipe(Rules::ALL, Size { elections: 0, proposals: 3, ..MOVE }), expect!["1743028 states"]);
+}
+
+fn after_a_move(rules: Rules) -> Restart {
+    let size = Size { elections: 0, proposals: 3, old_disks: true, erasures: true, ..MOVE };
+    after("the planner moves n3's seat to n4", with_a_wipe(rules, size))
+}
+
+#[test]
+fn a_wiped_etcd_and_an_old_disk_lose_nothing_though_a_replica_has_been_erased() {
+    holds(after_a_move(Rules::ALL), expect!["3058943 states"]);
+}
+
+#[test]
+fn a_muster_that_takes_an_erased_replica_for_a_witness_misses_the_seat_that_has_moved() {
+    finds(
+        after_a_move(Rules::ALL.without(Rule::AllowForErasure)),
+        NOT_LOST,
+        &[],
+        expect![[r#"
+        n1 proposes entry 2: voters n1+n2+n3+n4, roll n1+n2+n3+n4, edition 1
+        n3 acknowledges entry 2
+        n1 proposes entry 3: voters n1+n2+n4, roll n1+n2+n3+n4, edition 1
+        n3 acknowledges entry 3
+        n4 acknowledges entry 3
+        n1 proposes entry 4: voters n1+n2+n4, roll n1+n2+n4, edition 1
+        n4 acknowledges entry 4
+        the planner strikes n3, on a report of entry 4
+        n1 gets an empty disk
+        n3 erases its replica, as edition 2 tells it to
+        etcd is wiped, and edition 0 is put back
+        n1+n2+n3 hold a muster
+        n2 is elected by n1, and appends entry 5
+    "#]],
+    );
 }
 
 #[test]
