@@ -8,7 +8,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 |---|---|
 | [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
-| [moved-seat-forgotten](bugs/moved-seat-forgotten.md) | `a_muster_on_a_map_that_was_put_back_takes_no_drained_node_for_a_witness` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |

@@ -1,4 +1,4 @@
-# moved-seat-forgotten: after etcd was wiped, a muster went on without a seat that had moved (open)
+# moved-seat-forgotten: after etcd was wiped, a muster went on without a seat that had moved
 
 ## How it showed
 
@@ -15,17 +15,40 @@ seat is erased, by the rules, and that is a second. To the muster it looks like 
 The seed is harsher than real nodes, since its n2 forgets the later map and keeps the erasure. A real one would put its own map back, with n6 in it. But a drained node's folder may be thrown away. If a node is then started
 under its name, with an empty folder, the old map gives it the old seat, and the same happens. The scenario stages that.
 
+There is no such hole while etcd keeps its data. The newcomer is on the roll before it counts, so every muster hears it, whatever the logs say.
+
 ## Fix
 
-None yet, and none has been built. These are left to try.
+While a roll is doubted, a muster looks at the voters of the best log (`check_no_move_is_forgotten` in `cell/src/replication/founding.rs`). Any blank disk among them may have been erased by the rules, and a
+minority of the others may be old besides. If those together could be a majority, they could have moved a seat and forgotten it, and the muster waits. A disk that still has the lineage under which it became
+a voter is not old. With three replicas: beside one blank voter, both others must have that proof.
 
-- While a roll is doubted, a muster that hears an emptied disk waits, unless the other disks are proved to be current. Then a power cut that also costs etcd's data and one disk needs `recover`.
-- Or it waits only until every node in the map has reached etcd, and so has put back its own map. That would miss a seat on a node that the old map does not know.
+It does not ask why the disk is blank, nor which nodes or maps there are. So it is the same for a drain and a rebalance, for a node that the old map lacks, and for an etcd that was wiped or was seen to be restored.
+
+`status` says why the cell waits. The wait ends when a node with a later log is heard, or with `recover`, which used to refuse a cell whose nodes all answer.
+
+The other cure that was sketched, to wait until every node in the map has reached etcd, was not built. It misses a seat on a node that the old map does not know.
 
 ## What it cost
 
-Nothing.
+If etcd has lost its data, one voter's disk is empty, and another voter has rebooted, the cell needs `recover`. One power cut does that, if it destroys a machine that has both etcd and a node. Nothing is lost by it.
+No rule can spare that case: the three nodes and etcd are, byte for byte, as they are in this bug. A wipe or a power cut with whole disks needs no operator, nor does a wipe with one empty disk and no reboot.
+
+## What is left
+
+- If etcd is restored and nobody notices, no roll is doubted. That is [etcd-goes-back-unnoticed](etcd-goes-back-unnoticed.md).
+- A node that was dismissed, and comes back with an *old copy* of its folder, is a second old disk. Nothing can tell that from a power cut.
+- By reading only: a blank *learner* does not make a muster wait, or a power cut during a rebuild would. A learner could have been given its vote by a muster whose outcome one replica missed, and have been
+  moved on and erased before that replica heard anything more. With a wipe, an old disk and the loss of the erased node's map as well, commits would be lost.
 
 ## Tests
 
-**Expected to fail:** `a_muster_on_a_map_that_was_put_back_takes_no_drained_node_for_a_witness`, in the simulator. It has not been staged on real processes. The seed is not in `failed-seeds.txt`, since that has only seeds that pass.
+- `a_muster_on_a_map_that_was_put_back_takes_no_drained_node_for_a_witness` was the expected failure. Its staging is the same, but its end is new: it reads the commit back and checks the history, and does not
+  wait for the whole world to heal. Its other cells have not left the emptied node, so they have really lost two disks of three. They used to go on, and now wait.
+- `a_power_cut_that_costs_a_disk_and_etcds_data_is_explained_and_recover_then_loses_nothing`, in the simulator and on real processes, and `a_power_cut_that_costs_only_etcds_data_stops_no_cell_in_the_middle_of_a_drain`.
+- On real processes, `a_wiped_etcd_and_an_old_disk_lose_nothing_that_has_moved_to_nodes_which_the_old_map_lacks`.
+- The model has the rule `allow-for-erasure`. Without it the checker finds the loss, and with it 3,058,943 states have none. It had missed the bug because no test had both `--wipe` and `--erasures`.
+- Seed 704279667582 passes, and is in `failed-seeds.txt`.
+
+**The seeds with rollbacks were changed.** They demanded that every cell go on by itself, also in the state that is now known to be unsafe: 17 of the first 400 ended in the new wait. Their faults are the same.
+But if a disk has been lost, and a cell says that it waits for this reason, the calm now begins with `recover`. That must go on in place, and the whole history must still pass every check.
