@@ -17,9 +17,9 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [three-objects-bar-views](bugs/three-objects-bar-views.md) | `objects_whose_views_run_away_bar_no_other_objects_view` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_while_one_cached_object_is_dropped_go_no_further` |
-| [untagged-falls-through](bugs/untagged-falls-through.md) | `a_rename_further_in_does_not_turn_an_untagged_variant_into_another`, `untagged_twins_that_only_a_function_tells_apart_share_no_trial` |
+| [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
-| [added-field-refused](bugs/added-field-refused.md) | `an_untagged_variant_is_read_with_every_choice_of_eight_added_fields`, `an_added_field_is_read_beside_one_that_is_converted_out_of_sight` |
+| [added-field-refused](bugs/added-field-refused.md) | `an_added_field_is_read_beside_one_that_is_converted_out_of_sight` |
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 

@@ -1,6 +1,6 @@
 # `added-field-refused`: an older build refuses two more kinds of added field
 
-**Open.** Nothing is lost, and the newer build reads the object.
+**Narrowed:** only the last row below is still refused. Nothing is lost, and the newer build reads the object.
 
 ## How it showed
 
@@ -17,13 +17,14 @@ Lists of 2,000 variants with 30 added fields each were read, and so was every ob
 
 ## Cause
 
-In the first three, the trials use up their 4 MiB. Each unknown name takes ten or more for each set of names that it is stored with, and each trial copies every map of up to 32 entries.
+In the first three, the trials used up their 4 MiB. Each unknown name took ten or more for each set of names that it was stored with, and each trial copied every map of up to 32 entries.
 In the last, an item that comes back with another value may be another item of a set, so its struct is not known to lack no field.
 
 ## Fix
 
-None yet. To read on when the trials are used up, or to trust the pairing, would bring back wrong answers. Trials that left out more of a map would help the second and third.
+The writer now notes which lists and maps are collections, and a trial keeps only one item of each (`schema/excerpt.rs`). Whether a struct has a field for a value is asked once for each kind of value, whatever its name and whatever is stored beside it.
 
 ## Tests
 
-`an_untagged_variant_is_read_with_every_choice_of_eight_added_fields` and `an_added_field_is_read_beside_one_that_is_converted_out_of_sight`, in `crates/api/tests/handlers/changing_types.rs`, are expected to fail.
+In `crates/api/tests/handlers/changing_types.rs`. `an_untagged_variant_is_read_with_every_choice_of_eight_added_fields` and `many_added_fields_are_read_in_maps_of_maps` failed before the fix.
+`an_added_field_is_read_beside_one_that_is_converted_out_of_sight` is expected to fail.

@@ -18,7 +18,7 @@ the type writes. The first fixes looked for signs of a rename, and accepted the 
 The burden is now the other way round (`schema/misread.rs`). The reader notes which stored names went out of its sight. Each of those that is not written again needs one of two proofs, or the read is `wrong_type`.
 
 - **Its struct lacks no field.** Serde tells a serializer of each field that it skips, and the writer notes them. It does not for a flattened struct, or one that writes itself as a map. Those have this proof only if the fields that they write take up all of their memory. And no field may
-  take the value [under its number](untagged-falls-through.md).
+  take the value under its number, nor may [an earlier untagged variant](untagged-falls-through.md).
 - **Its struct reads the name.** That is found by trial (`schema/trials.rs`): the value is decoded with that name added twice, and with nonsense for its value. Long lists and strings are left out, so a trial is cheap in a large object too.
 
 Structs share a trial only if they have the same name, tag and fields, and the stored value has turned up in the same field. If it has turned up nowhere and there is no tag, the values must be the same too.
@@ -65,7 +65,7 @@ The first fix was broken five times.
 The last fix was broken too. Each of these was seen to fail, and is cured unless it says otherwise.
 
 - [Untagged twins](twins-share-trials.md) still shared a trial.
-- After a rename, an untagged enum took [another variant](untagged-falls-through.md). That is only narrowed.
+- After a rename, an untagged enum took [another variant](untagged-falls-through.md). That is cured where the bytes show it.
 - A type that writes itself by hand, as a map or as a struct, left out a field without saying so, and its rename went unseen: `a_renamed_field_is_noticed_in_a_type_that_writes_itself_by_hand`. Now only what comes through
   `collect_map` counts as a map, and a struct is asked by number whether it has more fields than it wrote.
 - In a set that came back in another order, each item was compared with some other. That hid a rename (`a_renamed_field_is_noticed_in_a_set_that_comes_back_in_another_order`), and refused a field that had only been

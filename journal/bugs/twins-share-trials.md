@@ -24,4 +24,4 @@ More trials, each of which is now cheaper.
 
 The property test in `renames.rs` has such twins in every shape. Two untagged variants with the same names did still share a trial, if the stored name meant another field in each, and the value equalled the second one's default.
 `an_untagged_twins_default_is_not_taken_for_the_stored_value` showed that wrong answer. Without a tag, structs must now also have fields of the same types, and be stored with the same names: those are what serde tells
-such variants by. Twins that only a `deserialize_with` tells apart still share one, which is [open](untagged-falls-through.md).
+such variants by. Twins that only a `deserialize_with` tells apart still shared one, until [each item got its own](untagged-falls-through.md).

@@ -1,38 +1,67 @@
 # `untagged-falls-through`: an older build can read one untagged variant as another
 
-**Narrowed, and still open.**
+**Fixed where the stored bytes show it.** Two forms stay open, and [neither has a cure](#what-cannot-be-cured).
 
 ## How it showed
 
 An untagged enum has `Armed { a, sword }` and then `Plain { a }`. A newer build renames `sword` to `weapon`. The older build read an armed item as a plain one. The stored value was kept, and a change
 to it was `outdated`, but the task could act on the wrong answer.
 
+The first fix found that one rename. It missed a change inside `sword`, a widened number, two renames at once, and a rename in a variant that flattens a struct. And two variants that only a `deserialize_with` tells apart
+[shared a trial](twins-share-trials.md), so that one's alias hid a rename in the other.
+
 ## Cause
 
-Serde takes the first variant that fits, and says nothing of those that did not. The bytes are the same as if `Plain` had been given a field, which must stay readable.
+Serde takes the first variant that fits, and says nothing of those that did not.
 
 ## Fix
 
-Serde also takes a field's number for its name. So the unknown value is tried under each number (`has_field_for` in `schema/trials.rs`). If the type then reads all that it read before, and more, the read is `wrong_type`.
+Serde drops the error of each variant that it passes over, but makes it with the error type of whoever supplied the value. The reader now supplies a type that keeps a log (`schema/complaints.rs`). So it knows whether any
+variant was passed over, and a trial shows what those variants make of a name. An unknown field is `wrong_type` in two cases (`has_rival` in `schema/trials.rs`).
 
-That finds a rename of one of the variant's own fields. It does not find a variant that fails for another reason: a change inside one of its fields, two renames at once, or a rename in a variant that flattens a struct,
-where numbers are ignored. No trial can make up a value that such a variant would accept. To refuse every unknown field in an untagged enum would cure it, but the runtime cannot tell such an enum from a struct
-inside a tagged one, and an added field must be readable in both. So give the object a new version when an untagged variant changes in any other way than by a new field.
+- A variant that was passed over knows its name.
+- Those variants know every name that was read, and one of them has failed on a value, or lacks a field of the kind of the unknown value. A variant that flattens a struct hides what it knows, and is taken to know all.
 
-The same advice covers what is left of [`twins-share-trials`](twins-share-trials.md). Two variants with the same fields and types, which only a `deserialize_with` tells apart, look like one to us. If one reads a name through an alias, and
-the other's default equals the stored value, a rename in the other goes unseen. A trial for each item would cure that, but would refuse any object with more than about 4,000 items that are read through an alias.
+Where a variant was passed over, structs share a trial only if they are in the same place in the type. A name that is read through an alias inside an untagged enum gets a trial for each different item, so no twin answers for another.
 
-**Two fixes are left to try.** Both are from reading, and neither has been built.
+Our guess was to compare the errors with and without the unknown field. That would miss a variant which fails on a widened number before it comes to the field. So the name goes first, with nonsense for its value.
 
-- Serde drops the errors of the variants that did not fit, but makes them with the deserializer's own error type. With a type of ours there, we would see them. If they differ when the unknown field is taken out,
-  an earlier variant knows that name, and the read can be refused. That would catch a change further in, and a rename in a flattened struct only if serde makes the same difference there.
-- Twins could have a trial for each item while the budget lasts, and be refused or share one only beyond it.
+## What cannot be cured
+
+In each of these, one reader gets the same bytes from two writers, and must read the one and refuse the other.
+
+| the reader | must read | must refuse | both store |
+|---|---|---|---|
+| `Plain { a }` | `Plain { a, spell }`: a field was added | `Magic { a, spell }`, a new variant before `Plain` | `{"a": 1, "spell": 7}` |
+| `Slot(u8), Id(u64)` | its own `Id(300)` | `Slot(300)`, from `Slot(u16), Id(u64)` | `300` |
+
+The first stands for any change that gives the bytes of an added field, such as a rename with a change of type. The second stands for any that gives just what a later variant stores, such as a new variant of an enum where the next takes any string.
+
+**No reader can tell them apart.** To refuse both would give up added fields in the first row, and a build's own objects in the second.
+
+**Nor could a writer store what is needed.** Serde gives a serializer neither the name nor the number of an untagged variant. In the first row, the two writers make the very same calls to it, and each reads its value back with its first variant.
+In the second, the writer could store that its first variant fitted. But so would an older build that has only `Id(u64)`, and that 300 must be read as an `Id` once `Slot` has been added.
+
+So give the object a new version when an untagged enum changes in any other way than by a new field.
 
 ## What it cost
 
-A field that is added to an untagged variant is `wrong_type` for an older build, if its value would complete an earlier variant. Each kind of unknown field out of sight takes 2 trials in a tagged variant, and 10 or more elsewhere. That [can use up the trials](added-field-refused.md).
+- An older build gives `wrong_type` for a field that was added to an untagged variant, in the two cases above. A field that is added to the first variant, or to one that reads a name which no earlier one has, is read unless its own name is an earlier one's.
+- An object with more than about 4,000 different items that are read through an alias inside an untagged enum is `wrong_type`, if any variant in it is passed over. It needs a new version.
+- One write of a thread-local for each variant that is passed over. No encoding changed, and an object that holds just what its type writes has no trials.
 
 ## Tests
 
-In `crates/api/tests/handlers/changing_types.rs`. `a_rename_does_not_turn_an_untagged_variant_into_another` failed before the fix. `a_rename_further_in_does_not_turn_an_untagged_variant_into_another` and
-`untagged_twins_that_only_a_function_tells_apart_share_no_trial` are expected to fail.
+In `crates/api/tests/handlers`. `an_older_build_neither_misreads_nor_spoils_an_untagged_enum_that_has_changed`, in `untagged.rs`, is a property test. Six builds write random items of seven variants in five containers. The first build must
+give the right answer or refuse, and its writes must lose nothing. It failed before the last fix, as did these in `changing_types.rs`:
+
+- `a_rename_further_in_does_not_turn_an_untagged_variant_into_another`
+- `untagged_twins_that_only_a_function_tells_apart_share_no_trial`
+- `an_untagged_enum_gets_no_answer_from_a_struct_like_its_variant_elsewhere`
+
+`a_rename_does_not_turn_an_untagged_variant_into_another` failed before the first. The two rows above are expected to fail, and each test reads the one writer before it tries the other:
+`a_new_untagged_variant_is_told_from_an_added_field` and `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike`.
+
+## Attempts to break it
+
+The property test found a false refusal in the fix as first built: the complaints about a tuple's second item were held against its first.

@@ -55,7 +55,7 @@ macro_rules! wrap_visitor {
         #[inline]
         fn $method<V: Visitor<'de>>(self, $($name: $type,)* visitor: V) -> Result<V::Value, Self::Error> {
             let visitor = self.wrap(visitor);
-            self.inner.$method($($name,)* visitor)
+            self.inner.$method($($name,)* visitor).map_err(Self::Error::from)
         }
     )*};
 }

@@ -2,18 +2,22 @@
 //! and untagged enums, and in flattened structs.
 //!
 //! A stored name that is not written again is harmless if its struct is known to lack no field, and no other
-//! field would take its value. Otherwise a [trial](super::trials) must show that the struct reads it. Whatever cannot be shown is refused.
+//! field or untagged variant would take its value. Otherwise a [trial](super::trials) must show that the struct reads
+//! it. Whatever cannot be shown is refused.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem::discriminant;
 
 use rmpv::ValueRef as Value;
 use rmpv::decode::read_value_ref_with_max_depth;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
+use super::excerpt::{Collections, Field, MAX_KEPT_ITEMS, encode};
 use super::numbers::would_be_rounded;
-use super::trials::{Field, Reread, Trials, encode};
+use super::reader::Notes;
+use super::trials::{Reading, Reread, Trials};
 use super::unknown::{Balance, MAX_LEVELS};
 use super::writer::NOTE;
 
@@ -21,11 +25,10 @@ use super::writer::NOTE;
 const MAX_CANDIDATES: usize = 64;
 
 /// Fails if the type has taken something in `stored` for what it is not. It has written that again as `noted`.
-/// `hidden` has the addresses of the strings in `stored` that it read out of our sight, in order.
 pub(super) fn check(
     mut stored: &[u8],
     mut noted: &[u8],
-    hidden: &[usize],
+    notes: &Notes,
     balance: &Balance<'_>,
     reread: Reread<'_>,
 ) -> Result<(), String> {
@@ -34,18 +37,79 @@ pub(super) fn check(
     if digest(&stored) == digest(&noted) {
         return Ok(());
     }
-    let trials = Trials::new(&stored, reread);
-    Comparison { hidden, balance, trials, path: Vec::new(), guesses: Vec::new() }.check(&stored, Some(&noted))
+    let (hidden, has_passed_over) = (&notes.hidden.borrow(), notes.has_passed_over);
+    let (path, steps, guesses, collections, doubts) = Default::default();
+    let mut comparison =
+        Comparison { hidden, has_passed_over, balance, path, steps, guesses, collections, doubts };
+    comparison.check(&stored, Some(&noted))?;
+    let Comparison { collections, doubts, .. } = comparison;
+    settle(&doubts, &Trials { whole: &stored, collections, reread, has_passed_over, tried_bytes: 0.into() })
+}
+
+/// A name that went out of our sight in the map at `path`, and is not written again.
+struct Doubt<'a> {
+    path: Vec<usize>,
+    name: &'a str,
+    value: &'a Value<'a>,
+    proof: Proof<'a>,
+    /// Doubts with the same question have the same answer.
+    question: Option<u128>,
+}
+
+/// What would settle a doubt.
+enum Proof<'a> {
+    /// The struct lacks no field. It remains to show that no other field or variant would take the value.
+    IsAdded { fields: &'a [Field<'a>], has_tag: bool, question_of_fit: u128 },
+    /// The struct reads the name, though it may be `missing` some field. That holds for all `copies` of the map.
+    IsRead { missing: Option<&'a str>, copies: Option<u128> },
+}
+
+fn settle(doubts: &[Doubt], trials: &Trials) -> Result<(), String> {
+    let mut settled = BTreeSet::new();
+    for Doubt { path, name, value, proof, question } in doubts {
+        let copies = if let Proof::IsRead { copies, .. } = proof { *copies } else { None };
+        if question.iter().chain(&copies).any(|it| settled.contains(it)) {
+            continue;
+        }
+        let trial = trials.of(path, name)?;
+        let shown = match *proof {
+            Proof::IsAdded { fields, has_tag, question_of_fit } => {
+                if settled.insert(question_of_fit) && trial.has_field_for(value, fields.len(), has_tag) {
+                    return Err(format!(
+                        "`{name}` is stored but unknown, and may be a field that is missing"
+                    ));
+                }
+                if trial.has_rival(value, fields.iter().filter_map(|(name, _)| text(name))) {
+                    return Err(format!(
+                        "`{name}` is stored but unknown, and may belong to an earlier untagged variant"
+                    ));
+                }
+                *question
+            }
+            Proof::IsRead { missing, copies } => match trial.reading() {
+                Reading::Never => return Err(refusal(missing, name)),
+                Reading::Always => *question,
+                Reading::Here => copies,
+            },
+        };
+        settled.extend(shown);
+    }
+    Ok(())
 }
 
 struct Comparison<'a> {
+    /// The addresses of the stored strings that the type has read out of our sight, in order.
     hidden: &'a [usize],
+    has_passed_over: bool,
     balance: &'a Balance<'a>,
-    trials: Trials<'a>,
     /// From the whole to the part that is being compared.
     path: Vec<usize>,
+    /// Stand for the fields on that path. The items of a collection are all alike.
+    steps: Vec<u64>,
     /// The stored keys on that path that are not written again, such as the old names of variants.
     guesses: Vec<&'a Value<'a>>,
+    collections: Collections,
+    doubts: Vec<Doubt<'a>>,
 }
 
 /// A map as the type has written it, and what [the writer](super::writer) has noted of it.
@@ -59,24 +123,40 @@ struct Written<'a> {
     skipped: Option<&'a [Value<'a>]>,
     /// Stands for the types of its fields.
     types: Option<&'a Value<'a>>,
+    is_collection: bool,
 }
 
 impl<'a> Written<'a> {
     fn of(entries: &'a [Field<'a>]) -> Written<'a> {
         match entries {
             [fields @ .., (key, note)] if text(key) == Some(NOTE) => {
-                let Value::Array(note) = note else { return Written::default() };
+                let Value::Array(note) = note else {
+                    return Written { fields, skipped: Some(&[]), is_collection: true, ..Written::default() };
+                };
                 let tag = fields.first().filter(|_| note.get(1) == Some(&Value::Boolean(true)));
                 let skipped =
                     if let Some(Value::Array(names)) = note.get(2) { Some(&names[..]) } else { None };
-                Written { fields, name: note.first(), tag, skipped, types: note.get(3) }
+                Written { fields, name: note.first(), tag, skipped, types: note.get(3), is_collection: false }
             }
             fields => Written { fields, skipped: Some(&[]), ..Written::default() },
         }
     }
 
+    /// What tells it from other structs.
+    fn about(&self) -> [&'a Value<'a>; 3] {
+        [self.name, self.tag.map(|it| &it.1), self.types].map(|it| it.unwrap_or(&Value::Nil))
+    }
+
     fn names(&self) -> impl Iterator<Item = &'a Value<'a>> {
         self.fields.iter().map(|(name, _)| name).chain(self.skipped.unwrap_or_default())
+    }
+}
+
+/// The items of a list as the type has written it, and whether it is a collection.
+fn items_of<'a>(noted: &'a [Value<'a>]) -> (&'a [Value<'a>], bool) {
+    match noted {
+        [items @ .., last] if text(last) == Some(NOTE) => (items, true),
+        items => (items, false),
     }
 }
 
@@ -85,12 +165,29 @@ impl<'a> Comparison<'a> {
     fn check(&mut self, stored: &'a Value<'a>, understood: Option<&'a Value<'a>>) -> Result<(), String> {
         match (stored, understood) {
             (Value::Array(items), _) => {
-                let read = if let Some(Value::Array(read)) = understood { &read[..] } else { &[] };
+                let (read, is_collection) = if let Some(Value::Array(read)) = understood {
+                    items_of(read)
+                } else {
+                    (&[][..], items.len() > MAX_KEPT_ITEMS)
+                };
+                if is_collection {
+                    self.collections.add(stored);
+                }
                 let moves = self.moves(items, read);
                 let partner = |at| read.get(*moves.get(&at).unwrap_or(&at));
-                items.iter().enumerate().try_for_each(|(at, item)| self.enter(at, item, partner(at)))
+                let step = |at| if is_collection { 0 } else { at as u64 };
+                items
+                    .iter()
+                    .enumerate()
+                    .try_for_each(|(at, item)| self.enter(at, step(at), item, partner(at)))
             }
-            (Value::Map(fields), Some(Value::Map(read))) => self.check_map(fields, Some(Written::of(read))),
+            (Value::Map(fields), Some(Value::Map(read))) => {
+                let written = Written::of(read);
+                if written.is_collection {
+                    self.collections.add(stored);
+                }
+                self.check_map(fields, Some(written))
+            }
             (Value::Map(fields), _) => self.check_map(fields, None),
             (_, Some(read)) if is_rounded(stored, read) => Err(would_be_rounded(format_args!("{stored}"))),
             _ => Ok(()),
@@ -114,9 +211,17 @@ impl<'a> Comparison<'a> {
         moves.filter(|(from, to)| is_same_set && from != to).collect()
     }
 
-    fn enter(&mut self, at: usize, part: &'a Value<'a>, read: Option<&'a Value<'a>>) -> Result<(), String> {
+    fn enter(
+        &mut self,
+        at: usize,
+        step: u64,
+        part: &'a Value<'a>,
+        read: Option<&'a Value<'a>>,
+    ) -> Result<(), String> {
         self.path.push(at);
+        self.steps.push(step);
         self.check(part, read)?;
+        self.steps.pop();
         self.path.pop();
         Ok(())
     }
@@ -128,12 +233,17 @@ impl<'a> Comparison<'a> {
         let skipped = written.skipped.unwrap_or_default().iter().map(|name| (spelling(name), None));
         let fields = written.fields.iter().map(|field| (spelling(&field.0), Some(field)));
         let mut missing = BTreeMap::from_iter(fields.chain(skipped));
+        let about = self
+            .has_passed_over
+            .then(|| xxh3_64(&encode(written.about())))
+            .filter(|_| !written.is_collection);
+        let step = |key| about.map_or(0, |about| about ^ digest(key));
         let (mut lost, mut may_be_another) = (Vec::new(), false);
         for (at, (name, value)) in stored.iter().enumerate() {
             match missing.remove(&spelling(name)) {
                 Some(read) => {
                     may_be_another |= written.tag.is_none() && read.is_some_and(|it| differs(value, &it.1));
-                    self.enter(2 * at + 1, value, read.map(|(_, value)| value))?;
+                    self.enter(2 * at + 1, step(name), value, read.map(|(_, value)| value))?;
                 }
                 None => lost.push(at),
             }
@@ -141,39 +251,63 @@ impl<'a> Comparison<'a> {
         let lacks_nothing = written.skipped.is_some() && missing.is_empty() && !may_be_another;
         let is_struct = written.name.is_some() || written.skipped.is_none();
         let candidates = Vec::from_iter(missing.values().flatten().copied().take(MAX_CANDIDATES));
+        let contents = LazyCell::new(|| xxh3_128(&encode(stored.iter().map(|it| &it.1))));
         for at in lost {
             let (key, value) = &stored[at];
             let echoes = Vec::from_iter(candidates.iter().copied().filter(|it| is_same(value, &it.1)));
             if let Some(name) = text(key).filter(|name| self.is_hidden(name)) {
+                let path = self.path.clone();
                 if is_struct && lacks_nothing {
-                    let counts = (stored.len(), written.tag.map(|_| written.fields.len() - 1));
-                    let question = question_of_fit(&written, stored, &stored[at]);
-                    if self.trials.has_field_for(&self.path, (name, value), counts, question)? {
-                        return Err(format!(
-                            "`{name}` is stored but unknown, and may be a field that is missing"
-                        ));
-                    }
+                    let (fields, has_tag) = (written.fields, written.tag.is_some());
+                    let fit = question_of_fit(&written, value);
+                    let proof = Proof::IsAdded { fields, has_tag, question_of_fit: xxh3_128(&fit) };
+                    // Only a variant that was passed over could care what the name is.
+                    let key = if self.has_passed_over { key } else { &Value::Nil };
+                    let question = Some(self.here([fit, encode([key])].concat()));
+                    self.doubts.push(Doubt { path, name, value, proof, question });
                     continue;
                 }
                 let is_suspect = if is_paired { is_struct } else { self.balance.has_lost(name) };
-                let may_share = is_paired && !may_be_another;
-                let question = || {
-                    may_share
-                        .then(|| question(&written, stored, &self.guesses, &stored[at], &echoes, &candidates))
-                };
-                if is_suspect && !self.trials.reads(&self.path, name, question())? {
-                    return Err(refusal(missing.keys().find_map(|it| it.as_ref().ok().copied()), name));
+                if is_suspect {
+                    let question = (is_paired && !may_be_another).then(|| {
+                        self.here(question(
+                            &written,
+                            stored,
+                            &self.guesses,
+                            &stored[at],
+                            &echoes,
+                            &candidates,
+                        ))
+                    });
+                    let copies = question.filter(|_| self.has_passed_over).map(|it| it ^ *contents);
+                    let missing = missing.keys().find_map(|it| it.as_ref().ok().copied());
+                    self.doubts.push(Doubt {
+                        path,
+                        name,
+                        value,
+                        proof: Proof::IsRead { missing, copies },
+                        question,
+                    });
                 }
             }
-            self.enter(2 * at, key, None)?;
+            self.enter(2 * at, 0, key, None)?;
             if echoes.is_empty() {
                 let mut alike = candidates.iter().map(|it| &it.1).filter(|it| is_same_kind(value, it));
                 self.guesses.push(key);
-                self.enter(2 * at + 1, value, alike.next().filter(|_| alike.next().is_none()))?;
+                self.enter(2 * at + 1, step(key), value, alike.next().filter(|_| alike.next().is_none()))?;
                 self.guesses.pop();
             }
         }
         Ok(())
+    }
+
+    /// Makes a question one about this place, if an untagged enum on the way to it may have a say. A step counts
+    /// once, so that a tree has few places.
+    fn here(&self, mut question: Vec<u8>) -> u128 {
+        if self.has_passed_over {
+            question.extend(BTreeSet::from_iter(&self.steps).into_iter().flat_map(|step| step.to_le_bytes()));
+        }
+        xxh3_128(&question)
     }
 
     fn is_hidden(&self, name: &str) -> bool {
@@ -209,11 +343,9 @@ fn question(
 }
 
 /// The same for whether a `lost` value would fit some field. That is taken to depend only on its kind.
-fn question_of_fit(written: &Written, stored: &[Field], (name, value): &Field) -> Vec<u8> {
-    let about =
-        [written.name, written.tag.map(|it| &it.1), written.types].map(|it| it.unwrap_or(&Value::Nil));
+fn question_of_fit(written: &Written, value: &Value) -> Vec<u8> {
     let kind = Value::from(BuildHasherDefault::<DefaultHasher>::new().hash_one(discriminant(value)));
-    encode([&kind, name].into_iter().chain(about).chain(stored.iter().map(|it| &it.0)))
+    encode([&kind].into_iter().chain(written.about()).chain(written.names()))
 }
 
 fn text<'a>(value: &Value<'a>) -> Option<&'a str> {
@@ -244,7 +376,7 @@ fn digest_by(value: &Value, chosen: &impl Fn(&str) -> bool) -> u64 {
     };
     let entry = |(key, it): &Field| xxh3_64_with_seed(&digest(it).to_le_bytes(), digest(key));
     match value {
-        Value::Array(items) => sum(&mut items.iter().map(digest), 1),
+        Value::Array(items) => sum(&mut items_of(items).0.iter().map(digest), 1),
         Value::Map(entries) => sum(
             &mut Written::of(entries).fields.iter().filter(|it| text(&it.0).is_none_or(chosen)).map(entry),
             2,
@@ -259,6 +391,7 @@ fn digest_by(value: &Value, chosen: &impl Fn(&str) -> bool) -> u64 {
 fn is_same(stored: &Value, noted: &Value) -> bool {
     match (stored, noted) {
         (Value::Array(stored), Value::Array(noted)) => {
+            let noted = items_of(noted).0;
             stored.len() == noted.len() && stored.iter().zip(noted).all(|(one, other)| is_same(one, other))
         }
         (Value::Map(stored), Value::Map(noted)) => {

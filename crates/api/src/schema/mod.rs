@@ -6,10 +6,13 @@
 //! | fewer fields | they are filled in | `fields`, `variants`, `zero` |
 //! | more fields | they are kept, or the write is refused | `unknown` |
 //! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread`, `trials` |
+//! | an untagged variant that has changed, and fits a later one | `wrong_type` | `complaints`, `trials` |
 //! | a number that does not fit | `wrong_type` | `numbers`, `misread` |
 //! | an older version | the game's upgrade function runs | here |
 //! | a newer version | `outdated` | here |
 
+mod complaints;
+mod excerpt;
 mod fields;
 mod misread;
 mod numbers;
@@ -94,6 +97,7 @@ fn unstamp(bytes: &[u8]) -> (u16, &[u8]) {
 
 fn decode<T: Storable, const CAREFUL: bool>(body: &[u8], notes: &Notes) -> Result<T, Misfit> {
     T::deserialize(Reader::<_, CAREFUL>::new(&mut rmp_serde::Deserializer::from_read_ref(body), notes))
+        .map_err(|error| error.0)
 }
 
 #[cold]
@@ -139,8 +143,12 @@ fn decode_carefully<T: Storable>(body: &[u8]) -> Result<(T, Notes), Misfit> {
     let mut notes = Notes::default();
     loop {
         let lessons = notes.lessons();
+        complaints::begin_pass();
         match decode::<T, true>(body, &notes) {
-            Ok(value) => return Ok((value, notes)),
+            Ok(value) => {
+                notes.has_passed_over = complaints::has_any();
+                return Ok((value, notes));
+            }
             Err(_) if notes.lessons() > lessons => notes = notes.for_next_pass(),
             Err(error) => return Err(error),
         }

@@ -12,6 +12,7 @@ use serde::de::{
     Visitor,
 };
 
+use super::complaints::Overheard;
 use super::fields::{self, Alias, Gap};
 use super::numbers::{Float, Wide};
 use super::variants;
@@ -29,6 +30,8 @@ pub(super) struct Notes {
     pub strangers: RefCell<Vec<usize>>,
     /// The addresses of the stored strings that the type has taken out of our sight, in order.
     pub hidden: RefCell<Vec<usize>>,
+    /// Whether an untagged enum has passed over a variant.
+    pub has_passed_over: bool,
     /// The fields that earlier passes found to be missing.
     pub gaps: RefCell<Vec<Gap>>,
     /// The names that earlier passes found to be aliases.
@@ -138,7 +141,7 @@ impl Shape for Struct {
 }
 
 impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reader<'_, D, CAREFUL> {
-    type Error = D::Error;
+    type Error = Overheard<D::Error>;
 
     wrap_visitor! {
         deserialize_bool() deserialize_char()
@@ -153,28 +156,28 @@ impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reade
     }
 
     #[inline]
-    fn deserialize_f32<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
-        self.inner.deserialize_f32(Float { inner, is_narrow: true })
+    fn deserialize_f32<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, Self::Error> {
+        self.inner.deserialize_f32(Float { inner, is_narrow: true }).map_err(Overheard)
     }
 
     #[inline]
-    fn deserialize_f64<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
-        self.inner.deserialize_f64(Float { inner, is_narrow: false })
+    fn deserialize_f64<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, Self::Error> {
+        self.inner.deserialize_f64(Float { inner, is_narrow: false }).map_err(Overheard)
     }
 
     // These two ask for whatever is there, in the one way to which `Zero` has an answer too.
-    fn deserialize_i128<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
-        self.inner.deserialize_ignored_any(Wide { inner, is_signed: true })
+    fn deserialize_i128<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, Self::Error> {
+        self.inner.deserialize_ignored_any(Wide { inner, is_signed: true }).map_err(Overheard)
     }
 
-    fn deserialize_u128<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, D::Error> {
-        self.inner.deserialize_ignored_any(Wide { inner, is_signed: false })
+    fn deserialize_u128<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, Self::Error> {
+        self.inner.deserialize_ignored_any(Wide { inner, is_signed: false }).map_err(Overheard)
     }
 
     #[inline]
-    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+    fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
         let visitor = self.wrap_as(Anything, visitor);
-        self.inner.deserialize_any(visitor)
+        self.inner.deserialize_any(visitor).map_err(Overheard)
     }
 
     #[inline]
@@ -183,30 +186,30 @@ impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reade
         name: &'static str,
         fields: &'static [&'static str],
         visitor: V,
-    ) -> Result<V::Value, D::Error> {
+    ) -> Result<V::Value, Self::Error> {
         let visitor = self.wrap_as(Struct(fields), visitor);
-        self.inner.deserialize_struct(name, fields, visitor)
+        self.inner.deserialize_struct(name, fields, visitor).map_err(Overheard)
     }
 
     fn deserialize_unit_struct<V: Visitor<'de>>(
         self,
         name: &'static str,
         visitor: V,
-    ) -> Result<V::Value, D::Error> {
+    ) -> Result<V::Value, Self::Error> {
         let visitor = self.wrap_as(UnitStruct, visitor);
-        self.inner.deserialize_unit_struct(name, visitor)
+        self.inner.deserialize_unit_struct(name, visitor).map_err(Overheard)
     }
 
-    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+    fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
         self.notes.doubt::<CAREFUL>();
-        self.inner.deserialize_ignored_any(visitor)
+        self.inner.deserialize_ignored_any(visitor).map_err(Overheard)
     }
 
     /// The names of fields and variants do not come this way, except in a struct that flattens another.
-    fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+    fn deserialize_identifier<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
         self.notes.doubt::<CAREFUL>();
         let visitor = self.wrap_as(Anything, visitor);
-        self.inner.deserialize_identifier(visitor)
+        self.inner.deserialize_identifier(visitor).map_err(Overheard)
     }
 
     fn is_human_readable(&self) -> bool {
@@ -240,12 +243,12 @@ impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reade
 
     fn visit_some<D: Deserializer<'de>>(self, inside: D) -> Result<V::Value, D::Error> {
         let inside = self.wrap(inside);
-        self.inner.visit_some(inside)
+        self.inner.visit_some(inside).map_err(|error| error.0)
     }
 
     fn visit_newtype_struct<D: Deserializer<'de>>(self, inside: D) -> Result<V::Value, D::Error> {
         let inside = self.wrap(inside);
-        self.inner.visit_newtype_struct(inside)
+        self.inner.visit_newtype_struct(inside).map_err(|error| error.0)
     }
 
     fn visit_enum<A: EnumAccess<'de>>(self, inside: A) -> Result<V::Value, A::Error> {
@@ -276,7 +279,8 @@ impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reade
             self.notes.doubt::<CAREFUL>();
         }
         self.notes.enter::<CAREFUL>();
-        self.inner.visit_map(Reader::<_, CAREFUL, S> { inner: inside, notes: self.notes, shape: self.shape })
+        let inside = Reader::<_, CAREFUL, S> { inner: inside, notes: self.notes, shape: self.shape };
+        self.inner.visit_map(inside).map_err(|error| error.0)
     }
 }
 
@@ -286,7 +290,7 @@ impl<'de, S: DeserializeSeed<'de>, const CAREFUL: bool> DeserializeSeed<'de> for
     #[inline]
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<S::Value, D::Error> {
         let deserializer = self.wrap(deserializer);
-        self.inner.deserialize(deserializer)
+        self.inner.deserialize(deserializer).map_err(|error| error.0)
     }
 }
 
@@ -304,16 +308,20 @@ impl<'de, A: SeqAccess<'de>, const CAREFUL: bool> SeqAccess<'de> for Reader<'_, 
 }
 
 impl<'de, A: MapAccess<'de>, const CAREFUL: bool, R: Shape> MapAccess<'de> for Reader<'_, A, CAREFUL, R> {
-    type Error = A::Error;
+    type Error = Overheard<A::Error>;
 
     #[inline]
-    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
-        if R::IS_STRUCT { self.inner.next_key_seed(seed) } else { self.inner.next_key_seed(self.wrap(seed)) }
+    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, Self::Error> {
+        Ok(if R::IS_STRUCT {
+            self.inner.next_key_seed(seed)?
+        } else {
+            self.inner.next_key_seed(self.wrap(seed))?
+        })
     }
 
     #[inline]
-    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
-        self.inner.next_value_seed(self.wrap(seed))
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, Self::Error> {
+        self.inner.next_value_seed(self.wrap(seed)).map_err(Overheard)
     }
 
     fn size_hint(&self) -> Option<usize> {

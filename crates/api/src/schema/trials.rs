@@ -1,10 +1,14 @@
-//! Finds out whether a struct that is out of our sight reads a name: it does if it minds being given that name
-//! twice, with nonsense for a value. And whether it has a field for a value: serde takes a field's number for its name.
+//! Asks a type about a struct that is out of our sight, by giving it the stored value with something added.
+//!
+//! Serde minds a name that it knows if it comes twice, with nonsense for a value. It takes a field's number for its
+//! name. And [its complaints](super::complaints) tell of the variants that an untagged enum has passed over.
 
-use std::collections::BTreeMap;
+use std::cell::Cell;
 
 use rmpv::ValueRef as Value;
 
+use super::complaints::{self, Complaint};
+use super::excerpt::{Collections, Cut, Field, encode};
 use super::misread::is_reordering;
 use super::unknown::Unknown;
 use crate::host::MAX_OBJECT_BYTES;
@@ -13,137 +17,164 @@ use crate::host::MAX_OBJECT_BYTES;
 const MAX_TRIED_BYTES: usize = 4 * MAX_OBJECT_BYTES;
 /// The least that a decoding counts for.
 const LEAST_BYTES: usize = 512;
-/// A longer list is no tuple or array, and a longer map is hardly a struct. So a type can do without their items.
-const MAX_KEPT_ITEMS: usize = 32;
-/// A longer string is no tag or reference.
-const MAX_KEPT_BYTES: usize = 512;
 /// How many fields of a struct may be skipped, for the others' numbers to be tried still.
 const SPARE_NUMBERS: usize = 8;
 const NONSENSE: Value = Value::Ext(0, &[0]);
-
-/// How much a trial leaves out of what is not on its way.
-#[derive(Clone, Copy, PartialEq)]
-enum Cut {
-    /// Short lists of maps or lists too, though these may be tuples.
-    Most,
-    Long,
-    Nothing,
-}
-
-pub(super) type Field<'a> = (Value<'a>, Value<'a>);
 
 /// Reads bytes as the type, and gives what that writes. `None` if they do not fit.
 pub(super) type Reread<'a> = &'a dyn Fn(&[u8]) -> Option<Vec<u8>>;
 
 pub(super) struct Trials<'a> {
-    whole: &'a Value<'a>,
-    reread: Reread<'a>,
-    tried_bytes: usize,
-    verdicts: BTreeMap<Vec<u8>, bool>,
+    pub whole: &'a Value<'a>,
+    pub collections: Collections,
+    pub reread: Reread<'a>,
+    /// Whether some untagged enum in the whole has passed over a variant.
+    pub has_passed_over: bool,
+    pub tried_bytes: Cell<usize>,
 }
 
 impl<'a> Trials<'a> {
-    pub fn new(whole: &'a Value<'a>, reread: Reread<'a>) -> Trials<'a> {
-        Trials { whole, reread, tried_bytes: 0, verdicts: BTreeMap::new() }
-    }
-
-    /// Whether the map at `path` reads `name`. A path counts a map's keys and values in turn. A `question` that
-    /// has been asked before gets the same verdict.
-    pub fn reads(&mut self, path: &[usize], name: &str, question: Option<Vec<u8>>) -> Result<bool, String> {
-        self.ask(name, question, |trials| {
-            let Some((cut, before)) = trials.begin(path, &[Cut::Long, Cut::Nothing]) else { return false };
-            // An untagged enum may not fail, but take another variant.
-            let after = trials.read(path, cut, &vec![(name.into(), NONSENSE); 2]);
-            after.is_none_or(|after| after.len() != before.len())
-        })
-    }
-
-    /// Whether the `value` of `name` would add to what is read of the map at `path`, under some other name. That
-    /// may be in an earlier variant of an untagged enum, or in a field that is left out without a word.
-    ///
-    /// The map has `length` entries. If it can only be one struct, that has written `written` fields.
-    pub fn has_field_for(
-        &mut self,
-        path: &[usize],
-        (name, value): (&str, &Value<'a>),
-        (length, written): (usize, Option<usize>),
-        question: Vec<u8>,
-    ) -> Result<bool, String> {
-        self.ask(name, Some(question), |trials| {
-            let Some((cut, before)) = trials.begin(path, &[Cut::Most, Cut::Long, Cut::Nothing]) else {
-                return false;
-            };
-            let mut read = |number: usize, value| trials.read(path, cut, &[((number as u64).into(), value)]);
-            if written.is_some_and(|next| read(next, NONSENSE).is_some()) {
-                return false;
+    /// Begins the trials of the map at `path`, whose `name` is not written again.
+    pub fn of(&'a self, path: &'a [usize], name: &'a str) -> Result<Trial<'a>, String> {
+        if self.tried_bytes.get() < MAX_TRIED_BYTES {
+            for cut in [Cut::Most, Cut::Long, Cut::Nothing] {
+                let bytes = self.excerpt(path, cut, &[]);
+                let (Some(written), complaints) = self.read(&bytes) else { continue };
+                // What was left out may have been the reason to pass over a variant that has this name.
+                if !self.has_passed_over || cut == Cut::Nothing || Unknown::has_lost(&bytes, &written, name) {
+                    return Ok(Trial { trials: self, path, name, cut, written, complaints });
+                }
             }
-            let adds = |after: Vec<u8>| {
-                !is_reordering(&before, &after) && Unknown::is_nothing(&before, &after) == Ok(true)
-            };
-            (0..length + SPARE_NUMBERS)
-                .any(|number| read(number, excerpt(value, None, cut, &[])).is_some_and(adds))
-        })
-    }
-
-    fn ask(
-        &mut self,
-        name: &str,
-        question: Option<Vec<u8>>,
-        trial: impl FnOnce(&mut Self) -> bool,
-    ) -> Result<bool, String> {
-        if let Some(verdict) = question.as_ref().and_then(|it| self.verdicts.get(it)) {
-            return Ok(*verdict);
         }
-        if self.tried_bytes >= MAX_TRIED_BYTES {
-            return Err(format!("`{name}` is stored in too many places to make sure that each reads it"));
-        }
-        let verdict = trial(self);
-        self.verdicts.extend(question.map(|question| (question, verdict)));
-        Ok(verdict)
+        Err(format!("`{name}` is stored in too many places to make sure that each reads it"))
     }
 
-    /// The first of these cuts that the type can bear, and what it then writes.
-    fn begin(&mut self, path: &[usize], cuts: &[Cut]) -> Option<(Cut, Vec<u8>)> {
-        cuts.iter().find_map(|&cut| Some((cut, self.read(path, cut, &[])?)))
+    fn excerpt(&self, path: &[usize], cut: Cut, more: &[Field]) -> Vec<u8> {
+        encode([&self.collections.excerpt(self.whole, Some(path), cut, more)])
     }
 
-    fn read(&mut self, path: &[usize], cut: Cut, more: &[Field]) -> Option<Vec<u8>> {
-        let bytes = encode([&excerpt(self.whole, Some(path), cut, more)]);
-        self.tried_bytes += bytes.len().max(LEAST_BYTES);
-        (self.reread)(&bytes)
+    fn read(&self, bytes: &[u8]) -> (Option<Vec<u8>>, Vec<Complaint>) {
+        self.tried_bytes.set(self.tried_bytes.get() + bytes.len().max(LEAST_BYTES));
+        complaints::listen(|| (self.reread)(bytes))
     }
 }
 
-/// A copy of `value`, with `more` in the map at `path`. It may lack whatever is long and is not on the way there.
-fn excerpt<'a>(value: &Value<'a>, path: Option<&[usize]>, cut: Cut, more: &[Field<'a>]) -> Value<'a> {
-    let may_cut = cut != Cut::Nothing;
-    let holds_many =
-        matches!(value, Value::Array(items) if matches!(items[..], [Value::Array(_) | Value::Map(_), ..]));
-    let most_kept = if cut == Cut::Most && holds_many { 2 } else { MAX_KEPT_ITEMS };
-    let copy = |at, part| excerpt(part, path.and_then(|path| path.strip_prefix(&[at])), cut, more);
-    let is_there = path.is_some_and(<[usize]>::is_empty);
-    let kept = |length, stride| match path.and_then(<[usize]>::first) {
-        _ if !may_cut || is_there || length <= most_kept => 0..length,
-        Some(at) => at / stride..at / stride + 1,
-        None => 0..0,
-    };
-    match value {
-        Value::Array(items) => Value::Array(kept(items.len(), 1).map(|at| copy(at, &items[at])).collect()),
-        Value::Map(fields) => {
-            let field = |at: usize| (copy(2 * at, &fields[at].0), copy(2 * at + 1, &fields[at].1));
-            let more = more.iter().filter(|_| is_there).cloned();
-            Value::Map(kept(fields.len(), 2).map(field).chain(more).collect())
+pub(super) struct Trial<'a> {
+    trials: &'a Trials<'a>,
+    path: &'a [usize],
+    name: &'a str,
+    cut: Cut,
+    /// What comes of the excerpt when nothing is added.
+    written: Vec<u8>,
+    complaints: Vec<Complaint>,
+}
+
+/// How a struct turns out to read a name.
+pub(super) enum Reading {
+    Never,
+    /// So does any other that looks like it.
+    Always,
+    /// It may be an untagged variant, and have a twin that does not.
+    Here,
+}
+
+impl<'a> Trial<'a> {
+    pub fn reading(&self) -> Reading {
+        match self.with(&nonsense(self.name)) {
+            (Some(written), _) if written.len() == self.written.len() => Reading::Never,
+            // An untagged enum would have the last word, or take another variant.
+            (None, complaints) if matches!(complaints.last(), Some(Complaint::WrongKind { .. })) => {
+                Reading::Always
+            }
+            _ if self.trials.has_passed_over => Reading::Here,
+            _ => Reading::Always,
         }
-        Value::String(text) if may_cut && text.as_bytes().len() > MAX_KEPT_BYTES => "".into(),
-        Value::Binary(bytes) if may_cut && bytes.len() > MAX_KEPT_BYTES => Value::Binary(&[]),
-        other => other.clone(),
+    }
+
+    /// Whether `value` would add to what is read under some other name: in a field that is left out without a word.
+    ///
+    /// The struct has written `written` fields. If it `has_tag`, it can only be one struct, and the tag is one of them.
+    pub fn has_field_for(&self, value: &Value, written: usize, has_tag: bool) -> bool {
+        let read = |number: usize, value| self.with(&[((number as u64).into(), value)]).0;
+        if has_tag && read(written - 1, NONSENSE).is_some() {
+            return false;
+        }
+        let adds = |after: Vec<u8>| {
+            !is_reordering(&self.written, &after) && Unknown::is_nothing(&self.written, &after) == Ok(true)
+        };
+        (0..=written + SPARE_NUMBERS).any(|number| read(number, self.shorten(value)).is_some_and(adds))
+    }
+
+    /// Whether the map may have been written as a variant that was passed over, and that has changed since. That is
+    /// so if such a variant knows the name. Or if they know all the names that were `read`, and one has failed on a
+    /// value, or lacks a field of the kind of `value`.
+    pub fn has_rival(&self, value: &Value, read: impl Iterator<Item = &'a str>) -> bool {
+        let complaints = self.complaints_so_far();
+        // Any that come after these are of the variant that was taken.
+        let first_to_mind = |name| {
+            Some(in_common(complaints, &self.with(&nonsense(name)).1)).filter(|at| *at < complaints.len())
+        };
+        let may_have_changed = |complaint: &Complaint| match complaint {
+            Complaint::Missing(field) => self.is_of_the_kind(field, value),
+            _ => true,
+        };
+        if complaints.is_empty() {
+            return false;
+        }
+        if first_to_mind(self.name).is_some() {
+            return true;
+        }
+        if let Some(firsts) = read.map(first_to_mind).collect::<Option<Vec<usize>>>() {
+            return complaints[firsts.into_iter().min().unwrap_or(0)..].iter().any(may_have_changed);
+        }
+        // A variant that flattens a struct misses its own fields before it shows what else it knows. It alone
+        // ignores numbers, and so makes the same complaint.
+        let after = self.with(&[(0u64.into(), NONSENSE)]).1;
+        let is_flat = |complaint: &&Complaint| match complaint {
+            Complaint::Missing(field) if after.contains(complaint) => first_to_mind(field)
+                .is_some_and(|first| after[in_common(complaints, &after).min(first)..].contains(complaint)),
+            _ => false,
+        };
+        complaints.iter().filter(is_flat).any(may_have_changed)
+    }
+
+    /// Leaves out those about the later items of a tuple, unless an untagged enum around that has its own among them.
+    fn complaints_so_far(&self) -> &[Complaint] {
+        if self.cut == Cut::Most && !self.complaints.is_empty() {
+            let (written, shorter) = self.trials.read(&self.trials.excerpt(self.path, Cut::Rest, &[]));
+            let count = in_common(&self.complaints, &shorter);
+            if written.is_none() && shorter.len() <= count + 1 {
+                return &self.complaints[..count];
+            }
+        }
+        &self.complaints
+    }
+
+    /// Whether `value` gets any further as this field than nonsense does.
+    fn is_of_the_kind(&self, field: &str, value: &Value) -> bool {
+        let complaints = |more: &[Field]| {
+            self.with(more).1.into_iter().map(|complaint| match complaint {
+                Complaint::WrongKind { expected, .. } => Complaint::Other(expected),
+                other => other,
+            })
+        };
+        complaints(&[(field.into(), self.shorten(value))]).ne(complaints(&nonsense(field)))
+    }
+
+    fn shorten<'v>(&self, value: &Value<'v>) -> Value<'v> {
+        self.trials.collections.excerpt(value, None, self.cut, &[])
+    }
+
+    fn with(&self, more: &[Field]) -> (Option<Vec<u8>>, Vec<Complaint>) {
+        self.trials.read(&self.trials.excerpt(self.path, self.cut, more))
     }
 }
 
-pub(super) fn encode<'a>(values: impl IntoIterator<Item = &'a Value<'a>>) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    for value in values {
-        rmpv::encode::write_value_ref(&mut bytes, value).expect("writing to memory cannot fail");
-    }
-    bytes
+/// How many they have in common at the start.
+fn in_common(one: &[Complaint], other: &[Complaint]) -> usize {
+    one.iter().zip(other).take_while(|(one, other)| one == other).count()
+}
+
+fn nonsense(name: &str) -> [Field<'_>; 2] {
+    [(name.into(), NONSENSE), (name.into(), NONSENSE)]
 }

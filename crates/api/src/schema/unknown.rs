@@ -45,8 +45,7 @@ impl Unknown {
     ) -> Result<Option<Unknown>> {
         let (stored, understood) = (parse(body)?, parse(understood)?);
         let balance = Balance::of(&stored, &understood);
-        misread::check(body, noted, &notes.hidden.borrow(), &balance, reread)
-            .map_err(|why| reject!("{why}"))?;
+        misread::check(body, noted, &notes, &balance, reread).map_err(|why| reject!("{why}"))?;
         let unknown = Unknown::by_field(&stored, &understood, notes).unwrap_or_else(|| Unknown {
             fields: Vec::new(),
             frozen: Frozen::if_lossy(None, &stored, &understood).into_iter().collect(),
@@ -57,6 +56,11 @@ impl Unknown {
     /// Whether every name that is `stored` has been `understood`.
     pub(super) fn is_nothing(stored: &[u8], understood: &[u8]) -> Result<bool> {
         Ok(Balance::of(&parse(stored)?, &parse(understood)?).loss().is_none())
+    }
+
+    /// Whether this `name` is `stored` more often than it has been `understood`.
+    pub(super) fn has_lost(stored: &[u8], understood: &[u8], name: &str) -> bool {
+        matches!((parse(stored), parse(understood)), (Ok(one), Ok(other)) if Balance::of(&one, &other).has_lost(name))
     }
 
     /// `None` unless both are structs whose fields can be matched up.

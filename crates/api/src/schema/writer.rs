@@ -13,7 +13,8 @@ use super::numbers::write_wide;
 
 /// Acts as any of the pieces that serde passes between a type and a format. If it is `NOTING`, each struct ends
 /// in one more field: its name, whether its first field is a tag, the names that it has skipped or nil if there is no
-/// telling, and a digest of its fields' types. So does any map but a collection. None of that is ever stored.
+/// telling, and a digest of its fields' types. So does any map that is no collection. A collection ends in that
+/// field's name: a map with nil for its value, a list as one more item. None of that is ever stored.
 pub(super) struct Writer<T, const NOTING: bool>(pub T);
 
 /// The name of that field.
@@ -105,7 +106,6 @@ impl<S: Serializer, const NOTING: bool> Serializer for Writer<S, NOTING> {
     }
 
     opening! {
-        serialize_seq(length: Option<usize>) -> SerializeSeq
         serialize_tuple(length: usize) -> SerializeTuple
         serialize_tuple_struct(name: Name, length: usize) -> SerializeTupleStruct
         serialize_tuple_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeTupleVariant
@@ -114,6 +114,13 @@ impl<S: Serializer, const NOTING: bool> Serializer for Writer<S, NOTING> {
     opening_fields! {
         serialize_struct(name: Name) -> SerializeStruct named name
         serialize_struct_variant(name: Name, index: u32, variant: Name) -> SerializeStructVariant named variant
+    }
+
+    type SerializeSeq = Writer<S::SerializeSeq, NOTING>;
+
+    #[inline]
+    fn serialize_seq(self, length: Option<usize>) -> Result<Self::SerializeSeq, S::Error> {
+        self.0.serialize_seq(length.map(|length| length + usize::from(NOTING))).map(Writer)
     }
 
     type SerializeMap = Entries<S::SerializeMap, NOTING>;
@@ -132,9 +139,13 @@ impl<S: Serializer, const NOTING: bool> Serializer for Writer<S, NOTING> {
         use ser::SerializeMap;
         let entries = entries.into_iter();
         let (least, most) = entries.size_hint();
-        let mut map = self.0.serialize_map(most.filter(|most| *most == least))?;
+        let mut map =
+            self.0.serialize_map(most.filter(|most| *most == least).map(|it| it + usize::from(NOTING)))?;
         for (key, value) in entries {
             map.serialize_entry(&Writer::<_, NOTING>(&key), &Writer::<_, NOTING>(&value))?;
+        }
+        if NOTING {
+            map.serialize_entry(NOTE, &())?;
         }
         map.end()
     }
@@ -174,10 +185,27 @@ macro_rules! compounds {
 }
 
 compounds! {
-    SerializeSeq { serialize_element() }
     SerializeTuple { serialize_element() }
     SerializeTupleStruct { serialize_field() }
     SerializeTupleVariant { serialize_field() }
+}
+
+impl<S: ser::SerializeSeq, const NOTING: bool> ser::SerializeSeq for Writer<S, NOTING> {
+    type Ok = S::Ok;
+    type Error = S::Error;
+
+    #[inline]
+    fn serialize_element<T: Serialize + ?Sized>(&mut self, part: &T) -> Result<(), S::Error> {
+        self.0.serialize_element(&Writer::<_, NOTING>(part))
+    }
+
+    #[inline]
+    fn end(mut self) -> Result<S::Ok, S::Error> {
+        if NOTING {
+            self.0.serialize_element(NOTE)?;
+        }
+        self.0.end()
+    }
 }
 
 /// A struct that is written as a map, because it flattens another or writes itself by hand. Nobody tells us what

@@ -447,9 +447,7 @@ fn an_untagged_twins_default_is_not_taken_for_the_stored_value() {
     assert_rejected(read::<Bag>(&mut world_with(items)), "wrong_type", "`weapon`");
 }
 
-/// A known bug: `journal/bugs/untagged-falls-through.md`.
 #[test]
-#[should_panic(expected = "one untagged twin has answered for another")]
 fn untagged_twins_that_only_a_function_tells_apart_share_no_trial() {
     fn seven() -> u8 {
         7
@@ -483,15 +481,90 @@ fn a_rename_does_not_turn_an_untagged_variant_into_another() {
     assert_eq!(read(&mut world_with(json!({"b": 1, "level": 7}))), Ok(Gear::Other { b: 1 }));
 }
 
-/// A known bug: `journal/bugs/untagged-falls-through.md`.
 #[test]
-#[should_panic(expected = "one untagged variant is read as another")]
 fn a_rename_further_in_does_not_turn_an_untagged_variant_into_another() {
     heroes! {
         #[serde(untagged)] enum Gear { Armed { a: u8, sword: Sword }, Plain { a: u8 } }
     }
     let outcome = read::<Gear>(&mut world_with(json!({"a": 1, "sword": {"sharpness": 7}})));
     assert!(outcome != Ok(Gear::Plain { a: 1 }), "one untagged variant is read as another");
+}
+
+#[test]
+fn an_untagged_enum_gets_no_answer_from_a_struct_like_its_variant_elsewhere() {
+    parts! {
+        #[serde(tag = "is")] enum Tagged { Sword(Sword), Boxed { it: Sword } }
+        #[serde(untagged)] enum Gear { Pair { edge: u8, other: u8 }, One(Sword) }
+    }
+    heroes! {
+        struct Bag { spare: Tagged, gear: Gear }
+    }
+    let sword = json!({"edge": 1, "second": 7});
+    let outcome = read::<Bag>(&mut world_with(json!({"spare": {"is": "Boxed", "it": sword}, "gear": sword})));
+    assert_rejected(outcome, "wrong_type", "`second`");
+}
+
+#[test]
+fn a_field_that_is_only_read_is_no_sign_of_another_untagged_variant() {
+    parts! {
+        #[serde(untagged)] enum Gear { Ring { id: u8 }, Belt { worth: u8, #[serde(default, skip_serializing)] old: u8 } }
+    }
+    heroes! {
+        struct Bag(Vec<Gear>);
+    }
+    let outcome = read(&mut world_with(json!([{"worth": 1, "old": 2}, {"worth": 3, "old": 4}])));
+    assert_eq!(outcome, Ok(Bag(vec![Gear::Belt { worth: 1, old: 2 }, Gear::Belt { worth: 3, old: 4 }])));
+}
+
+fn written<T: Object>(hero: T) -> World {
+    let mut world = World::default();
+    world.eval(move |tx| tx.create(Ref::singleton(), hero.clone())).unwrap();
+    world
+}
+
+/// A known bug, which has no cure: `journal/bugs/untagged-falls-through.md`.
+#[test]
+#[should_panic(expected = "a new untagged variant is read as an old one")]
+fn a_new_untagged_variant_is_told_from_an_added_field() {
+    heroes! {
+        #[serde(untagged)] enum Old { Plain { a: u8 } }
+        #[serde(untagged)] enum WithField { Plain { a: u8, spell: u8 } }
+        #[serde(untagged)] enum WithVariant { Magic { a: u8, spell: u8 }, Plain { a: u8 } }
+    }
+    assert_eq!(read(&mut written(WithField::Plain { a: 1, spell: 7 })), Ok(Old::Plain { a: 1 }));
+    let outcome = read::<Old>(&mut written(WithVariant::Magic { a: 1, spell: 7 }));
+    assert!(outcome.is_err(), "a new untagged variant is read as an old one");
+}
+
+/// A known bug, which has no cure: `journal/bugs/untagged-falls-through.md`.
+#[test]
+#[should_panic(expected = "a widened untagged variant is read as a later one")]
+fn a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike() {
+    heroes! {
+        #[serde(untagged)] enum Old { Slot(u8), Id(u64) }
+        #[serde(untagged)] enum Widened { Slot(u16), Id(u64) }
+    }
+    assert_eq!(read(&mut written(Old::Id(300))), Ok(Old::Id(300)));
+    let outcome = read::<Old>(&mut written(Widened::Slot(300)));
+    assert!(outcome.is_err(), "a widened untagged variant is read as a later one");
+}
+
+#[test]
+fn many_added_fields_are_read_in_maps_of_maps() {
+    parts! {
+        #[serde(tag = "is")] enum Tagged { Ring { id: u16 }, Belt { worth: u16 } }
+        #[serde(untagged)] enum Untagged { Ring { id: u16 }, Belt { worth: u16 } }
+    }
+    heroes! {
+        struct A(BTreeMap<String, BTreeMap<String, Tagged>>);
+        struct B(BTreeMap<String, BTreeMap<String, Untagged>>);
+    }
+    let added = (0..30).map(|number| (format!("new{number}"), json!(number)));
+    let item = Json::from_iter(added.chain([("is".into(), json!("Belt")), ("worth".into(), json!(1))]));
+    let map_of = |it: Json| Json::from_iter((0..32).map(|key| (format!("{key}"), it.clone())));
+    let hero = map_of(map_of(item));
+    assert_eq!(read::<A>(&mut world_with(hero.clone())).unwrap().0.len(), 32);
+    assert_eq!(read::<B>(&mut world_with(hero)).unwrap().0.len(), 32);
 }
 
 #[test]
@@ -558,9 +631,7 @@ fn a_field_that_was_added_to_every_variant_is_read_in_a_large_object() {
     assert_eq!(read::<B>(&mut world_with(hero)).unwrap().list.len(), 6000);
 }
 
-/// A known bug: `journal/bugs/added-field-refused.md`.
 #[test]
-#[should_panic(expected = "is stored in too many places")]
 fn an_untagged_variant_is_read_with_every_choice_of_eight_added_fields() {
     heroes! {
         #[serde(untagged)] enum Gear { Ring { id: u16 }, Belt { worth: u16 } }

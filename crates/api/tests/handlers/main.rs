@@ -13,4 +13,5 @@ mod references;
 mod registry;
 mod renames;
 mod timers;
+mod untagged;
 mod world;
