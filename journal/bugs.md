@@ -22,8 +22,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
-- If etcd loses its data just as a cell leaves `Founding`, and the power fails too, one honest node may stop with `parted ways` ([forked-map](bugs/forked-map.md#attempts-to-break-it)).
-- After etcd has gone back, a drained node could still be let go too early ([released-on-an-old-map](bugs/released-on-an-old-map.md#attempts-to-break-it)).
 - A node that leads more than about 128 cells could still overflow a link with feeds ([feed-storm](bugs/feed-storm.md)).
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. One run of `overload cheap` had not recovered when it ended ([111](111-suspicions.md#not-settled)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases, so that the planner moves sound replicas ([111](111-suspicions.md#not-settled)).

@@ -84,8 +84,10 @@ After two maps are joined, a muster also waits for the nodes that only the older
 - **No honest cluster stopped, or dropped a packet,** in these runs on real processes. Four clusters each grew by a node and shrank again three times, under checked payments. As the new cells were founded, or left `Founding`,
   etcd's map was deleted or set back to their birth, in half the runs with a power cut of every node. Each drain had a power cut of one node. Each world was then backed up, restored into a new one, and lost its power.
   In another, two cells were abandoned, and their data was kept. The world grew again, and was restarted and backed up, and a node was drained.
-- **By reading, one honest node can be stopped.** Only a node without a seat in a new cell has saved the map in which that leaves `Founding`. Then etcd is wiped, the seats lose power, and they hold a second muster before that node is back.
-  The cell then has two foundings, though its data is one. The node's data is kept, and the others go on. The window is the time that a map takes to reach the nodes. It was not staged.
+- **One honest node could be stopped.** Only a node without a seat in a new cell has saved the map in which that leaves `Founding`. Then etcd is wiped, the seats lose power, and they hold a second muster before that node is back.
+  The cell then had two foundings, though its data is one. A birth has only the low half of a muster's nonce, so now a muster that finds data on *every* seat of a new cell keeps that half (`name_founding`). No encoding changes.
+  `a_new_cell_that_is_mustered_again_with_all_its_data_is_the_same_cell` failed before. It is in the simulator, which joins no maps, so it compares the two births. It was not staged on real processes.
+  If a seat's disk is lost as well, that node still stops, and keeps its data: the blank disk might have been erased after the cell had lived and moved on. `one_that_is_mustered_again_beside_a_blank_disk_is_another` pins that.
 - **The map's size** had been measured without the foundings. With them, the largest world's takes 504 KiB. With 80,000 retired cells too, it takes 1,277 KiB of the 1,536 that etcd allows, and
   three nodes with 8,000 retired cells take 85 KiB. Nothing is ever forgotten, so that is a limit on a world's life.
 - With the checks in `births.rs` taken out, both tests of a node that has lost both its maps fail, and so does `a_replica_does_not_follow_the_leader_of_another_cell_of_its_number`.

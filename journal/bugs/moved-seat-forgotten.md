@@ -46,9 +46,9 @@ No rule can spare that case: the three nodes and etcd are, byte for byte, as the
 - `a_muster_on_a_map_that_was_put_back_takes_no_drained_node_for_a_witness` was the expected failure. Its staging is the same, but its end is new: it reads the commit back and checks the history, and does not
   wait for the whole world to heal. Its other cells have not left the emptied node, so they have really lost two disks of three. They used to go on, and now wait.
 - `a_power_cut_that_costs_a_disk_and_etcds_data_is_explained_and_recover_then_loses_nothing`, in the simulator and on real processes, and `a_power_cut_that_costs_only_etcds_data_stops_no_cell_in_the_middle_of_a_drain`.
-- On real processes, `a_wiped_etcd_and_an_old_disk_lose_nothing_that_has_moved_to_nodes_which_the_old_map_lacks`.
+- On real processes, `a_wiped_etcd_and_an_old_disk_lose_nothing_that_has_moved_to_nodes_which_the_old_map_lacks`. Without the rule its old cells find leaders again, and it fails.
 - The model has the rule `allow-for-erasure`. Without it the checker finds the loss, and with it 3,058,943 states have none. It had missed the bug because no test had both `--wipe` and `--erasures`.
-- Seed 704279667582 passes, and is in `failed-seeds.txt`.
+- Seed 704279667582 fails without the rule, passes with it, and is in `failed-seeds.txt`. The first 2,400 seeds with rollbacks pass.
 
 **The seeds with rollbacks were changed.** They demanded that every cell go on by itself, also in the state that is now known to be unsafe: 17 of the first 400 ended in the new wait. Their faults are the same.
 But if a disk has been lost, and a cell says that it waits for this reason, the calm now begins with `recover`. That must go on in place, and the whole history must still pass every check.

@@ -25,8 +25,15 @@ After etcd has lost its data, a drain ends only when every cell has had a leader
 
 ## Attempts to break it
 
-3,000 more new seeds with rollbacks passed. By reading, the doubt always ends, since any leader ends it. These gaps were only read, and are not cured:
+3,000 more new seeds with rollbacks passed. By reading, the doubt always ends, since any leader ends it. Reading found three gaps. Each was then staged, in a test that failed, and is cured.
 
-- A node can still be released in the very pass in which the planner first notices an etcd that was restored in silence.
-- A cell that was born in the lost history is not in the map, and so holds back no release.
-- `drain` believes the old map's list of nodes that have left. While it waits for a doubted roll, it may say that no replica is left to move, and give no reason.
+- **A node was released in the very pass in which the planner noticed an etcd that was restored in silence,** or in any pass before that. So the lack of a doubt is no longer enough: every cell's leader must report the
+  map's own edition of its roll. The test is `no_node_is_released_on_a_map_that_a_cell_knows_to_be_old_or_has_not_confirmed`. The first test's reports now have leaders, or it would release nobody.
+- **A cell that was born in the lost history held back no release.** Now none is released while a node reports a cell that the map has never had:
+  `no_node_is_released_while_one_has_data_of_a_cell_that_the_map_has_forgotten`. If every replica of that cell is down, the drained node among them, nothing can tell. The cell then loses one replica, as by a death.
+- **`drain` believed the old map's list of nodes that have left,** and `cluster drain` would have removed the folder of one that had joined again. It now waits while a roll is doubted, or has a node that the map lacks,
+  and says why: `nor_does_one_that_was_put_back_since_the_node_may_have_joined_again`.
+
+These were staged on the planner and on the command's logic, and not on real processes. Their cost: a drain does not end while any cell has no leader, even one that never had that node.
+
+By reading, a node that has joined again and has lost both its maps still believes the old map's list, and stops with the advice to empty its folder.

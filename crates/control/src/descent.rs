@@ -22,7 +22,8 @@ pub struct Ancestry {
     writes: BTreeSet<(u64, u32)>,
     /// The first number that each write gave to a new cell, and that write's mark.
     births: BTreeSet<(u32, u32)>,
-    /// For each cell that has lived, the nonce of the last muster before it began to.
+    /// For each cell that has lived, the low half of the nonce of the last muster before it began to. Only a muster that
+    /// may have founded it afresh changes that half.
     foundings: BTreeMap<CellId, u32>,
     /// The cells that were given up while they were being founded. In another history they may have lived.
     pub(crate) abandoned: BTreeSet<CellId>,
@@ -58,7 +59,7 @@ enum Age {
 
 impl ClusterMap {
     /// Marks a map that is about to be written. The cells from number `first_new` on are born by that write.
-    pub(crate) fn mark(&mut self, first_new: u32, mark: u32) {
+    pub fn mark(&mut self, first_new: u32, mark: u32) {
         let Ancestry { writes, births, foundings, .. } = &mut self.ancestry;
         writes.insert((self.version, mark));
         births.extend((first_new < self.births).then_some((first_new, mark)));
@@ -226,7 +227,7 @@ mod tests {
     use unzoned_cell::{NodeId, Time, Wish};
 
     use super::*;
-    use crate::{ClusterId, Health, Planner, Policy, Profile, Report};
+    use crate::{ClusterId, Health, LedCell, Planner, Policy, Profile, Report};
 
     const NEW: CellId = CellId(3);
 
@@ -350,7 +351,12 @@ mod tests {
         let drained = NodeId(4);
         let saved = write(&join(&opened(), "n4"), |map| map.nodes[3].draining = true);
         let is_released = |map: &ClusterMap| {
-            let health = Health::from([1, 2, 3].map(|id| (NodeId(id), Report::default())));
+            let led = |(&cell, wish): (&CellId, &Wish)| {
+                let (voters, roll) = (wish.seats.clone(), Some(wish.roll.clone()));
+                LedCell { cell, term: 1, voters, roll, estate: None }
+            };
+            let report = Report { led: saved.cells.iter().map(led).collect(), ..Report::default() };
+            let health = Health::from([1, 2, 3].map(|id| (NodeId(id), report.clone())));
             let next = Planner::new(Policy::default()).plan(Time(0), map, &health);
             next.is_some_and(|next| next.member(drained).is_none())
         };

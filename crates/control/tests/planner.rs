@@ -476,6 +476,33 @@ fn no_cell_is_born_while_a_node_has_data_of_one_that_the_map_has_forgotten() {
     assert_eq!(world.map.births, forgotten.0);
 }
 
+/// Whether one pass releases a draining node that has no seat in the map, if the nodes' reports are edited so.
+fn is_released(edit: impl FnOnce(&mut Health)) -> bool {
+    let mut world = World::opened("aaa", 3);
+    world.join('a', SPARE);
+    world.reshape();
+    world.drain([4]).unwrap();
+    let mut health = world.health();
+    edit(&mut health);
+    let next = world.planner.plan(world.now, &world.map, &health);
+    next.is_some_and(|next| next.member(NodeId(4)).is_none())
+}
+
+#[test]
+fn no_node_is_released_on_a_map_that_a_cell_knows_to_be_old_or_has_not_confirmed() {
+    fn first(health: &mut Health) -> &mut Vec<LedCell> {
+        &mut health.get_mut(&NodeId(1)).unwrap().led
+    }
+    assert!(is_released(|_| {}));
+    assert!(!is_released(|health| first(health)[0].roll.as_mut().unwrap().edition += 1));
+    assert!(!is_released(|health| drop(first(health).pop())));
+}
+
+#[test]
+fn no_node_is_released_while_one_has_data_of_a_cell_that_the_map_has_forgotten() {
+    assert!(!is_released(|health| health.get_mut(&NodeId(4)).unwrap().voting.push(CellId(99))));
+}
+
 #[test]
 fn nothing_is_reshaped_while_a_node_with_a_seat_is_away() {
     let mut world = World::opened("aaaa", 3);

@@ -31,9 +31,17 @@ pub(super) fn advance(survey: &Survey, next: &mut ClusterMap) {
     });
 }
 
-/// Takes out of the map the draining nodes that no cell needs. A cell whose roll is doubted may need any.
-pub(super) fn release(_: &Survey, next: &mut ClusterMap) {
-    let is_needed = |id| next.cells.values().any(|wish| wish.doubted || wish.needs(id));
+/// Takes out of the map the draining nodes that no cell needs. The map may have gone back in time, so a cell may need any
+/// unless its leader has the same roll.
+pub(super) fn release(survey: &Survey, next: &mut ClusterMap) {
+    let is_confirmed = |(cell, wish): (&CellId, &Wish)| {
+        let logged = survey.led.get(cell).and_then(|led| led.roll.as_ref());
+        !wish.doubted && logged.is_some_and(|roll| roll.edition == wish.roll.edition)
+    };
+    if !next.cells.iter().all(is_confirmed) || survey.has_forgotten_a_cell() {
+        return;
+    }
+    let is_needed = |id| next.cells.values().any(|wish| wish.needs(id));
     let released = next.nodes.extract_if(.., |member| member.draining && !is_needed(member.id));
     next.departed.extend(released.map(|member| member.profile.name));
     next.departed.drain(..next.departed.len().saturating_sub(DEPARTED));
@@ -45,9 +53,8 @@ pub(super) fn bear(survey: &Survey, next: &mut ClusterMap) {
     let (open, young) = (count(&[Stage::Open]), count(&[Stage::Founding, Stage::Filling]));
     let takers: Vec<&Member> = survey.takers().into_iter().filter(|member| member.share() > 0).collect();
     let births = next.wanted_cells().min(2 * open).saturating_sub(open + young);
-    // Only a map that has gone back in time lacks a cell that a node has. That number must not be given out again.
-    let mut held = survey.health.values().flat_map(|report| report.voting.iter().chain(&report.learning));
-    if births == 0 || takers.len() < next.replicas || held.any(|cell| cell.0 >= next.births) {
+    // A forgotten cell's number must not be given out again.
+    if births == 0 || takers.len() < next.replicas || survey.has_forgotten_a_cell() {
         return;
     }
     let mut burdens = Burdens::of(next);

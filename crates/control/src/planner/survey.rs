@@ -49,6 +49,12 @@ impl<'a> Survey<'a> {
         self.map.cells.values().flat_map(|wish| &wish.seats).all(|id| self.health.contains_key(id))
     }
 
+    /// Whether a node has a cell that the map has never heard of. The map has then gone back in time.
+    pub fn has_forgotten_a_cell(&self) -> bool {
+        let mut held = self.health.values().flat_map(|report| report.voting.iter().chain(&report.learning));
+        held.any(|cell| cell.0 >= self.map.births)
+    }
+
     /// The cells that the nodes have no share for, and that are not retiring yet. Those of draining nodes are first.
     pub fn surplus(&self) -> Vec<CellId> {
         let staying = || self.map.cells.iter().filter(|(_, wish)| wish.stage < Stage::Retiring);

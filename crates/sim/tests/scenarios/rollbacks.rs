@@ -1,11 +1,11 @@
 //! A machine goes back to an earlier disk with the note that proves it, or etcd goes back.
 
 use unzoned_cell::{NodeId, Role, Status};
-use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
 
 use crate::one_death::{N1, N2, N3, N4, all, must_go_on, read, status, with_a_spare};
 use crate::restarts::{await_strike, seats};
-use crate::stage::{A, B, C, Stage, play, play_on};
+use crate::stage::{A, B, C, D, Stage, play, play_on};
 
 /// Any leader that the cell could find now would lack a commit.
 pub fn must_wait(stage: &mut Stage, otherwise: &str) {
@@ -480,6 +480,44 @@ fn a_power_cut_that_costs_only_etcds_data_stops_no_cell_in_the_middle_of_a_drain
             must_go_on(stage, A, N1);
         });
     }
+}
+
+/// A new cell leaves `Founding`, and only the node without a seat in it hears so. Then the power fails and etcd is wiped,
+/// so the seats hold a second muster. That node stops if the two maps have two cells of that number.
+fn assert_births_differ(is_a_disk_lost: bool) {
+    play_on(with_a_spare, |stage| {
+        let lives = |world: &World| world.cluster.layout().stage(D) > Some(unzoned_cell::Stage::Founding);
+        let birth = |world: &World| {
+            let mut map = world.cluster.map().clone();
+            map.mark(0, 0);
+            map.birth(D).unwrap()
+        };
+        all(stage, [Fault::Start(N4), Fault::Resize(N4, 1)]);
+        stage.run_while(MS / 10, |world| (!lives(world)).then(|| "no new cell".into()));
+        let (first, seats) = (birth(stage), stage.cluster.layout().replicas(D).to_vec());
+        let bystander = [N1, N2, N3].into_iter().find(|node| !seats.contains(node)).unwrap();
+        all(stage, seats.iter().copied().map(Fault::PowerCut));
+        stage.run_for(300 * MS);
+        stage.apply(Fault::PowerCut(bystander));
+        all(stage, is_a_disk_lost.then_some(Fault::Damage(N4, Damage::Empty)));
+        all(stage, seats.iter().copied().map(Fault::Start));
+        stage.cluster.wipe_etcd();
+        assert!(!lives(stage));
+        stage.until("the cell to live again", lives);
+        assert_eq!(birth(stage).excludes(first), is_a_disk_lost, "whether the maps have parted ways");
+        stage.apply(Fault::Start(bystander));
+    });
+}
+
+#[test]
+fn a_new_cell_that_is_mustered_again_with_all_its_data_is_the_same_cell() {
+    assert_births_differ(false);
+}
+
+/// The blank disk may have been erased in a history in which the cell has lived and moved on.
+#[test]
+fn one_that_is_mustered_again_beside_a_blank_disk_is_another() {
+    assert_births_differ(true);
 }
 
 #[test]

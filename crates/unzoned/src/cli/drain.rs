@@ -90,10 +90,15 @@ enum Outlook<'a> {
 fn outlook<'a>(map: &ClusterMap, names: &'a [String]) -> Outlook<'a> {
     let mut left = names.iter().filter(|name| !map.departed.contains(name)).peekable();
     if left.peek().is_none() {
-        return Outlook::Left;
+        return if may_be_old(map) { Outlook::Leaving } else { Outlook::Left };
     }
     let staying = left.find(|name| map.named(name).is_none_or(|member| !member.draining));
     staying.map_or(Outlook::Leaving, |name| Outlook::Staying(name))
+}
+
+/// Whether a cell may count a node that has left this map, and joined again in one that etcd has lost.
+fn may_be_old(map: &ClusterMap) -> bool {
+    map.cells.values().any(|wish| wish.doubted || wish.roll.nodes.iter().any(|&id| map.member(id).is_none()))
 }
 
 fn order(admin: &Admin, addresses: &[String], order: &DrainOrder) -> anyhow::Result<()> {
@@ -114,12 +119,25 @@ fn progress(map: &ClusterMap, names: &[String]) -> String {
     let replicas = map.cells.values().flat_map(|wish| &wish.seats).filter(|id| ids.contains(id)).count();
     let retiring = map.cells.values().filter(|wish| wish.stage >= Stage::Retiring).count();
     let surplus = map.cells.len().saturating_sub(map.wanted_cells());
-    format!("{replicas} replicas to go, and {surplus} cells to retire, of which {retiring} have begun")
+    let work =
+        format!("{replicas} replicas to go, and {surplus} cells to retire, of which {retiring} have begun");
+    if may_be_old(map) {
+        format!(
+            "{work}. But etcd has lost data, so no node may leave until every cell has confirmed its replicas: see `status`"
+        )
+    } else if replicas == 0 {
+        format!(
+            "{work}. A node leaves once every cell has a leader that does without it. If this lasts, see `status`"
+        )
+    } else {
+        work
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use unzoned_control::ClusterId;
+    use unzoned_cell::{CellId, NodeId, Wish};
+    use unzoned_control::{ClusterId, Profile};
 
     use super::*;
 
@@ -129,5 +147,21 @@ mod tests {
         assert_eq!(outlook(&map, &names), Outlook::Staying("n4"));
         map.departed.push("n4".into());
         assert_eq!(outlook(&map, &names), Outlook::Left);
+    }
+
+    #[test]
+    fn nor_does_one_that_was_put_back_since_the_node_may_have_joined_again() {
+        let (mut map, names) = (ClusterMap::new(ClusterId(1)), ["n4".to_string()]);
+        let seat = map.register(Profile { name: "n1".into(), ..Profile::default() });
+        map.cells.insert(CellId(0), Wish::new(vec![seat], Stage::Open));
+        map.departed.push("n4".into());
+        assert_eq!(outlook(&map, &names), Outlook::Left);
+
+        let put_back = map.put_back(None);
+        assert_eq!(outlook(&put_back, &names), Outlook::Leaving);
+        assert!(progress(&put_back, &names).contains("etcd has lost data"));
+        // The leader has confirmed a roll with a node that the map does not know.
+        map.cells.get_mut(&CellId(0)).unwrap().roll.nodes.insert(NodeId(4));
+        assert_eq!(outlook(&map, &names), Outlook::Leaving);
     }
 }
