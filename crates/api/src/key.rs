@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::sync::OnceLock;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smol_str::{SmolStr, format_smolstr};
@@ -21,12 +22,22 @@ pub struct Slot(pub u32);
 #[derive(Clone)]
 pub struct Key {
     text: SmolStr,
-    /// A task's keys are looked up in a dozen tables, so they are hashed once. The low bits are the slot.
+    /// Anybody can work it out. The low bits are the slot.
     hash: u64,
 }
 
 /// The longest text that needs no allocation.
 const INLINE_BYTES: usize = 23;
+
+/// What this process mixes into the hashes of its tables. The first use settles it.
+static SALT: OnceLock<Option<u64>> = OnceLock::new();
+
+/// Players choose names, so a node must hash them in a way that they cannot foresee. Without this, as in the
+/// simulator, tables have the same order in every run. False if it is too late, since a key has been hashed.
+#[must_use]
+pub fn salt_tables(secret: u64) -> bool {
+    SALT.set(Some(secret)).is_ok()
+}
 
 impl Key {
     /// The key of the object of this kind with this name, which may be empty.
@@ -119,7 +130,10 @@ impl PartialOrd for Key {
 impl Hash for Key {
     #[inline]
     fn hash<H: Hasher>(&self, state: &mut H) {
-        state.write_u64(self.hash);
+        state.write_u64(match *SALT.get_or_init(|| None) {
+            Some(salt) => xxhash_rust::xxh3::xxh3_64_with_seed(self.text.as_bytes(), salt),
+            None => self.hash,
+        });
     }
 }
 

@@ -352,6 +352,11 @@ impl Gateway {
         self.context.pause.length()
     }
 
+    /// What each player's connection is held to.
+    pub fn task_rate(&self) -> Option<crate::Rate> {
+        self.context.config.task_rate
+    }
+
     /// While there is a tape here, each task of a player that is admitted is noted on it.
     pub fn tape(&mut self) -> &mut Option<Tape> {
         &mut self.context.tape

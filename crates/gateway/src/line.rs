@@ -62,6 +62,16 @@ pub(crate) enum Fate {
     Forgotten,
 }
 
+impl Fate {
+    pub fn answer_bytes(&self) -> usize {
+        match self {
+            Fate::Finished(Ok(reply), _) => reply.len(),
+            Fate::Finished(Err(why), _) => why.message.len(),
+            Fate::Forgotten => 0,
+        }
+    }
+}
+
 /// Where an arriving task stands.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Standing {

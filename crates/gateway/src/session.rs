@@ -7,14 +7,15 @@ use smol_str::SmolStr;
 use unzoned_api::Key;
 use unzoned_cell::request::{Seq, Task, Work};
 use unzoned_cell::{CellId, Now, Time};
-use unzoned_protocol::{Numbers, ServerMessage, code};
+use unzoned_protocol::{MAX_FRAME_BYTES, Numbers, ServerMessage, code};
 use unzoned_recording::{Sent, Tape};
 
 use crate::context::Context;
-use crate::line::{Fate, Line, Standing};
+use crate::line::{Entry, Fate, Line, Standing};
 use crate::{Config, ConnectionId, Event, Pace};
 
-/// Against a player's rate, this much of arguments counts as one more task.
+/// Against a player's rate, this much of a task's arguments counts as one more task. So does this much of its answers,
+/// if those are the larger.
 const BYTES_FOR_A_TASK: usize = 1024;
 /// So does this much of unacknowledged answers, each time that a cell has to go through them.
 const SESSION_BYTES_FOR_A_TASK: usize = 64 << 10;
@@ -137,6 +138,17 @@ impl Session {
         }
     }
 
+    /// Returns how many copies of the task get the answer. A debt ends with its connection, so one answer must not run
+    /// up a large one: the further copies share it once theirs would fill a frame.
+    fn charge_for_answer(&mut self, entry: &Entry, bytes: usize, config: &Config) -> usize {
+        let copies = entry.copies as usize;
+        let (Some(rate), Some(pace)) = (config.task_rate, &mut self.pace) else { return copies };
+        let copies = copies.min(1 + MAX_FRAME_BYTES / bytes.max(1));
+        let paid_for_args = entry.task.args.len() / BYTES_FOR_A_TASK;
+        pace.charge((copies * bytes / BYTES_FOR_A_TASK).saturating_sub(paid_for_args), rate);
+        copies
+    }
+
     fn must_wait(&mut self, now: Time, is_stalled: bool, context: &mut Context) -> Option<Event> {
         if context.cells.is_unreachable(now, self.at) {
             // The probe is a keep-alive, so that no player's task is put in doubt to find out.
@@ -181,6 +193,7 @@ impl Session {
     pub fn answer(&mut self, now: Now, id: ConnectionId, context: &mut Context) {
         while let Some((fate, entry)) = self.line.pop_settled() {
             let (seq, took_us) = (entry.task.seq, now.wall_us.saturating_sub(entry.born_us));
+            let copies = self.charge_for_answer(&entry, fate.answer_bytes(), &context.config);
             let message = match fate {
                 Fate::Finished(Ok(reply), path) => {
                     if path.is_of_known_task {
@@ -201,7 +214,7 @@ impl Session {
             context.counters.count(Event::TasksAnswered);
             context.latencies.record(Duration::from_micros(took_us));
             context.limiter.task_finished();
-            std::iter::repeat_n(message, entry.copies as usize).for_each(|message| context.say(id, message));
+            std::iter::repeat_n(message, copies).for_each(|message| context.say(id, message));
         }
     }
 }

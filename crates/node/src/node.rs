@@ -36,6 +36,12 @@ use crate::{NodeConfig, leaving, replicas, stalls};
 pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
     config.validate()?;
     process::start_logging(&config.log, config.log_format)?;
+    if !unzoned_api::host::salt_tables(rand::random()) {
+        tracing::warn!(
+            "players can slow this node with names that collide, since the game put a `Ref` in a hash table before \
+             the node started: make that table later"
+        );
+    }
     let log_format = config.log_format;
     let ending = live(config, logic);
     // The caller would print the reason as plain text.

@@ -3,10 +3,10 @@
 use unzoned_api::{Bytes, Key};
 use unzoned_cell::request::{Outcome, Response, SESSION_KIND, Work};
 use unzoned_cell::{CellId, Path};
-use unzoned_protocol::{ClientMessage, Seq, Task};
+use unzoned_protocol::{ClientMessage, Seq, ServerMessage, Task};
 
 use super::{at_ms, gateway};
-use crate::{Config, ConnectionId, Gateway, Rate};
+use crate::{Config, ConnectionId, Gateway, Output, Rate, ToClient};
 
 const ID: ConnectionId = ConnectionId(1);
 
@@ -33,9 +33,13 @@ fn serve(gateway: &mut Gateway, ms: u64) -> bool {
 }
 
 fn serve_with(gateway: &mut Gateway, ms: u64, session_bytes: u32) -> bool {
+    answer(gateway, ms, Bytes::new(), session_bytes)
+}
+
+fn answer(gateway: &mut Gateway, ms: u64, reply: Bytes, session_bytes: u32) -> bool {
     let Some((_, request)) = gateway.take_requests(at_ms(ms)).pop() else { return false };
     let outcome = match request.work {
-        Work::Tasks { tasks, .. } => Outcome::Finished { seq: tasks[0].seq, answer: Ok(Bytes::new()) },
+        Work::Tasks { tasks, .. } => Outcome::Finished { seq: tasks[0].seq, answer: Ok(reply) },
         _ => Outcome::Opened { session: Key::new(SESSION_KIND, "~0.1"), epoch: 1, next: 1, heartbeat: None },
     };
     let (connection, ticket) = (request.connection.number, request.ticket);
@@ -66,6 +70,38 @@ fn a_task_of_a_session_with_2_mib_unacknowledged_counts_32_times_more() {
         serve_with(gateway, 1000, 2 << 20)
     };
     assert_eq!((0..1000).filter(|_| is_served(&mut gateway)).count(), 100usize.div_ceil(33));
+}
+
+/// The player asks for an answer of so many KiB again and again, each time with so many copies. How many is it sent?
+fn answers_at_once(kib: usize, copies: usize) -> usize {
+    let (mut gateway, mut output) = (player(), Output::default());
+    let reply = Bytes::from(vec![0; kib << 10]);
+    for _ in 0..1000 {
+        (0..copies).for_each(|_| gateway.handle_message(at_ms(1000), ID, super::task(1, 0)));
+        answer(&mut gateway, 1000, reply.clone(), 0);
+    }
+    gateway.poll(at_ms(1000), &mut output);
+    let is_answer = |(_, what): &&(_, ToClient)| matches!(what, ToClient::Message(ServerMessage::Committed { reply: it, .. }) if *it == reply);
+    output.clients.iter().filter(is_answer).count()
+}
+
+#[test]
+fn a_large_answer_counts_once_more_for_each_kib() {
+    assert_eq!([9, 49, 250].map(|kib| answers_at_once(kib, 1)), [10, 2, 1]);
+}
+
+#[test]
+fn copies_of_a_task_are_paid_for_and_do_not_multiply_a_large_answer() {
+    assert_eq!([1, 4, 64, 256].map(|kib| answers_at_once(kib, 64)), [128, 64, 5, 2]);
+}
+
+#[test]
+fn a_task_counts_by_its_arguments_or_its_answer_and_not_by_both() {
+    let mut gateway = player();
+    let task = Task { seq: 2, name: "echo".into(), args: vec![0; 200 << 10].into(), ack: 0, id: None };
+    gateway.handle_message(at_ms(1000), ID, ClientMessage::Task(task.clone()));
+    assert!(answer(&mut gateway, 1000, task.args, 0));
+    assert_eq!([2019, 2020].map(|ms| send(&mut gateway, ms, 3, "pay", 1)), [false, true]);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! How a player takes refusals, which decides how soon it is read.
+//! How much a player sends and how it takes refusals, which decides how soon it is read.
 
 use std::time::Duration;
 
@@ -9,6 +9,13 @@ use unzoned_protocol::MAX_UNACKNOWLEDGED;
 /// can have no more tasks out than a quarter of this, so only a flood is slowed, and TCP holds it back for us.
 const MAX_REFUSALS: u64 = 4 * MAX_UNACKNOWLEDGED;
 const REFUSALS_WITHIN: Duration = Duration::from_secs(1);
+/// For each task that a player may send in a second, this much of its frames is decoded, and this much is pushed to it.
+/// A task counts for each KiB, and JSON may take four times the room.
+const BYTES_FOR_A_TASK: u64 = 4 << 10;
+/// A lower rate of tasks slows neither any further, or a large frame would take seconds.
+const LEAST_TASKS_PER_S: u32 = 500;
+/// A player may be this far ahead of its rate.
+const BURST: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
@@ -25,6 +32,25 @@ pub struct Conduct {
     paused_until: Time,
     refusals: u64,
     counted_until: Time,
+    /// Frames that are no new tasks count against nothing else.
+    pub read: Meter,
+    /// Watched values and messages.
+    pub pushed: Meter,
+}
+
+/// When all the bytes so far will have been paid for.
+#[derive(Default)]
+pub struct Meter(Time);
+
+impl Meter {
+    pub fn charge(&mut self, now: Time, bytes: usize, tasks_per_s: u32) {
+        let bytes_per_s = BYTES_FOR_A_TASK * u64::from(tasks_per_s.max(LEAST_TASKS_PER_S));
+        self.0 = self.0.max(now) + Duration::from_micros(1_000_000 * bytes as u64 / bytes_per_s);
+    }
+
+    pub fn is_overdrawn(&self, now: Time) -> bool {
+        now + BURST < self.0
+    }
 }
 
 impl Conduct {
@@ -37,7 +63,7 @@ impl Conduct {
     }
 
     pub fn lane(&self, now: Time) -> Lane {
-        if self.refusals >= MAX_REFUSALS && now < self.counted_until {
+        if self.refusals >= MAX_REFUSALS && now < self.counted_until || self.read.is_overdrawn(now) {
             Lane::Flooding
         } else if self.unread_since <= self.paused_until {
             Lane::Slow
@@ -67,6 +93,21 @@ mod tests {
         assert_eq!(refused(1, 90).lane(at_ms(200)), Lane::Slow);
         assert_eq!(refused(1, 120).lane(at_ms(200)), Lane::Slow);
         assert_eq!(refused(MAX_UNACKNOWLEDGED, 151).lane(at_ms(200)), Lane::Fast);
+    }
+
+    #[test]
+    fn a_player_is_read_at_4_kib_for_each_task_of_its_rate() {
+        let kib_in_10_s = |tasks_per_s| {
+            let (mut conduct, mut kib) = (Conduct::default(), 0);
+            for now in (0..=10_000).step_by(50).map(at_ms) {
+                while conduct.lane(now) != Lane::Flooding {
+                    conduct.read.charge(now, 1 << 10, tasks_per_s);
+                    kib += 1;
+                }
+            }
+            kib
+        };
+        assert_eq!([20, 500, 1000].map(kib_in_10_s), [22_001, 22_001, 44_001]);
     }
 
     #[test]

@@ -53,6 +53,8 @@ pub struct Connection {
     /// How much more it may send before that.
     ration_bytes: usize,
     pub conduct: Conduct,
+    /// The gateway has been told to push nothing to it.
+    pub is_held: bool,
     /// What it takes of the quotas of its address and its account.
     pub seats: (Option<Seat<IpAddr>>, Option<Seat<SmolStr>>),
     /// Whether it is in one of its shard's lists of connections to read, and in that of those to flush.
@@ -73,6 +75,7 @@ impl Connection {
             place: Some(place),
             ration_bytes: strangers::MAX_BYTES,
             conduct: Conduct::default(),
+            is_held: false,
             to_read: false,
             to_flush: false,
         }
@@ -89,15 +92,15 @@ impl Connection {
         self.socket.is_readable()
     }
 
-    /// Reads at most one `buffer` full.
+    /// Reads at most one `buffer` full, and says how much that was.
     pub fn read(
         &mut self,
         now: Time,
         buffer: &mut [u8],
         mut receive: impl FnMut(Received),
-    ) -> Result<(), Gone> {
+    ) -> Result<usize, Gone> {
         if self.closing_since.is_some() {
-            return self.socket.read(buffer).map(drop);
+            return self.socket.read(buffer).map(|bytes| bytes.len());
         }
         let most = if self.place.is_some() { self.ration_bytes.min(buffer.len()) } else { buffer.len() };
         if most == 0 {
@@ -105,10 +108,11 @@ impl Connection {
             self.send(&ServerMessage::error(code::TOO_LARGE, advice))?;
             self.close(now);
             receive(Received::Ended);
-            return Ok(());
+            return Ok(0);
         }
         let bytes = self.socket.read(&mut buffer[..most])?;
-        self.ration_bytes = self.ration_bytes.saturating_sub(bytes.len());
+        let length = bytes.len();
+        self.ration_bytes = self.ration_bytes.saturating_sub(length);
         let read = self.reader.read(bytes, |kind, frame| match kind {
             Kind::Ping => frames::write(&mut self.unsent, Kind::Pong, |bytes| bytes.extend(frame)),
             Kind::Pong => {}
@@ -116,7 +120,7 @@ impl Connection {
             Kind::Text => receive(wrong_type(self.encoding, "binary")),
             _ => receive(wrong_type(self.encoding, "text")),
         });
-        let Err(end) = read else { return self.limit_backlog() };
+        let Err(end) = read else { return self.limit_backlog().map(|()| length) };
         match end {
             End::Closed => {}
             End::TooLarge => {
@@ -129,7 +133,7 @@ impl Connection {
         }
         self.close(now);
         receive(Received::Ended);
-        Ok(())
+        Ok(length)
     }
 
     /// Queues a message, for the next [`Connection::flush`].
@@ -176,6 +180,11 @@ impl Connection {
         // The next connection to be answered gets this buffer, while it is in the processor's cache.
         (self.unsent, self.stalled) = (Vec::new(), None);
         if self.closing_since.is_some() { self.socket.end_writing() } else { Ok(()) }
+    }
+
+    /// Whether it is a player's, with a signed token. Only those have a seat of their account.
+    pub fn is_metered(&self) -> bool {
+        self.seats.1.is_some()
     }
 
     pub fn is_stalled(&self) -> bool {

@@ -11,7 +11,7 @@ use mio::{Events, Interest, Poll, Token};
 use rustc_hash::{FxHashMap, FxHashSet};
 use unzoned_cell::{Now, Time};
 use unzoned_gateway::{ConnectionId, Gateway, Output, Proof, ToClient};
-use unzoned_protocol::{ServerMessage, code};
+use unzoned_protocol::{Delivery, ServerMessage, code};
 
 use super::buffers::Buffers;
 use super::conduct::Lane;
@@ -35,6 +35,8 @@ const SKIMMED_TURN_BYTES: usize = 64 << 10;
 const LANE_WORK: usize = 16_384;
 /// A message that is decoded counts for this much, with all that follows from it.
 const MESSAGE_WORK: usize = 32;
+/// A frame that is refused by its numbers costs at most this part of what decoding it would.
+const SKIMMING_DIVISOR: usize = 8;
 /// A connection rests in the slow lane for this part of the pause that `busy` asks for. So while refusals are
 /// many, a hundred of them share one read and one write.
 const REST_DIVISOR: u32 = 20;
@@ -63,6 +65,8 @@ pub struct Shard {
     to_flush: Vec<ConnectionId>,
     /// The connections that may have a deadline.
     lagging: FxHashSet<ConnectionId>,
+    /// Those that have been pushed more than their rate allows. Only a flush finds that they may have more.
+    overdrawn: FxHashSet<ConnectionId>,
     /// Those that may not have logged in yet.
     strangers: Vec<ConnectionId>,
     /// Those that found the gateway full. Each has a stranger's place, so they are bounded.
@@ -98,6 +102,7 @@ impl Shard {
             flooding,
             to_flush,
             lagging,
+            overdrawn: FxHashSet::default(),
             strangers: Vec::new(),
             waiting: VecDeque::new(),
             buffers: Buffers::new(buffer_bytes),
@@ -137,6 +142,7 @@ impl Shard {
                 post_at = now.time + POST_INTERVAL;
                 progress.advance();
                 self.shed_laggards(now);
+                self.flush_the_overdrawn(now);
                 self.serve_the_waiting(now);
                 self.to_read.append(&mut self.flooding);
                 tally.post(&self.router.board, self.gateway.counters().iter());
@@ -233,7 +239,7 @@ impl Shard {
         let is_late = now.time - connection.conduct.unread_since > LATE_AFTER;
         let skims = is_late || lane == Lane::Slow;
         let buffer = &mut self.buffer[..if skims { SKIMMED_TURN_BYTES } else { TURN_BYTES }];
-        let mut work = 0;
+        let (mut work, mut decoded_bytes) = (0, 0);
         let read = connection.read(now.time, buffer, |received| {
             if let (true, Received::Frame(encoding, frame)) = (skims, &received)
                 && let Some(task) = encoding.skim_task(frame)
@@ -242,6 +248,7 @@ impl Shard {
                 return work += 1;
             }
             work += MESSAGE_WORK;
+            decoded_bytes += if let Received::Frame(_, frame) = received { frame.len() } else { 0 };
             match received {
                 Received::Frame(encoding, frame) => match encoding.decode_client(frame) {
                     Ok(message) => self.gateway.handle_message(now, id, message),
@@ -251,9 +258,13 @@ impl Shard {
                 Received::Ended => self.gateway.handle_disconnected(now, id),
             }
         });
-        if let Err(Gone) = read {
+        let Ok(read_bytes) = read else {
             self.disconnect(now, id);
             return work;
+        };
+        if let Some(rate) = self.gateway.task_rate().filter(|_| connection.is_metered()) {
+            let bytes = decoded_bytes + read_bytes / SKIMMING_DIVISOR;
+            connection.conduct.read.charge(now.time, bytes, rate.per_s);
         }
         connection.place.take_if(|_| self.gateway.proof(id) == Proof::Given);
         // Reading may have queued a pong or a farewell. An empty flush costs no system call.
@@ -276,6 +287,12 @@ impl Shard {
                     ServerMessage::Error { .. } | ServerMessage::WatchEnded { .. } | ServerMessage::Pong => {
                         connection.conduct.note_refusal(now.time, Duration::ZERO)
                     }
+                    ServerMessage::Changed { value: Some(ref bytes), .. }
+                    | ServerMessage::Delivery(Delivery::Message { body: ref bytes, .. }) => {
+                        if let Some(rate) = self.gateway.task_rate().filter(|_| connection.is_metered()) {
+                            connection.conduct.pushed.charge(now.time, bytes.len(), rate.per_s);
+                        }
+                    }
                     _ => {}
                 }
                 if let Err(Gone) = connection.send(message) {
@@ -294,12 +311,14 @@ impl Shard {
         for id in to_flush.drain(..) {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.to_flush = false;
-            let was_stalled = connection.is_stalled();
             let flushed = connection.flush(now.time);
-            if connection.is_stalled() != was_stalled {
-                self.gateway.set_stalled(now, id, !was_stalled);
-                self.has_caught_up |= was_stalled;
+            let is_overdrawn = connection.conduct.pushed.is_overdrawn(now.time);
+            let is_held = connection.is_stalled() || is_overdrawn;
+            if std::mem::replace(&mut connection.is_held, is_held) != is_held {
+                self.gateway.set_stalled(now, id, is_held);
+                self.has_caught_up |= !is_held;
             }
+            self.overdrawn.extend(is_overdrawn.then_some(id));
             if let Err(Gone) = flushed {
                 self.disconnect(now, id);
                 continue;
@@ -311,6 +330,11 @@ impl Shard {
         }
         self.to_flush = to_flush;
         self.shed(now, self.buffers.excess(now.time));
+    }
+
+    fn flush_the_overdrawn(&mut self, now: Now) {
+        self.to_flush.extend(self.overdrawn.drain());
+        self.flush(now);
     }
 
     fn shed_laggards(&mut self, now: Now) {

@@ -112,7 +112,8 @@ impl Caller {
         let mut response = match verdict.objection() {
             None => self.routes.call(request).await?,
             Some(objection) => {
-                self.complain(&format!("it asked for {path:.100}, but {objection}"));
+                let path = path.chars().take(100).flat_map(char::escape_default).collect::<String>();
+                self.complain(&format!("it asked for {path}, but {objection}"));
                 verdict.refusal(objection)
             }
         };

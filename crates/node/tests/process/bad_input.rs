@@ -98,6 +98,15 @@ async fn a_wrong_handshake_is_told_what_to_do() {
 }
 
 #[tokio::test]
+async fn a_stranger_at_the_admin_port_starts_no_line_in_the_log() {
+    let world = World::start(1).await;
+    let request = "GET /\u{2028}FORGED HTTP/1.1\r\nhost: stranger.example\r\nconnection: close\r\n\r\n";
+    assert!(exchange(world.configs[0].admin_listen, request.as_bytes()).await.contains("403"));
+    until(async || world.nodes[0].log().contains("FORGED")).await;
+    assert!(!world.nodes[0].log().contains('\u{2028}'), "the log has the stranger's line separator");
+}
+
+#[tokio::test]
 async fn garbage_on_the_peer_port_is_refused_and_logged() {
     let world = World::start(1).await;
     let noise: Vec<u8> = (0..100_000).map(|_| rand::random()).collect();

@@ -1,13 +1,16 @@
 //! A game that is full of bugs, and the node that runs it.
 
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 use std::hint::black_box;
 use std::process::Command;
 use std::sync::{Arc, Barrier};
 use std::time::{Duration, Instant};
 
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
-use unzoned_api::Handlers;
 use unzoned_api::prelude::*;
+use unzoned_api::{Handlers, Key};
 
 /// Holds the settings, as JSON, when the test binary is started as a node.
 pub const SETTINGS: &str = "UNZONED_TEST_NODE";
@@ -133,6 +136,16 @@ fn echo(_tx: &mut Tx, text: String) -> Result<String> {
     Ok(text)
 }
 
+/// Where a table of keys like a cell's would first look for this one, in groups of 16 buckets.
+pub fn group_of(key: &Key) -> u64 {
+    FxBuildHasher.hash_one(key) % 4096 / 16
+}
+
+#[task]
+fn groups_of(_tx: &mut Tx, keys: Vec<String>) -> Result<BTreeSet<u64>> {
+    Ok(keys.iter().map(|key| group_of(&Key::from(&**key))).collect())
+}
+
 #[task]
 fn greet(tx: &mut Tx) -> Result<()> {
     tx.send_to(tx.caller(), "hello")
@@ -248,7 +261,8 @@ fn node() {
     let config: unzoned_node::NodeConfig = serde_json::from_str(&settings).unwrap();
     let game = game.task(dawdle).task(echo).task(greet).operator(reset).scheduled(tick);
     let game = game.task(count_later).scheduled(count_unless_cursed).task(grumble_later).scheduled(grumble);
-    let game = game.task(write_tome).task(read_tomes).task(refuse_all).scheduled(light);
+    let game = game.task(write_tome).task(read_tomes).task(refuse_all).task(groups_of).scheduled(light);
+    let game = game.watch(unzoned_api::watch::anyone, |tome: &Tome| tome.1[..200 << 10].to_owned());
     let game = if config.cluster_name == WITH_HOOKS { with_hooks(game) } else { game };
     if let Err(error) = unzoned_node::run(config, Arc::new(game)) {
         eprintln!("{error:#}");

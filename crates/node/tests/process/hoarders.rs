@@ -9,6 +9,7 @@ use tokio::net::TcpStream;
 use tokio_tungstenite::connect_async;
 
 use crate::bad_input::{Raw, exchange, fill_with_players};
+use crate::game::group_of;
 use crate::world::{World, count, until, within};
 
 /// So many bytes of a text frame that is to have 256 KiB.
@@ -166,4 +167,14 @@ async fn a_stranger_who_takes_the_last_file_again_and_again_does_not_keep_a_play
         Raw(player).ask(r#"{"type":"open","token":"dev:2"}"#).await["type"] == "opened"
     })
     .await;
+}
+
+#[tokio::test]
+async fn names_that_a_player_has_chosen_to_collide_are_spread_over_a_nodes_tables() {
+    let keys = (0..).map(|number| format!("counter/{number}"));
+    let keys = Vec::from_iter(keys.filter(|key| group_of(&key.as_str().into()) == 0).take(1000));
+    let world = World::start(1).await;
+    let player = world.player().await;
+    let groups: Vec<u64> = within(player.call("groups_of", &json!({"keys": keys}))).await.unwrap();
+    assert!(groups.len() > 200, "a thousand keys are in {} of 256 groups", groups.len());
 }

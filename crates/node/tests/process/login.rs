@@ -1,7 +1,7 @@
 //! A node as it is run in earnest: signed tokens, TLS and limits, and no `--insecure`.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
 use futures_util::{SinkExt, StreamExt};
@@ -212,4 +212,49 @@ async fn a_player_who_sends_too_fast_is_slowed_and_loses_nothing() {
     let counts = try_join_all((0..50).map(|_| player.call::<u64, _>("count", &json!({}))));
     assert_eq!(within(counts).await.unwrap(), Vec::from_iter(1..=50));
     assert!(was_slowed.try_recv().is_ok());
+}
+
+#[tokio::test]
+async fn frames_that_are_no_new_tasks_are_read_no_faster_than_a_players_rate_allows() {
+    let node = Secured::start(false, |_| {}).await;
+    let (mut socket, _) = connect_async(node.world.url(0)).await.unwrap();
+    let began = Instant::now();
+    let open = json!({"type": "open", "token": node.sign("secret", "ann", false)});
+    socket.send(open.to_string().into()).await.unwrap();
+    within(socket.next()).await.unwrap().unwrap();
+    // It gets no answer, so it is never a refusal either.
+    let padded = json!({"type": "unwatch", "key": "a"}).to_string() + &" ".repeat(100 << 10);
+    for frame in std::iter::repeat_n(padded, 60).chain([json!({"type": "ping"}).to_string()]) {
+        within(socket.send(frame.into())).await.unwrap();
+    }
+    assert!(within(socket.next()).await.unwrap().unwrap().to_text().unwrap().contains("pong"));
+    // A second's worth at once, and the frame that uses it up.
+    let allowed_kib = 2000.0 * (1.0 + began.elapsed().as_secs_f64()) + 200.0;
+    assert!(allowed_kib >= 6000.0, "6,000 KiB were read, where {allowed_kib:.0} are allowed");
+}
+
+#[tokio::test]
+async fn a_watcher_is_sent_every_value_but_no_faster_than_its_rate_allows() {
+    let node = Secured::start(false, |_| {}).await;
+    let player = node.open(node.sign("secret", "ann", false)).await.unwrap();
+    for number in 0..5 {
+        within(player.call::<(), _>("write_tome", &json!({"number": number}))).await.unwrap();
+    }
+    let (mut socket, _) = connect_async(node.world.url(0)).await.unwrap();
+    let began = Instant::now();
+    let open = json!({"type": "open", "token": node.sign("secret", "ann", false)});
+    socket.send(open.to_string().into()).await.unwrap();
+    within(socket.next()).await.unwrap().unwrap();
+    for _ in 0..8 {
+        for number in 0..5 {
+            let watch = json!({"type": "watch", "key": format!("tome/{number}")});
+            socket.send(watch.to_string().into()).await.unwrap();
+        }
+        for _ in 0..5 {
+            assert!(within(socket.next()).await.unwrap().unwrap().len() > 200 << 10);
+        }
+    }
+    // A second's worth at once, and the values that use it up.
+    let allowed_kib = 2000.0 * (1.0 + began.elapsed().as_secs_f64()) + 1000.0;
+    assert!(allowed_kib >= 8000.0, "8,000 KiB were sent, where {allowed_kib:.0} are allowed");
 }
