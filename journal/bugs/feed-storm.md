@@ -44,3 +44,5 @@ Every edit applied, no value went back, and every subscriber ended on the latest
 At first each cell had 1 MiB, however many its node led. `the_feeds_of_a_node_that_leads_many_cells_fit_into_half_of_a_links_queue` then counted 35 MB on their way from 32 cells. That was not run on real nodes.
 
 The first case was run again with the shared windows: no feed broke, the links were idle within 15 s, and the slowest payment took 101 ms.
+
+Somebody who had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. After the pause, with 1,536 watches, the links were idle again within 15 s and no feed broke. The bystander's slowest payment took 107 ms, against 28 in the control, and none was `unavailable`.
