@@ -131,11 +131,13 @@ pub(crate) fn decode_scheduled<T: Task>(bytes: &[u8]) -> Result<T> {
     decode_task(bytes, usize::MAX)
 }
 
+pub(crate) fn or_empty_map(arguments: &[u8]) -> &[u8] {
+    if matches!(arguments, [] | [NIL]) { &[EMPTY_MAP] } else { arguments }
+}
+
 fn decode_task<T: Task>(bytes: &[u8], max_values: usize) -> Result<T> {
-    let bytes = match bytes {
-        [] | [NIL] => &[EMPTY_MAP],
-        [0x80..=0x8f | 0xde | 0xdf, ..] => bytes,
-        _ => return Err(reject!(code = code::BAD_ARGUMENTS, "send the arguments of `{}` as a map", T::NAME)),
+    let bytes @ [0x80..=0x8f | 0xde | 0xdf, ..] = or_empty_map(bytes) else {
+        return Err(reject!(code = code::BAD_ARGUMENTS, "send the arguments of `{}` as a map", T::NAME));
     };
     let (mut decoder, values) = (rmp_serde::Deserializer::from_read_ref(bytes), Cell::new(max_values));
     reference::take_wrong_kind();

@@ -34,11 +34,14 @@ impl<'de> Deserialize<'de> for TimerHandle {
 }
 
 /// The object that will start `task`.
-pub(crate) fn encode<T: Task>(task: &T, caller: &str, due_ms: u64, period_ms: Option<u64>) -> Result<Value> {
+pub(crate) fn encode<T: Task>(task: T, caller: &str, due_ms: u64, period_ms: Option<u64>) -> Result<Value> {
     let what = format_args!("the scheduled task `{}`", T::NAME);
-    let args = encoding::encode(task, what, 0, MAX_OBJECT_BYTES)?;
-    // Arguments that cannot be read back are refused now, while there is a caller to tell.
-    drop(encoding::decode_scheduled::<T>(&args)?);
+    // What is too deep, or what `decode` would refuse, is refused now, while there is a caller to tell.
+    drop(encoding::decode_scheduled::<T>(&encoding::encode(&task, what, 0, MAX_OBJECT_BYTES)?)?);
+    let args = schema::write(&Pending(task), None, &what, None, MAX_OBJECT_BYTES)?;
+    if let (_, Some(unknown)) = schema::read_back::<Pending<T>>(&args, &what)? {
+        return Err(schema::unreadable(&what, &format_args!("the field `{}` is lost", unknown.example())));
+    }
     let expected_bytes = T::NAME.len() + args.len() + caller.len();
     let timer = Timer { period_ms, ..once(T::NAME, args, caller, due_ms) };
     encoding::encode(&timer, what, expected_bytes, MAX_OBJECT_BYTES).map(Value::new)
@@ -77,13 +80,11 @@ impl<T: Serialize + de::DeserializeOwned> Storable for Pending<T> {}
 /// Reads a timer's arguments as an object is read, so what has been added since is filled in. They fitted
 /// the build that stored them, so any misfit is `outdated`.
 pub(crate) fn decode<T: Task>(args: &[u8]) -> Result<T> {
-    let why = match schema::read::<Pending<T>>(args, &"it") {
+    let why = match schema::read::<Pending<T>>(encoding::or_empty_map(args), &"it") {
         Ok((Pending(task), None)) => return Ok(task),
         Ok((_, Some(unknown))) => format!("it does not know the field `{}`", unknown.example()),
-        Err(_) => match encoding::decode_scheduled::<T>(args) {
-            Ok(task) => return Ok(task),
-            Err(error) => error.into_rejection().message,
-        },
+        // Plain serde names the argument at fault. But if it finds none, it has misread one.
+        Err(misfit) => encoding::decode_scheduled::<T>(args).err().unwrap_or(misfit).into_rejection().message,
     };
     Err(outdated(T::NAME, &why))
 }

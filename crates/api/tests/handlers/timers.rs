@@ -103,6 +103,8 @@ fn a_task_that_could_never_run_is_refused_when_it_is_scheduled() {
 }
 
 mod other_builds {
+    use std::collections::HashMap;
+
     use unzoned_api::Handlers;
     use unzoned_api::host::{Call, Origin, Rejection, Timer, Value};
     use unzoned_api::prelude::*;
@@ -140,6 +142,154 @@ mod other_builds {
         assert_rejected(fire("award", json!({"prize": {"gold": 5}, "to": 7})), "outdated", "`award`");
         assert_rejected(fire("award", json!({"prize": {"coins": 5}})), "outdated", "`award`");
         assert_rejected(fire("knight", json!({})), "outdated", "no such task");
+    }
+
+    /// A build whose task `ring` answers with the value that it was given.
+    macro_rules! build {
+        ($name:ident, $type:ty $(, $(#[$attribute:meta])* $keyword:ident $item:ident $body:tt)?) => {
+            mod $name {
+                use super::*;
+                $(#[derive(Serialize, Deserialize, Debug)] $(#[$attribute])* pub $keyword $item $body)?
+
+                #[task]
+                pub fn ring(_tx: &mut Tx, value: $type) -> Result<String> {
+                    Ok(format!("{value:?}"))
+                }
+
+                pub fn game() -> Handlers {
+                    Handlers::new().scheduled(ring)
+                }
+            }
+        };
+    }
+
+    /// The first build sets a timer, and the second finds it due.
+    macro_rules! ring {
+        ($setter:ident, $value:expr, $ringer:ident) => {{
+            let mut world = World::new();
+            world.run_in($setter::game(), |tx| tx.schedule($setter::ring($value)).map(drop)).and_then(|set| {
+                let timer = Timer::from_value(&world.objects[&set.alarms[0].0]).unwrap();
+                let firing = Call { origin: Origin::Timer, ..call(&timer.name, &timer.args) };
+                let effects = world.attempt(&$ringer::game(), firing)?;
+                Ok(rmp_serde::from_slice::<String>(&effects.reply).unwrap())
+            })
+        }};
+    }
+
+    #[test]
+    fn a_timers_float_is_never_rounded_to_fit() {
+        build!(narrow, f32);
+        build!(wide, f64);
+        build!(
+            narrow_inside,
+            Fee,
+            #[serde(tag = "kind")]
+            enum Fee {
+                Flat { gold: f32 },
+            }
+        );
+        build!(
+            wide_inside,
+            Fee,
+            #[serde(tag = "kind")]
+            enum Fee {
+                Flat { gold: f64 },
+            }
+        );
+        assert_rejected(ring!(wide, 1_000_000_031.0, narrow), "outdated", "would be rounded");
+        let inside = ring!(wide_inside, wide_inside::Fee::Flat { gold: 1_000_000_031.0 }, narrow_inside);
+        assert_rejected(inside, "outdated", "would be rounded");
+        assert_eq!(ring!(wide, 0.5, narrow).unwrap(), "0.5");
+        assert_eq!(ring!(narrow, 0.1, narrow).unwrap(), "0.1");
+    }
+
+    #[test]
+    fn a_timers_widest_integers_keep_their_signs() {
+        build!(signed, i128);
+        build!(unsigned, u128);
+        assert_rejected(ring!(signed, -1, unsigned), "outdated", "`ring`");
+        assert_rejected(ring!(unsigned, u128::MAX, signed), "outdated", "`ring`");
+        assert_eq!(ring!(signed, -1, signed).unwrap(), "-1");
+        assert_eq!(ring!(unsigned, u128::MAX, unsigned).unwrap(), u128::MAX.to_string());
+    }
+
+    #[test]
+    fn a_timers_renamed_option_is_not_read_as_left_out() {
+        build!(
+            old,
+            Gift,
+            struct Gift {
+                pub sword: Option<u8>,
+            }
+        );
+        build!(
+            new,
+            Gift,
+            struct Gift {
+                #[serde(alias = "sword")]
+                pub weapon: Option<u8>,
+            }
+        );
+        assert_rejected(ring!(new, new::Gift { weapon: Some(1) }, old), "outdated", "`ring`");
+        assert_eq!(ring!(old, old::Gift { sword: Some(1) }, new).unwrap(), "Gift { weapon: Some(1) }");
+    }
+
+    #[test]
+    fn a_timer_that_its_own_build_would_refuse_is_not_set() {
+        build!(
+            lossy,
+            Gift,
+            struct Gift {
+                #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+                pub sword: Option<u8>,
+            }
+        );
+        assert_rejected(ring!(lossy, lossy::Gift { sword: Some(1) }, lossy), "bad_value", "read back");
+    }
+
+    #[test]
+    fn a_timer_runs_with_what_its_own_build_only_writes_skips_or_flattens() {
+        build!(
+            written,
+            Gift,
+            struct Gift {
+                pub a: u8,
+                #[serde(skip_deserializing)]
+                pub b: u8,
+            }
+        );
+        build!(
+            skipped,
+            Gift,
+            struct Gift {
+                #[serde(skip_serializing_if = "Option::is_none")]
+                pub a: Option<u8>,
+            }
+        );
+        build!(
+            tagged,
+            Gift,
+            #[serde(tag = "kind")]
+            struct Gift {
+                pub a: u8,
+            }
+        );
+        build!(
+            flat,
+            Gift,
+            struct Gift {
+                pub a: u8,
+                #[serde(flatten)]
+                pub more: HashMap<String, f32>,
+            }
+        );
+        build!(any, serde_json::Value);
+        assert_eq!(ring!(written, written::Gift { a: 1, b: 2 }, written).unwrap(), "Gift { a: 1, b: 0 }");
+        assert_eq!(ring!(skipped, skipped::Gift { a: None }, skipped).unwrap(), "Gift { a: None }");
+        assert_eq!(ring!(tagged, tagged::Gift { a: 1 }, tagged).unwrap(), "Gift { a: 1 }");
+        let flat = ring!(flat, flat::Gift { a: 1, more: [("x".into(), 0.1)].into() }, flat);
+        assert_eq!(flat.unwrap(), r#"Gift { a: 1, more: {"x": 0.1} }"#);
+        assert!(ring!(any, json!({"a": [0.1, null, {"b": -1}]}), any).unwrap().contains("0.1"));
     }
 
     #[test]
