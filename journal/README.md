@@ -82,6 +82,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [71](71-breaking-the-reshaping.md) Trying to break growing and shrinking
 - [110](110-what-the-fixes-cost.md) What the fixes since fc20509 cost
 - [111](111-suspicions.md) Suspicions from reading, and what became of each
+- [112](112-the-first-cases-again.md) The review's own reproductions, on 06d371e
 
 ## Speed
 

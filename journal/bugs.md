@@ -165,9 +165,6 @@ write the change checks it. These verdicts come from reading the changes to test
 | `c574e95` | `no_step_of_a_handover_grows_with_its_slot` is an ordinary test, whose pieces send titles. The test of books from a checkpoint expects four letters, not three. The simulated disk lists keys slot by slot. | **As strict.** The first has the same keys and limit, and fails if no title goes ahead. The fourth letter is the one that went ahead. The real store lists in that order too. |
 | `3ec20ea`, `e0095f8` | The test of a disk that stalls again and again is an ordinary one. The test of a full disk limits the size of files where it used to skip itself. | **As strict, and stricter.** The first is unchanged, and fails without its fix. The second keeps every assertion (by reading). |
 | `draining.rs`, `drain_while_players_make_keys` | The cell has 400 idle keys, not 100 fresh ones, and the players go on only when the drain has begun. The limit is still 40 s. | **The old expected failure did not show [its bug](bugs/drain-is-outrun.md#how-it-showed).** Its twin is stricter now, with four times the keys. A second reader agrees: the rates, the limit and the final checks are the same. Only the planner's first step now comes before the load and the 40 s, under the scenarios' own limit. |
-
-**Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
-gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
 | `paused_recording`, read by another | A stage of the independent check: a node is paused as a recording begins. | **It checks what it says, and can fail, but was gentler than it had to be.** It failed on `fc20509` (seed 42032). Naming the paused node excused the other nodes' tasks too, and even losses in the control, and it went only by the trace's first task. Its reader has closed all three, and a second reader finds that stricter. |
 | `death_in_replacement`, read by another | It kills a node at the first change of a cell's voters, and no longer waits for a cell that has two. | **As strict, and it can fail.** On `fc20509` it struck at two voters, and the world stopped (seed 42033). It finds its moment by polling, and does not assert that the change was still under way, so a pass says less than the simulator's scenario does. |
 | `cold_start_without_etcd`, read by another | After a reboot without etcd it demands that the replicas say that they need etcd, and progress only once that is back. | **Right for the narrowed promise, and it can fail:** it did on `fc20509` (seed 42034). The control demands progress without etcd. A node that did not answer was passed over, and now fails it. |
@@ -188,6 +185,9 @@ gives a drain under load more time if players make keys faster than the seed let
 | the independent check, from `da82160` to `f83ea94` | Three expected failures must pass. `most_memory` passes on its job's errors. Upgrades have more types and a new task. `node_returns` turns Python's collector off. | **Stricter, and the last is as strict:** its limits are the same, and the collector's pauses no longer raise the baseline either. |
 | `cf7f924` | `renames.rs` has one bag of boxed items, not a bag for each type. | **As strict.** It has the same four builds, seven shapes, four containers, 48 cases and excuses. Sets are now ordered by an item's meaning, which is the order that was derived before. |
 | `cf7f924` | The expected failure with a flattened struct got a field that leaves padding. `a_newer_field_is_noticed_however_serde_hides_it` no longer demands a refusal of its flattened struct. | **The old assertion demanded a false refusal, and the new one is stricter:** the same bytes must be read, and their unknown field not lost. That covers the old expected failure's case, which now passes. The new one is the part of the bug that is left. |
+
+**Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
+gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
 
 ## Found by 100,800 seeds and by review, after the roll
 

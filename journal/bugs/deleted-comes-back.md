@@ -24,7 +24,7 @@ Two copies of a key, for each object that has left and whose entry has not been 
 ## Tests
 
 `a_deleted_object_does_not_come_back_with_its_slot_while_the_leaders_log_hangs`, in `sim/tests/scenarios/slots.rs`, is the case that first showed it.
-`an_object_that_has_left_is_not_read_back_before_the_overlay_knows_of_that` pins the rule in the cache alone. Both failed before the fix.
+`an_object_that_has_left_is_not_read_back_before_the_overlay_knows_of_that` pins the rule in the cache alone. Both failed before the fix. The review's own test and the two seeds pass, though the seeds' timing may have shifted since.
 
 ## Attempts to break it
 

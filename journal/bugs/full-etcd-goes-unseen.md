@@ -23,6 +23,9 @@ One more small call to etcd from each node in five seconds. Where etcd refuses t
 
 `a_full_etcd_counts_as_unreachable_until_its_alarm_is_cleared` raises the alarm in a real etcd. With fc20509's binary it fails.
 
+The first case was run again, with a quota of 16 MB. Fifteen seconds after etcd was full, all three nodes had `etcd_reachable 0`, and a payment still committed. After a power cut the world waited.
+It went on within a second of etcd's being mended, with that payment.
+
 ## Attempts to break it
 
 The cure for `memory-goes-back` had since made nodes write under steady load, so that an etcd with its default settings would [fill by itself](milestones-fill-etcd.md). That is fixed.

@@ -52,4 +52,4 @@ Four bugs were found and fixed: [logout-never-answered](logout-never-answered.md
 
 The simulator's seeds with refusals have neither reshaping nor backups. So 1,668 seeds of those kinds were run once by hand, with 5, 20 or 60 in a hundred of the tries refused.
 Hooks were put off nearly 30,000 times, and all passed: no timer or hook ran twice or was lost, and no task ran after a logout.
-The restore of a session that is `Leaving` has no test of its own. Its alarm is set again from the session, as any other's is.
+A session that is `Leaving` gets its `on_leave` in a restored world too: `a_logout_whose_hook_the_runtime_refuses_takes_effect_in_a_restored_world`.

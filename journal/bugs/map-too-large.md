@@ -19,7 +19,9 @@ A large map must go through `gunzip` to be read with `etcdctl`. Each write of on
 ## Tests
 
 `the_map_of_the_largest_world_takes_half_of_what_etcd_allows`. With the packing taken out it fails, at 2,151 KiB. A real cluster was started by hand with a map of 119 KiB, which etcd held gzipped. No world of that size was run.
+The review's own test measures the JSON, and so still fails. Made to measure what is sent to etcd, it finds 161 KiB.
 
 ## Attempts to break it
 
-It was only read. Unpacking is bounded at 64 MiB, and no JSON begins with the bytes that mark gzip.
+Three real nodes had their map padded to 3.6 MB, which is over twice etcd's limit, and 235 KiB when packed. They held musters after a power cut, put the map back into a wiped etcd, and outlived another power cut.
+By reading, unpacking is bounded at 64 MiB, and no JSON begins with the bytes that mark gzip.

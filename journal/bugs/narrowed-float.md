@@ -40,3 +40,6 @@ In a tagged or untagged enum or a flattened struct, the stored integer 1,000,000
 an integer to a float takes a new version in any case.
 
 The 17th byte reaches no client, since views and replies are encoded afresh.
+
+**A timer's arguments were still rounded, and lost their signs:** see [timer-misreads-arguments](timer-misreads-arguments.md). A float in an `Option`, a tuple or a map, and a sign in a map's key, were rightly refused.
+One refusal is needless: after `u64` has been widened to `u128`, the older build gives `wrong_type` even for a small number, since all are stored as 16 bytes. Nothing is lost.

@@ -38,3 +38,5 @@ Comparing the entry before and after the closure catches the writes, but not the
 
 A closure filled a tree of tiny objects around its own entry, and another emptied it, for the first, a middle and the last key, with the entry kept and removed. The map was right each time.
 That is now `an_update_is_stored_however_its_closure_reshapes_the_tree`.
+
+The entry was also reached through a second handle, through one with other types, and by a page. Each was `in_use`. A closure that panicked, in a handler that caught the panic, left the entry as it was.

@@ -25,7 +25,7 @@ One deadline for the whole task would have been simpler, but then a task within 
 
 ## Tests
 
-`a_task_that_keeps_getting_further_outlasts_the_patience_of_its_gateway_and_its_session` failed without the fix. `a_long_task_is_given_twice_as_long_after_each_resume` is the client's part, and was run only with it.
+`a_task_that_keeps_getting_further_outlasts_the_patience_of_its_gateway_and_its_session` failed without the fix. `a_long_task_is_given_twice_as_long_after_each_resume` is the client's part, and fails with the doubling taken out.
 
 The review's case was run again on six real nodes: the task of 1,000 objects commits after 14.5 s, on its first connection.
 

@@ -34,6 +34,9 @@ same release, as before.
 
 One for each, in `crates/e2e/tests/cluster/recording.rs`. The review's own four were repeated by hand, and passed.
 
+**The first form of the stage `paused_recording` still fails** (seed 32007). It sends its tasks while the node is paused, which is before the last node has begun and before `Recording` is printed, and demands that they be
+in the trace or that the node be named. The trace now begins after them, so they are no part of it. Its present form demands all from the trace's first task, and from `Recording`.
+
 ## Attempts to break it
 
 The change was read, with an eye to resends and to tasks at either end of the trace. Nothing was found, and no new case was run.

@@ -48,3 +48,5 @@ written, with fc20509 and with the fix, and the outcomes were compared. No type 
 - a field that is written but never read, beside an unknown one.
 
 It now [finds out by trial](renamed-out-of-sight.md). `a_field_that_is_only_read_or_only_written_or_converted_is_not_taken_for_a_rename` failed before that.
+
+**In a timer's arguments, the renamed `Option` was still read as `None`:** see [timer-misreads-arguments](timer-misreads-arguments.md).

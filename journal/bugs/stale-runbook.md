@@ -30,7 +30,9 @@ Nothing. A replica that cannot reach its leader still took the cell for lost, wh
 
 ## Tests
 
-`every_replica_in_a_muster_says_that_it_needs_etcd_and_none_blames_a_node_that_runs`, in the simulator, and the independent check's stage `cold_start_without_etcd`.
+`every_replica_in_a_muster_says_that_it_needs_etcd_and_none_blames_a_node_that_runs`, in the simulator, fails with the fix taken out. The independent check has the stage `cold_start_without_etcd`.
+
+The first case was run again with its seed, 32010. Nothing committed without etcd, as before, and all 18 replicas said that they need it.
 
 ## Attempts to break it
 

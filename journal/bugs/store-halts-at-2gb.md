@@ -27,7 +27,7 @@ One more thread. Checkpoints wait for compaction once it is behind, so a world t
 checkpoint 126 never ended. `UNZONED_SHRINK=1` runs it at full size.
 
 The first cases were run again, in a debug build with the data in memory. The store alone took 3,000 MB. Three nodes with `--memory 1GiB` took three million objects of 900 bytes: the first had at most 1.1 GiB of memory, and 2.9 GiB
-on disk. They also took ten million of 100 bytes, with at most 944 MiB of memory, and 1.4 GiB on disk. We did not go on to the four million of the first case, for want of room.
+on disk. They also took ten million of 100 bytes, with at most 944 MiB of memory, and 1.4 GiB on disk. The first case's four million were run later, on 06d371e, and passed with about 1.2 GiB of memory.
 
 ## Attempts to break it
 

@@ -46,3 +46,5 @@ The only writes refused were of an `i128` in a tagged or untagged enum or a flat
 
 The other readers were checked by reading. A collection's value is encoded by itself, so it has all 1,000 levels. An upgraded value passes the same check when it is written. The inspector shows what is
 over 100 deep as hex. The stack was tried only in the dev profile.
+
+Keys of a `SortedMap` were nested up to their limit of 512 bytes, which is about 250 levels. Each was read back or refused.

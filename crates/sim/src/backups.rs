@@ -100,14 +100,25 @@ impl World {
         self.outcome_of("backup", run).map(drop)
     }
 
-    /// Takes a backup with the usual settings, and checks that it is a moment of the history.
-    pub fn check_backup(&mut self) {
-        let (plan, began) = (Plan::new(Origin::default()), self.now());
+    fn take_backup(&mut self) -> InMemory {
+        let plan = Plan::new(Origin::default());
         let run = self.start_tool(async move |terminal| {
             let folder = InMemory::default();
             back_up(&terminal, &folder, &plan).await.map(|_| folder)
         });
-        let (folder, history) = (self.await_tool("backup", run), self.history());
+        self.await_tool("backup", run)
+    }
+
+    /// Another world, from a backup of this one.
+    pub fn restored_copy(&mut self) -> World {
+        let folder = self.take_backup();
+        self.restore(folder, |_| ())
+    }
+
+    /// Takes a backup with the usual settings, and checks that it is a moment of the history.
+    pub fn check_backup(&mut self) {
+        let began = self.now();
+        let (folder, history) = (self.take_backup(), self.history());
         let cut = Cut { began, ..lists_in(&folder, &history) };
         unzoned_check::cut::check(&history, &cut).unwrap_or_else(|anomaly| panic!("{anomaly}"));
     }

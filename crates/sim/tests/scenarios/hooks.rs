@@ -129,6 +129,23 @@ fn a_logout_whose_hook_the_runtime_refuses_takes_effect_later_though_the_player_
     });
 }
 
+#[test]
+fn a_logout_whose_hook_the_runtime_refuses_takes_effect_in_a_restored_world() {
+    play(|world, player, _| {
+        let session = world.session_name(player).unwrap().to_owned();
+        world.cluster.refuse(100);
+        world.log_out(player);
+        world.run_for(SECOND);
+        let mut restored = world.restored_copy();
+        restored.run_for(32 * SECOND);
+        let reader = restored.add_player(None);
+        let life = restored.diary(reader, 0).into_iter().filter(|(name, _)| *name == session);
+        assert_eq!(Vec::from_iter(life.map(|(_, event)| event)), [Event::Login, Event::Logout]);
+        world.cluster.refuse(0);
+        world.run_for(32 * SECOND);
+    });
+}
+
 /// Returns the hooks that have run in the end, for a player at node 1 whose session an operator at node 3 has cancelled.
 fn cancel_between(before: impl Fn(&mut World), after: impl Fn(&mut World, usize)) -> Vec<Event> {
     let (drop_after, grace) = (Duration::from_micros(DROP_AFTER), Duration::from_micros(GRACE));

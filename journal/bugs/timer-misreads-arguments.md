@@ -1,0 +1,38 @@
+# `timer-misreads-arguments`: another build rounded a timer's float, or lost its renamed field
+
+## How it showed
+
+We tried the cases of [narrowed-float](narrowed-float.md) and [renamed-option](renamed-option.md) on a timer's arguments, in the test kit. A newer build set the timer, and an older one found it due.
+It ran, with 1,000,000,000 for 1,000,000,031, with the largest `u128` for -1, and with `None` for a renamed `Some`. The documents say that such a timer waits.
+
+A timer could also be set that its own build would never run. A field that was written, not read, and left out when empty passed for a newer build's, so the timer was `outdated` for good.
+
+## Cause
+
+The arguments were read as an object is. But if that refused them, plain serde was tried, and its answer was taken. So every refusal that those two fixes had added was overruled.
+The arguments were also written by plain serde, with no sign for an integer of 128 bits, and read back by it.
+
+## Fix
+
+They are written, read back and read as an object is (`api/src/timers.rs`). Plain serde now only limits their depth, and words a refusal.
+
+## What it cost
+
+One more encoding and decoding for each timer that is set, which was not measured. A negative `i128`, or a `u128` from 2^127 up, has a 17th byte, as in an object. Any build of format 6 reads that, and timers that were stored
+without it are read as before. Such a timer's references are not fetched ahead. A timer that only plain serde could read is now stuck and listed, where it used to run, and is `bad_value` when it is set.
+
+## Tests
+
+In `crates/api/tests/handlers/timers.rs`. The first four failed before the fix, and the last guards against refusing too much.
+
+- `a_timers_float_is_never_rounded_to_fit`
+- `a_timers_widest_integers_keep_their_signs`
+- `a_timers_renamed_option_is_not_read_as_left_out`
+- `a_timer_that_its_own_build_would_refuse_is_not_set`
+- `a_timer_runs_with_what_its_own_build_only_writes_skips_or_flattens`
+
+They are the first cases, without the kit.
+
+## Attempts to break it
+
+None yet by anybody but its author.
