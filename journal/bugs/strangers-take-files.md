@@ -21,7 +21,7 @@ With a limit under 16,384, those ports hold fewer than 512 callers at once. With
 
 ## Tests
 
-`strangers_at_every_port_leave_the_node_files_of_its_own`, in `crates/node/tests/process/bad_input.rs`.
+`strangers_at_every_port_leave_the_node_files_of_its_own`, in `crates/node/tests/process/bad_input.rs`. It fails if each port may hold 512 again.
 
 ## Attempts to break it
 
