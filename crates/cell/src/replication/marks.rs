@@ -121,6 +121,9 @@ impl Marks {
                 [last, at(message.commit), Some(self.hearsay)]
             }
             _ if message.term != term => [None; 3],
+            MsgAppendResponse if !message.reject => {
+                [at(message.index), last.filter(|it| it.at.index != message.index), None]
+            }
             MsgAppend | MsgAppendResponse => [at(message.index), None, None],
             MsgHeartbeat => {
                 [at(message.index), at(message.commit).filter(|it| it.at.index != message.index), None]
@@ -133,7 +136,11 @@ impl Marks {
 
     /// `leads_in` is this replica's term, if it leads.
     pub fn judge(&mut self, message: &Message, marks: &[Mark], leads_in: Option<u64>) -> Verdict {
-        if let Some(&mark) = marks.iter().find(|&&mark| self.contradicts(mark)) {
+        // A leader that writes the same entries again does not fork its log. It has still forgotten those that followed.
+        let is_forgotten = |mark: Mark| {
+            leads_in == Some(mark.at.term) && mark.at > self.last().at && !planted::is(Bug::TrustTermAndIndex)
+        };
+        if let Some(&mark) = marks.iter().find(|&&mark| self.contradicts(mark) || is_forgotten(mark)) {
             return Verdict::Forked(mark);
         }
         let named = marks.first().copied().filter(|it| it.at.index == message.index);

@@ -241,3 +241,41 @@ fn the_last_copy_of_a_forgotten_branch_is_not_replaced_by_a_snapshot() {
         assert!(trouble.contains("have empty disks"), "{trouble}");
     });
 }
+
+/// A remote read makes an empty entry, as the first that it has forgotten was. So its log does not fork: it is only shorter.
+#[test]
+pub fn a_resumed_leader_answers_no_read_with_an_entry_that_its_followers_already_have() {
+    for seed in 0..10 {
+        let [(mut stage, [reader, writer], list), (mut twin, ..)] = [(); 2].map(|()| {
+            let mut stage = Stage::new(Setup::quiet(seed, 3, 3));
+            let (players, list) = ([B, A].map(|cell| stage.player_in(cell)), stage.list_in(A, "a"));
+            for _ in 0..3 {
+                let read = stage.look(players[0], &list);
+                stage.await_answer(read);
+                stage.commit(players[1], &[], &[&list]);
+            }
+            stage.run_for(20 * MS);
+            (stage, players, list)
+        });
+        let [leader, others @ ..] = seats(&stage, A);
+        twin.apply(Fault::Pause(leader));
+        twin.run_for(10 * MS);
+
+        let only = Some("MsgHeartbeat ".into());
+        let unheard = stage.cut(Cut { only, ..Cut::one_way(&[leader], &others) });
+        let read = stage.look(reader, &list);
+        stage.await_answer(read);
+        stage.commit(writer, &[], &[&list]);
+        stage.apply(Fault::Pause(leader));
+        stage.run_for(10 * MS);
+        stage.cluster.swap_paused(leader, &mut twin.cluster);
+        for cell in [B, C] {
+            let only = Some(format!("cell: {cell:?}, message: CellMessage(Replication"));
+            stage.cut(Cut { only, ..Cut::between(&[leader], &others) });
+        }
+        all(&mut stage, [Fault::Heal(unheard), Fault::Resume(leader)]);
+        let read = stage.look(reader, &list);
+        stage.await_answer(read);
+        unzoned_check::check(&stage.history()).unwrap_or_else(|anomaly| panic!("{anomaly}"));
+    }
+}

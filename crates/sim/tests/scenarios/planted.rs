@@ -86,6 +86,7 @@ const GUARDS: &[(Bug, fn(), Words)] = &[
     (Bug::TrustTermAndIndex, crate::forks::a_muster_does_not_take_the_longer_log_of_a_resumed_leader_for_the_best, &["has forked", "only posted letters", "found it gone"]),
     (Bug::TrustTermAndIndex, crate::forks::a_follower_that_has_only_heard_of_a_commit_elects_no_leader_over_it, &["has forked", "only posted letters", "found it gone"]),
     (Bug::TrustTermAndIndex, crate::forks::a_follower_that_has_only_heard_of_a_later_term_does_not_elect_a_leader_that_has_forgotten_it, &["a log that lacks a commit was elected"]),
+    (Bug::TrustTermAndIndex, crate::forks::a_resumed_leader_answers_no_read_with_an_entry_that_its_followers_already_have, &["without seeing"]),
     (Bug::TrustTermAndIndex, crate::forks::two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied, &["has forked", "only posted letters", "found it gone"]),
     (
         Bug::ForgetVote,

@@ -1,0 +1,24 @@
+# resumed-leader-doubts-a-receipt: a leader that went back with its memory could panic
+
+## How it showed
+
+Seeds 790429182078, 790617126494 and 790564183915, at 06d371e, in a sweep of new seeds: "a leader in office got mail that its books cannot explain: cell 1 has taken LetterNo(2), which was never sent".
+Those words have meant lost commits before, and that was our first guess. But nothing was lost.
+
+## Cause
+
+The machine was copied while an entry with a letter was on its way to the followers. The entry committed, the letter went, and the machine was resumed from the copy. The other cell's receipt then named a letter that this leader
+had yet to send. Only a deposed leader was expected to get such mail, so it panicked when its next entry committed.
+
+## Fix
+
+Mail that acknowledges a letter which is in the leader's books, and not yet known to have committed, is dropped as before, but proves nothing (`leader/inbox.rs`). Its sender repeats it.
+A receipt for a letter beyond the books still stops a leader that goes on to commit.
+
+## What it cost
+
+Nothing.
+
+## Tests
+
+The three seeds are in `failed-seeds.txt`. Each failed before the fix.
