@@ -34,12 +34,12 @@ The other cure that was sketched, to wait until every node in the map has reache
 If etcd has lost its data, one voter's disk is empty, and another voter has rebooted, the cell needs `recover`. One power cut does that, if it destroys a machine that has both etcd and a node. Nothing is lost by it.
 No rule can spare that case: the three nodes and etcd are, byte for byte, as they are in this bug. A wipe or a power cut with whole disks needs no operator, nor does a wipe with one empty disk and no reboot.
 
+Both together need none either, but for one case. If a voter is off the roll, and a newcomer has a seat but no data yet, the cell waits for `recover` even when that voter is back. See below.
+
 ## What is left
 
 - If etcd is restored and nobody notices, no roll is doubted. That is [etcd-goes-back-unnoticed](etcd-goes-back-unnoticed.md).
 - A node that was dismissed, and comes back with an *old copy* of its folder, is a second old disk. Nothing can tell that from a power cut.
-- By reading only: a blank *learner* does not make a muster wait, or a power cut during a rebuild would. A learner could have been given its vote by a muster whose outcome one replica missed, and have been
-  moved on and erased before that replica heard anything more. With a wipe, an old disk and the loss of the erased node's map as well, commits would be lost.
 
 ## Tests
 
@@ -51,4 +51,15 @@ No rule can spare that case: the three nodes and etcd are, byte for byte, as the
 - Seed 704279667582 fails without the rule, passes with it, and is in `failed-seeds.txt`. The first 2,400 seeds with rollbacks pass.
 
 **The seeds with rollbacks were changed.** They demanded that every cell go on by itself, also in the state that is now known to be unsafe: 17 of the first 400 ended in the new wait. Their faults are the same.
-But if a disk has been lost, and a cell says that it waits for this reason, the calm now begins with `recover`. That must go on in place, and the whole history must still pass every check.
+But if a disk has been lost or a voter has been off its roll, and a cell says that it waits for this reason, the calm now begins with `recover`. That must go on in place, and the whole history must still pass every check.
+
+## Attempts to break it
+
+**A blank learner broke it,** since only voters were counted. n3 is dead, and n4 is a learner in its place. A muster gives n4 a vote, and n2 never hears the outcome. n2 and n4 are replaced, and n4's folder is thrown away.
+After the wipe, n1's old disk and n2's both say that n4 has never voted. So the count is now made a second time, over all members that are on the log's roll, as such a muster would have made them voters.
+`nor_does_it_take_a_learner_for_one_if_a_muster_may_have_given_that_a_vote` fails without that. A drain has four on its roll, so its blank newcomer makes nobody wait.
+
+That count holds only if a muster on a roll of four makes four voters. One with a stand-in made three, so now the voter that it does without keeps its vote (`keep_stood_in`). Until the leader has removed one, commits need
+all three that are left. That case was found by reading, and has only a unit test. Neither of these two rules is in the model.
+
+The first staging of the learner lost commits for another reason: [stand-ins-forgotten](stand-ins-forgotten.md).

@@ -50,10 +50,10 @@ impl Nemesis {
 }
 
 impl World {
-    /// For when all faults have ended. If etcd has lost data and so has a disk, a cell may be unable to rule out that a
-    /// seat has moved. Only then does an operator help, and the history must show no loss for it.
+    /// For when all faults have ended. If etcd has lost data and so has a disk, or a voter has been off its roll, a cell
+    /// may be unable to rule out that a seat has moved. Only then does an operator help, and the history must show no loss for it.
     pub(crate) fn recover_if_asked(&mut self) {
-        if !self.cluster.nodes.iter().any(|node| node.forgetful) {
+        if !self.cluster.nodes.iter().any(|node| node.forgetful) && !self.cluster.has_struck_a_voter {
             return;
         }
         let asks = |world: &World, cell| {

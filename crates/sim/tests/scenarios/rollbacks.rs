@@ -3,7 +3,7 @@
 use unzoned_cell::{NodeId, Role, Status};
 use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
 
-use crate::one_death::{N1, N2, N3, N4, all, must_go_on, read, status, with_a_spare};
+use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, read, status, with_a_spare};
 use crate::restarts::{await_strike, seats};
 use crate::stage::{A, B, C, D, Stage, play, play_on};
 
@@ -443,7 +443,73 @@ fn a_muster_on_a_map_that_was_put_back_takes_no_drained_node_for_a_witness() {
     }
 }
 
-/// To the three nodes and to etcd, this is the same as the last.
+/// The third node is dead, and the fourth is to replace it. That is a learner, and stays blank until the cut is healed.
+fn begin_a_rebuild(stage: &mut Stage) -> u64 {
+    let blank = keep_blank(stage, N4, A);
+    all(stage, [Fault::Start(N4), Fault::Crash(N3)]);
+    stage.until("a seat for the spare", |world| world.cluster.layout().replicas(A).contains(&N4));
+    stage.run_for(2 * SECOND);
+    blank
+}
+
+/// The same, but the erased node got its vote from a muster whose outcome the second never heard. To that one it is a
+/// learner for good.
+#[test]
+fn nor_does_it_take_a_learner_for_one_if_a_muster_may_have_given_that_a_vote() {
+    let (n5, n6) = (NodeId(5), NodeId(6));
+    for seed in 0..4 {
+        let stage = &mut Stage::new(Setup { nodes: 6, ..with_a_spare(seed) });
+        let (x, wish) = (&stage.list_in(A, "x"), |world: &World| world.cluster.map().cells[&A].clone());
+        let (blank, before) = (begin_a_rebuild(stage), wish(stage).granted);
+        let cuts = ["Found", "Raft"]
+            .map(|it| stage.cut(Cut { only: Some(it.into()), ..Cut::one_way(&[N1, N4], &[N2]) }));
+        all(stage, [Fault::BackUp(N1), Fault::Heal(blank)]);
+        stage.until("the learner's data", |world| wish(world).holders.contains(&N4));
+        all(stage, [Fault::PowerCut(N1), Fault::Start(N1)]);
+        stage.until("a muster", |world| wish(world).granted != before && world.cluster.leader(A).is_some());
+        for (heir, gone) in [(n5, N2), (n6, N4)] {
+            all(stage, [Fault::Crash(gone), Fault::Start(heir)]);
+            stage.until("a replacement", |world| !wish(world).needs(gone) && !wish(world).needs(N3));
+        }
+        let player = stage.add_player(Some(N1));
+        stage.commit(player, &[], &[x]);
+
+        all(stage, [Fault::Crash(n5), Fault::Crash(n6)]);
+        all(stage, [Fault::Damage(N1, Damage::OldCopy), Fault::Damage(N4, Damage::Empty)]);
+        all(stage, cuts.map(Fault::Heal).into_iter().chain([N1, N2, N3, N4].map(Fault::Start)));
+        stage.cluster.wipe_etcd();
+        must_wait(stage, "the cell goes on without the seats that a learner has moved to");
+        all(stage, [n5, n6].map(Fault::Start));
+        stage.cluster.offer_maps();
+        stage.until("a leader", |world| world.cluster.leader(A).is_some());
+        stage.commit(player, &[x], &[x]);
+        unzoned_check::check(&stage.history()).unwrap_or_else(|anomaly| panic!("{anomaly}"));
+    }
+}
+
+/// No disk is harmed. The second and third nodes keep their identities, and only etcd would know that a muster of the
+/// other two had ended their group.
+#[test]
+fn two_voters_of_three_that_were_away_lose_no_commit_when_they_return_to_a_wiped_etcd() {
+    play_on(with_a_spare, |stage| {
+        let (x, blank) = (&stage.list_in(A, "x"), begin_a_rebuild(stage));
+        let player = stage.add_player(Some(N1));
+        all(stage, [Fault::Crash(N2), Fault::Heal(blank)]);
+        stage.run_for(8 * SECOND);
+        stage.send(player, &[], &[x], None);
+        stage.run_for(SECOND);
+
+        all(stage, [Fault::Crash(N1), Fault::Crash(N4), Fault::Start(N2), Fault::Start(N3)]);
+        stage.cluster.wipe_etcd();
+        stage.run_for(10 * SECOND);
+        read(stage, N2, x);
+        unzoned_check::check(&stage.history()).unwrap_or_else(|anomaly| panic!("{anomaly}"));
+        all(stage, [N1, N4].map(Fault::Start));
+        stage.cluster.offer_maps();
+    });
+}
+
+/// To the three nodes and to etcd, this is the same as the drained node's story.
 #[test]
 fn a_power_cut_that_costs_a_disk_and_etcds_data_is_explained_and_recover_then_loses_nothing() {
     play(3, 3, |stage| {
