@@ -14,11 +14,19 @@ the first whole run of the very same call on that node.
 
 ## Fix
 
-None yet. All that a node can know is the same for this call as for one that has its own process killed, which must be barred after two deaths. These were thought through, and none was built:
+None yet. All that a node can know is the same for this call as for one that has its own process killed, which must be barred after two deaths.
 
-- Let the ban lapse, after twice as long each time. A timer that really kills would then take its nodes down again, which is [the worse bug](two-killers.md).
+One cure was built, run on a real node, and thrown away: a call that has been convicted is tried in a forked process, and runs in earnest if that ends. The innocent call was then answered, and two timers that kill their own
+process still did so only twice each. But a fork does not contain a killer that reaches further, as one does when a container is killed as a whole for its memory. A timer that kills the node by its process id stood in for that.
+
+- With a trial at each attempt, it had killed the node four times when we stopped. That is [the worse bug](two-killers.md) again.
+- With one trial for each call, it killed the node twice in the one run. Probably the trial was spent on an attempt that ended on a missing object, which shows nothing, and would leave an innocent call barred too.
+  A trial that does get as far as the harm is a third death, where two are promised.
+
+So it trades a refusal that changes nothing for another death of each node, and needs a `fork` in a process with many threads. These were only thought through:
+
+- Let the ban lapse, after twice as long each time. A timer that really kills would then take its nodes down again.
 - Convict only if the attempt had allocated much, or the kernel has counted a kill for lack of memory. A handler that gets its process killed in any other way would go free.
-- Try the call a third time in a forked process, and bar it only if that dies. This alone tells the two apart. But in a container that is killed as a whole, a real killer would take its node down a third time.
 
 ## What it cost
 

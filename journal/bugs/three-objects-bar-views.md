@@ -18,6 +18,11 @@ One cure was built, run on a real node, and thrown away: a task works out the vi
 The player's three tasks were `runaway`, and another's watch worked. But he then made three objects that were one hit short of looping, and three other players hit them. That barred the task `hit` for everybody, where
 without the cure only the views were barred. A fault in a view would so stop play, and every write would pay for the views of its kind.
 
+A second was built and thrown away too: while a kind is barred, each view is first tried in a forked process, and runs in earnest only if that ends. A runaway then costs no thread, so only its object need be barred.
+On three real nodes, sound objects were shown after three had run away, at 3 to 6 ms a view. But the cell has to wait 250 ms for each bad one, which is most of an election timeout. The player watched 40 more, and
+in the next 15 s there were seven elections, and a bystander's task waited 5 s. With the bar he causes none, so that cure let him stop play, and for as long as he liked. To wait without holding up the cell, views would have to run in other
+processes altogether, and he could keep those busy instead.
+
 These were only thought through:
 
 - Bar only each object. One player could then cause failovers without end.
