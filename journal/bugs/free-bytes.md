@@ -47,3 +47,6 @@ Reading back what a task has written was timed as a cost that a player might inf
 comes back in another order, and takes the careful pass: 200 KB took about 75 ms to write in a debug build, against 11 for plain structs. By that, one of 700 KB would make its writer a runaway there. A release build was not timed.
 
 The first form limited copies for everybody, and `output_that_is_not_read_counts_against_the_same_limit` failed, since it fills a socket with 60 of them. The test stayed as it was.
+
+After the fix, the review's attacks by one player were run once more on `--secure` clusters of the bank and of Tidefall. In every one, honest players had at least 97% of their tasks answered, against 98% with no attacker, and no `busy`.
+The worst 99% was 58 ms, beside 16 fat sessions, against 18 in its control. The independent check's stages `account_limits` and `fat_session` passed.

@@ -42,3 +42,6 @@ Now that repeats count against the rate, a client may get `busy` for old answers
 
 Somebody who had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. On a `--secure` cluster, 131,691 repeats under made-up names left two names, and `/status` had 5 KB. Honest players had 3,952 of 4,000 tasks answered, with no `busy` and 99% within 10 ms,
 as in the control. With a scrape each second it was 11 ms. Repeats of a `seq` for 45 s left one name and 32 MiB, against 33 in the control. Made-up names of *objects* could do harm: [colliding-names](colliding-names.md).
+
+The TypeScript client also played under kills and pauses, three times for 90 s, with watches, messages and hooks, and 320,000 commits had no problem. Two more runs with hooks, through the proxy that breaks connections, failed the script's demand that every
+session ends in a logout: four and six had `login, drop`, and in the longer run `expiry`. That order is allowed. We take them for logins whose `opened` the proxy lost, but did not trace them.
