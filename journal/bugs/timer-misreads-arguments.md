@@ -31,8 +31,9 @@ In `crates/api/tests/handlers/timers.rs`. The first four failed before the fix, 
 - `a_timer_that_its_own_build_would_refuse_is_not_set`
 - `a_timer_runs_with_what_its_own_build_only_writes_skips_or_flattens`
 
-They are the first cases, without the kit.
+The first cases were run again in the kit. Each timer waited, and the newer build ran it with its true value.
 
 ## Attempts to break it
 
-None yet by anybody but its author.
+Only its author has tried. Timers with NaN, references, handles, hash sets, flattened structs, aliases, and tagged and untagged enums were all still set by their own build.
+One was refused, and rightly: an untagged variant that an earlier one hides, so that it would have lost a field.
