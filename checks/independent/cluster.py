@@ -32,11 +32,13 @@ class Process:
                 self.born_at = log.tell()
                 self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
 
+    def life(self):
+        """What it has logged since it was started."""
+        return pathlib.Path(self.log).read_bytes()[self.born_at :].decode(errors="replace")
+
     def last_words(self):
-        """The last line since it was started, but for the news that other threads log while it exits."""
-        with open(self.log) as log:
-            log.seek(self.born_at)
-            lines = [line.strip() for line in log if line.split()[1:2] not in (["INFO"], ["WARN"])]
+        """The last line of that, but for the news that other threads log while it exits."""
+        lines = [line.strip() for line in self.life().splitlines() if line.split()[1:2] not in (["INFO"], ["WARN"])]
         return next(filter(None, reversed(lines)), "")
 
     def send(self, number):
@@ -57,6 +59,7 @@ class Node(Process):
         self.full, self.memory = False, tempfile.mkdtemp(dir="/dev/shm")
         # A stage may hold a node back, or give it a reason to stop: a disk that hangs, or a handler that gets it killed.
         self.is_founder, self.may_fail, self.may_be_killed, self.kills = True, False, False, 0
+        self.may_leave = False  # While it is being drained.
         self.rot = []  # Each file that we have damaged, the place, and the up to eight bytes that are there since.
         os.mkdir(self.disk)
         if self.small:
@@ -83,6 +86,10 @@ class Node(Process):
         """Its machine forgets the note with which it would prove that its disk is current."""
         shutil.rmtree(self.memory)
         os.mkdir(self.memory, 0o700)
+
+    def has_left(self):
+        """Whether it has ended as a drained node does."""
+        return self.process.poll() == 0 or self.process.poll() == 1 and "drained" in self.last_words()
 
     def rotten_files(self):
         """The files that have our damage now. It goes when a disk is emptied or set aside, and may return with an old copy."""

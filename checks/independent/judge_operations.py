@@ -96,11 +96,6 @@ def whole_backups(h):
     yield from (f"{folder}: {said}" for _, folder, (status, said) in h.events["checked"] if status)
 
 
-def severed(past):
-    """When the last cut was complete. An older record only bounds that: 2.5 s of sleep lie before `abandoned`."""
-    return past.events["severed"][0][0] if past.events["severed"] else past.events["abandoned"][0][0] - 2.5
-
-
 class Sequel(History):
     """A world's own history, with those tasks of the `past` that it holds, or must hold."""
 
@@ -111,13 +106,11 @@ class Sequel(History):
         # What a majority answered after it had parted from the survivors is lost with it. A survivor may have
         # run the same task without answering, and that run may remain.
         behind = self.kind == "recover" and past.events["options"][0][2]["recover"] == "behind"
-        parted = past.events["victims"][-1][0] if behind else math.inf
+        installed, _, parted = past.events["severed"][0] if behind else (math.inf, None, math.inf)
         lost = past.events["abandoned"][0][1] if behind else []
-        self.severed = severed(past) if behind else math.inf
+        self.severed = max(parted, installed)
         # A gateway sends a task again by itself, once the majority has had time to elect a leader.
-        # A cut can take seconds to be reported complete. It had bitten once a task was answered that the survivors never got.
-        unheard = (task.answered for task in past.by_tag.values() if task.answered > parted and self.lacks(task))
-        self.resent_after = max(min([self.severed, *unheard]), parted + 0.25)
+        self.resent_after = parted + 0.25
         self.reach = {}
         for session, tasks in past.session_tasks.items():
             kept = [task.seq for task in tasks if task.answered < self.began or task.tag in self.places]

@@ -113,6 +113,17 @@ class Losses(Strains):
             await self.goes_on(f"a death, then {how}" + ", without etcd" * without_etcd)
         await self.bring_back(dead)
 
+    async def share_a_cell(self, dead, struck):
+        """Whether some cell has no majority without these nodes, and still has a dead one, by any running node's map or replica."""
+        groups = []
+        for node, status in (await self.statuses()).items():
+            groups += [(status["names"], replica["voters"]) for replica in status["replicas"]]
+            if (page := await node.page("/map"))[0] == 200:
+                groups += [(status["names"], cell["seats"] + cell["leaving"]) for cell in json.loads(page[1])["cells"].values()]
+        groups = [{names.get(str(number)) for number in numbers} for names, numbers in groups]
+        dead, struck = ({node.name for node in nodes} for nodes in (dead, struck))
+        return not groups or any(group & dead and len(group & (dead | struck)) * 2 >= len(group) for group in groups)
+
     async def blackout(self):
         """A node has been dead for some seconds. Then machines reboot, or one loses its disk, and etcd may fail too."""
         await self.settle()
@@ -126,6 +137,7 @@ class Losses(Strains):
             if etcd != "up":
                 await self.cluster.etcd.stop()
             others = rest if "all" in how else []
+            may_wait = await self.share_a_cell(dead, [second, *others])
             await self.kill_these([second, *others])
             self.spoil(second, how)
             for node in others:
@@ -137,6 +149,8 @@ class Losses(Strains):
             if etcd == "wiped" or (etcd, how) == ("late", "empty"):
                 # Nothing now shows that the dead node has no later commits, as it has in the stage `old_etcd`. So the world may wait for it.
                 # Beside an empty disk, an etcd that was away looks like one that was restored.
+                if not may_wait:
+                    await self.goes_on(f"a death, later {how}, etcd {etcd}, and no cell has both")
                 await asyncio.sleep(OFF_THE_ROLL)
                 await self.bring_back(dead, any_disk=False)
                 return await self.goes_on(f"a death, later {how}, etcd {etcd}, and the dead are back")

@@ -142,13 +142,16 @@ async def operate(world, observers):
     if not options.recover:
         return await world.audit(LONGEST_TIMER - 4)
     await operations.settle()
-    safe = time.monotonic() - world.record.start
-    await asyncio.sleep(5)
+    await asyncio.sleep(-time.time() % 1)  # nftables tells the time in whole seconds.
+    moment = round(time.time()) + 5
+    loss = time.monotonic() + moment - time.time()
+    safe = loss - 5 - world.record.start
     lost = operations.pick(max(operations.minority + 1, len(world.fleet.nodes) - operations.minority - 1))
     if options.recover == "behind":
-        await operations.cut(operations.across(lost))
-        world.record.add("severed", None, None)
-        await asyncio.sleep(1.5)
+        # The rules are in place beforehand, so all links go at one instant, which the judge knows.
+        await operations.cut(operations.across(lost), f"meta time >= {moment}")
+        world.record.add("severed", None, loss - world.record.start)
+    await asyncio.sleep(loss - time.monotonic() + 1.5 * (options.recover == "behind"))
     for node in lost:
         node.departed = True
         node.send(signal.SIGKILL)

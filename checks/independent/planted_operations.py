@@ -176,10 +176,10 @@ def answered_too_soon(s, task):
     task.answers = [(s.resent_after - 0.001, *task.answers[0][1:])]
 
 
-def answered_before_a_slow_cut(s, task):
-    """The cut is reported 5 s late, which must not move the beginning of the excuse."""
-    answered_too_soon(s, task)
-    s.past.events["severed"][0] = (s.severed + 5, None, None)
+def answered_before_the_cut(s, task):
+    """It was sent twice, and answered after the cut's rules were in place, but before they bit."""
+    task.copies = task.copies * 2
+    task.answers = [(s.severed - 0.001, *task.answers[0][1:])]
 
 
 def answered_by_a_survivor(s, task):
@@ -212,12 +212,12 @@ def excuse_trials(folder):
     past, events = History(load(f"{folder}/record.jsonl")), load(f"{folder}/recovered/record.jsonl")
     run_again(task := held(sequel := checks.Sequel(events, past), lambda task: len(task.copies) == 1 and task.writes), sequel)
     sequel = checks.Sequel(events, past)
-    for plant in sent_after_the_cut, answered_too_soon, answered_before_a_slow_cut, answered_by_a_survivor:
-        copies, answers, cuts = task.copies, task.answers, list(past.events["severed"])
+    for plant in sent_after_the_cut, answered_too_soon, answered_before_the_cut, answered_by_a_survivor:
+        copies, answers = task.copies, task.answers
         plant(sequel, task)
         task.conclude()
         yield judge.one_past, plant, sequel, checks.Sequel(events, past)
-        task.copies, task.answers, past.events["severed"] = copies, answers, cuts
+        task.copies, task.answers = copies, answers
         task.conclude()
 
 

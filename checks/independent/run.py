@@ -63,11 +63,14 @@ async def supervise(cluster, record):
     while True:
         await asyncio.sleep(1)
         for node in cluster.nodes:
-            if node.process and node.process.poll() is not None:
+            if node.process and node.may_leave and node.has_left():
+                node.process = None
+            elif node.process and node.process.poll() is not None:
                 last_words = node.last_words()
                 rightly = node.full and node.process.returncode == 1 and "No space left" in last_words
                 rightly |= node.may_fail and node.process.returncode == 1 and "disk" in last_words
-                if node.may_be_killed and node.process.returncode == -signal.SIGKILL:
+                is_starved = node.process.returncode == -signal.SIGABRT and "memory allocation of" in node.life()
+                if node.may_be_killed and (node.process.returncode == -signal.SIGKILL or is_starved):
                     rightly, node.kills = True, node.kills + 1
                 record.add("rotten", node.name, node.rotten_files())
                 record.add("note" if rightly else "exit", node.name, [node.process.returncode, last_words])

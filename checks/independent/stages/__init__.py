@@ -6,18 +6,20 @@ from stages.accounts import Accounts
 from stages.clocks import Clocks
 from stages.deaths import Deaths
 from stages.disks import Disks
+from stages.drains import Drains
 from stages.handlers import Handlers
 from stages.maps import Maps
 from stages.memory import Memory
 from stages.protocol import Protocol
 from stages.readiness import Readiness
+from stages.recoveries import Recoveries
 from stages.releases import Releases
 from stages.sizes import Sizes
 from stages.waits import Waits
 
 STAGES = {
     name: kind
-    for kind in (Accounts, Clocks, Deaths, Disks, Handlers, Maps, Memory, Protocol, Readiness, Releases, Sizes, Waits)
+    for kind in (Accounts, Clocks, Deaths, Disks, Drains, Handlers, Maps, Memory, Protocol, Readiness, Recoveries, Releases, Sizes, Waits)
     for name, method in vars(kind).items()
     if inspect.isfunction(method) and list(inspect.signature(method).parameters) == ["self", "how"] and not name.startswith("before_")
 }

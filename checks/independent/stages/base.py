@@ -68,9 +68,9 @@ class Stage(Losses):
     def named(self, status, number):
         return next(node for node in self.nodes if node.name == status["names"][str(number)])
 
-    async def tool(self, *words, seconds=60, **more):
-        cluster = ",".join(f"http://{node.ip}:7002" for node in self.nodes if node.process)
-        return await command([self.options.binary, words[0], "--cluster", cluster, *map(str, words[1:])], seconds, **more)
+    async def tool(self, *words, seconds=60, under=(), at=None, **more):
+        cluster = ",".join(f"http://{node.ip}:7002" for node in at or self.nodes if node.process)
+        return await command([*under, self.options.binary, words[0], "--cluster", cluster, *map(str, words[1:])], seconds, **more)
 
     async def all_ready_for(self, seconds):
         """If they are not within two minutes, the stage ends as a stall."""
@@ -97,6 +97,10 @@ class Stage(Losses):
         for node in self.nodes:
             node.command = amended(node.command, initial_nodes=len(self.nodes) - len(nodes))
         for node in nodes:
+            self.never_founds(node)
+
+    def never_founds(self, node):
+        if node.is_founder:
             at = node.command.index("--initial-nodes")
             del node.command[at : at + 2]
             node.is_founder = False

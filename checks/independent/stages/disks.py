@@ -9,8 +9,8 @@ import signal
 import time
 
 from client import within
-from cluster import shell
-from fleet import amended
+from cluster import Node, shell
+from fleet import amended, until
 from losses import OFF_THE_ROLL, swap
 from operations import roll_back
 from stages.base import Stage
@@ -75,6 +75,54 @@ class Disks(Stage):
         with self.watching(f"with {slow.name} cut off"):
             await asyncio.sleep(6)
         await self.cut([])
+
+    def prepare_twin_elsewhere(self):
+        self.cluster.spare = Node(100, self.options, os.path.dirname(self.nodes[0].disk))
+
+    async def twin_elsewhere(self, how):
+        """A paused node is taken for dead, and a copy of its folder is started on another machine. Then it wakes, without etcd, beside a node
+        that is cut off from the rest, and players call on both sides. That node has been cut off for `long` or `briefly` before the pause,
+        or only `later`. When the first process reaches etcd again, it must stop."""
+        [steady], sleeper, [behind] = self.cast()
+        twin = self.cluster.spare
+        if how != "later":
+            await self.isolate([behind], from_etcd=True)
+            await asyncio.sleep(OFF_THE_ROLL if how == "long" else 1)
+        sleeper.send(signal.SIGSTOP)
+        await sleeper.drop(["ip saddr 192.0.2.0/25", "tcp sport 2379"])
+        await asyncio.sleep(0.2)
+        await shell(f"cp -a {sleeper.data} {twin.data}")
+        twin.command = amended(twin.command, name=sleeper.name)
+        self.nodes.append(twin)
+        twin.start()
+        if how == "briefly":
+            await asyncio.sleep(OFF_THE_ROLL)
+        else:
+            await self.must_go_on(f"{sleeper.name} was started elsewhere")
+        if how == "later":
+            await within(self.is_ready(twin), 40)
+        for node in self.nodes:
+            others = [steady, twin] if node in (sleeper, behind) else [sleeper, behind]
+            await node.drop([f"ip saddr {other.ip}" for other in others] + ["tcp sport 2379"] * (steady in others))
+        sleeper.send(signal.SIGCONT)
+        with self.watching(f"with {sleeper.name} awake beside {behind.name}"):
+            await asyncio.sleep(10)
+        process, sleeper.process = sleeper.process, None  # So that its end is not taken for a fault of its own.
+        try:
+            await self.cut([])
+            self.expect("the first process has stopped within 30 s", await until(process.poll, 30), 1)
+            self.say("it said", sleeper.last_words())
+        finally:
+            process.kill()
+        await self.must_go_on("the links were back")
+        await self.all_ready_for(2)
+        await self.kill_these([steady])
+        await self.must_go_on(f"{steady.name} was stopped")
+        await self.bring_back([steady], any_disk=False)
+
+    async def is_ready(self, node):
+        while (await node.page("/readyz"))[0] != 200:
+            await asyncio.sleep(0.2)
 
     async def two_empty_disks(self, how):
         """Needs --nodes 4. A node is drained while another hears no peer. Two disks are then emptied, so that the deaf node has

@@ -1,4 +1,4 @@
-"""etcd loses its data or goes back, and cells are recovered or spread over zones."""
+"""etcd loses its data or goes back, and cells are spread over zones."""
 
 import asyncio
 import base64
@@ -186,36 +186,3 @@ class Maps(Stage):
             node.reboot()
             node.start()
         await self.must_go_on("the old nodes rebooted")
-
-    async def give_up(self, lost):
-        await asyncio.sleep(9)
-        status, said = await self.tool("recover", "--lost", ",".join(node.name for node in lost), "--accept-data-loss", seconds=100)
-        self.expect("the status of `recover`", status, 0)
-        if status:
-            self.say("it said", said)
-
-    async def before_second_recovery(self, how):
-        """What is played here may be lost, so it is not recorded."""
-        first, second, third = self.survivors = self.pick(3)
-        await self.kill_these([second, third])
-        await self.give_up([second, third])
-        with self.stranger("doomed", [first]) as session:
-            for i in range(3000):
-                await self.insist(session, "step", tag=2, plan={"writes": [f"doomed{i % 50}"]}, hints=[])
-        await self.kill_these([first])
-        second.start()
-        await self.give_up([first, third])
-        self.spoil(third, "empty")
-        third.start()
-        await self.settle()
-
-    async def second_recovery(self, how):
-        """Two nodes are lost, and `recover` goes on from the third. That is lost too, and `recover` goes on from the disk of another.
-        Play begins, and the first survivor returns with its disk. It must undo nothing. In the control it returns empty."""
-        first, second, _ = self.survivors
-        self.spoil(first, "empty" if how == "control" else "")
-        first.start()
-        await self.all_ready_for(2)
-        await self.kill_these([second])
-        await self.must_go_on(f"{first.name} came back, and {second.name} was stopped")
-        await self.bring_back([second], any_disk=False)

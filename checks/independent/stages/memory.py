@@ -3,8 +3,10 @@
 import asyncio
 import collections
 import itertools
-import signal
 import pathlib
+import re
+import resource
+import signal
 import string
 import time
 
@@ -63,6 +65,47 @@ class Memory(Stage):
                 if sum(r["role"] == "leader" for r in (await self.status(node))["replicas"]) < 4:
                     await asyncio.sleep(1)
             await asyncio.gather(*(sweep("reads", part) for part in range(8)))
+
+    def prepare_glutton(self):
+        for node in self.nodes:
+            node.command, node.may_be_killed = amended(node.command, handler_cpu_ms=3000), True
+
+    async def glutton(self, how):
+        """A handler takes memory until there is none. A node that has grown by 512 MiB is `killed`, as the kernel would do, or its allocations
+        are `refused`. It must be barred, also as a `timer`, at the cost of at most two deaths for each node, and the world must go on."""
+        field, limited = "VmRSS" if "killed" in how else "VmData", set()
+
+        def size(process):
+            found = re.search(rf"{field}:\s*(\d+)", pathlib.Path(f"/proc/{process.pid}/status").read_text())
+            return int(found[1]) << 10 if found else 0
+
+        async def kernel(most):
+            while True:
+                for process in [node.process for node in self.nodes if node.process and node.process.poll() is None]:
+                    if "killed" in how and size(process) > most:
+                        process.kill()
+                    elif "refused" in how and process not in limited:
+                        resource.prlimit(process.pid, resource.RLIMIT_DATA, (most, most))
+                        limited.add(process)
+                await asyncio.sleep(0.01)
+
+        limit = asyncio.create_task(kernel(max(size(node.process) for node in self.nodes) + (512 << 20)))
+        if "timer" in how:
+            with self.stranger("glutton") as session:
+                await self.insist(session, "set_hunger", is_on=True)
+                await asyncio.sleep(200)  # After a restart, a timer that ran away waits for a minute.
+                await self.insist(session, "set_hunger", is_on=False)
+        else:
+            call = asyncio.ensure_future(self.workload.run_away("hoard"))
+            self.expect("the answer", await finishes(call, 120) and call.result().get("code"), "runaway")
+        await self.must_go_on("a handler used up the memory")
+        await asyncio.sleep(10)
+        await self.settle()
+        limit.cancel()
+        deaths = [node.kills for node in self.nodes]
+        self.say("deaths:", deaths)
+        self.expect("a node died more than twice", max(deaths) > 2, False)
+        self.expect("memory ran out", any(deaths) or any("memory allocation of" in node.life() for node in self.nodes), True)
 
     async def most_memory(self, job, to_the_end=False):
         """Runs the job, and says how much memory the nodes had. That must be within their budget and what docs/configuration.md puts on top."""

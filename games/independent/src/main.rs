@@ -287,7 +287,34 @@ fn run_away(tx: &mut Tx, tag: u64, plan: Plan, how: String) -> Result<u64> {
     Ok(misbehave(&how))
 }
 
-/// `kill` stands for a handler that uses up the machine's memory.
+/// Whether the timer `gorge` uses up memory.
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Hunger {
+    is_on: bool,
+}
+
+/// The first call sets the timer.
+#[task]
+fn set_hunger(tx: &mut Tx, is_on: bool) -> Result<()> {
+    let hunger = Ref::<Hunger>::singleton();
+    if tx.exists(&hunger)? {
+        tx.write(hunger)?.is_on = is_on;
+    } else {
+        tx.create(hunger, Hunger { is_on })?;
+        tx.schedule_after(Duration::from_secs(1), gorge())?;
+    }
+    Ok(())
+}
+
+#[task]
+fn gorge(tx: &mut Tx) -> Result<()> {
+    if tx.read(Ref::<Hunger>::singleton())?.is_on {
+        misbehave("hoard");
+    }
+    Ok(())
+}
+
+/// `hoard` uses up memory, and stops at 3 GiB for the machine's sake. `kill` has the same end without the memory.
 fn misbehave(how: &str) -> u64 {
     match how {
         "abort" => std::process::abort(),
@@ -295,6 +322,10 @@ fn misbehave(how: &str) -> u64 {
         "overflow" => descend(0),
         "kill" => {
             drop(std::process::Command::new("sh").args(["-c", "kill -9 $PPID"]).status());
+            misbehave("block")
+        }
+        "hoard" => {
+            let _hoard: Vec<_> = (0..3 << 10).map(|_| black_box(vec![1u8; 1 << 20])).collect();
             misbehave("block")
         }
         "block" => loop {
@@ -317,7 +348,7 @@ fn begin(tx: &mut Tx) -> Result<()> {
 }
 
 fn main() -> std::process::ExitCode {
-    let game = Game::new().task(step).task(audit).task(pulse).task(run_away);
+    let game = Game::new().task(step).task(audit).task(pulse).task(run_away).task(set_hunger).scheduled(gorge);
     let game = corners::add_to(releases::add_to(game.task(look).task(peek).task(glance)));
     let game = chores::add_to(features::add_to(bulk::add_to(game)));
     game.scheduled(fire).scheduled(beat).on_new_world(begin).main()
