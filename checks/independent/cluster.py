@@ -1,10 +1,12 @@
 """Nodes in network namespaces of their own, and an etcd, on a bridge in the namespace of the check."""
 
 import asyncio
+import fcntl
 import os
 import pathlib
 import shutil
 import signal
+import struct
 import subprocess
 import tempfile
 import time
@@ -13,6 +15,8 @@ import time
 HUB = "192.0.2.254"
 # It guards nothing, as the nodes are `--insecure`. machine.sh has the same.
 SECRET = "independent" * 6
+# The ioctl that stops an ext4 at once, and its flag for writing out neither the journal nor any data.
+EXT4_SHUTDOWN, NO_FLUSH = 0x8004587D, struct.pack("I", 2)
 
 
 async def shell(command, text=""):
@@ -64,6 +68,10 @@ class Node(Process):
         os.mkdir(self.disk)
         if self.small:
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400M", "none", self.disk], check=True)
+        self.image = options.power and f"{self.disk}.ext4"
+        if self.image:
+            subprocess.run(["mkfs.ext4", "-q", self.image, "2G"], check=True, stdout=subprocess.DEVNULL)
+            self.mount()
         self.data, self.holder = f"{self.disk}/data", subprocess.Popen(["unshare", "-n", "sleep", "infinity"])
         while os.readlink(f"/proc/{self.holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
             time.sleep(0.01)
@@ -83,9 +91,18 @@ class Node(Process):
         super().__init__(name, [*self.enter.split(), *limit, options.binary, *flags.split()], options.out)
 
     def reboot(self):
-        """Its machine forgets the note with which it would prove that its disk is current."""
+        """Its machine forgets the note with which it would prove that its disk is current, and with `--power` all that was not synced."""
         shutil.rmtree(self.memory)
         os.mkdir(self.memory, 0o700)
+        if self.image:
+            disk = os.open(self.disk, os.O_RDONLY)
+            fcntl.ioctl(disk, EXT4_SHUTDOWN, NO_FLUSH)
+            os.close(disk)
+            subprocess.run(["umount", self.disk], check=True)
+            self.mount()
+
+    def mount(self):
+        subprocess.run(["mount", "-o", "loop,commit=300", self.image, self.disk], check=True)
 
     def has_left(self):
         """Whether it has ended as a drained node does."""
@@ -157,5 +174,5 @@ class Cluster:
         await asyncio.gather(*(process.stop() for process in [self.etcd, *self.nodes]))
         for node in filter(None, [*self.nodes, self.spare]):
             node.holder.kill()
-            if node.small:
+            if node.small or node.image:
                 await shell(f"umount {node.disk}")

@@ -105,6 +105,8 @@ class Faults:
             await asyncio.sleep(0.1)
             await shell(f"rm -rf {node.data}.old; cp -a {node.data} {node.data}.old || true")
             node.send(signal.SIGCONT)
+            if node.image:
+                await shell(f"find {node.data}.old -exec sync {{}} + || true")
 
     async def harm_disks(self, harm, before=None):
         """Harms a minority of disks while all others are whole, and may crash others before they catch up."""

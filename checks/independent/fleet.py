@@ -194,6 +194,8 @@ class Fleet(Cluster):
         for node in everybody:
             node.holder.kill()
             node.holder.wait()
+            if node.image:
+                await shell(f"umount --lazy {node.disk}")
 
 
 async def until(condition, seconds):

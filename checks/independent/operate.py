@@ -39,6 +39,7 @@ def parse():
     parser.add_argument("--blows", nargs="+", choices=sorted(set(BLOWS)), help="only these faults, where any is allowed")
     parser.add_argument("--restores", type=int, default=1, help="how many of the backups are restored")
     parser.add_argument("--recover", choices=["in_turn", "at_once", "behind"], help="at the end, a majority is lost")
+    parser.add_argument("--power", action="store_true", help="a reboot loses what was not synced; not with old or damaged disks")
     parser.add_argument("--chores", nargs="+", choices=["timers", "names"], default=[], help="in the first world")
     parser.add_argument("--secure", action="store_true", help="TLS between nodes, and tokens for the admin port")
     parser.add_argument("--looks", action="store_true", help="add players whose tasks may run as remote reads")

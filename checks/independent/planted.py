@@ -4,7 +4,10 @@
 With `--looks` after it, it plants those that need a record of `--looks` instead.
 """
 
+import gc
+import os
 import sys
+import traceback
 
 import judge
 import judge_features
@@ -401,14 +404,25 @@ LOOK_PLANTS = {
     judge.one_past: [uncommitted_look],
 }
 
+
+def in_a_copy(trial):
+    """Runs the trial in a forked process, since it spoils the history, and that takes long to load."""
+    if child := os.fork():
+        return os.waitpid(child, 0)[1] == 0
+    try:
+        os._exit(not trial())
+    except Exception:
+        traceback.print_exc()
+        os._exit(1)
+
+
 if __name__ == "__main__":
-    missed = 0
+    gc.disable()
+    missed, history = 0, History(load(sys.argv[1]))
     for check, plants in (LOOK_PLANTS if "--looks" in sys.argv[2:] else PLANTS).items():
+        clean = in_a_copy(lambda: not any(check(history)))
         for plant in plants:
-            history = History(load(sys.argv[1]))
-            clean = not any(check(history))
-            plant(history)
-            caught = clean and any(check(history))
+            caught = clean and in_a_copy(lambda: (plant(history), any(check(history)))[1])
             missed += not caught
             print(f"{check.__name__}: {plant.__name__}: {'caught' if caught else 'MISSED'}", flush=True)
     sys.exit(missed > 0)

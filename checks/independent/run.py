@@ -38,6 +38,7 @@ def make_parser(description=__doc__):
     parser.add_argument("--faults", nargs="+", choices=sorted(set(NAMES + EXTRAS + STRAINS + LOSSES)), help="only these")
     parser.add_argument("--lose-node", action="store_true", help="half way, a node goes and others crash")
     parser.add_argument("--rebuild", action="store_true", help="replicas move as soon as a node is away")
+    parser.add_argument("--power", action="store_true", help="a reboot loses what was not synced; not with old or damaged disks")
     parser.add_argument("--chores", nargs="+", choices=CHORES, default=[], help="add these players; not timers with quotas")
     parser.add_argument("--looks", action="store_true", help="add players whose tasks may run as remote reads")
     parser.add_argument("--advances", action="store_true", help="the nodes lend objects before their entries commit")

@@ -1,7 +1,9 @@
 """A node dies for good just as another restarts, returns or is replaced. A majority is sound, so the world must go on."""
 
 import asyncio
+import time
 
+from client import within
 from losses import OFF_THE_ROLL
 from stages.base import Stage
 
@@ -93,6 +95,29 @@ class Deaths(Stage):
             self.say("`status` ends:", said.strip().splitlines()[-3:])
             self.expect("`status` names the node, and advises `recover`", (alone.name in said, "`recover`" in said), (True, False))
             await self.cut([])
+
+    async def power_cuts(self, how):
+        """Needs --power. One, most or all machines lose power, often again as they start, or just after a mere crash, when a node has read what
+        it never synced. With `lying` the syncs of the last two seconds do nothing, so the judge must find commits missing."""
+        await within(asyncio.gather(*map(self.load_ballast, range(20))), 120)
+        end = time.monotonic() + self.options.seconds
+        while time.monotonic() < end:
+            nodes = self.pick(self.choose("machines", [1, self.minority + 1, len(self.nodes), len(self.nodes)]))
+            if how == "lying":
+                nodes, end = self.nodes, 0
+                for node in nodes:
+                    self.slow_syncs(node, "retval=0")
+                await asyncio.sleep(2)
+            for loses_power in [True] if how == "lying" else self.choose("in a row", [[True], [True, True], [False, True]]):
+                await asyncio.gather(*(node.stop() for node in nodes))
+                for node in nodes * loses_power:
+                    node.reboot()
+                for node in nodes:
+                    node.start()
+                await self.wait(0.1, 2)
+            self.end_slow_syncs()
+            await self.goes_on("a power cut")
+            await self.wait(0, 2)
 
     async def cold_start_without_etcd(self, how):
         """All machines reboot while etcd is down. Every replica must say that it needs etcd, and the world must go on when that is
