@@ -63,6 +63,7 @@ class Node(Process):
         self.full, self.memory = False, tempfile.mkdtemp(dir="/dev/shm")
         # A stage may hold a node back, or give it a reason to stop: a disk that hangs, or a handler that gets it killed.
         self.is_founder, self.may_fail, self.may_be_killed, self.kills = True, False, False, 0
+        self.rebooted_at = 0
         self.may_leave = False  # While it is being drained.
         self.rot = []  # Each file that we have damaged, the place, and the up to eight bytes that are there since.
         os.mkdir(self.disk)
@@ -92,6 +93,7 @@ class Node(Process):
 
     def reboot(self):
         """Its machine forgets the note with which it would prove that its disk is current, and with `--power` all that was not synced."""
+        self.rebooted_at = time.monotonic()
         shutil.rmtree(self.memory)
         os.mkdir(self.memory, 0o700)
         if self.image:

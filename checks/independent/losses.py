@@ -86,13 +86,30 @@ class Losses(Strains):
             shutil.rmtree(folder)
         self.cluster.etcd.start()
 
-    async def bring_back(self, dead, any_disk=True):
+    async def bring_back(self, dead, any_disk=True, blank=None):
+        """`blank` is a node whose disk was emptied beside a wiped etcd, and the time at which that fault began."""
         any_disk = any_disk and await self.settle()
         self.cluster.etcd.start()
         for node in dead:
             self.spoil(node, self.rng.choice(["", "reboot"] + ["old", "empty"] * any_disk))
             node.start()
+        if blank and any(node.rebooted_at > blank[1] for node in self.nodes if node is not blank[0]):
+            await self.recover_if_asked()
         await self.settle()
+
+    async def recover_if_asked(self):
+        """With a wiped etcd, an empty disk and another's reboot, a cell cannot tell that its replicas have not moved, and waits for an operator.
+        It must say so. Since a majority has its disks, the judge still allows nothing to be lost."""
+        asked = 0
+        for _ in range(30):
+            if not await self.cluster.ready(1):
+                return
+            troubles = [replica["trouble"] or "" for status in (await self.statuses()).values() for replica in status["replicas"]]
+            asked = asked + 1 if any("may have been moved" in trouble for trouble in troubles) else 0
+            if asked > 7:  # `recover` leaves alone a cell that has had a leader in the last six seconds.
+                cluster = ",".join(f"http://{node.ip}:7002" for node in self.nodes)
+                status, said = await run([self.options.binary, "recover", "--cluster", cluster, "--accept-data-loss"], 60)
+                return self.record.add("stall" if status else "note", "a cell needed `recover`", [status, said[-500:]])
 
     async def bereaved(self):
         """With a node dead, other processes end. The world goes on when they are back, even without etcd."""
@@ -129,6 +146,7 @@ class Losses(Strains):
         await self.settle()
         dead, second, rest = self.cast()
         await self.back_up([second])
+        began = time.monotonic()
         await self.kill_these(dead)
         await asyncio.sleep(OFF_THE_ROLL)
         for _ in range(2):
@@ -152,7 +170,7 @@ class Losses(Strains):
                 if not may_wait:
                     await self.goes_on(f"a death, later {how}, etcd {etcd}, and no cell has both")
                 await asyncio.sleep(OFF_THE_ROLL)
-                await self.bring_back(dead, any_disk=False)
+                await self.bring_back(dead, any_disk=False, blank=may_wait and (etcd, how) == ("wiped", "empty") and (second, began))
                 return await self.goes_on(f"a death, later {how}, etcd {etcd}, and the dead are back")
             await self.goes_on(f"a death, later {how}, etcd {etcd}")
             if not await self.settle():
@@ -167,15 +185,16 @@ class Losses(Strains):
         await self.isolate(rest, from_etcd=(seconds := self.choose("behind for", [1, 3, 6, 7, 10])) > 3)
         await self.wait(seconds, seconds + 1)
         await self.kill_these([*dead, second])
-        self.spoil(second, self.choose("window", ["old", "old, reboot", "empty"]))
-        if self.choose("window's etcd", ["up", "up", "wiped"]) == "wiped" and seconds <= 3:
+        began = time.monotonic()
+        self.spoil(second, how := self.choose("window", ["old", "old, reboot", "empty"]))
+        if wiped := self.choose("window's etcd", ["up", "up", "wiped"]) == "wiped" and seconds <= 3:
             await self.wipe_etcd()  # No roll has changed yet, so no map is old.
         second.start()
         await self.cut([])
         if self.rng.random() < 0.5:
             await self.restart(rest, 1)
         await self.wait(8, OFF_THE_ROLL)
-        await self.bring_back(dead, any_disk=False)
+        await self.bring_back(dead, any_disk=False, blank=wiped and how == "empty" and (second, began))
 
     async def stale_roll(self):
         """As `window`, but the old disk, and perhaps etcd, are from a time when the node that dies was off the roll."""

@@ -63,6 +63,23 @@ class Maps(Stage):
             await asyncio.sleep(15)
         keeper.send(signal.SIGCONT)
 
+    async def machine_with_etcd_lost(self, how):
+        """A power cut destroys the machine that has both etcd and a node. The others reboot, and then may need `recover`, which must lose
+        nothing. In the control only their processes end, and the world must go on by itself. With `dead`, one has been away for a while."""
+        [late], lost, _ = self.cast()
+        if "dead" in how:
+            await self.kill_these([late])
+            await asyncio.sleep(OFF_THE_ROLL)
+        await asyncio.gather(self.cluster.etcd.stop(), self.kill_these(self.nodes))
+        self.spoil(lost, "empty")
+        await self.wipe_etcd()
+        for node in self.nodes:
+            self.spoil(node, "reboot" * (node is lost or "control" not in how))
+            node.start()
+        if "control" not in how:
+            await self.recover_if_asked()
+        await self.must_go_on("a machine was replaced")
+
     def prepare_etcd_goes_back(self):
         self.hold_back(self.nodes[3:])
 
