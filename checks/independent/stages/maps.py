@@ -71,10 +71,9 @@ class Maps(Stage):
             await self.kill_these([late])
             await asyncio.sleep(OFF_THE_ROLL)
         await asyncio.gather(self.cluster.etcd.stop(), self.kill_these(self.nodes))
-        self.spoil(lost, "empty")
         await self.wipe_etcd()
         for node in self.nodes:
-            self.spoil(node, "reboot" * (node is lost or "control" not in how))
+            self.spoil(node, "reboot, empty" if node is lost else "reboot" * ("control" not in how))
             node.start()
         if "control" not in how:
             await self.recover_if_asked()
