@@ -47,6 +47,7 @@ No rule can spare that case: the three nodes and etcd are, byte for byte, as the
   wait for the whole world to heal. Its other cells have not left the emptied node, so they have really lost two disks of three. They used to go on, and now wait.
 - `a_power_cut_that_costs_a_disk_and_etcds_data_is_explained_and_recover_then_loses_nothing`, in the simulator and on real processes, and `a_power_cut_that_costs_only_etcds_data_stops_no_cell_in_the_middle_of_a_drain`.
 - On real processes, `a_wiped_etcd_and_an_old_disk_lose_nothing_that_has_moved_to_nodes_which_the_old_map_lacks`.
+- The independent check's `forgotten_drain` lost commits under load before the fix, and passed with it. Its `machine_with_etcd_lost` stages the cost.
 - The model has the rule `allow-for-erasure`. Without it the checker finds the loss, and with it 3,058,943 states have none. It had missed the bug because no test had both `--wipe` and `--erasures`.
 - Seed 704279667582 passes, and is in `failed-seeds.txt`.
 

@@ -66,7 +66,7 @@ The later side was never erased. But in 27 of 200 runs a side still had a leader
 | The sides share no member, so they met only by the news of an election. If that was lost, both led for good | `rivals_that_missed_each_others_elections_still_meet` |
 | A side that had rebooted and waited for etcd did not know that it was released, so it never said so | `a_leader_stops_for_a_rival_that_has_rebooted_and_waits_for_etcd` |
 
-With the cures, 1,606 such runs had no leader on the earlier side and no loss on the later. They were not repeated on real processes.
+With the cures, 1,606 such runs had no leader on the earlier side and no loss on the later. They were not repeated on real processes, but the independent check's `rivals` stages one such meeting there, and has passed.
 
 Only read: a term that outgrows its 24 bits begins an era, so the cell is held, says so, and goes on after `recover`. That takes 16 million elections that each passed a pre-vote.
 No way was found for a cell to miss the note of a second recovery, since none is released before all cells have it, and a cell that is born later knows no era and takes any.

@@ -41,4 +41,4 @@ In `sim/tests/scenarios/backups.rs`, one for each cause. Each was seen to fail w
 
 The first cure alone made the stall more common, in 9 of the 150 runs, since more replicas were erased. The first form of the third ignored etcd's list only if the map had missed the recovery.
 That passed the 150, but left at least six stalls in 600. The second form passed all 600, with no false rivalry. It was then made to go by the newest membership in the log, not the applied one, and the 600 were not run again.
-The random runs are not in the repository, and nothing here was repeated on real processes.
+The random runs are not in the repository. The independent check's `lost_majority_returns` has since staged the first story on real processes, under load, and passed. It was not run without the cures.
