@@ -348,7 +348,8 @@ fn begin(tx: &mut Tx) -> Result<()> {
 }
 
 fn main() -> std::process::ExitCode {
-    let game = Game::new().task(step).task(audit).task(pulse).task(run_away).task(set_hunger).scheduled(gorge);
+    let game =
+        Game::new().task(step).task(audit).task(pulse).task(run_away).task(set_hunger).scheduled(gorge);
     let game = corners::add_to(releases::add_to(game.task(look).task(peek).task(glance)));
     let game = chores::add_to(features::add_to(bulk::add_to(game)));
     game.scheduled(fire).scheduled(beat).on_new_world(begin).main()
