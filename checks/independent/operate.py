@@ -39,6 +39,7 @@ def parse():
     parser.add_argument("--blows", nargs="+", choices=sorted(set(BLOWS)), help="only these faults, where any is allowed")
     parser.add_argument("--restores", type=int, default=1, help="how many of the backups are restored")
     parser.add_argument("--recover", choices=["in_turn", "at_once", "behind"], help="at the end, a majority is lost")
+    parser.add_argument("--power", action="store_true", help="a reboot loses what was not synced; not with old or damaged disks")
     parser.add_argument("--chores", nargs="+", choices=["timers", "names"], default=[], help="in the first world")
     parser.add_argument("--secure", action="store_true", help="TLS between nodes, and tokens for the admin port")
     parser.add_argument("--looks", action="store_true", help="add players whose tasks may run as remote reads")
@@ -142,13 +143,16 @@ async def operate(world, observers):
     if not options.recover:
         return await world.audit(LONGEST_TIMER - 4)
     await operations.settle()
-    safe = time.monotonic() - world.record.start
-    await asyncio.sleep(5)
+    await asyncio.sleep(-time.time() % 1)  # nftables tells the time in whole seconds.
+    moment = round(time.time()) + 5
+    loss = time.monotonic() + moment - time.time()
+    safe = loss - 5 - world.record.start
     lost = operations.pick(max(operations.minority + 1, len(world.fleet.nodes) - operations.minority - 1))
     if options.recover == "behind":
-        await operations.cut(operations.across(lost))
-        world.record.add("severed", None, None)
-        await asyncio.sleep(1.5)
+        # The rules are in place beforehand, so all links go at one instant, which the judge knows.
+        await operations.cut(operations.across(lost), f"meta time >= {moment}")
+        world.record.add("severed", None, loss - world.record.start)
+    await asyncio.sleep(loss - time.monotonic() + 1.5 * (options.recover == "behind"))
     for node in lost:
         node.departed = True
         node.send(signal.SIGKILL)

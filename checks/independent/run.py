@@ -38,6 +38,7 @@ def make_parser(description=__doc__):
     parser.add_argument("--faults", nargs="+", choices=sorted(set(NAMES + EXTRAS + STRAINS + LOSSES)), help="only these")
     parser.add_argument("--lose-node", action="store_true", help="half way, a node goes and others crash")
     parser.add_argument("--rebuild", action="store_true", help="replicas move as soon as a node is away")
+    parser.add_argument("--power", action="store_true", help="a reboot loses what was not synced; not with old or damaged disks")
     parser.add_argument("--chores", nargs="+", choices=CHORES, default=[], help="add these players; not timers with quotas")
     parser.add_argument("--looks", action="store_true", help="add players whose tasks may run as remote reads")
     parser.add_argument("--advances", action="store_true", help="the nodes lend objects before their entries commit")
@@ -63,11 +64,14 @@ async def supervise(cluster, record):
     while True:
         await asyncio.sleep(1)
         for node in cluster.nodes:
-            if node.process and node.process.poll() is not None:
+            if node.process and node.may_leave and node.has_left():
+                node.process = None
+            elif node.process and node.process.poll() is not None:
                 last_words = node.last_words()
                 rightly = node.full and node.process.returncode == 1 and "No space left" in last_words
                 rightly |= node.may_fail and node.process.returncode == 1 and "disk" in last_words
-                if node.may_be_killed and node.process.returncode == -signal.SIGKILL:
+                is_starved = node.process.returncode == -signal.SIGABRT and "memory allocation of" in node.life()
+                if node.may_be_killed and (node.process.returncode == -signal.SIGKILL or is_starved):
                     rightly, node.kills = True, node.kills + 1
                 record.add("rotten", node.name, node.rotten_files())
                 record.add("note" if rightly else "exit", node.name, [node.process.returncode, last_words])
