@@ -18,6 +18,8 @@ pub(super) enum Cut {
     Rest,
     /// All but one item of each collection, and whatever is long.
     Most,
+    /// As `Most`, but nothing of the map itself.
+    Around,
     Long,
     Nothing,
 }
@@ -40,11 +42,12 @@ impl Collections {
         cut: Cut,
         more: &[Field<'a>],
     ) -> Value<'a> {
-        let may_cut = cut != Cut::Nothing;
-        let is_collection =
-            matches!(cut, Cut::Rest | Cut::Most) && self.0.contains(&std::ptr::from_ref(value).addr());
-        let copy = |at, part| self.excerpt(part, path.and_then(|path| path.strip_prefix(&[at])), cut, more);
         let is_there = path.is_some_and(<[usize]>::is_empty);
+        let cut = if is_there && cut == Cut::Around { Cut::Nothing } else { cut };
+        let may_cut = cut != Cut::Nothing;
+        let is_collection = matches!(cut, Cut::Rest | Cut::Most | Cut::Around)
+            && self.0.contains(&std::ptr::from_ref(value).addr());
+        let copy = |at, part| self.excerpt(part, path.and_then(|path| path.strip_prefix(&[at])), cut, more);
         let way = |stride| path.and_then(<[usize]>::first).map(|at| at / stride).filter(|_| may_cut);
         let kept = |length: usize, stride| match way(stride) {
             Some(at) if cut == Cut::Rest && stride == 1 && !is_collection => 0..at + 1,

@@ -7,94 +7,41 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::mem::discriminant;
 
 use rmpv::ValueRef as Value;
-use rmpv::decode::read_value_ref_with_max_depth;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::doubts::{self, Doubt, Proof};
 use super::excerpt::{Collections, Field, MAX_KEPT_ITEMS, encode};
+use super::noted::{Written, chain, digest, digest_by, items_of, outline, parse, text};
 use super::numbers::would_be_rounded;
 use super::reader::Notes;
-use super::trials::{Reading, Reread, Trials};
-use super::unknown::{Balance, MAX_LEVELS};
-use super::writer::NOTE;
+use super::trials::{Reread, Trials};
+use super::unknown::Balance;
 
 /// A lost value is looked for in at most this many fields.
 const MAX_CANDIDATES: usize = 64;
 
 /// Fails if the type has taken something in `stored` for what it is not. It has written that again as `noted`.
 pub(super) fn check(
-    mut stored: &[u8],
-    mut noted: &[u8],
+    stored: &[u8],
+    noted: &[u8],
     notes: &Notes,
     balance: &Balance<'_>,
     reread: Reread<'_>,
 ) -> Result<(), String> {
-    let stored = read_value_ref_with_max_depth(&mut stored, MAX_LEVELS).map_err(|it| it.to_string())?;
-    let noted = read_value_ref_with_max_depth(&mut noted, MAX_LEVELS).map_err(|it| it.to_string())?;
+    let (stored, noted) = (parse(stored)?, parse(noted)?);
     if digest(&stored) == digest(&noted) {
         return Ok(());
     }
     let (hidden, has_passed_over) = (&notes.hidden.borrow(), notes.has_passed_over);
-    let (path, steps, guesses, collections, doubts) = Default::default();
+    let (path, steps, guesses, collections, doubts, doubted) = Default::default();
     let mut comparison =
-        Comparison { hidden, has_passed_over, balance, path, steps, guesses, collections, doubts };
+        Comparison { hidden, has_passed_over, balance, path, steps, guesses, collections, doubts, doubted };
     comparison.check(&stored, Some(&noted))?;
     let Comparison { collections, doubts, .. } = comparison;
-    settle(&doubts, &Trials { whole: &stored, collections, reread, has_passed_over, tried_bytes: 0.into() })
-}
-
-/// A name that went out of our sight in the map at `path`, and is not written again.
-struct Doubt<'a> {
-    path: Vec<usize>,
-    name: &'a str,
-    value: &'a Value<'a>,
-    proof: Proof<'a>,
-    /// Doubts with the same question have the same answer.
-    question: Option<u128>,
-}
-
-/// What would settle a doubt.
-enum Proof<'a> {
-    /// The struct lacks no field. It remains to show that no other field or variant would take the value.
-    IsAdded { fields: &'a [Field<'a>], has_tag: bool, question_of_fit: u128 },
-    /// The struct reads the name, though it may be `missing` some field. That holds for all `copies` of the map.
-    IsRead { missing: Option<&'a str>, copies: Option<u128> },
-}
-
-fn settle(doubts: &[Doubt], trials: &Trials) -> Result<(), String> {
-    let mut settled = BTreeSet::new();
-    for Doubt { path, name, value, proof, question } in doubts {
-        let copies = if let Proof::IsRead { copies, .. } = proof { *copies } else { None };
-        if question.iter().chain(&copies).any(|it| settled.contains(it)) {
-            continue;
-        }
-        let trial = trials.of(path, name)?;
-        let shown = match *proof {
-            Proof::IsAdded { fields, has_tag, question_of_fit } => {
-                if settled.insert(question_of_fit) && trial.has_field_for(value, fields.len(), has_tag) {
-                    return Err(format!(
-                        "`{name}` is stored but unknown, and may be a field that is missing"
-                    ));
-                }
-                if trial.has_rival(value, fields.iter().filter_map(|(name, _)| text(name))) {
-                    return Err(format!(
-                        "`{name}` is stored but unknown, and may belong to an earlier untagged variant"
-                    ));
-                }
-                *question
-            }
-            Proof::IsRead { missing, copies } => match trial.reading() {
-                Reading::Never => return Err(refusal(missing, name)),
-                Reading::Always => *question,
-                Reading::Here => copies,
-            },
-        };
-        settled.extend(shown);
-    }
-    Ok(())
+    let trials = Trials { whole: &stored, collections, reread, has_passed_over, tried_bytes: 0.into() };
+    doubts::settle(&doubts, &trials, &noted)
 }
 
 struct Comparison<'a> {
@@ -104,60 +51,14 @@ struct Comparison<'a> {
     balance: &'a Balance<'a>,
     /// From the whole to the part that is being compared.
     path: Vec<usize>,
-    /// Stand for the fields on that path. The items of a collection are all alike.
+    /// Stand for the fields on that path.
     steps: Vec<u64>,
     /// The stored keys on that path that are not written again, such as the old names of variants.
     guesses: Vec<&'a Value<'a>>,
     collections: Collections,
     doubts: Vec<Doubt<'a>>,
-}
-
-/// A map as the type has written it, and what [the writer](super::writer) has noted of it.
-#[derive(Default)]
-struct Written<'a> {
-    fields: &'a [Field<'a>],
-    /// `None` unless it is a struct.
-    name: Option<&'a Value<'a>>,
-    tag: Option<&'a Field<'a>>,
-    /// `None` if there is no telling.
-    skipped: Option<&'a [Value<'a>]>,
-    /// Stands for the types of its fields.
-    types: Option<&'a Value<'a>>,
-    is_collection: bool,
-}
-
-impl<'a> Written<'a> {
-    fn of(entries: &'a [Field<'a>]) -> Written<'a> {
-        match entries {
-            [fields @ .., (key, note)] if text(key) == Some(NOTE) => {
-                let Value::Array(note) = note else {
-                    return Written { fields, skipped: Some(&[]), is_collection: true, ..Written::default() };
-                };
-                let tag = fields.first().filter(|_| note.get(1) == Some(&Value::Boolean(true)));
-                let skipped =
-                    if let Some(Value::Array(names)) = note.get(2) { Some(&names[..]) } else { None };
-                Written { fields, name: note.first(), tag, skipped, types: note.get(3), is_collection: false }
-            }
-            fields => Written { fields, skipped: Some(&[]), ..Written::default() },
-        }
-    }
-
-    /// What tells it from other structs.
-    fn about(&self) -> [&'a Value<'a>; 3] {
-        [self.name, self.tag.map(|it| &it.1), self.types].map(|it| it.unwrap_or(&Value::Nil))
-    }
-
-    fn names(&self) -> impl Iterator<Item = &'a Value<'a>> {
-        self.fields.iter().map(|(name, _)| name).chain(self.skipped.unwrap_or_default())
-    }
-}
-
-/// The items of a list as the type has written it, and whether it is a collection.
-fn items_of<'a>(noted: &'a [Value<'a>]) -> (&'a [Value<'a>], bool) {
-    match noted {
-        [items @ .., last] if text(last) == Some(NOTE) => (items, true),
-        items => (items, false),
-    }
+    /// The path of the last of them.
+    doubted: Vec<usize>,
 }
 
 impl<'a> Comparison<'a> {
@@ -233,11 +134,8 @@ impl<'a> Comparison<'a> {
         let skipped = written.skipped.unwrap_or_default().iter().map(|name| (spelling(name), None));
         let fields = written.fields.iter().map(|field| (spelling(&field.0), Some(field)));
         let mut missing = BTreeMap::from_iter(fields.chain(skipped));
-        let about = self
-            .has_passed_over
-            .then(|| xxh3_64(&encode(written.about())))
-            .filter(|_| !written.is_collection);
-        let step = |key| about.map_or(0, |about| about ^ digest(key));
+        let has_passed_over = self.has_passed_over;
+        let step = |key| if has_passed_over { written.step(key) } else { 0 };
         let (mut lost, mut may_be_another) = (Vec::new(), false);
         for (at, (name, value)) in stored.iter().enumerate() {
             match missing.remove(&spelling(name)) {
@@ -249,45 +147,28 @@ impl<'a> Comparison<'a> {
             }
         }
         let lacks_nothing = written.skipped.is_some() && missing.is_empty() && !may_be_another;
-        let is_struct = written.name.is_some() || written.skipped.is_none();
         let candidates = Vec::from_iter(missing.values().flatten().copied().take(MAX_CANDIDATES));
-        let contents = LazyCell::new(|| xxh3_128(&encode(stored.iter().map(|it| &it.1))));
+        let likeness = LazyCell::new(|| match has_passed_over {
+            true => [0, outline(stored), xxh3_64(&encode(stored.iter().flat_map(|(key, it)| [key, it])))],
+            false => [0; 3],
+        });
         for at in lost {
-            let (key, value) = &stored[at];
+            let field @ (key, value) = &stored[at];
             let echoes = Vec::from_iter(candidates.iter().copied().filter(|it| is_same(value, &it.1)));
             if let Some(name) = text(key).filter(|name| self.is_hidden(name)) {
-                let path = self.path.clone();
-                if is_struct && lacks_nothing {
-                    let (fields, has_tag) = (written.fields, written.tag.is_some());
-                    let fit = question_of_fit(&written, value);
-                    let proof = Proof::IsAdded { fields, has_tag, question_of_fit: xxh3_128(&fit) };
-                    // Only a variant that was passed over could care what the name is.
-                    let key = if self.has_passed_over { key } else { &Value::Nil };
-                    let question = Some(self.here([fit, encode([key])].concat()));
-                    self.doubts.push(Doubt { path, name, value, proof, question });
+                if written.is_struct() && lacks_nothing {
+                    self.doubt(at, field, Proof::IsAdded { written, place: self.place() });
                     continue;
                 }
-                let is_suspect = if is_paired { is_struct } else { self.balance.has_lost(name) };
+                let is_suspect = if is_paired { written.is_struct() } else { self.balance.has_lost(name) };
                 if is_suspect {
-                    let question = (is_paired && !may_be_another).then(|| {
-                        self.here(question(
-                            &written,
-                            stored,
-                            &self.guesses,
-                            &stored[at],
-                            &echoes,
-                            &candidates,
-                        ))
+                    let questions = (is_paired && !may_be_another).then(|| {
+                        let question = question(&written, stored, &self.guesses, field, &echoes, &candidates);
+                        let question = chain(xxh3_64(&question), self.place());
+                        likeness.map(|likeness| chain(question, likeness))
                     });
-                    let copies = question.filter(|_| self.has_passed_over).map(|it| it ^ *contents);
                     let missing = missing.keys().find_map(|it| it.as_ref().ok().copied());
-                    self.doubts.push(Doubt {
-                        path,
-                        name,
-                        value,
-                        proof: Proof::IsRead { missing, copies },
-                        question,
-                    });
+                    self.doubt(at, field, Proof::IsRead { missing, questions });
                 }
             }
             self.enter(2 * at, 0, key, None)?;
@@ -301,13 +182,19 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
-    /// Makes a question one about this place, if an untagged enum on the way to it may have a say. A step counts
-    /// once, so that a tree has few places.
-    fn here(&self, mut question: Vec<u8>) -> u128 {
-        if self.has_passed_over {
-            question.extend(BTreeSet::from_iter(&self.steps).into_iter().flat_map(|step| step.to_le_bytes()));
-        }
-        xxh3_128(&question)
+    fn doubt(&mut self, at: usize, field: &'a Field<'a>, proof: Proof<'a>) {
+        let shared = self.path.iter().zip(&self.doubted).take_while(|(one, other)| one == other).count();
+        let rest = [&self.path[shared..], &[2 * at + 1]].concat();
+        self.doubted.truncate(shared);
+        self.doubted.extend(&rest);
+        self.doubts.push(Doubt { path: (shared, rest), field, proof });
+    }
+
+    /// Stands for this place in the type, if an untagged enum on the way to it may have a say. A step counts once,
+    /// so that a tree has few places.
+    fn place(&self) -> u64 {
+        let steps = self.steps.iter().copied().filter(|_| self.has_passed_over);
+        BTreeSet::from_iter(steps).into_iter().fold(0, chain)
     }
 
     fn is_hidden(&self, name: &str) -> bool {
@@ -342,50 +229,9 @@ fn question(
     encode(parts)
 }
 
-/// The same for whether a `lost` value would fit some field. That is taken to depend only on its kind.
-fn question_of_fit(written: &Written, value: &Value) -> Vec<u8> {
-    let kind = Value::from(BuildHasherDefault::<DefaultHasher>::new().hash_one(discriminant(value)));
-    encode([&kind].into_iter().chain(written.about()).chain(written.names()))
-}
-
-fn text<'a>(value: &Value<'a>) -> Option<&'a str> {
-    if let Value::String(text) = value { text.into_str() } else { None }
-}
-
 /// Any key, in a form that can be ordered.
 fn spelling<'a>(key: &'a Value<'a>) -> Result<&'a str, u64> {
     text(key).ok_or_else(|| digest(key))
-}
-
-/// Whether these two encodings differ at most in the order of lists and maps.
-pub(super) fn is_reordering(one: &[u8], other: &[u8]) -> bool {
-    let digest = |mut bytes| read_value_ref_with_max_depth(&mut bytes, MAX_LEVELS).ok().map(|it| digest(&it));
-    one == other || digest(one) == digest(other)
-}
-
-/// Leaves out notes, and the order of lists and maps.
-fn digest(value: &Value) -> u64 {
-    digest_by(value, &|_| true)
-}
-
-/// The same, of the fields whose names are `chosen`.
-fn digest_by(value: &Value, chosen: &impl Fn(&str) -> bool) -> u64 {
-    let digest = |value: &Value| digest_by(value, chosen);
-    let sum = |digests: &mut dyn Iterator<Item = u64>, seed| {
-        xxh3_64_with_seed(&digests.fold(0, u64::wrapping_add).to_le_bytes(), seed)
-    };
-    let entry = |(key, it): &Field| xxh3_64_with_seed(&digest(it).to_le_bytes(), digest(key));
-    match value {
-        Value::Array(items) => sum(&mut items_of(items).0.iter().map(digest), 1),
-        Value::Map(entries) => sum(
-            &mut Written::of(entries).fields.iter().filter(|it| text(&it.0).is_none_or(chosen)).map(entry),
-            2,
-        ),
-        Value::String(text) => xxh3_64_with_seed(text.as_bytes(), 3),
-        other => other
-            .as_u64()
-            .map_or_else(|| xxh3_64(&encode([other])), |it| xxh3_64_with_seed(&it.to_le_bytes(), 4)),
-    }
 }
 
 fn is_same(stored: &Value, noted: &Value) -> bool {
@@ -430,16 +276,6 @@ fn is_rounded(stored: &Value, understood: &Value) -> bool {
         (_, Some(stored), &Value::F64(read)) => stored as f64 == read && stored != read as i128,
         _ => false,
     }
-}
-
-fn refusal(missing: Option<&str>, stranger: &str) -> String {
-    let hidden = || {
-        format!(
-            "`{stranger}` is stored but unknown, and serde does not show whether its struct has it under \
-             another name, as in one that is flattened"
-        )
-    };
-    missing.map_or_else(hidden, |field| looks_renamed(field, stranger))
 }
 
 /// A zero in the place of `field` would be a wrong answer.

@@ -5,16 +5,18 @@
 //! | just what the type has | one pass, as fast as plain serde | `reader` |
 //! | fewer fields | they are filled in | `fields`, `variants`, `zero` |
 //! | more fields | they are kept, or the write is refused | `unknown` |
-//! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread`, `trials` |
+//! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread`, `doubts`, `trials` |
 //! | an untagged variant that has changed, and fits a later one | `wrong_type` | `complaints`, `trials` |
 //! | a number that does not fit | `wrong_type` | `numbers`, `misread` |
 //! | an older version | the game's upgrade function runs | here |
 //! | a newer version | `outdated` | here |
 
 mod complaints;
+mod doubts;
 mod excerpt;
 mod fields;
 mod misread;
+mod noted;
 mod numbers;
 mod reader;
 mod storable;
@@ -118,7 +120,7 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
     let reread = |body: &[u8]| {
         let value =
             decode::<T, false>(body, &Notes::default()).or_else(|_| decode_carefully(body).map(|it| it.0));
-        rewrite::<T, false>(&value.ok()?, body, what).ok()
+        rewrite::<T, true>(&value.ok()?, body, what).ok()
     };
     let find = |value: &T, understood: &[u8], notes| {
         let noted = rewrite::<T, true>(value, body, what)?;

@@ -9,7 +9,7 @@ use rmpv::ValueRef as Value;
 
 use super::complaints::{self, Complaint};
 use super::excerpt::{Collections, Cut, Field, encode};
-use super::misread::is_reordering;
+use super::noted::is_reordering;
 use super::unknown::Unknown;
 use crate::host::MAX_OBJECT_BYTES;
 
@@ -21,7 +21,7 @@ const LEAST_BYTES: usize = 512;
 const SPARE_NUMBERS: usize = 8;
 const NONSENSE: Value = Value::Ext(0, &[0]);
 
-/// Reads bytes as the type, and gives what that writes. `None` if they do not fit.
+/// Reads bytes as the type, and gives what that writes, with notes. `None` if they do not fit.
 pub(super) type Reread<'a> = &'a dyn Fn(&[u8]) -> Option<Vec<u8>>;
 
 pub(super) struct Trials<'a> {
@@ -49,6 +49,11 @@ impl<'a> Trials<'a> {
         Err(format!("`{name}` is stored in too many places to make sure that each reads it"))
     }
 
+    /// What the type writes if the map at `path` is the only item of each collection on the way.
+    pub fn alone(&self, path: &[usize]) -> Option<Vec<u8>> {
+        self.read(&self.excerpt(path, Cut::Around, &[])).0
+    }
+
     fn excerpt(&self, path: &[usize], cut: Cut, more: &[Field]) -> Vec<u8> {
         encode([&self.collections.excerpt(self.whole, Some(path), cut, more)])
     }
@@ -69,25 +74,27 @@ pub(super) struct Trial<'a> {
     complaints: Vec<Complaint>,
 }
 
-/// How a struct turns out to read a name.
-pub(super) enum Reading {
-    Never,
-    /// So does any other that looks like it.
-    Always,
-    /// It may be an untagged variant, and have a twin that does not.
-    Here,
+/// The structs that look like one, and for which its trial holds too.
+#[derive(Clone, Copy)]
+pub(super) enum Scope {
+    All,
+    /// Those with the same names and kinds of values inside. It is an untagged variant, or within one.
+    SameOutline,
+    /// Its copies. It may have a twin that only some value tells from it.
+    SameContents,
 }
 
 impl<'a> Trial<'a> {
-    pub fn reading(&self) -> Reading {
-        match self.with(&nonsense(self.name)) {
-            (Some(written), _) if written.len() == self.written.len() => Reading::Never,
-            // An untagged enum would have the last word, or take another variant.
-            (None, complaints) if matches!(complaints.last(), Some(Complaint::WrongKind { .. })) => {
-                Reading::Always
-            }
-            _ if self.trials.has_passed_over => Reading::Here,
-            _ => Reading::Always,
+    /// `None` unless the struct reads the name.
+    pub fn reads(&self) -> Option<Scope> {
+        let (written, complaints) = self.with(&nonsense(self.name));
+        let is_of_outline = |complaint: &Complaint| !matches!(complaint, Complaint::Other(_));
+        // An untagged enum may take another variant. If it finds none, it has the last word.
+        match (written, complaints.split_last()) {
+            (Some(written), _) if written.len() == self.written.len() => None,
+            (None, Some((Complaint::WrongKind { .. }, _))) => Some(Scope::All),
+            (None, Some((_, others))) if others.iter().all(is_of_outline) => Some(Scope::SameOutline),
+            _ => Some(Scope::SameContents),
         }
     }
 

@@ -493,14 +493,14 @@ fn a_rename_further_in_does_not_turn_an_untagged_variant_into_another() {
 #[test]
 fn an_untagged_enum_gets_no_answer_from_a_struct_like_its_variant_elsewhere() {
     parts! {
-        #[serde(tag = "is")] enum Tagged { Sword(Sword), Boxed { it: Sword } }
+        #[serde(tag = "is")] enum Tagged { Boxed { it: Sword } }
         #[serde(untagged)] enum Gear { Pair { edge: u8, other: u8 }, One(Sword) }
     }
     heroes! {
-        struct Bag { spare: Tagged, gear: Gear }
+        struct Bag { chest: Tagged, gear: Gear }
     }
     let sword = json!({"edge": 1, "second": 7});
-    let outcome = read::<Bag>(&mut world_with(json!({"spare": {"is": "Boxed", "it": sword}, "gear": sword})));
+    let outcome = read::<Bag>(&mut world_with(json!({"chest": {"is": "Boxed", "it": sword}, "gear": sword})));
     assert_rejected(outcome, "wrong_type", "`second`");
 }
 
@@ -644,9 +644,7 @@ fn an_untagged_variant_is_read_with_every_choice_of_eight_added_fields() {
     assert_eq!(read::<Bag>(&mut world_with((0..256).map(item).collect())).unwrap().0.len(), 256);
 }
 
-/// A known bug: `journal/bugs/added-field-refused.md`.
 #[test]
-#[should_panic(expected = "an added field is refused beside a converted one")]
 fn an_added_field_is_read_beside_one_that_is_converted_out_of_sight() {
     fn lower<'de, D: serde::Deserializer<'de>>(from: D) -> Result<String, D::Error> {
         Ok(String::deserialize(from)?.to_lowercase())
@@ -660,6 +658,38 @@ fn an_added_field_is_read_beside_one_that_is_converted_out_of_sight() {
     let pets = json!([{"name": "Zed", "new": 1}, {"name": "ann", "new": 2}]);
     let outcome = read::<Stable>(&mut world_with(json!({"is": "Pets", "pets": pets})));
     assert!(outcome.is_ok(), "an added field is refused beside a converted one");
+}
+
+#[test]
+fn a_set_of_variants_that_are_converted_shows_a_rename_and_bears_an_added_field() {
+    fn lower<'de, D: serde::Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+        Ok(String::deserialize(from)?.to_lowercase())
+    }
+    parts! {
+        #[serde(untagged)]
+        enum Pet {
+            Cat { #[serde(deserialize_with = "lower")] name: String, toys: Vec<u8> },
+            Dog { #[serde(deserialize_with = "lower")] name: String, toys: Vec<bool>, lead: Option<u8> },
+        }
+    }
+    heroes! {
+        struct Pets(BTreeSet<Pet>);
+    }
+    let cat = json!({"name": "Zed", "toys": [1, 2], "new": {"since": 1}});
+    let dog = json!({"name": "Ann", "toys": [true, false], "lead": 1, "new": {"since": 1}});
+    assert_eq!(read::<Pets>(&mut world_with(json!([dog, cat]))).unwrap().0.len(), 2);
+    let dog = json!({"name": "Ann", "toys": [true, false], "leash": 1});
+    assert_rejected(read::<Pets>(&mut world_with(json!([dog, cat]))), "wrong_type", "`leash`");
+}
+
+#[test]
+fn an_alias_is_read_in_any_number_of_untagged_variants_that_have_no_twin() {
+    heroes! {
+        #[serde(untagged)] enum Gear { Gold(u64), Ring { id: u16 }, Belt { #[serde(alias = "price")] worth: u16 } }
+        struct Bag(Vec<Gear>);
+    }
+    let items = (0..10_000).map(|price| json!({"price": price})).collect();
+    assert_eq!(read::<Bag>(&mut world_with(items)).unwrap().0[9999], Gear::Belt { worth: 9999 });
 }
 
 #[test]
