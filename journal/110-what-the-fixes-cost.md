@@ -77,5 +77,6 @@ Measured once each, on a crowded machine:
 - A session's [unacknowledged answers](bugs/fat-session.md) count against its player's rate.
 - New limits: [8,192 values](bugs/costly-arguments.md) in a task's arguments, whose size also counts against the rate, [1,000 levels](bugs/too-deep.md) in an object, and
   [100,000 distant timers](bugs/dead-alarms.md) that an account may cancel in a day.
-- An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one. So does any build for an unknown field in [most flattened structs](bugs/renamed-out-of-sight.md), or one that [may belong to an earlier untagged variant](bugs/untagged-falls-through.md#what-it-cost). An alias inside an untagged enum is good for about 4,000 different items in one object.
+- An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one. So does any build for an unknown field in [most flattened structs](bugs/renamed-out-of-sight.md), or one that [may belong to an earlier untagged variant](bugs/untagged-falls-through.md#what-it-cost). An alias in untagged variants that only a value tells apart is good for about 4,000 different items in one object.
+- An object that is not cached yet is [decoded twice](bugs/two-panics-in-drop.md#what-it-cost), unless it has nothing to drop.
 - A game with an allocator of its own [must wrap it](bugs/runaway-holds-allocator.md), or its nodes do not start.

@@ -15,10 +15,9 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [three-objects-bar-views](bugs/three-objects-bar-views.md) | `objects_whose_views_run_away_bar_no_other_objects_view` |
-| [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_while_one_cached_object_is_dropped_go_no_further` |
+| [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
-| [added-field-refused](bugs/added-field-refused.md) | `an_added_field_is_read_beside_one_that_is_converted_out_of_sight` |
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 

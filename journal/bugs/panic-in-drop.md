@@ -18,7 +18,7 @@ its task, so an object that panics when dropped is `panicked` and is not stored.
 Two writes of a thread-local for each cached object that is dropped. No encoding changed.
 
 Rust aborts if a second part of one object panics while the first unwinds. Within a task that is a runaway, and nothing is stored. Such an object that another build
-has stored [still ends the process](two-panics-in-drop.md) when it leaves the cache.
+has stored [still ended the process](two-panics-in-drop.md) when it left the cache.
 
 ## Tests
 
@@ -31,4 +31,4 @@ The first case, on a real node, now passes.
 
 ## Attempts to break it
 
-A cached object with two parts that panic does end the process. That is [open](two-panics-in-drop.md).
+A cached object with two parts that panic did end the process. That is [narrowed](two-panics-in-drop.md).

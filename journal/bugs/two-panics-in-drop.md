@@ -1,6 +1,6 @@
 # `two-panics-in-drop`: two panics while one cached object is dropped end the node
 
-**Open.**
+**Narrowed:** the case that showed it is fixed, and [a rarer one](#what-is-left) is open.
 
 ## How it showed
 
@@ -13,16 +13,24 @@ Rust aborts if a second panic begins while the first unwinds. That cannot be cau
 
 ## Fix
 
-None yet. **One was built, and dropped.** Objects that had been decoded from stored bytes were dropped on a thread of their own. At a second panic the panic hook, which runs before the abort, never returned,
+A task that decodes a stored object decodes it twice, and drops one copy before the other is cached (`decode_object` in `crates/api/src/encoding.rs`). The abort then falls within the task, where
+it is a runaway: the call is barred, and the node lives. A clone would be cheaper, but may share its parts through an `Arc`, and then drops nothing. The object can still be deleted unread, or read by a build without those `Drop`s.
+
+**Another fix was built, and dropped.** Objects that had been decoded from stored bytes were dropped on a thread of their own. At a second panic the panic hook, which runs before the abort, never returned,
 and a new thread took over and leaked that type. The process lived, and went on dropping other objects. But a thread in the hook holds the standard library's lock on it, so the next `take_hook` hung for good, as the test
 harness showed. Every game would also have paid a lock and a queue for each such object, and had its leaders wait for that thread. A hang is worse than a restart.
 
-Left to try: drop a copy of each object within the task that decodes it. The abort would then be a runaway, but each object that is read from disk would be copied once more, and this one could not be read at all.
+## What is left
+
+The copy must panic as the cached object would. It need not if a `Drop` depends on something that is not stored: a clock, a static, or a field that serde skips. The last matters only after a write, where the task drops what its handler wrote
+and the cache gets what was read back. One more decoding of every write would cover that. We did not build it, since every game would pay on every write.
 
 ## What it cost
 
-Nothing.
+An object that is not cached yet is decoded twice, unless it has nothing to drop, and an upgrade function runs twice. COST No encoding changed.
 
 ## Tests
 
-`two_panics_while_one_cached_object_is_dropped_go_no_further`, in `crates/api/tests/handlers/attempts.rs`, is expected to fail.
+`two_panics_while_one_cached_object_is_dropped_go_no_further` failed before the fix. It has moved to `crates/node/tests/process/runaways.rs` and runs a real node, since only a node outlives an abort within a task. It has the same object.
+
+`two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further`, in `crates/api/tests/handlers/attempts.rs`, is expected to fail.

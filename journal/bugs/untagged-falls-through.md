@@ -22,7 +22,7 @@ variant was passed over, and a trial shows what those variants make of a name. A
 - A variant that was passed over knows its name.
 - Those variants know every name that was read, and one of them has failed on a value, or lacks a field of the kind of the unknown value. A variant that flattens a struct hides what it knows, and is taken to know all.
 
-Where a variant was passed over, structs share a trial only if they are in the same place in the type. A name that is read through an alias inside an untagged enum gets a trial for each different item, so no twin answers for another.
+Where a variant was passed over, structs share a trial only if they are in the same place in the type. The trial of an alias inside an untagged enum holds only for items with the same names and kinds of values. If some variant has failed on a value, it may be a twin, and the trial holds only for exact copies.
 
 Our guess was to compare the errors with and without the unknown field. That would miss a variant which fails on a widened number before it comes to the field. So the name goes first, with nonsense for its value.
 
@@ -47,7 +47,7 @@ So give the object a new version when an untagged enum changes in any other way 
 ## What it cost
 
 - An older build gives `wrong_type` for a field that was added to an untagged variant, in the two cases above. A field that is added to the first variant, or to one that reads a name which no earlier one has, is read unless its own name is an earlier one's.
-- An object with more than about 4,000 different items that are read through an alias inside an untagged enum is `wrong_type`, if any variant in it is passed over. It needs a new version.
+- An object with more than about 4,000 different items that are read through an alias inside an untagged enum is `wrong_type`, if another variant fails on one of their values, or takes them too. It needs a new version.
 - One write of a thread-local for each variant that is passed over. No encoding changed, and an object that holds just what its type writes has no trials.
 
 ## Tests
@@ -64,4 +64,4 @@ give the right answer or refuse, and its writes must lose nothing. It failed bef
 
 ## Attempts to break it
 
-The property test found a false refusal in the fix as first built: the complaints about a tuple's second item were held against its first.
+The property test found a false refusal in the fix as first built: the complaints about a tuple's second item were held against its first. And at first each different item with an alias had its own trial, so that the newer build refused 5,000 of them: `an_alias_is_read_in_any_number_of_untagged_variants_that_have_no_twin`.

@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::cell::{Cell, OnceCell};
 use std::fmt::Display;
+use std::mem::needs_drop;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use serde::Serialize;
 use crate::depth::{MAX_VALUES, Shallow};
 use crate::host::{CACHING_AS_WRITTEN, Decoded, MAX_OBJECT_BYTES, Value};
 use crate::schema::{self, Unknown};
-use crate::{Key, Object, Result, Task, code, nesting, reference, reject};
+use crate::{Key, Object, Result, Task, code, nesting, panics, reference, reject};
 
 /// Room for a few numbers to grow, so that a rewritten object seldom outgrows its buffer.
 const SPARE_BYTES: usize = 64;
@@ -113,6 +114,10 @@ pub(crate) fn decode_object<T: Object>(
         }
     }
     let (object, more) = schema::read::<T>(value.bytes(), key)?;
+    // Two panics in one drop are an abort. Here that stops only the task, and in the cache it would end the node.
+    if needs_drop::<T>() {
+        panics::discard(schema::read_again::<T>(value.bytes(), key));
+    }
     let (object, more) = (Arc::new(object), more.map(Arc::<Unknown>::from));
     if let Some(more) = &more {
         unknown.get_or_init(|| more.clone());

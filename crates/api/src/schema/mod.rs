@@ -69,6 +69,14 @@ pub(crate) fn read<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result<Read
     }
 }
 
+/// Another copy of what [`read`] has given, which shares nothing with that. It takes no second comparison.
+pub(crate) fn read_again<T: Storable>(bytes: &[u8], what: &dyn Display) -> Option<T> {
+    match unstamp(bytes) {
+        (version, body) if version == T::STORED_VERSION => decode_unchecked(body),
+        _ => T::from_older(Older { bytes, what }).ok(),
+    }
+}
+
 /// Decodes what this build has just written. A field that is missing from that is lost, and not new.
 pub(crate) fn read_back<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result<Read<T>> {
     let notes = Notes::default();
@@ -117,11 +125,7 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
             type_name::<T>()
         )
     };
-    let reread = |body: &[u8]| {
-        let value =
-            decode::<T, false>(body, &Notes::default()).or_else(|_| decode_carefully(body).map(|it| it.0));
-        rewrite::<T, true>(&value.ok()?, body, what).ok()
-    };
+    let reread = |body: &[u8]| rewrite::<T, true>(&decode_unchecked(body)?, body, what).ok();
     let find = |value: &T, understood: &[u8], notes| {
         let noted = rewrite::<T, true>(value, body, what)?;
         Unknown::find(body, [understood, &noted], notes, &reread).map_err(|error| misfit(&error))
@@ -138,6 +142,10 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
         }
         (Err(error), _) => Err(misfit(&error)),
     }
+}
+
+fn decode_unchecked<T: Storable>(body: &[u8]) -> Option<T> {
+    decode::<T, false>(body, &Notes::default()).or_else(|_| decode_carefully(body).map(|it| it.0)).ok()
 }
 
 /// Serde names only the first field that is missing, so each pass learns of one more.

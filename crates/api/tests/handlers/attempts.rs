@@ -155,18 +155,25 @@ fn a_panic_while_a_cached_object_is_dropped_goes_no_further() {
 /// A known bug: `journal/bugs/two-panics-in-drop.md`. The test starts itself again, as the process that may end.
 #[test]
 #[should_panic(expected = "dropping a cached object has ended the process")]
-fn two_panics_while_one_cached_object_is_dropped_go_no_further() {
+fn two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further() {
     const IS_CHILD: &str = "UNZONED_TEST_DROPS_TWO_ESCROWS";
+    fn unpaid() -> Escrow {
+        Escrow(5)
+    }
     #[derive(Object, Serialize, Deserialize, Clone)]
-    struct Deal(Escrow, Escrow);
+    struct Deal {
+        #[serde(skip, default = "unpaid")]
+        _ours: Escrow,
+        #[serde(skip, default = "unpaid")]
+        _theirs: Escrow,
+    }
     if std::env::var_os(IS_CHILD).is_some() {
         let mut world = World::new();
-        world.put("deal", json!([5, 6]));
-        world.run(|tx| tx.read(Ref::<Deal>::singleton()).map(drop)).unwrap();
+        world.run(|tx| tx.create(Ref::singleton(), Deal { _ours: Escrow(0), _theirs: Escrow(0) })).unwrap();
         return world.objects.clear();
     }
     let mut child = Command::new("sh");
-    child.args(["-c", r#"ulimit -c 0; exec "$0" two_panics_while_one_cached_object"#]);
+    child.args(["-c", r#"ulimit -c 0; exec "$0" two_panics_that_only_the_cached_copy"#]);
     let ending = child.arg(std::env::current_exe().unwrap()).env(IS_CHILD, "").output().unwrap().status;
     assert!(ending.code().is_some(), "dropping a cached object has ended the process");
 }

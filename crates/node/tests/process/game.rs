@@ -105,6 +105,39 @@ fn read_tomes(tx: &mut Tx, count: u32) -> Result<u32> {
     tomes.iter().map(|tome| Ok(u32::from(tx.read(tome)?.0.0))).sum()
 }
 
+/// Gold must be paid out, and never just dropped.
+#[derive(Serialize, Deserialize, Clone)]
+struct Escrow(u64);
+
+impl Drop for Escrow {
+    fn drop(&mut self) {
+        assert!(self.0 == 0, "gold was dropped");
+    }
+}
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Deal(Escrow, Escrow);
+
+/// A deal as an earlier build had it.
+#[derive(Object, Serialize, Deserialize, Clone)]
+#[object(kind = "deal")]
+struct Bargain(u64, u64);
+
+#[task]
+fn strike_deal(tx: &mut Tx) -> Result<()> {
+    tx.create(Ref::singleton(), Bargain(5, 6))
+}
+
+#[task]
+fn read_deal(tx: &mut Tx) -> Result<()> {
+    tx.read(Ref::<Deal>::singleton()).map(drop)
+}
+
+#[task]
+fn delete_deal(tx: &mut Tx) -> Result<()> {
+    tx.delete(Ref::<Deal>::singleton())
+}
+
 fn recurse(depth: u64) -> u64 {
     if black_box(depth) == u64::MAX { 0 } else { black_box([recurse(depth + 1); 100])[0] }
 }
@@ -249,6 +282,7 @@ fn node() {
     let game = game.task(dawdle).task(echo).task(greet).operator(reset).scheduled(tick);
     let game = game.task(count_later).scheduled(count_unless_cursed).task(grumble_later).scheduled(grumble);
     let game = game.task(write_tome).task(read_tomes).task(refuse_all).scheduled(light);
+    let game = game.task(strike_deal).task(read_deal).task(delete_deal);
     let game = if config.cluster_name == WITH_HOOKS { with_hooks(game) } else { game };
     if let Err(error) = unzoned_node::run(config, Arc::new(game)) {
         eprintln!("{error:#}");
