@@ -22,7 +22,7 @@ harness showed. Every game would also have paid a lock and a queue for each such
 
 ## What is left
 
-The copy must panic as the cached object would. It need not if a `Drop` depends on something that is not stored: a clock, a static, or a field that serde skips. The last matters only after a write, where the task drops what its handler wrote
+The copy must panic as the cached object would. It need not if a `Drop` depends on something that is not stored: a clock, a static, or a skipped field of one of its parts. The last matters only after a write, where the task drops what its handler wrote
 and the cache gets what was read back. One more decoding of every write would cover that. We did not build it, since every game would pay on every write.
 
 ## What it cost

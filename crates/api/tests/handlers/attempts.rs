@@ -160,16 +160,18 @@ fn two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further() 
     fn unpaid() -> Escrow {
         Escrow(5)
     }
-    #[derive(Object, Serialize, Deserialize, Clone)]
-    struct Deal {
+    #[derive(Serialize, Deserialize, Clone)]
+    struct Side {
         #[serde(skip, default = "unpaid")]
-        _ours: Escrow,
-        #[serde(skip, default = "unpaid")]
-        _theirs: Escrow,
+        _held: Escrow,
     }
+    #[derive(Object, Serialize, Deserialize, Clone)]
+    struct Deal([Side; 2]);
     if std::env::var_os(IS_CHILD).is_some() {
         let mut world = World::new();
-        world.run(|tx| tx.create(Ref::singleton(), Deal { _ours: Escrow(0), _theirs: Escrow(0) })).unwrap();
+        world
+            .run(|tx| tx.create(Ref::singleton(), Deal([0; 2].map(|gold| Side { _held: Escrow(gold) }))))
+            .unwrap();
         return world.objects.clear();
     }
     let mut child = Command::new("sh");
