@@ -65,3 +65,8 @@ give the right answer or refuse, and its writes must lose nothing. It failed bef
 ## Attempts to break it
 
 The property test found a false refusal in the fix as first built: the complaints about a tuple's second item were held against its first. And at first each different item with an alias had its own trial, so that the newer build refused 5,000 of them: `an_alias_is_read_in_any_number_of_untagged_variants_that_have_no_twin`.
+
+It also found a wrong answer that the fix had left. In a set, the item that fell through was compared with a neighbour of its true variant, and so seemed to have lost nothing. Where a variant was passed over, a name that is
+lost somewhere is now tried in each item that does not come back exactly as it was stored: `an_untagged_variant_that_falls_through_in_a_set_is_not_mistaken_for_its_neighbour`.
+
+The property test itself was wrong once. It had the first build swap two items that differ only in an added field, which to that build is no change, and then expected them swapped.

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::doubts::{self, Doubt, Proof};
 use super::excerpt::{Collections, Field, MAX_KEPT_ITEMS, encode};
-use super::noted::{Written, chain, digest, digest_by, items_of, outline, parse, text};
+use super::noted::{Written, chain, digest, digest_by, digest_of, items_of, outline, parse, text};
 use super::numbers::would_be_rounded;
 use super::reader::Notes;
 use super::trials::{Reread, Trials};
@@ -152,6 +152,18 @@ impl<'a> Comparison<'a> {
             true => [0, outline(stored), xxh3_64(&encode(stored.iter().flat_map(|(key, it)| [key, it])))],
             false => [0; 3],
         });
+        // An item of a set that has lost a name may be compared with another variant, which has it.
+        let is_exact = LazyCell::new(|| digest_of(stored) == digest_of(written.fields));
+        for (at, field) in
+            stored.iter().enumerate().filter(|(at, _)| has_passed_over && lost.binary_search(at).is_err())
+        {
+            let is_suspect = |name| self.balance.has_lost(name) && self.is_hidden(name) && !*is_exact;
+            if text(&field.0).is_some_and(is_suspect) {
+                let question = chain(step(&field.0), self.place());
+                let questions = Some(likeness.map(|likeness| chain(question, likeness)));
+                self.doubt(at, field, Proof::IsRead { missing: None, questions });
+            }
+        }
         for at in lost {
             let field @ (key, value) = &stored[at];
             let echoes = Vec::from_iter(candidates.iter().copied().filter(|it| is_same(value, &it.1)));

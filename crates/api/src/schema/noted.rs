@@ -87,7 +87,11 @@ pub(super) fn digest(value: &Value) -> u64 {
     digest_by(value, &|_| true)
 }
 
-/// The same, of the fields whose names are `chosen`.
+pub(super) fn digest_of(fields: &[Field]) -> u64 {
+    fields.iter().map(|(key, value)| chain(digest(key), digest(value))).fold(0, u64::wrapping_add)
+}
+
+/// As [`digest`], of the fields whose names are `chosen`.
 pub(super) fn digest_by(value: &Value, chosen: &impl Fn(&str) -> bool) -> u64 {
     let digest = |value: &Value| digest_by(value, chosen);
     let sum = |digests: &mut dyn Iterator<Item = u64>, seed| {

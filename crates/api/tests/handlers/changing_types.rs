@@ -516,6 +516,18 @@ fn a_field_that_is_only_read_is_no_sign_of_another_untagged_variant() {
     assert_eq!(outcome, Ok(Bag(vec![Gear::Belt { worth: 1, old: 2 }, Gear::Belt { worth: 3, old: 4 }])));
 }
 
+#[test]
+fn an_untagged_variant_that_falls_through_in_a_set_is_not_mistaken_for_its_neighbour() {
+    parts! {
+        #[serde(untagged)] enum Gear { Armed { a: u8, sword: Sword }, Plain { a: u8 } }
+    }
+    heroes! {
+        struct Bag(BTreeSet<Gear>);
+    }
+    let items = json!([{"a": 1, "sword": {"edge": 300}}, {"a": 1, "sword": {"edge": 2}}]);
+    assert_rejected(read::<Bag>(&mut world_with(items)), "wrong_type", "`sword`");
+}
+
 fn written<T: Object>(hero: T) -> World {
     let mut world = World::default();
     world.eval(move |tx| tx.create(Ref::singleton(), hero.clone())).unwrap();

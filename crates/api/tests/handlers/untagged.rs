@@ -236,6 +236,10 @@ fn read(build: &'static str, bytes: &Bytes) -> Result<Vec<String>, Rejection> {
 fn after_a_change(writer: &'static str, stored: &Bytes, change: fn(&mut Bag)) -> Option<Bytes> {
     let mut world = world_of("first", stored);
     world.eval(move |tx| tx.write(Ref::<Bag>::singleton()).map(|mut bag| change(&mut bag))).ok()?;
+    // Items that differ only in added fields are equal to it, so it may have changed nothing.
+    if bytes(&world) == stored {
+        return Some(stored.clone());
+    }
     let mut world = world_of(writer, &bytes(&world));
     world.eval(move |tx| tx.write(Ref::<Bag>::singleton()).map(|mut bag| change(&mut bag))).unwrap();
     Some(bytes(&world))

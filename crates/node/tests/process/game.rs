@@ -294,7 +294,7 @@ fn node() {
     let config: unzoned_node::NodeConfig = serde_json::from_str(&settings).unwrap();
     let game = game.task(dawdle).task(echo).task(greet).operator(reset).scheduled(tick);
     let game = game.task(count_later).scheduled(count_unless_cursed).task(grumble_later).scheduled(grumble);
-    let game = game.task(write_tome).task(read_tomes).task(refuse_all).scheduled(light);
+    let game = game.task(strike_deal).task(read_deal).task(delete_deal);
     let game = game.task(write_tome).task(read_tomes).task(refuse_all).task(groups_of).scheduled(light);
     let game = game.watch(unzoned_api::watch::anyone, |tome: &Tome| tome.1[..200 << 10].to_owned());
     let game = if config.cluster_name == WITH_HOOKS { with_hooks(game) } else { game };
