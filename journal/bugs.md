@@ -21,8 +21,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
-- If etcd loses its data just as a cell leaves `Founding`, and the power fails too, one honest node may stop with `parted ways` ([forked-map](bugs/forked-map.md#attempts-to-break-it)).
-- After etcd has gone back, a drained node could still be let go too early ([released-on-an-old-map](bugs/released-on-an-old-map.md#attempts-to-break-it)).
 - A node that leads more than about 128 cells could still overflow a link with feeds ([feed-storm](bugs/feed-storm.md)).
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. One run of `overload cheap` had not recovered when it ended ([111](111-suspicions.md#not-settled)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases, so that the planner moves sound replicas ([111](111-suspicions.md#not-settled)).
@@ -163,9 +161,6 @@ write the change checks it. These verdicts come from reading the changes to test
 | `c574e95` | `no_step_of_a_handover_grows_with_its_slot` is an ordinary test, whose pieces send titles. The test of books from a checkpoint expects four letters, not three. The simulated disk lists keys slot by slot. | **As strict.** The first has the same keys and limit, and fails if no title goes ahead. The fourth letter is the one that went ahead. The real store lists in that order too. |
 | `3ec20ea`, `e0095f8` | The test of a disk that stalls again and again is an ordinary one. The test of a full disk limits the size of files where it used to skip itself. | **As strict, and stricter.** The first is unchanged, and fails without its fix. The second keeps every assertion (by reading). |
 | `draining.rs`, `drain_while_players_make_keys` | The cell has 400 idle keys, not 100 fresh ones, and the players go on only when the drain has begun. The limit is still 40 s. | **The old expected failure did not show [its bug](bugs/drain-is-outrun.md#how-it-showed).** Its twin is stricter now, with four times the keys. A second reader agrees: the rates, the limit and the final checks are the same. Only the planner's first step now comes before the load and the 40 s, under the scenarios' own limit. |
-
-**Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
-gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
 | `paused_recording`, read by another | A stage of the independent check: a node is paused as a recording begins. | **It checks what it says, and can fail, but was gentler than it had to be.** It failed on `fc20509` (seed 42032). Naming the paused node excused the other nodes' tasks too, and even losses in the control, and it went only by the trace's first task. Its reader has closed all three, and a second reader finds that stricter. |
 | `death_in_replacement`, read by another | It kills a node at the first change of a cell's voters, and no longer waits for a cell that has two. | **As strict, and it can fail.** On `fc20509` it struck at two voters, and the world stopped (seed 42033). It finds its moment by polling, and does not assert that the change was still under way, so a pass says less than the simulator's scenario does. |
 | `cold_start_without_etcd`, read by another | After a reboot without etcd it demands that the replicas say that they need etcd, and progress only once that is back. | **Right for the narrowed promise, and it can fail:** it did on `fc20509` (seed 42034). The control demands progress without etcd. A node that did not answer was passed over, and now fails it. |
@@ -180,12 +175,18 @@ gives a drain under load more time if players make keys faster than the seed let
 | `19e99d2` | The expected failure with an empty disk and a restored etcd became an ordinary test, and its staging backs the leader's disk up. | **As strict.** The backup is not used by that test, and the times and checks are the same. The old disk is a new expected failure. |
 | `9a53418` | The test of flipped bits and two tests of a damaged map expect the file to be renamed later. The packed maps include their foundings. | **The old tests pinned a write to a folder that might yet be refused, and the new ones are stricter.** The first now calls the renaming itself, but real nodes must leave the file alone when they are refused, and keep it aside when they are not. A start with no map at all has tests of its own. The packed maps are larger, under the same limits. |
 | `f384c2e` | `check_roll` passes over a leader that is out of touch with an etcd that was restored in silence. The vigil's unit test gives the time at which it caught up. | **The old check was wrong there:** that roll is older than the leader's, and only the leader could say so. No seed restores etcd in that way, and the check is back once the leader is in touch. The unit test keeps every case, and is **stricter** by two words that come from before a break. |
+| `losses.blackout` | It may wait for the dead node only if, by some running node's map or replica, that is still a member of a cell which has no majority without it and the others that were struck. | **Stricter,** and it ends the gentleness of `2edba1f` and `9231ba7`: the same draws and limits, and one more demand. Seeds 51020 to 51022 made that demand eight times, and passed. Nobody else has read it yet. |
+| `operate.py --recover behind`, `Sequel` | The cut's rules are put in place beforehand, and bite on all nodes at one instant. The excuse for a task that ran on both sides begins 250 ms after that. | **Stricter:** a survivor's lag can no longer make the excuse begin early, and tasks that were sent after that instant have none. The links used to go one by one, within some milliseconds. The 5 s before and the 1.5 s after are the same. Four plants just outside the excuse are caught (seed 51017). Nobody else has read it yet. |
+| `losses.recover_if_asked` | `blackout` and `window` run `recover` if they have wiped etcd, emptied a disk and rebooted another node, and a cell says that its replica may have been moved. | **The old demand was unsafe, and the new one is gentler** in that one state, which is that of [moved-seat-forgotten](bugs/moved-seat-forgotten.md#what-it-cost). The world must then go on in place, and the judge allows nothing to be lost. Without the reboot no operator comes. Nobody else has read it yet. |
 | `b8fd5de` | The link tests' map is `opened`. | **As strict.** Only the new briefing reads that, and no assertion changed. |
 | `dbfb7ba`, seeds from 791,000,000,000 | After stalls in 6 of 200 seeds and 1 of 600, the rebooted node returns only after the death, and the death waits until all know of the strike. | **It changed a workload after failures, and is gentler.** The first wait is needed for safety. The second's cause is a guess. Both are cases of [the open bug](bugs/death-and-reboot.md#what-is-left), but the README and the guarantees said that the cell would go on, and have been corrected. Neither has an expected failure of its own. The seeds are new, and at least 10 of the first 20 must draw the death. |
 | `9231ba7` | `blackout` waits for the dead node if a second disk was emptied and etcd restarted. | **The old demand was unsafe** where a cell seats both nodes: no majority has data, and a restart of etcd looks like a restore. **The new one is gentler than it has to be** with `--rebuild`, where the dead node may have been replaced, or share no cell with the other. Progress and a sound history are still demanded once it is back. |
 | the independent check, from `da82160` to `f83ea94` | Three expected failures must pass. `most_memory` passes on its job's errors. Upgrades have more types and a new task. `node_returns` turns Python's collector off. | **Stricter, and the last is as strict:** its limits are the same, and the collector's pauses no longer raise the baseline either. |
 | `cf7f924` | `renames.rs` has one bag of boxed items, not a bag for each type. | **As strict.** It has the same four builds, seven shapes, four containers, 48 cases and excuses. Sets are now ordered by an item's meaning, which is the order that was derived before. |
 | `cf7f924` | The expected failure with a flattened struct got a field that leaves padding. `a_newer_field_is_noticed_however_serde_hides_it` no longer demands a refusal of its flattened struct. | **The old assertion demanded a false refusal, and the new one is stricter:** the same bytes must be read, and their unknown field not lost. That covers the old expected failure's case, which now passes. The new one is the part of the bug that is left. |
+
+**Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
+gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
 
 ## Found by 100,800 seeds and by review, after the roll
 

@@ -525,7 +525,7 @@ fn an_untagged_variant_that_falls_through_in_a_set_is_not_mistaken_for_its_neigh
         struct Bag(BTreeSet<Gear>);
     }
     let items = json!([{"a": 1, "sword": {"edge": 300}}, {"a": 1, "sword": {"edge": 2}}]);
-    assert_rejected(read::<Bag>(&mut world_with(items)), "wrong_type", "`sword`");
+    assert_rejected(read::<Bag>(&mut world_with(items)), "wrong_type", "is stored but unknown");
 }
 
 fn written<T: Object>(hero: T) -> World {
