@@ -1,5 +1,5 @@
 //! Each of several builds reads what each other has written, in every shape that serde offers. It gets the right
-//! answer or a refusal, and it is refused only where `docs/changing-types.md` says so.
+//! answer or a refusal, and it is refused only where `docs/changing-types.md` says so. If it writes, it loses nothing.
 
 use std::any::Any;
 use std::cell::Cell;
@@ -192,6 +192,19 @@ fn read(build: &'static str, shape: usize, bytes: Bytes) -> Result<BTreeSet<Mean
     })
 }
 
+/// What is stored once this build has written the bag with its list reversed, unless that is refused.
+fn rewrite(build: &'static str, shape: usize, bytes: Bytes) -> Option<Bytes> {
+    TYPE.set((build, shape));
+    let mut world = World::default();
+    world.objects.insert("bag".into(), Value::new(bytes));
+    world.eval(|tx| tx.write(Ref::<Bag>::singleton()).map(|mut bag| bag.list.reverse())).ok()?;
+    Some(world.objects[&"bag".into()].bytes().clone())
+}
+
+fn gems(bytes: &[u8]) -> usize {
+    bytes.windows(3).filter(|it| it == b"gem").count()
+}
+
 fn may_refuse(writer: &str, reader: &str, shape: usize, field: u8, items: &[Meaning]) -> bool {
     let has_belt = |with_sword| items.iter().any(|item| item.0 && item.1.is_some() == with_sword);
     match (writer, reader) {
@@ -219,6 +232,11 @@ proptest! {
                     match read(reader, shape, bytes.clone()) {
                         Ok(read) => prop_assert_eq!(read, BTreeSet::from_iter(items.clone()), "{}", case),
                         Err(why) => prop_assert!(may_refuse(writer, reader, shape, field, &items), "{case}: {why}"),
+                    }
+                    if let Some(after) = rewrite(reader, shape, bytes.clone()) {
+                        prop_assert!(gems(&after) >= gems(&bytes), "{case}, and drops a gem");
+                        let again = read(reader, shape, after);
+                        prop_assert_eq!(again, Ok(BTreeSet::from_iter(items.clone())), "{}, and writes it", case);
                     }
                 }
             }
