@@ -107,15 +107,16 @@ class Memory(Stage):
         self.expect("a node died more than twice", max(deaths) > 2, False)
         self.expect("memory ran out", any(deaths) or any("memory allocation of" in node.life() for node in self.nodes), True)
 
-    async def most_memory(self, job, to_the_end=False):
-        """Runs the job, and says how much memory the nodes had. That must be within their budget and what docs/configuration.md puts on top."""
+    async def most_memory(self, job, to_the_end=False, kept_log=None):
+        """Runs the job, and says how much memory the nodes had. That must be within their budget and what docs/configuration.md puts on top.
+        `kept_log` has the MiB of log that each may have kept for replicas that were catching up."""
         job, most = asyncio.ensure_future(job), collections.Counter()
         while not job.done() and (to_the_end or max(most.values(), default=0) <= BUDGET_MIB + ON_TOP_MIB):
             await asyncio.sleep(0.2)
             most |= collections.Counter({node.name: node.megabytes() for node in self.nodes if node.process})
         job.result() if job.done() else job.cancel()
         self.say("the most MiB:", dict(most))
-        if max(most.values()) > BUDGET_MIB + ON_TOP_MIB:
+        if max(mib - (kept_log or {}).get(name, 0) for name, mib in most.items()) > BUDGET_MIB + ON_TOP_MIB:
             self.broken(f"a node with a budget of {BUDGET_MIB} MiB went beyond {BUDGET_MIB + ON_TOP_MIB}", dict(most))
 
     async def made_up_names(self, how):

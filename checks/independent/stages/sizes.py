@@ -26,11 +26,26 @@ class Sizes(Memory):
         await asyncio.gather(*(smith(f"smith{i}") for i in range(12)))
         self.expect(f"slabs that were not as round {last} left them", dict(wrong), {})
 
+    async def note_kept_log(self, kept_log):
+        """Even without a fault, a follower may fall so far behind that it needs a snapshot. Its leader may then keep a log of that size."""
+        led = collections.defaultdict(set)
+        while True:
+            statuses = await self.statuses()
+            for node, status in statuses.items():
+                led[node] |= {replica["cell"] for replica in status["replicas"] if replica["role"] == "leader"}
+                pulls = sum(it["counters"]["snapshots_started"] for other, it in statuses.items() if other is not node)
+                cell_mib = (SLABS * SLAB_BYTES >> 20) // max(1, len(status["replicas"]))
+                kept_log[node.name] = max(kept_log[node.name], min(pulls, len(led[node])) * cell_mib)
+            await asyncio.sleep(0.5)
+
     async def large_world(self, how):
         """1 GB, four times a node's budget, is written three times: the last among kills. Then a disk is emptied, all nodes reboot, and
-        another stays away while all is read. Memory is judged while no replica catches up, and disks by docs/operations.md's rule of thumb."""
+        another stays away while all is read. Memory is judged before the kills and in the reading, and disks by docs/operations.md's rule of thumb."""
+        noting = asyncio.create_task(self.note_kept_log(kept_log := collections.Counter()))
         for round in 1, 2:
-            await self.most_memory(self.temper_all(round - 1, round), to_the_end=True)
+            await self.most_memory(self.temper_all(round - 1, round), to_the_end=True, kept_log=kept_log)
+        noting.cancel()
+        self.say("MiB of log that may have been kept for snapshots:", dict(kept_log))
         third = asyncio.ensure_future(self.temper_all(2, 3))
         for fault in self.kill, self.kill_all, self.pause:
             await fault()
