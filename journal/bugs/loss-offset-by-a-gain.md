@@ -11,16 +11,22 @@ To see whether a part would lose anything, each name was counted in what is stor
 
 ## Fix
 
-If they are, the two are also compared place by place (`offset_loss` in `schema/unknown.rs`). A map that has come back with fewer names freezes its field, unless the same set of names has turned up elsewhere, as in a set that is in another order.
+If they are, names are counted again for each kind of map (`schema/offsets.rs`). A map is known by the keys and the places in tuples that lead to it, and by the plain values in it and above it that the type has left alone, such as a tag. That does not depend on the order of a set.
+Maps that are alike in all that are compared place by place, and one that has come back with fewer names freezes its field, unless their values have turned up elsewhere.
 
 ## What it cost
 
-Three more walks over such a part, only when it differs from what the type writes.
+Six more walks over such a part, only when it differs from what the type writes. A type that converts its maps into another shape may have a field frozen that has lost nothing.
 
 ## Tests
 
-In `crates/api/tests/handlers/changing_types.rs`. `an_unknown_field_is_kept_though_a_field_of_its_name_is_missing_elsewhere` failed before the fix. `a_set_that_comes_back_in_another_order_has_lost_nothing` guards against freezing too much.
+In `crates/api/tests/handlers/changing_types.rs`. `an_unknown_field_is_kept_though_a_field_of_its_name_is_missing_elsewhere` failed before the fix. So did `an_unknown_field_is_kept_though_its_variant_and_another_have_traded_their_sets_of_names`.
+`a_set_that_comes_back_in_another_order_has_lost_nothing` and the test before it guard against freezing too much.
 
 ## Attempts to break it
 
 Its code was read, and sets of 6,000 items in another order were read with unknown fields in each. No new case of a write was staged.
+
+**A second attempt broke it.** The first fix took a drop for a change of order whenever the same set of names turned up elsewhere. That is just what happens if the ring and the belt have the same other fields. The level was lost in all six shapes that were tried:
+two structs side by side, a tuple, and lists and sets of enums with and without a tag. The fix above is the second. Its first form relied on numbers that the type converts, and froze a set that had lost nothing.
+A tuple whose lost value was the other part's default still looked like a set in another order, so the writer's notes now say which lists are tuples.

@@ -16,6 +16,7 @@ mod excerpt;
 mod fields;
 mod misread;
 mod numbers;
+mod offsets;
 mod reader;
 mod storable;
 mod trials;

@@ -4,13 +4,14 @@
 //! to some part that a handler may move, swap or replace, and nothing could follow it there. So the outer
 //! field around it is *frozen*: kept as stored if the task leaves it alone, and otherwise the task is refused.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use rmpv::Value;
 use rmpv::decode::{Error as Unreadable, read_value_with_max_depth};
 
 use super::misread;
+use super::offsets::{Tuples, offset_loss};
 use super::reader::{Notes, Part};
 use super::trials::Reread;
 use crate::{Error, Result, code, reject};
@@ -46,9 +47,10 @@ impl Unknown {
         let (stored, understood) = (parse(body)?, parse(understood)?);
         let balance = Balance::of(&stored, &understood);
         misread::check(body, noted, &notes, &balance, reread).map_err(|why| reject!("{why}"))?;
-        let unknown = Unknown::by_field(&stored, &understood, notes).unwrap_or_else(|| Unknown {
+        let tuples = &Tuples::of(&parse(noted)?);
+        let unknown = Unknown::by_field(&stored, &understood, notes, tuples).unwrap_or_else(|| Unknown {
             fields: Vec::new(),
-            frozen: Frozen::if_lossy(None, &stored, &understood).into_iter().collect(),
+            frozen: Frozen::if_lossy(None, &stored, &understood, tuples).into_iter().collect(),
         });
         Ok((!unknown.fields.is_empty() || !unknown.frozen.is_empty()).then_some(unknown))
     }
@@ -64,7 +66,7 @@ impl Unknown {
     }
 
     /// `None` unless both are structs whose fields can be matched up.
-    fn by_field(stored: &Value, understood: &Value, notes: Notes) -> Option<Unknown> {
+    fn by_field(stored: &Value, understood: &Value, notes: Notes, tuples: &Tuples) -> Option<Unknown> {
         let (stored, understood) = (stored.as_map()?, understood.as_map()?);
         let mut unknown = Unknown { fields: Vec::new(), frozen: Vec::new() };
         for part in notes.suspects.into_inner() {
@@ -74,7 +76,7 @@ impl Unknown {
                 unknown.fields.push((name.clone(), value.clone()));
             } else {
                 let (_, known) = understood.iter().find(|(known, _)| known == name)?;
-                unknown.frozen.extend(Frozen::if_lossy(Some(name), value, known));
+                unknown.frozen.extend(Frozen::if_lossy(Some(name), value, known, tuples));
             }
         }
         Some(unknown)
@@ -123,8 +125,15 @@ impl Unknown {
 }
 
 impl Frozen {
-    fn if_lossy(field: Option<&Value>, stored: &Value, understood: &Value) -> Option<Frozen> {
-        let loss = Balance::of(stored, understood).loss().or_else(|| offset_loss(stored, understood))?;
+    fn if_lossy(
+        field: Option<&Value>,
+        stored: &Value,
+        understood: &Value,
+        tuples: &Tuples,
+    ) -> Option<Frozen> {
+        let loss = Balance::of(stored, understood)
+            .loss()
+            .or_else(|| offset_loss(field, [stored, understood], tuples))?;
         let (field, loss) = (field.cloned(), loss.to_owned());
         Some(Frozen { field, stored: stored.clone(), understood: understood.clone(), loss })
     }
@@ -169,51 +178,6 @@ impl<'a> Balance<'a> {
             }
             _ => {}
         }
-    }
-}
-
-/// A name that is dropped in one place, and that [`Balance`] misses because it is filled in at another.
-fn offset_loss<'a>(stored: &'a Value, understood: &'a Value) -> Option<&'a str> {
-    let mut surplus = BTreeMap::new();
-    count_maps(stored, 1, &mut surplus);
-    count_maps(understood, -1, &mut surplus);
-    dropped_in_place(stored, understood, &surplus)
-}
-
-/// For each set of names, how many more maps are stored with it than are understood with it.
-type Surplus<'a> = BTreeMap<BTreeSet<&'a str>, i64>;
-
-fn names(fields: &[(Value, Value)]) -> BTreeSet<&str> {
-    fields.iter().filter_map(|(name, _)| name.as_str()).collect()
-}
-
-fn count_maps<'a>(value: &'a Value, step: i64, surplus: &mut Surplus<'a>) {
-    match value {
-        Value::Array(items) => items.iter().for_each(|item| count_maps(item, step, surplus)),
-        Value::Map(fields) => {
-            *surplus.entry(names(fields)).or_default() += step;
-            fields.iter().flat_map(|(key, it)| [key, it]).for_each(|part| count_maps(part, step, surplus));
-        }
-        _ => {}
-    }
-}
-
-/// In a set that is only in another order, a place has other names too. But none of those is in `surplus`.
-fn dropped_in_place<'a>(stored: &'a Value, understood: &'a Value, surplus: &Surplus<'a>) -> Option<&'a str> {
-    match (stored, understood) {
-        (Value::Array(stored), Value::Array(read)) => {
-            stored.iter().zip(read).find_map(|(stored, read)| dropped_in_place(stored, read, surplus))
-        }
-        (Value::Map(stored), Value::Map(read)) => {
-            let (had, has) = (names(stored), names(read));
-            let dropped = had.difference(&has).next().filter(|_| has.is_subset(&had) && surplus[&had] > 0);
-            let spelling = |key: &'a Value| key.as_str().ok_or_else(|| key.to_string());
-            let read = BTreeMap::from_iter(read.iter().map(|(key, it)| (spelling(key), it)));
-            let inside =
-                |(key, it): &'a (Value, Value)| dropped_in_place(it, read.get(&spelling(key))?, surplus);
-            dropped.copied().or_else(|| stored.iter().find_map(inside))
-        }
-        _ => None,
     }
 }
 

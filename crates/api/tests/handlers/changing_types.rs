@@ -703,6 +703,64 @@ fn an_unknown_field_is_kept_though_a_field_of_its_name_is_missing_elsewhere() {
 }
 
 #[test]
+fn an_unknown_field_is_kept_though_its_variant_and_another_have_traded_their_sets_of_names() {
+    parts! {
+        enum Gear { Ring { worth: u8 }, Belt { worth: u8, level: u8 } }
+        #[serde(tag = "is")] enum Tagged { Ring { worth: u8 }, Belt { worth: u8, #[serde(default)] level: u8 } }
+        struct Ring { worth: u8 }
+        struct Belt { worth: u8, level: u8 }
+        struct Worn { ring: Ring, belt: Belt }
+    }
+    heroes! {
+        struct A { gold: u8, gear: Vec<Gear> }
+        struct B { gold: u8, gear: Vec<Tagged> }
+        struct C { gold: u8, gear: Worn }
+        struct D { gold: u8, gear: (Ring, Belt) }
+        struct E { gold: u8, gear: BTreeSet<Gear> }
+        struct F { gold: u8, gear: BTreeSet<Tagged> }
+    }
+    let mut lost = Vec::new();
+    let mut check = |gear: Json, pay: fn(&mut World) -> Result<(), Rejection>| {
+        let mut world = world_with(json!({"gold": 5, "gear": gear}));
+        pay(&mut world).unwrap();
+        lost.extend((stored(&world) != json!({"gold": 6, "gear": gear})).then_some(gear));
+    };
+    let (ring, belt) = (json!({"worth": 1, "level": 9}), json!({"worth": 1}));
+    let tagged = [json!({"is": "Ring", "worth": 1, "level": 9}), json!({"is": "Belt", "worth": 1})];
+    check(json!([{"Ring": ring}, {"Belt": belt}]), |world| change::<A>(world, |bag| bag.gold += 1));
+    check(json!(tagged), |world| change::<B>(world, |bag| bag.gold += 1));
+    check(json!({"ring": ring, "belt": belt}), |world| change::<C>(world, |bag| bag.gold += 1));
+    check(json!([ring, belt]), |world| change::<D>(world, |bag| bag.gold += 1));
+    check(json!([{"worth": 1, "level": 0}, belt]), |world| change::<D>(world, |bag| bag.gold += 1));
+    check(json!([{"Belt": belt}, {"Ring": ring}]), |world| change::<E>(world, |bag| bag.gold += 1));
+    check(json!([tagged[1], tagged[0]]), |world| change::<F>(world, |bag| bag.gold += 1));
+    assert!(lost.is_empty(), "the level was lost in {}", json!(lost));
+}
+
+#[test]
+fn a_set_in_another_order_whose_items_gain_a_field_and_have_one_converted_has_lost_nothing() {
+    #[derive(Serialize, Deserialize, Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+    #[serde(from = "u8")]
+    struct Doubled(u8);
+    impl From<u8> for Doubled {
+        fn from(number: u8) -> Doubled {
+            Doubled(2 * number)
+        }
+    }
+    parts! {
+        #[serde(tag = "is")]
+        enum Gear { Ring { worth: Doubled, level: u8 }, Belt { worth: Doubled, #[serde(default)] level: u8 } }
+    }
+    heroes! {
+        struct Bag { gear: BTreeSet<Gear> }
+    }
+    let gear =
+        (0..50).map(|n| json!([{"is": "Belt", "worth": n}, {"is": "Ring", "worth": n % 7, "level": n}]));
+    let gear = Vec::from_iter(gear.flat_map(|pair| pair.as_array().unwrap().clone()));
+    change::<Bag>(&mut world_with(json!({"gear": gear})), |bag| bag.gear.clear()).unwrap();
+}
+
+#[test]
 fn a_set_that_comes_back_in_another_order_has_lost_nothing() {
     #[derive(Serialize, Deserialize, Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
     #[serde(untagged)]
