@@ -14,6 +14,7 @@ use unzoned_cell::{CellId, GatewayId, Layout, Now, Time};
 
 use crate::Event;
 use crate::context::Context;
+use crate::names::salt;
 
 /// An idle feed is renewed this often. The answer shows whether its last push was lost.
 const RENEW_AFTER: Duration = Duration::from_millis(500);
@@ -22,6 +23,8 @@ const BATCH_ORDERS: usize = 512;
 /// Pushes are confirmed as soon as there is this much of them, so that the gateways of a node, if they keep up,
 /// never find the window full that they share.
 const CONFIRM_BYTES: usize = NODE_WINDOW_BYTES / 64;
+/// A batch skips fewer rounds than this, by chance. So it does not get the round of one that its machine has forgotten.
+const MAX_SKIPPED_ROUNDS: u64 = 1 << 16;
 
 pub(crate) struct Feeds {
     gateway: GatewayId,
@@ -30,7 +33,7 @@ pub(crate) struct Feeds {
     last_id: u64,
     /// Starts at random, so that no feed is taken for one of an earlier run.
     last_name: u64,
-    /// The round of the next batch.
+    /// The next batch has this round, or a higher one.
     round: Round,
 }
 
@@ -49,6 +52,8 @@ struct Feed {
     /// Those of which the cell must be told: to subscribe if they are members, and otherwise to cancel.
     untold: BTreeSet<SubscriptionId>,
     untaken: Option<Orders>,
+    /// The round of the orders before those.
+    taken: Round,
     sent_at: Time,
     send_at: Time,
     /// The incarnation and number of the last push.
@@ -133,14 +138,16 @@ impl Feeds {
             return Vec::new();
         };
         let (known, last) = feed.last_push.unwrap_or((incarnation, 0));
-        if incarnation != known || number > last + 1 {
+        // If the cell has taken other orders, they are from before this machine went back to a snapshot.
+        let is_ours = taken == feed.taken || feed.untaken.as_ref().is_some_and(|it| it.round == taken);
+        if incarnation != known || number > last + 1 || number > last && !is_ours {
             context.counters.count(Event::FeedsBroken);
             self.restart(cell);
             return Vec::new();
         } else if number <= last {
             return Vec::new();
         }
-        (feed.last_push, feed.silent_since) = (Some((incarnation, number)), None);
+        (feed.last_push, feed.silent_since, feed.taken) = (Some((incarnation, number)), None, taken);
         feed.unconfirmed_bytes += updates.iter().map(Update::size).sum::<usize>();
         if feed.untaken.take_if(|orders| orders.round <= taken).is_some() {
             context.cells.reached(now, cell);
@@ -197,8 +204,9 @@ impl Feeds {
                     }
                     None => Order::Cancel(id),
                 });
-                let (round, orders) = (self.round, orders.collect());
-                self.round.0 += 1;
+                let (round, orders) =
+                    (Round(self.round.0 + salt(now) % MAX_SKIPPED_ROUNDS), orders.collect());
+                self.round = Round(round.0 + 1);
                 Orders { round, confirms: 0, orders }
             });
             (orders.confirms, feed.unconfirmed_bytes) = (feed.last_push.map_or(0, |(_, number)| number), 0);

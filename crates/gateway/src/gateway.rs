@@ -23,6 +23,7 @@ use crate::leaving::{self, Leaving};
 use crate::limiter::Limiter;
 use crate::listeners::Listeners;
 use crate::moves::{self, Addresses, Moves};
+use crate::names::Names;
 use crate::pause::Pause;
 use crate::watches::Watches;
 use crate::{Authenticator, Config, ConnectionId, Counters, Event, Output, Proof, Status};
@@ -32,8 +33,7 @@ const CUT_OFF: &str =
 
 pub struct Gateway {
     id: GatewayId,
-    /// Cells know a connection by its id plus this, which is drawn anew at each start.
-    first_number: u64,
+    names: Names,
     context: Context,
     connections: FxHashMap<ConnectionId, Scheduled>,
     /// Connections that have something to do at the next poll.
@@ -88,7 +88,7 @@ impl Gateway {
         let (connections, due, alarms, flying, new_terms, is_cut_off) = Default::default();
         Gateway {
             id,
-            first_number: rng.random(),
+            names: Names { first: rng.random() },
             context,
             connections,
             due,
@@ -146,7 +146,7 @@ impl Gateway {
     pub fn handle_connected_after(&mut self, now: Now, id: ConnectionId, heard: Takeovers) {
         let is_full = self.is_full();
         self.context.counters.count(Event::Connections);
-        let name = request::Connection { gateway: self.id, number: self.first_number.wrapping_add(id.0) };
+        let name = request::Connection { gateway: self.id, number: self.names.give(now, id) };
         let scheduled =
             Scheduled { connection: Connection::new(now, id, name, heard), alarm: None, is_due: false };
         assert!(self.connections.insert(id, scheduled).is_none(), "the driver gave two connections {id:?}");
@@ -239,7 +239,9 @@ impl Gateway {
 
     pub fn handle_responses(&mut self, now: Now, responses: Vec<Response>) {
         for response in responses {
-            let id = ConnectionId(response.connection.wrapping_sub(self.first_number));
+            let id = self.names.bearer(response.connection);
+            let is_anothers =
+                || self.connections.get(&id).is_some_and(|it| !it.connection.is(response.connection));
             let (feeds, context) = (&mut self.feeds, &mut self.context);
             match response.outcome {
                 Outcome::Push(push) => {
@@ -251,6 +253,7 @@ impl Gateway {
                         }
                     }
                 }
+                _ if is_anothers() => {}
                 Outcome::Verdict(verdict) => {
                     // If another cell passed the ask on, the answer says nothing of our own route.
                     if self.watches.last_asked(id, response.ticket) == Some(response.session_at) {

@@ -20,6 +20,7 @@ mod line;
 mod listener;
 mod listeners;
 mod moves;
+mod names;
 mod output;
 mod pace;
 mod paths;

@@ -3,7 +3,7 @@
 use unzoned_cell::packet::Packet;
 use unzoned_protocol::ServerMessage;
 
-/// The driver's name for a connection. It must not repeat in one gateway's life: use a counter.
+/// The driver's name for a connection. It must not repeat in one gateway's life, nor reach 2^40: use a counter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 

@@ -263,3 +263,53 @@ fn small_pushes_are_confirmed_with_the_next_renewal_and_large_ones_at_once() {
     scene.settle();
     assert_eq!(scene.feeds[&0].confirmed, 4);
 }
+
+/// Both are the same gateway, which its machine has taken back to a snapshot from before the second player came.
+fn before_and_after_going_back() -> [Scene; 2] {
+    [1010, 1025].map(|now_ms| {
+        let mut scene = Scene::new(1, Config::default());
+        scene.show(0, 9);
+        Scene { now_ms, ..scene }
+    })
+}
+
+#[test]
+fn a_gateway_that_has_gone_back_gives_no_player_the_session_of_one_that_it_has_forgotten() {
+    let [mut forgotten, mut scene] = before_and_after_going_back();
+    let log_in = |scene: &mut Scene, token: &str| {
+        scene.gateway.handle_connected(at_ms(scene.now_ms), ConnectionId(2));
+        scene.say(2, ClientMessage::Open { token: token.into(), moves: false });
+        scene.gateway.take_requests(at_ms(scene.now_ms)).remove(0).1
+    };
+    let logins = [("ann", log_in(&mut forgotten, "dev:ann")), ("bob", log_in(&mut scene, "dev:bob"))];
+    for (name, Request { connection, ticket, .. }) in logins {
+        let session = Key::new(SESSION_KIND, name);
+        let opened = Outcome::Opened { session, epoch: 1, next: 1, heartbeat: None };
+        scene.respond(0, connection.number, ticket, opened);
+    }
+    let mut output = Output::default();
+    scene.gateway.poll(at_ms(scene.now_ms), &mut output);
+    let opened = ToClient::Message(ServerMessage::Opened { session: "bob".into(), next: 1 });
+    assert_eq!(output.clients, [(ConnectionId(2), opened)]);
+}
+
+#[test]
+fn a_gateway_that_has_gone_back_shows_nobody_an_object_that_a_forgotten_player_watched() {
+    let [mut forgotten, mut scene] = before_and_after_going_back();
+    for (scene, key) in [(&mut forgotten, "vault/~0.2"), (&mut scene, "ship/~0.3")] {
+        scene.gateway.handle_connected(at_ms(scene.now_ms), ConnectionId(2));
+        scene.say(2, ClientMessage::Open { token: "dev:2".into(), moves: false });
+        scene.say(2, ClientMessage::Watch { key: key.into() });
+        // Its orders are on their way, and not yet answered.
+        for _ in 0..2 {
+            let requests = scene.gateway.take_requests(at_ms(scene.now_ms));
+            requests.into_iter().for_each(|(cell, request)| scene.serve(cell.0, request));
+        }
+    }
+    let orders = |scene: &mut Scene| scene.gateway.take_requests(at_ms(scene.now_ms)).remove(0).1;
+    let (vaults, _ships) = (orders(&mut forgotten), orders(&mut scene));
+    scene.serve(0, vaults);
+    scene.push(0, scene.updates(0, shown(9)));
+    assert_eq!(scene.settle(), "");
+    assert_eq!(scene.show(0, 9), "2:9");
+}
