@@ -3,13 +3,12 @@
 //! The cluster map and the store each name their owner, so either can be lost. Nothing is moved until the
 //! cluster has accepted the node, and nothing at all on a lone node, which has nobody to catch up from.
 
-use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use tracing::warn;
 use unzoned_control::{ClusterId, Owner};
-use unzoned_store::{Identity, OpenError};
+use unzoned_store::{DAMAGED, Identity, OpenError, aside};
 
 use crate::NodeConfig;
 
@@ -18,6 +17,15 @@ pub fn drop_proof(config: &NodeConfig) -> anyhow::Result<()> {
     // Where the store cannot say whose it is, it starts empty, and so without a proof.
     let Ok(Some(identity)) = Identity::read(&config.store_dir()) else { return Ok(()) };
     Ok(unzoned_store::drop_proof(&config.proof_dir, &identity)?)
+}
+
+/// The node has caught up, so what it has set aside may make room for the next damaged copy.
+pub fn note_ready(store: &Path) {
+    for folder in [store.join(DAMAGED), store.with_extension(DAMAGED)] {
+        if let Err(error) = aside::note_replaced(&folder) {
+            warn!("cannot write to {}, so it stays until you delete it: {error}", folder.display());
+        }
+    }
 }
 
 pub enum Contents {
@@ -56,14 +64,12 @@ impl Contents {
         }
     }
 
-    /// Moves a nameless store out of the way, in place of any earlier one.
+    /// Moves a nameless store out of the way.
     pub fn set_aside_if_nameless(self) -> anyhow::Result<()> {
         let Contents::Nameless(store) = self else { return Ok(()) };
-        let aside = store.with_extension("damaged");
+        let aside = store.with_extension(DAMAGED);
         warn!("the store has lost its identity: moving it to {}, and catching up", aside.display());
-        // If one is there and cannot be removed, the renaming fails.
-        drop(fs::remove_dir_all(&aside));
-        fs::rename(&store, &aside)
+        aside::set_aside(&store, &aside)
             .with_context(|| format!("cannot move {}: move it by hand", store.display()))
     }
 }

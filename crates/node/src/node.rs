@@ -209,6 +209,7 @@ async fn serve(
     hand_over(play_port, "door", |port| players::serve(port, door))?;
     let (board, watched) = (router.board.clone(), store.clone());
     spawn("stalls".into(), &fatal, move || stalls::watch(&board, &watched))?;
+    let store_dir = config.store_dir();
     let shared = replicas::Shared {
         config,
         control: control.clone(),
@@ -227,6 +228,7 @@ async fn serve(
         while admin.waiting_for().is_some() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
+        crate::folder::note_ready(&store_dir);
         info!("node {} is ready: players connect to {url}", profile.name);
     });
     match control.expelled().await {

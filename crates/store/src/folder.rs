@@ -8,6 +8,9 @@ use std::path::{Path, PathBuf};
 use crate::record::{if_present, sync_dir};
 use crate::{Identity, OpenError};
 
+/// Where a store puts data that has failed its checks.
+pub const DAMAGED: &str = "damaged";
+
 /// A note to the next start. It is a file's name and no more, so it fits on a disk that is full.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Mark {
@@ -70,13 +73,10 @@ impl Folder {
         create_folder(&self.data())
     }
 
-    /// Moves `data/` out of the way, in place of any earlier damaged copy, and says where to.
+    /// Moves `data/` out of the way, and says where to.
     pub(crate) fn set_aside(&self) -> io::Result<PathBuf> {
-        let aside = self.root.join("damaged");
-        if_present(fs::remove_dir_all(&aside))?;
-        fs::rename(self.data(), &aside)?;
-        sync_dir(&self.root)?;
-        Ok(aside)
+        let aside = self.root.join(DAMAGED);
+        crate::aside::set_aside(&self.data(), &aside).map(|()| aside)
     }
 
     fn path(&self, mark: Mark) -> PathBuf {

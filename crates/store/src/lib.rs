@@ -6,7 +6,7 @@
 //! ```text
 //! identity, identity.copy    whose folder this is
 //! data/log/, data/objects/   the two engines
-//! damaged/                   the last `data/` that failed its checks, kept for a person to look at
+//! damaged/                   the last `data/` that failed its checks, and any before it that may be the only copy
 //! ```
 //!
 //! **A store comes back as it once was, or empty, and never as a mixture.** Both are safe for a replica.
@@ -18,6 +18,7 @@
 //! **A failed disk is never tried again.** The first error raises a [`Fault`], and no reply follows it.
 
 mod alarm;
+pub mod aside;
 mod disk;
 mod engines;
 mod error;
@@ -37,7 +38,7 @@ mod workers;
 
 pub use disk::Disk;
 pub use error::{Fault, OpenError, contains_panic};
-pub use folder::{create_folder, make_private};
+pub use folder::{DAMAGED, create_folder, make_private};
 pub use identity::Identity;
 pub use lineage::{DEFAULT_PROOF_DIR, Doubt, drop_proof};
 pub use progress::Progress;

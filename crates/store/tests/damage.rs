@@ -194,16 +194,29 @@ fn a_log_and_objects_of_different_ages_or_folders_are_detected() {
 }
 
 #[test]
-fn only_the_latest_damaged_copy_is_kept() {
+fn only_the_latest_damaged_copy_is_kept_if_the_node_has_caught_up_in_between() {
     let dir = tempdir().unwrap();
     for name in ["first", "second"] {
         drop(Node::open(dir.path()));
+        unzoned_store::aside::note_replaced(&dir.path().join("damaged")).unwrap();
         std::fs::write(dir.path().join("data").join(name), "").unwrap();
         std::fs::remove_dir_all(dir.path().join("data/log")).unwrap();
     }
     drop(Node::open(dir.path()));
     let kept = |name| Image::of(dir.path()).0.keys().any(|path| path == &Path::new("damaged").join(name));
-    assert_eq!((kept("first"), kept("second")), (false, true));
+    assert_eq!((kept("first"), kept("earlier/first"), kept("second")), (false, false, true));
+}
+
+#[test]
+fn damage_to_a_store_that_has_not_caught_up_does_not_destroy_the_copy_that_was_set_aside() {
+    let dir = tempdir().unwrap();
+    for name in ["the world", "nothing", "still nothing"] {
+        drop(Node::open(dir.path()));
+        std::fs::write(dir.path().join("data").join(name), "").unwrap();
+        std::fs::remove_dir_all(dir.path().join("data/log")).unwrap();
+    }
+    drop(Node::open(dir.path()));
+    assert!(dir.path().join("damaged/earlier/earlier/the world").exists(), "the only copy was deleted");
 }
 
 /// About 40 KB that do not compress.

@@ -29,6 +29,10 @@ async fn a_node_catches_up_whichever_of_its_files_are_damaged() {
         cluster.up(&[]).await;
     }
     assert!(!cluster.node(0).data.join("store.damaged").exists(), "good data was set aside");
+    until("n2 to note that it has caught up", async || {
+        cluster.node(1).data.join("store.damaged/replaced").exists()
+    })
+    .await;
     load.audit(&cluster).await;
 }
 
