@@ -171,3 +171,17 @@ async fn a_backup_into_a_folder_that_others_can_read_is_private_all_the_same() {
         assert_eq!(mode, 0o600, "{:?} has the mode {mode:o}", file.path());
     }
 }
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_backup_syncs_the_folders_that_name_its_own() {
+    let cluster = cluster(&["--nodes", "1"]).await;
+    let dir = cluster.dir().canonicalize().unwrap().display().to_string();
+    let (calls, to) = (format!("{dir}/calls"), format!("{dir}/backups/monday"));
+    let strace = Program::new(["strace", "-f", "-y", "-e", "fsync", "-o", &calls, TESTBED]);
+    strace.args(&["backup", "--cluster", &dir, "--to", &to]).succeeds().await;
+    let calls = fs::read_to_string(calls).unwrap();
+    for folder in [to, format!("{dir}/backups"), dir] {
+        assert!(calls.contains(&format!("<{folder}>")), "a power cut could lose what is in {folder}");
+    }
+}

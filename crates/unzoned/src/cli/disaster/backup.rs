@@ -1,7 +1,6 @@
 //! `backup`: one moment of a running world, in a folder.
 
-use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -70,7 +69,7 @@ impl Backup {
 
 fn claim(dir: &Path) -> anyhow::Result<()> {
     let cannot = || format!("cannot use {} as a folder: choose another --to", dir.display());
-    DirBuilder::new().recursive(true).mode(0o700).create(dir).with_context(cannot)?;
+    unzoned_node::create_folder(dir).with_context(cannot)?;
     ensure!(
         fs::read_dir(dir).with_context(cannot)?.next().is_none(),
         "{} is not empty, and a backup never writes over anything: choose another --to",
