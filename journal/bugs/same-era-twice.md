@@ -25,7 +25,7 @@ That left a case. With etcd down during either recovery, and a second clock that
   of the same boot's uptime. Otherwise it stops too, and both tell the operator what to do. A replica that has been through none is erased as before, since every recovery gives it up.
 - **The stop reaches both sides whole.** A replica that has been through a recovery names its era to the cell's other nodes once in each election timeout, and one that has stopped has the others of its era stop.
   A leader also stops for the hello of a replica of a higher era. See [below](#attempts-to-break-it).
-- **Two recoveries never choose one era.** Its low eight bits are those of the lowest survivor's id.
+- **Two recoveries never choose one era.** It ends in the lowest survivor's id.
 - **A cell takes no mail from an era that `recover` has not named to it.** We had not foreseen this one. In the first form of the fix, cells of the lower side logged mail from the higher in the moment before they stopped, and then refused each other's for good.
 
 ## What it cost
@@ -33,6 +33,7 @@ That left a case. With etcd down during either recovery, and a second clock that
 The map has `era` and `past_eras` for each cell, and a membership has its origin. After a recovery a cell's term has 18 digits, which a float rounds, as in the metric `term`. A term has 24 bits to count an era's elections.
 Without etcd, `recover` takes three seconds longer. Two recoveries that share no etcd and were run on different machines now need an operator when they meet, even if both clocks were right.
 A cell that has been recovered sends a few bytes between each two of its nodes in every election timeout, for good. There is one more message on the wire.
+An era from a survivor whose id is above 2,046 may be six days ahead of the clock. Without etcd, a second recovery in that time may then need an operator, even on one machine.
 
 ## What is left
 
@@ -41,7 +42,7 @@ Nothing can prevent it: to a survivor, a side that it does not hear looks just l
 The stop is kept in memory, so the same holds after a restart, until they meet again. To be restarted and hear no rival is also how a side learns that the operator has chosen it.
 A stop that was kept on disk would need an order of its own to lift it. That could be built, but would not close the first gap.
 `a_rival_that_is_restarted_serves_only_until_it_hears_of_the_other_again` stages this.
-Two survivors whose ids differ by a multiple of 256 can still choose one era, if the clocks read the same second.
+The README's limits say so too.
 
 ## Tests
 
@@ -78,3 +79,11 @@ No way was found for a cell to miss the note of a second recovery, since none is
 - A lost majority led on beside a survivor that had rebooted and waited for etcd. That is [survivor-forgets-release](survivor-forgets-release.md).
 
 It also looked for a false rivalry after a single recovery, in the random runs that that page describes. There was none.
+
+**A fourth attempt was on real processes,** with three nodes. All of these ended with the right tasks, and passed an audit of payments.
+
+- Three recoveries from three nodes, with etcd up and a power cut after each. The first two survivors returned 8 s before the third.
+- Two recoveries without etcd, the second with another boot id. Both sides stopped. The *lower* era was then chosen, and outlived a power cut.
+- A recovery from a majority under load, a power cut, a fourth node, a backup, and another power cut.
+
+It also cured what this page had listed as left: an era had only eight bits of its survivor's id, so ids 1 and 257 could choose one. `no_two_survivors_choose_one_era_and_each_goes_above_what_it_knows` failed before.

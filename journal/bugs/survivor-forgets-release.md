@@ -41,4 +41,9 @@ In `sim/tests/scenarios/backups.rs`, one for each cause. Each was seen to fail w
 
 The first cure alone made the stall more common, in 9 of the 150 runs, since more replicas were erased. The first form of the third ignored etcd's list only if the map had missed the recovery.
 That passed the 150, but left at least six stalls in 600. The second form passed all 600, with no false rivalry. It was then made to go by the newest membership in the log, not the applied one, and the 600 were not run again.
-The random runs are not in the repository, and nothing here was repeated on real processes.
+The random runs are not in the repository.
+
+Later, two cases were run on three real nodes, and both kept the survivor's task and passed an audit of payments. In one, the recovery had no etcd, the survivor lost its power, and the lost majority was back 5 s before it. Both were erased while etcd was still down.
+In the other, etcd lost its data as the survivor lost its power, and the lost majority had 20 s in which to put its old map back.
+
+The way back that `docs/backup.md` offers after a recovery has failed had no test, though etcd by then has the survivors' era and roll. `lost_nodes_that_turn_up_after_a_recovery_has_failed_lose_nothing` passed at once, even with a stale replica back 30 s before the other.

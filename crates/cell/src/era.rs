@@ -14,8 +14,13 @@ use crate::NodeId;
 
 /// The low bits of a term, which count elections.
 const TERM_BITS: u32 = 24;
-/// The low bits of an era, which are those of a survivor's id. So two recoveries that share no node choose two eras.
-const MARK_BITS: u32 = 8;
+/// An era counts time in parts of a second, so many bits of them.
+const FRACTION_BITS: u32 = 8;
+/// An era ends in a survivor's id, so two recoveries that share no node choose two eras. That rounds it up to eight
+/// seconds, which is less than a recovery takes.
+const MARK_BITS: u32 = 11;
+/// This mark says that the id is too large for one, and comes before it. That rounds the era up to six days.
+const LONG_MARK: u64 = (1 << MARK_BITS) - 1;
 
 /// 0 for a cell that has never lost its majority for good.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,8 +34,12 @@ impl Era {
     /// Counts seconds from 2025. A clock that is absurdly far ahead leaves half of the eras for counting on.
     pub fn next(self, unix_s: u64, survivor: NodeId) -> Era {
         let time = unix_s.saturating_sub(1_735_689_600).min(u64::from(u32::MAX / 2));
-        let count = time.max((self.0 >> MARK_BITS) + 1).min(u32::MAX.into());
-        Era(count << MARK_BITS | u64::from(survivor.0 as u8))
+        let (mark, step) = match u64::from(survivor.0) {
+            id @ ..LONG_MARK => (id, 1 << MARK_BITS),
+            id => (id << MARK_BITS | LONG_MARK, 1 << (MARK_BITS + u16::BITS)),
+        };
+        let least = (time << FRACTION_BITS).max(self.0.saturating_add(1)).min((u64::MAX >> TERM_BITS) - step);
+        Era(least.saturating_sub(mark).next_multiple_of(step) + mark)
     }
 
     pub(crate) fn first_term(self) -> u64 {
@@ -66,6 +75,22 @@ impl Origin {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_two_survivors_choose_one_era_and_each_goes_above_what_it_knows() {
+        for (known, unix_s) in [(Era(0), 0), (Era(0), 1_800_000_000), (Era(u64::from(u32::MAX) << 7), 0)] {
+            let eras = BTreeSet::from_iter((0..=u16::MAX).map(|id| known.next(unix_s, NodeId(id))));
+            assert_eq!(eras.len(), 1 << 16);
+            assert!(eras.iter().all(|&era| era > known && Era::of(era.first_term()) == era));
+        }
+    }
+
+    #[test]
+    fn a_recovery_eight_seconds_after_another_chooses_a_higher_era() {
+        for unix_s in 1_800_000_000..1_800_000_016 {
+            assert!(Era(0).next(unix_s, NodeId(2046)) < Era(0).next(unix_s + 8, NodeId(1)));
+        }
+    }
 
     #[test]
     fn only_readings_of_one_clock_say_which_era_is_the_later() {

@@ -6,7 +6,7 @@ use unzoned_cell::{CellId, Era, NodeId, Role, Stage::Closing, Stage::Open, Statu
 use unzoned_sim::{Cut, Damage, Fault, MS, SECOND, Setup};
 
 use crate::one_death::{N1, N2, N3, N4, all, must_go_on};
-use crate::stage::{A, D, Stage, play};
+use crate::stage::{A, B, D, Stage, play};
 
 fn grow(stage: &mut Stage) {
     stage.apply(Fault::Resize(NodeId(3), 2));
@@ -315,5 +315,38 @@ fn a_rival_that_is_restarted_serves_only_until_it_hears_of_the_other_again() {
         assert_eq!(stage.cluster.leader(A).map(|it| it.0), wall.map(|_| restarted));
         all(&mut stage, wall.map(Fault::Heal));
         assert_all_stop(&mut stage, 6);
+    }
+}
+
+/// docs/backup.md offers this when the world cannot go on. n2 has missed a task of cell B, which n3 and a survivor have.
+#[test]
+fn lost_nodes_that_turn_up_after_a_recovery_has_failed_lose_nothing() {
+    for (loss, early) in [Fault::Crash, Fault::PowerCut].into_iter().flat_map(|it| [(it, N2), (it, N3)]) {
+        let mut stage = Stage::new(Setup::quiet(0, 6, 3));
+        let [x, y, z] = &[(A, "x"), (A, "y"), (B, "z")].map(|(cell, family)| stage.list_in(cell, family));
+        let [writer, reader, other] = [A, D, B].map(|cell| stage.player_in(cell));
+        stage.commit(writer, &[], &[x]);
+        stage.commit(reader, &[y], &[]);
+        stage.run_for(30 * MS);
+        let lags = [(A, N1), (B, N2)].map(|(cell, node)| {
+            let only = Some(format!("{cell:?}, message: CellMessage(Replication"));
+            stage.cut(Cut { only, ..Cut::between(&[node], &stage.others(node)) })
+        });
+        stage.commit(other, &[], &[z]);
+        stage.commit(writer, &[], &[x]);
+        stage.commit(reader, &[x], &[]);
+        all(&mut stage, [N2, N3].map(loss));
+        all(&mut stage, lags.map(Fault::Heal));
+        assert!(!stage.recovers_in_place(vec![N2, N3]));
+        stage.run_for(10 * SECOND);
+
+        all(&mut stage, [N1, N4].map(|node| Fault::Damage(node, Damage::Empty)));
+        stage.run_for(SECOND);
+        all(&mut stage, [N1, N4, early].map(Fault::Start));
+        stage.run_for(30 * SECOND);
+        stage.apply(Fault::Start(if early == N2 { N3 } else { N2 }));
+        must_go_on(&mut stage, A, N1);
+        stage.commit(other, &[z], &[z]);
+        stage.finish();
     }
 }
