@@ -7,6 +7,8 @@ use crate::{Ask, Sent};
 
 /// Further holes widen the last one.
 const MAX_HOLES: usize = 100;
+/// A node's clock that loses more than this between two answers has not merely drifted.
+const MAX_DRIFT_US: i128 = 100_000;
 
 /// A time in which a node may have admitted tasks that are not in the trace.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,6 +80,8 @@ impl Source {
             dropped: 0,
             has_begun: false,
         });
+        // Its machine may have gone back to a snapshot, and forgotten tasks. That is a hole, as before a new take.
+        take.has_begun &= least - take.offset_us <= MAX_DRIFT_US;
         take.offset_us = take.offset_us.max(least).min(most);
         let (offset_us, earliest_us) = (take.offset_us, self.until_us as i128);
         let ours =

@@ -195,3 +195,31 @@ fn a_line_names_the_player_by_a_number_only_if_that_is_its_exact_name() {
         line("0", Some("a\"b")).ends_with("0,\"task\":\"hit\",\"args\":{\"to\":77},\"id\":\"a\\\"b\"}\n")
     );
 }
+
+/// While the recorder cannot reach it, the node admits a task, and then goes back to a snapshot from before that.
+fn losses_after_going_back(clock_goes_back_us: u64) -> Losses {
+    let mut rig = Rig::new();
+    rig.nodes[1].is_deaf = true;
+    rig.pass(1_000 * MS);
+    rig.admit(1, "x", 1);
+    let node = &mut rig.nodes[1];
+    (node.tape, node.is_deaf) = (Some(Tape::default()), false);
+    node.ahead_us -= clock_goes_back_us;
+    rig.pass(1_000 * MS);
+    let (trace, losses) = rig.finish();
+    assert_eq!(trace, "");
+    losses
+}
+
+#[test]
+fn a_node_whose_clock_has_lost_time_may_have_forgotten_tasks() {
+    let holes = losses_after_going_back(500 * MS).holes;
+    assert!(matches!(&holes[..], [Hole { node, .. }] if node == "b"), "{holes:?}");
+}
+
+/// See journal/bugs/resumed-recording.md.
+#[test]
+#[should_panic(expected = "a task was lost in silence")]
+fn a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on() {
+    assert_ne!(losses_after_going_back(0), Losses::default(), "a task was lost in silence");
+}
