@@ -37,6 +37,7 @@ So a task cost 7% more CPU, and the slowest 1% took about half as long again. **
 Measured once each, on a crowded machine:
 
 - The store writes about 1.5 times the bytes, since [large values stay in its tables](bugs/garbage-never-collected.md). It also [scrubs](bugs/rot-goes-unnoticed.md) at up to 8 MiB a second.
+- Each update of a feed is [about two bytes longer](bugs/numbers-given-twice.md).
 - A node [hashes a key's text](bugs/colliding-names.md) at each lookup, and not once. That was not timed.
 - A `create` of a name that is not at hand [ends the attempt](bugs/zombie-create.md). A thousand of them take 6.6 s in a debug build, against 15 ms, unless they are prefetched.
 - A task that reads much that is not decoded yet [starts again for each 4 MiB](bugs/cold-reads-run-away.md). One whose needs keep changing [makes one more attempt](bugs/unsettled-too-late.md). Neither was timed.
@@ -56,6 +57,7 @@ Measured once each, on a crowded machine:
 - After etcd has lost its data, [a drain ends](bugs/released-on-an-old-map.md) only when every cell has had a leader again.
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up.
 - A node whose map cannot be joined with etcd's [stops](bugs/forked-map.md), and needs an operator. So does a lone node with [a damaged log](bugs/damage-cuts-the-log.md).
+- A node that is damaged again before it has caught up [keeps every damaged copy](bugs/second-damage-deletes-the-first.md), which may fill its disk.
 - A leader that is [far ahead of its disk](bugs/leader-outruns-its-disk.md) takes no work, and a node whose disk [hangs](bugs/hung-disk-keeps-the-lead.md) for two minutes stops.
 - A follower that is [96 MiB ahead of its log](bugs/follower-outruns-its-log.md) takes no entries until that write is done.
 - A newcomer at a node that is out of files [may hold up the door](bugs/strangers-keep-players-out.md) for 2.5 s, until strangers are closed.

@@ -1,5 +1,7 @@
 # late-resume: a task ran after a resume had said that it never would
 
+**Fixed for clients that number their resumes, as both of ours do. For others it is narrowed, and [open](#limits).**
+
 ## How it showed
 
 A review of fc20509 sent `resume` and a purchase to a node that was paused. The player resumed at another node, and was told that the
@@ -44,6 +46,10 @@ A WebSocket ping after `opened` would not have done. A library answers pings on 
 
 A connection counts from when a node answers its handshake. If a proxy answers that itself, and reaches the node only after a later resume, the node sees exactly what a new connection would show it. Only numbers
 can order those. Rule 2 was kept for that case, and stops a task that was sent once.
+
+**A task that such a proxy delivers twice after `opened` still runs.** No fix is possible that serves these clients at all. Every byte that the node then gets, and its timing, could come from an honest client that has just connected, whose task must run.
+A challenge would tell them apart, but a client that answers one could as well give a number. `a_resume_without_a_number_that_a_proxy_has_held_back_runs_no_task` shows it on real processes, and is expected to fail.
+The two cases [below](#attempts-to-break-it) in which a node has heard too much also need a client without numbers, and have only been read. The race between the news and the player costs a refusal, and never an answer.
 
 ## What it cost
 
@@ -100,3 +106,6 @@ The TypeScript client of fc20509, which gives no numbers, played three games for
 311 reconnections and 166 moves, and no call hung, ran twice or ran out of order.
 
 By reading, a session's epoch after its first resume is exactly 2, or 3 with hooks, and higher after any other.
+
+A later reading found that the fix takes two resumes on connections of one number for copies, and that a resumed machine gave numbers out again. That is [numbers-given-twice](numbers-given-twice.md).
+It also found that a cell which is held after `recover` announces no term, so one that goes back to its lost majority leaves none behind.

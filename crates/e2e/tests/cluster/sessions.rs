@@ -132,3 +132,20 @@ async fn so_does_a_world_that_has_restarted_or_been_restored() {
     let new = restore(&back_up(&old, &[]).await, "1").await;
     resume_unsuspected(&new, 0, &session).await;
 }
+
+/// A proxy has answered a handshake itself, and holds what the client sends: a resume, and a task again and again. The
+/// client gives up and resumes elsewhere. Then the proxy reaches its node. See journal/bugs/late-resume.md.
+#[tokio::test]
+#[should_panic(expected = "a task ran after a resume had said that it never would")]
+async fn a_resume_without_a_number_that_a_proxy_has_held_back_runs_no_task() {
+    let cluster = cluster(&[]).await;
+    let url = cluster.node(0).url;
+    let (_, session) = Socket::open(&url, "dev:1").await;
+    let (_present, opened) = Socket::resume(&url, "dev:1", &session).await;
+    assert_eq!(opened["next"], 1);
+
+    let (mut proxy, _) = Socket::resume(&url, "dev:1", &session).await;
+    proxy.task(1, "append", json!({"list": "l", "entry": 7})).await;
+    let entries = entries(&cluster.client(0, 2).await, "l").await;
+    assert!(entries.is_empty(), "a task ran after a resume had said that it never would");
+}
