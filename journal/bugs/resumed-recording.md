@@ -32,3 +32,5 @@ One empty chunk for each gateway in each take. A machine that is only suspended,
 
 The simulator's excuse was wider than this page says: it also covered a task that was first sent in the forgotten stretch, and sent again and admitted afterwards. It now covers only tasks that were last sent in it. 1,300 seeds pass with that.
 The fix itself was only read.
+
+The first form of the rule about clocks went by the estimated offset, which a slow first answer puts wrong, and so reported a hole that there was not. It now goes by the bound that the last answer proves.

@@ -38,6 +38,8 @@ struct Take {
     next: u64,
     /// The recorder's clock less the node's.
     offset_us: i128,
+    /// The most that it can have been at the last answer.
+    most_us: i128,
     dropped: u64,
     has_begun: bool,
 }
@@ -77,11 +79,12 @@ impl Source {
             id: batch.take,
             next: 0,
             offset_us,
+            most_us: most,
             dropped: 0,
             has_begun: false,
         });
         // Its machine may have gone back to a snapshot, and forgotten tasks. That is a hole, as before a new take.
-        take.has_begun &= least - take.offset_us <= MAX_DRIFT_US;
+        take.has_begun &= least - std::mem::replace(&mut take.most_us, most) <= MAX_DRIFT_US;
         take.offset_us = take.offset_us.max(least).min(most);
         let (offset_us, earliest_us) = (take.offset_us, self.until_us as i128);
         let ours =

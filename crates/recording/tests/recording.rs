@@ -223,3 +223,15 @@ fn a_node_whose_clock_has_lost_time_may_have_forgotten_tasks() {
 fn a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on() {
     assert_ne!(losses_after_going_back(0), Losses::default(), "a task was lost in silence");
 }
+
+#[test]
+fn a_first_answer_that_was_slow_is_not_taken_for_a_clock_that_has_lost_time() {
+    let (mut recorder, mut spool) = (Recorder::new(1), Spool::default());
+    let mut tape = None;
+    for exchange_us in [0..2_000 * MS, 2_000 * MS..3_000 * MS, 3_100 * MS..3_100 * MS] {
+        spool.collect(exchange_us.end, 0, &mut tape);
+        let batch = spool.handle_ask(exchange_us.end, recorder.ask(exchange_us.start, "a"), 7).unwrap();
+        recorder.handle_batch("a", exchange_us, &batch()).unwrap();
+    }
+    assert_eq!(recorder.losses(3_000 * MS..3_100 * MS), Losses::default());
+}
