@@ -27,4 +27,4 @@ A node that is damaged again and again before it has caught up keeps every copy,
 
 ## Attempts to break it
 
-None yet.
+A lone real node whose log had been deleted set its data aside, waited, and did not call that replaced. By reading, a copy that an operator puts back brings its `replaced` along, so that is now removed when data is set aside.

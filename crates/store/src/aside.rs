@@ -12,6 +12,8 @@ const EARLIER: &str = "earlier";
 
 /// Renames `folder` to `aside`. What is there already is deleted if it has been replaced, and otherwise kept within.
 pub fn set_aside(folder: &Path, aside: &Path) -> io::Result<()> {
+    // An operator may have put an earlier copy back in its place.
+    if_present(fs::remove_file(folder.join(REPLACED)))?;
     if aside.join(REPLACED).exists() {
         fs::remove_dir_all(aside)?;
     } else if if_present(fs::rename(aside, folder.join(EARLIER)))?.is_some() {

@@ -210,7 +210,8 @@ fn only_the_latest_damaged_copy_is_kept_if_the_node_has_caught_up_in_between() {
 #[test]
 fn damage_to_a_store_that_has_not_caught_up_does_not_destroy_the_copy_that_was_set_aside() {
     let dir = tempdir().unwrap();
-    for name in ["the world", "nothing", "still nothing"] {
+    // The second is as if an operator had put an old copy back.
+    for name in ["the world", "replaced", "nothing"] {
         drop(Node::open(dir.path()));
         std::fs::write(dir.path().join("data").join(name), "").unwrap();
         std::fs::remove_dir_all(dir.path().join("data/log")).unwrap();
