@@ -1,10 +1,12 @@
 """Nodes in network namespaces of their own, and an etcd, on a bridge in the namespace of the check."""
 
 import asyncio
+import fcntl
 import os
 import pathlib
 import shutil
 import signal
+import struct
 import subprocess
 import tempfile
 import time
@@ -13,6 +15,8 @@ import time
 HUB = "192.0.2.254"
 # It guards nothing, as the nodes are `--insecure`. machine.sh has the same.
 SECRET = "independent" * 6
+# The ioctl that stops an ext4 at once, and its flag for writing out neither the journal nor any data.
+EXT4_SHUTDOWN, NO_FLUSH = 0x8004587D, struct.pack("I", 2)
 
 
 async def shell(command, text=""):
@@ -32,11 +36,13 @@ class Process:
                 self.born_at = log.tell()
                 self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
 
+    def life(self):
+        """What it has logged since it was started."""
+        return pathlib.Path(self.log).read_bytes()[self.born_at :].decode(errors="replace")
+
     def last_words(self):
-        """The last line since it was started, but for the news that other threads log while it exits."""
-        with open(self.log) as log:
-            log.seek(self.born_at)
-            lines = [line.strip() for line in log if line.split()[1:2] not in (["INFO"], ["WARN"])]
+        """The last line of that, but for the news that other threads log while it exits."""
+        lines = [line.strip() for line in self.life().splitlines() if line.split()[1:2] not in (["INFO"], ["WARN"])]
         return next(filter(None, reversed(lines)), "")
 
     def send(self, number):
@@ -57,10 +63,16 @@ class Node(Process):
         self.full, self.memory = False, tempfile.mkdtemp(dir="/dev/shm")
         # A stage may hold a node back, or give it a reason to stop: a disk that hangs, or a handler that gets it killed.
         self.is_founder, self.may_fail, self.may_be_killed, self.kills = True, False, False, 0
+        self.rebooted_at = 0
+        self.may_leave = False  # While it is being drained.
         self.rot = []  # Each file that we have damaged, the place, and the up to eight bytes that are there since.
         os.mkdir(self.disk)
         if self.small:
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400M", "none", self.disk], check=True)
+        self.image = options.power and f"{self.disk}.ext4"
+        if self.image:
+            subprocess.run(["mkfs.ext4", "-q", self.image, "2G"], check=True, stdout=subprocess.DEVNULL)
+            self.mount()
         self.data, self.holder = f"{self.disk}/data", subprocess.Popen(["unshare", "-n", "sleep", "infinity"])
         while os.readlink(f"/proc/{self.holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
             time.sleep(0.01)
@@ -80,9 +92,23 @@ class Node(Process):
         super().__init__(name, [*self.enter.split(), *limit, options.binary, *flags.split()], options.out)
 
     def reboot(self):
-        """Its machine forgets the note with which it would prove that its disk is current."""
+        """Its machine forgets the note with which it would prove that its disk is current, and with `--power` all that was not synced."""
+        self.rebooted_at = time.monotonic()
         shutil.rmtree(self.memory)
         os.mkdir(self.memory, 0o700)
+        if self.image:
+            disk = os.open(self.disk, os.O_RDONLY)
+            fcntl.ioctl(disk, EXT4_SHUTDOWN, NO_FLUSH)
+            os.close(disk)
+            subprocess.run(["umount", self.disk], check=True)
+            self.mount()
+
+    def mount(self):
+        subprocess.run(["mount", "-o", "loop,commit=300", self.image, self.disk], check=True)
+
+    def has_left(self):
+        """Whether it has ended as a drained node does."""
+        return self.process.poll() == 0 or self.process.poll() == 1 and "drained" in self.last_words()
 
     def rotten_files(self):
         """The files that have our damage now. It goes when a disk is emptied or set aside, and may return with an old copy."""
@@ -150,5 +176,5 @@ class Cluster:
         await asyncio.gather(*(process.stop() for process in [self.etcd, *self.nodes]))
         for node in filter(None, [*self.nodes, self.spare]):
             node.holder.kill()
-            if node.small:
+            if node.small or node.image:
                 await shell(f"umount {node.disk}")
