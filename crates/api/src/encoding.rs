@@ -97,6 +97,11 @@ impl<T: Object> AnyObject for T {
     }
 }
 
+/// How many times [`decode_object`] decodes an object that is not cached.
+pub(crate) const fn decodings<T>() -> usize {
+    if needs_drop::<T>() { 2 } else { 1 }
+}
+
 /// The object in `value`, which is decoded only if nobody has done so before. Stored fields that `T` does
 /// not have are reported in `unknown`.
 pub(crate) fn decode_object<T: Object>(
@@ -115,7 +120,7 @@ pub(crate) fn decode_object<T: Object>(
     }
     let (object, more) = schema::read::<T>(value.bytes(), key)?;
     // Two panics in one drop are an abort. Here that stops only the task, and in the cache it would end the node.
-    if needs_drop::<T>() {
+    if decodings::<T>() > 1 {
         panics::discard(schema::read_again::<T>(value.bytes(), key));
     }
     let (object, more) = (Arc::new(object), more.map(Arc::<Unknown>::from));

@@ -46,7 +46,7 @@ pub(super) fn settle(doubts: &[Doubt], trials: &Trials, noted: &Value) -> Result
         let (map, name) = (&path[..path.len() - 1], text(&field.0).unwrap_or_default());
         match proof {
             Proof::IsAdded { written, place } => court.is_added(map, field, written, *place)?,
-            Proof::IsRead { questions, .. } if court.is_read(map, name, *questions)? => {}
+            Proof::IsRead { questions, .. } if court.is_read(map, field, *questions)? => {}
             Proof::IsRead { missing, .. } => {
                 // In a set, it may have been compared with another item. That cannot be if it is the only one.
                 let alone = trials.alone(map);
@@ -89,10 +89,13 @@ impl Court<'_> {
             return Ok(());
         }
         let trial = self.trials.of(path, name)?;
+        if is_new_fit && trial.is_second_hand(value) {
+            return Err(refusal(None, name));
+        }
         if is_new_fit && trial.has_field_for(value, written.fields.len(), written.tag.is_some()) {
             return Err(format!("`{name}` is stored but unknown, and may be a field that is missing"));
         }
-        if trial.has_rival(value, written.names().filter_map(text)) {
+        if trial.has_rival(value, &Vec::from_iter(written.names().filter_map(text))) {
             return Err(format!(
                 "`{name}` is stored but unknown, and may belong to an earlier untagged variant"
             ));
@@ -100,11 +103,24 @@ impl Court<'_> {
         Ok(())
     }
 
-    fn is_read(&mut self, path: &[usize], name: &str, questions: Option<[u64; 3]>) -> Result<bool, String> {
+    fn is_read(
+        &mut self,
+        path: &[usize],
+        (key, value): &Field,
+        questions: Option<[u64; 3]>,
+    ) -> Result<bool, String> {
         if questions.iter().flatten().any(|question| self.settled.contains(question)) {
             return Ok(true);
         }
-        let scope: Option<Scope> = self.trials.of(path, name)?.reads();
+        let trial = self.trials.of(path, text(key).unwrap_or_default())?;
+        let mut scope: Option<Scope> = trial.reads();
+        let first_hand = questions.map(|questions| chain(questions[Scope::All as usize], 0));
+        if scope.is_some() && first_hand.is_none_or(|it| !self.settled.contains(&it)) {
+            match trial.is_second_hand(value) {
+                true => scope = scope.filter(|_| trial.reads_at_second_hand()),
+                false => self.settled.extend(first_hand),
+            }
+        }
         self.settled.extend(scope.zip(questions).map(|(scope, questions)| questions[scope as usize]));
         Ok(scope.is_some())
     }

@@ -33,14 +33,14 @@ impl Collections {
         self.0.insert(std::ptr::from_ref(stored).addr());
     }
 
-    /// A copy of `value`, with `more` at the front of the map at `path`. A path counts a map's keys and values in
+    /// A copy of `value`, with `more` at the front and the back of the map at `path`. A path counts a map's keys and values in
     /// turn. Unless the cut is `Nothing`, the way there is the last entry of each map.
     pub fn excerpt<'a>(
         &self,
         value: &Value<'a>,
         path: Option<&[usize]>,
         cut: Cut,
-        more: &[Field<'a>],
+        more: [&[Field<'a>]; 2],
     ) -> Value<'a> {
         let is_there = path.is_some_and(<[usize]>::is_empty);
         let cut = if is_there && cut == Cut::Around { Cut::Nothing } else { cut };
@@ -62,7 +62,8 @@ impl Collections {
             Value::Map(fields) => {
                 let field = |at: usize| (copy(2 * at, &fields[at].0), copy(2 * at + 1, &fields[at].1));
                 let places = kept(fields.len(), 2).filter(|at| Some(*at) != way(2)).chain(way(2));
-                Value::Map(more.iter().filter(|_| is_there).cloned().chain(places.map(field)).collect())
+                let [front, back] = more.map(|more| more.iter().filter(|_| is_there).cloned());
+                Value::Map(front.chain(places.map(field)).chain(back).collect())
             }
             Value::String(text) if may_cut && text.as_bytes().len() > MAX_KEPT_BYTES => "".into(),
             Value::Binary(bytes) if may_cut && bytes.len() > MAX_KEPT_BYTES => Value::Binary(&[]),

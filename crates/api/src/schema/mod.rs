@@ -15,6 +15,7 @@ mod complaints;
 mod doubts;
 mod excerpt;
 mod fields;
+mod glance;
 mod misread;
 mod noted;
 mod numbers;
@@ -114,7 +115,7 @@ fn decode<T: Storable, const CAREFUL: bool>(body: &[u8], notes: &Notes) -> Resul
 #[cold]
 fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Display) -> Result<Read<T>> {
     let first_try = match first_try.map(|value| (rewrite::<T, false>(&value, body, what), value)) {
-        Some((Ok(understood), value)) if understood == body => return Ok((value, None)),
+        Some((Ok(understood), value)) if glance::is_all_kept(body, &understood) => return Ok((value, None)),
         Some((understood, value)) => Some((understood?, value)),
         None => None,
     };
@@ -134,7 +135,11 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
     match (decode_carefully(body), first_try) {
         (Ok((value, notes)), _) if !notes.has_doubts() => Ok((value, None)),
         (Ok((value, notes)), _) => {
-            let unknown = find(&value, &rewrite::<T, false>(&value, body, what)?, notes)?;
+            let understood = rewrite::<T, false>(&value, body, what)?;
+            if glance::is_all_kept(body, &understood) {
+                return Ok((value, None));
+            }
+            let unknown = find(&value, &understood, notes)?;
             Ok((value, unknown.map(Box::new)))
         }
         // A struct's own tag looks like an unknown field, but is written again.

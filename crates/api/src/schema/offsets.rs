@@ -2,14 +2,19 @@
 //! was filled in at another.
 //!
 //! Places alone cannot show it, since a set may come back in another order. So a map is known by the *way* that leads to it,
-//! through keys and tuples, and by the plain values in it and above it that the type has left alone, such as a tag.
+//! through keys and tuples, and by the *likeness* of each item of a collection that it is in: all the names and plain
+//! values in that item which the type has left alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rmpv::Value;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::unknown::Balance;
 use super::writer::NOTE;
+
+/// Stands for a key, where a plain value is an item of a list.
+const ITEM: u64 = 0;
 
 /// The digests of the ways that lead to tuples. Unlike a list's items, theirs keep their places.
 pub(super) struct Tuples(BTreeSet<u64>);
@@ -51,53 +56,79 @@ fn turn(key: &Value) -> u64 {
 pub(super) fn offset_loss<'a>(
     field: Option<&Value>,
     [stored, understood]: [&'a Value; 2],
+    balance: &Balance<'_>,
     tuples: &Tuples,
 ) -> Option<&'a str> {
     let mut entries = Entries::default();
     entries.count(stored, 1);
     entries.count(understood, -1);
     entries.0.retain(|_, surplus| *surplus != 0);
-    let mut names = Names { entries: &entries, tuples, surplus: BTreeMap::new() };
     let way = field.map_or(0, |field| join((0, turn(field))));
-    names.count(stored, (way, 0), 1);
-    names.count(understood, (way, 0), -1);
-    let lost = names.surplus.into_iter().find(|&(_, surplus)| surplus > 0).map(|((name, _), _)| name);
-    lost.or_else(|| entries.dropped_in_place(stored, understood))
+    let [had, has] = [stored, understood].map(|value| {
+        let mut names = Names { entries: &entries, balance, tuples, found: Vec::new() };
+        names.list(value, way, ITEM);
+        names.found.sort_unstable_by_key(|name| name.place);
+        names.found
+    });
+    let mut has = has.iter().map(|name| name.place).peekable();
+    let lost = had.iter().filter(|name| {
+        while has.next_if(|place| *place < name.place).is_some() {}
+        has.next_if_eq(&name.place).is_none()
+    });
+    // An item that has lost one name is unlike itself, so its other names seem lost too.
+    let likeliest =
+        lost.max_by_key(|it| (is_plain(&it.entry.1), is_plain(&it.entry.1) && entries.surplus(it.entry) > 0));
+    likeliest.and_then(|name| name.entry.0.as_str()).or_else(|| entries.dropped_in_place(stored, understood))
 }
 
 struct Names<'a, 'b> {
     entries: &'b Entries,
+    balance: &'b Balance<'b>,
     tuples: &'b Tuples,
-    /// For each name in each kind of map: how many more times it is stored than understood.
-    surplus: BTreeMap<(&'a str, u64), i64>,
+    found: Vec<Name<'a>>,
+}
+
+struct Name<'a> {
+    entry: &'a (Value, Value),
+    /// Stands for the way to it, and for the likeness of each item that it is in.
+    place: u64,
 }
 
 impl<'a> Names<'a, '_> {
-    /// `above` stands for the plain values along the `way`.
-    fn count(&mut self, value: &'a Value, (way, above): (u64, u64), step: i64) {
+    /// Lists the names in the `value` of a `key`. Gives its likeness, or zero if nothing in it has been left alone.
+    fn list(&mut self, value: &'a Value, way: u64, key: u64) -> u64 {
+        let mut sum = 0u64;
         match value {
             Value::Array(items) => {
                 for (at, item) in (0..).zip(items) {
-                    self.count(item, (join((way, self.tuples.turn(way, at))), above), step);
+                    let (first, turn) = (self.found.len(), self.tuples.turn(way, at));
+                    let likeness = self.list(item, join((way, turn)), ITEM);
+                    sum = sum.wrapping_add(self.end_item(first, (turn, likeness)));
                 }
             }
             Value::Map(entries) => {
-                let kept = entries.iter().filter(|it| self.entries.is_left_alone(it));
-                let map = join((
-                    way,
-                    kept.map(|it| join(digest_entry(it, &mut drop))).fold(above, u64::wrapping_add),
-                ));
-                for (key, value) in entries {
-                    if let Some(name) = key.as_str() {
-                        *self.surplus.entry((name, map)).or_default() += step;
+                for entry @ (key, value) in entries {
+                    let (first, turn) = (self.found.len(), turn(key));
+                    let way = join((way, turn));
+                    let likeness = self.list(value, way, turn);
+                    if !is_plain(key) {
+                        let likeness = likeness.wrapping_add(self.list(key, way, turn));
+                        sum = sum.wrapping_add(self.end_item(first, (turn, likeness)));
+                    } else if key.as_str().is_none_or(|name| self.balance.is_even(name)) {
+                        sum = sum.wrapping_add(join((turn, likeness)));
                     }
-                    [key, value]
-                        .into_iter()
-                        .for_each(|part| self.count(part, (join((way, turn(key))), map), step));
+                    self.found.extend(key.is_str().then_some(Name { entry, place: way }));
                 }
             }
-            _ => {}
+            plain => return self.entries.if_left_alone(key, plain).unwrap_or(0),
         }
+        sum
+    }
+
+    /// Marks the names from the `first` on as this item's. Gives what it adds to the likeness of the part around it.
+    fn end_item(&mut self, first: usize, item @ (_, likeness): (u64, u64)) -> u64 {
+        self.found[first..].iter_mut().for_each(|name| name.place = join((name.place, likeness)));
+        if likeness == 0 { 0 } else { join(item) }
     }
 }
 
@@ -114,17 +145,11 @@ impl Entries {
         self.0.get(&digest_entry(entry, &mut drop)).copied().unwrap_or(0)
     }
 
-    /// If numbers are converted, one may well turn into another. So none of their name is relied on.
-    fn is_left_alone(&self, entry @ (key, value): &(Value, Value)) -> bool {
-        if !is_plain(key) || !is_plain(value) {
-            return false;
-        }
-        let key = digest(key, &mut drop);
-        if value.is_str() {
-            self.surplus(entry) == 0
-        } else {
-            self.0.range((key, 0)..=(key, u64::MAX)).next().is_none()
-        }
+    /// The digest of a plain value. If numbers are converted, one may well turn into another. So none of their key is relied on.
+    fn if_left_alone(&self, key: u64, plain: &Value) -> Option<u64> {
+        let value = digest(plain, &mut drop);
+        let rivals = if plain.is_str() { (key, value)..=(key, value) } else { (key, 0)..=(key, u64::MAX) };
+        self.0.range(rivals).next().is_none().then_some(value)
     }
 
     /// For maps that are alike in all else. In a set that is only in another order, a place has other names too. But
@@ -157,10 +182,20 @@ fn spelling(key: &Value) -> Result<&str, u64> {
     key.as_str().ok_or_else(|| digest(key, &mut drop))
 }
 
-/// Leaves out the order of lists and maps. `note` is given those of every entry within.
+/// Leaves out the order of lists and maps. `note` is given those of every entry and plain item within.
 fn digest(value: &Value, note: &mut impl FnMut((u64, u64))) -> u64 {
     match value {
-        Value::Array(items) => join((1, items.iter().map(|it| digest(it, note)).fold(0, u64::wrapping_add))),
+        Value::Array(items) => {
+            let item = |item| {
+                let digest = digest(item, note);
+                if is_plain(item) {
+                    note((ITEM, digest));
+                }
+                digest
+            };
+            join((1, items.iter().map(item).fold(0, u64::wrapping_add)))
+        }
+        Value::String(text) => xxh3_64_with_seed(text.as_bytes(), 3),
         Value::Map(entries) => {
             join((2, entries.iter().map(|it| join(digest_entry(it, note))).fold(0, u64::wrapping_add)))
         }

@@ -30,6 +30,8 @@ pub(super) struct Notes {
     pub strangers: RefCell<Vec<usize>>,
     /// The addresses of the stored strings that the type has taken out of our sight, in order.
     pub hidden: RefCell<Vec<usize>>,
+    /// Whether the pass is at a key of a map that is being taken out of our sight.
+    is_at_hidden_key: Cell<bool>,
     /// Whether an untagged enum has passed over a variant.
     pub has_passed_over: bool,
     /// The fields that earlier passes found to be missing.
@@ -228,7 +230,7 @@ impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reade
 
     #[inline]
     fn visit_borrowed_str<E: Error>(self, stored: &'de str) -> Result<V::Value, E> {
-        if CAREFUL && S::IS_ANYTHING {
+        if CAREFUL && (S::IS_ANYTHING || self.notes.is_at_hidden_key.get()) {
             self.notes.hidden.borrow_mut().push(stored.as_ptr().addr());
         }
         self.inner.visit_borrowed_str(stored)
@@ -314,6 +316,12 @@ impl<'de, A: MapAccess<'de>, const CAREFUL: bool, R: Shape> MapAccess<'de> for R
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, Self::Error> {
         Ok(if R::IS_STRUCT {
             self.inner.next_key_seed(seed)?
+        } else if CAREFUL && R::IS_ANYTHING {
+            // JSON asks for its keys as strings, and not as anything.
+            let outer = self.notes.is_at_hidden_key.replace(true);
+            let key = self.inner.next_key_seed(self.wrap(seed));
+            self.notes.is_at_hidden_key.set(outer);
+            key?
         } else {
             self.inner.next_key_seed(self.wrap(seed))?
         })

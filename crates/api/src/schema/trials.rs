@@ -20,6 +20,9 @@ const LEAST_BYTES: usize = 512;
 /// How many fields of a struct may be skipped, for the others' numbers to be tried still.
 const SPARE_NUMBERS: usize = 8;
 const NONSENSE: Value = Value::Ext(0, &[0]);
+const NO_MORE: [&[Field]; 2] = [&[], &[]];
+/// A name that no struct has.
+const NOBODYS: &str = "\0nobody's";
 
 /// Reads bytes as the type, and gives what that writes, with notes. `None` if they do not fit.
 pub(super) type Reread<'a> = &'a dyn Fn(&[u8]) -> Option<Vec<u8>>;
@@ -38,7 +41,7 @@ impl<'a> Trials<'a> {
     pub fn of(&'a self, path: &'a [usize], name: &'a str) -> Result<Trial<'a>, String> {
         if self.tried_bytes.get() < MAX_TRIED_BYTES {
             for cut in [Cut::Most, Cut::Long, Cut::Nothing] {
-                let bytes = self.excerpt(path, cut, &[]);
+                let bytes = self.excerpt(path, cut, NO_MORE);
                 let (Some(written), complaints) = self.read(&bytes) else { continue };
                 // What was left out may have been the reason to pass over a variant that has this name.
                 if !self.has_passed_over || cut == Cut::Nothing || Unknown::has_lost(&bytes, &written, name) {
@@ -51,10 +54,10 @@ impl<'a> Trials<'a> {
 
     /// What the type writes if the map at `path` is the only item of each collection on the way.
     pub fn alone(&self, path: &[usize]) -> Option<Vec<u8>> {
-        self.read(&self.excerpt(path, Cut::Around, &[])).0
+        self.read(&self.excerpt(path, Cut::Around, NO_MORE)).0
     }
 
-    fn excerpt(&self, path: &[usize], cut: Cut, more: &[Field]) -> Vec<u8> {
+    fn excerpt(&self, path: &[usize], cut: Cut, more: [&[Field]; 2]) -> Vec<u8> {
         encode([&self.collections.excerpt(self.whole, Some(path), cut, more)])
     }
 
@@ -98,6 +101,21 @@ impl<'a> Trial<'a> {
         }
     }
 
+    /// Whether the map is first read as something else, such as JSON, and the struct is made from that. It then fails on
+    /// nonsense under any name, takes no numbers for names, and its complaints are not ours to hear.
+    pub fn is_second_hand(&self, value: &Value) -> bool {
+        let ignores =
+            |value| self.with(&[(NOBODYS.into(), value)]).0.is_some_and(|it| it.len() == self.written.len());
+        !ignores(NONSENSE) && ignores(self.shorten(value))
+    }
+
+    /// As [`Self::reads`], for such a struct. Of two values for one name, a map keeps the last.
+    pub fn reads_at_second_hand(&self) -> bool {
+        let misfit = [(self.name.into(), Value::Array(vec![Value::Array(Vec::new()), NOBODYS.into()]))];
+        let (written, _) = self.trials.read(&self.trials.excerpt(self.path, self.cut, [&[], &misfit]));
+        written.is_none_or(|written| !is_reordering(&self.written, &written))
+    }
+
     /// Whether `value` would add to what is read under some other name: in a field that is left out without a word.
     ///
     /// The struct has written `written` fields. If it `has_tag`, it can only be one struct, and the tag is one of them.
@@ -115,7 +133,7 @@ impl<'a> Trial<'a> {
     /// Whether the map may have been written as a variant that was passed over, and that has changed since. That is
     /// so if such a variant knows the name. Or if they know all the names that were `read`, and one has failed on a
     /// value, or lacks a field of the kind of `value`.
-    pub fn has_rival(&self, value: &Value, read: impl Iterator<Item = &'a str>) -> bool {
+    pub fn has_rival(&self, value: &Value, read: &[&'a str]) -> bool {
         let complaints = self.complaints_so_far();
         // Any that come after these are of the variant that was taken.
         let first_to_mind = |name| {
@@ -131,7 +149,7 @@ impl<'a> Trial<'a> {
         if first_to_mind(self.name).is_some() {
             return true;
         }
-        if let Some(firsts) = read.map(first_to_mind).collect::<Option<Vec<usize>>>() {
+        if let Some(firsts) = read.iter().copied().map(first_to_mind).collect::<Option<Vec<usize>>>() {
             return complaints[firsts.into_iter().min().unwrap_or(0)..].iter().any(may_have_changed);
         }
         // A variant that flattens a struct misses its own fields before it shows what else it knows. It alone
@@ -140,7 +158,12 @@ impl<'a> Trial<'a> {
         let is_flat = |complaint: &&Complaint| match complaint {
             Complaint::Missing(field) if after.contains(complaint) => first_to_mind(field)
                 .is_some_and(|first| after[in_common(complaints, &after).min(first)..].contains(complaint)),
-            _ => false,
+            Complaint::WrongKind { found, .. } if found == "map" => false,
+            // Or it fails on one of its own values, and would have failed sooner on nonsense.
+            _ => {
+                after.contains(complaint)
+                    && read.iter().any(|name| !self.with(&nonsense(name)).1.contains(complaint))
+            }
         };
         complaints.iter().filter(is_flat).any(may_have_changed)
     }
@@ -148,7 +171,7 @@ impl<'a> Trial<'a> {
     /// Leaves out those about the later items of a tuple, unless an untagged enum around that has its own among them.
     fn complaints_so_far(&self) -> &[Complaint] {
         if self.cut == Cut::Most && !self.complaints.is_empty() {
-            let (written, shorter) = self.trials.read(&self.trials.excerpt(self.path, Cut::Rest, &[]));
+            let (written, shorter) = self.trials.read(&self.trials.excerpt(self.path, Cut::Rest, NO_MORE));
             let count = in_common(&self.complaints, &shorter);
             if written.is_none() && shorter.len() <= count + 1 {
                 return &self.complaints[..count];
@@ -169,11 +192,11 @@ impl<'a> Trial<'a> {
     }
 
     fn shorten<'v>(&self, value: &Value<'v>) -> Value<'v> {
-        self.trials.collections.excerpt(value, None, self.cut, &[])
+        self.trials.collections.excerpt(value, None, self.cut, NO_MORE)
     }
 
     fn with(&self, more: &[Field]) -> (Option<Vec<u8>>, Vec<Complaint>) {
-        self.trials.read(&self.trials.excerpt(self.path, self.cut, more))
+        self.trials.read(&self.trials.excerpt(self.path, self.cut, [more, &[]]))
     }
 }
 

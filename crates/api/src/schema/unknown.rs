@@ -131,9 +131,11 @@ impl Frozen {
         understood: &Value,
         tuples: &Tuples,
     ) -> Option<Frozen> {
-        let loss = Balance::of(stored, understood)
-            .loss()
-            .or_else(|| offset_loss(field, [stored, understood], tuples))?;
+        if stored == understood {
+            return None;
+        }
+        let balance = Balance::of(stored, understood);
+        let loss = balance.loss().or_else(|| offset_loss(field, [stored, understood], &balance, tuples))?;
         let (field, loss) = (field.cloned(), loss.to_owned());
         Some(Frozen { field, stored: stored.clone(), understood: understood.clone(), loss })
     }

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use serde_json::json;
-use unzoned_api::host::{Access, Call, Host, Logic, Missing, Origin, Value};
+use unzoned_api::host::{Access, Call, Host, Logic, MAX_DECODED_BYTES, Missing, Origin, Value};
 use unzoned_api::prelude::*;
 use unzoned_api::{Handlers, Key};
 
@@ -223,4 +223,31 @@ fn the_caller_the_time_and_chance_all_come_from_the_call() {
     assert_ne!(draws[0], draws[1]);
     assert_eq!(look(1).2, draws);
     assert_ne!(look(2).2, draws);
+}
+
+#[test]
+fn an_attempt_offers_to_pause_by_what_it_has_decoded_though_that_is_each_object_twice() {
+    static DECODINGS: AtomicU64 = AtomicU64::new(0);
+    fn count<'de, D: serde::Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+        DECODINGS.fetch_add(1, Relaxed);
+        String::deserialize(from)
+    }
+    #[derive(Object, Serialize, Deserialize, Clone)]
+    struct Tome(#[serde(deserialize_with = "count")] String);
+    struct Library;
+    impl Host for Library {
+        fn get(&mut self, _: &Key, _: Access) -> Result<Option<Value>, Missing> {
+            Ok(Some(Value::new(pack(&json!("a".repeat(MAX_DECODED_BYTES / 8))).into())))
+        }
+        fn mint(&mut self, _: &str) -> Key {
+            unreachable!("nothing is created")
+        }
+        fn pause(&mut self) -> Result<(), Missing> {
+            Err(Missing)
+        }
+    }
+    let game = Handlers::new()
+        .on_new_world(|tx| (0..20u64).try_for_each(|n| tx.read(Ref::<Tome>::named(n)).map(drop)));
+    assert!(game.run(&Call { origin: Origin::NewWorld, ..call("", &[]) }, &mut Library).is_err());
+    assert_eq!(DECODINGS.load(Relaxed), 8);
 }

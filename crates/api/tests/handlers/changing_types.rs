@@ -1,6 +1,7 @@
 //! Objects that one build of a game has stored, in the hands of another: `docs/changing-types.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -777,6 +778,125 @@ fn an_unknown_field_is_kept_though_its_variant_and_another_have_traded_their_set
     check(json!([{"Belt": belt}, {"Ring": ring}]), |world| change::<E>(world, |bag| bag.gold += 1));
     check(json!([tagged[1], tagged[0]]), |world| change::<F>(world, |bag| bag.gold += 1));
     assert!(lost.is_empty(), "the level was lost in {}", json!(lost));
+}
+
+#[test]
+fn an_unknown_field_is_kept_in_a_set_of_untagged_variants_though_another_variant_is_given_one_of_its_name() {
+    parts! {
+        struct Ring { worth: u8 }
+        struct Belt { worth: u8, #[serde(default)] level: u8 }
+        #[serde(untagged)] enum ByName { Ring { gems: Vec<u8> }, Belt { holes: Vec<u8>, #[serde(default)] level: u8 } }
+        #[serde(untagged)] enum ByKind { Ring { marks: Vec<u8> }, Belt { marks: Vec<String>, #[serde(default)] level: u8 } }
+        #[serde(untagged)] enum Beside { Ring { gems: Vec<u8>, stats: Ring }, Belt { holes: Vec<u8>, stats: Belt } }
+        #[serde(untagged)] enum InTuple { Ring(String, Ring), Belt(u8, Belt) }
+    }
+    macro_rules! check {
+        ($gear:ty: $belt:tt, $ring:tt) => {{
+            heroes! { struct Bag { gold: u8, gear: BTreeSet<$gear> } }
+            let mut world = world_with(json!({"gold": 5, "gear": [$belt, $ring]}));
+            change::<Bag>(&mut world, |bag| bag.gold += 1).unwrap();
+            assert_eq!(stored(&world), json!({"gold": 6, "gear": [$belt, $ring]}));
+            assert_rejected(change::<Bag>(&mut world, |bag| drop(bag.gear.pop_last())), "outdated", "`level`");
+        }};
+    }
+    check!(ByName: {"holes": [1]}, {"gems": [2], "level": 9});
+    check!(ByKind: {"marks": ["a"]}, {"marks": [2], "level": 9});
+    check!(Beside: {"holes": [1], "stats": {"worth": 1}}, {"gems": [2], "stats": {"worth": 1, "level": 9}});
+    check!(InTuple: [1, {"worth": 1}], ["a", {"worth": 1, "level": 9}]);
+}
+
+thread_local! {
+    static DECODINGS: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Counts how often its object is decoded.
+#[derive(Serialize, Deserialize, Clone, Debug, PartialEq)]
+#[serde(from = "u8")]
+struct Counted(u8);
+
+impl From<u8> for Counted {
+    fn from(number: u8) -> Counted {
+        DECODINGS.set(DECODINGS.get() + 1);
+        Counted(number)
+    }
+}
+
+#[test]
+fn a_hash_map_that_comes_back_in_another_order_takes_no_careful_pass() {
+    heroes! {
+        #[serde(tag = "is")]
+        enum Guild { Open { rank: Counted, members: HashMap<String, HashSet<(u8, u8)>> } }
+    }
+    let members = (0..200).map(|n| (format!("no. {n}"), (0..n % 50).map(|it| (it, n)).collect())).collect();
+    written(Guild::Open { rank: Counted(1), members });
+    assert_eq!(DECODINGS.take(), 1);
+}
+
+#[test]
+fn nor_does_a_variant_that_is_given_a_default() {
+    heroes! {
+        #[serde(tag = "is")]
+        enum Guild { Open { #[serde(default)] motto: String, rank: Counted } }
+    }
+    read::<Guild>(&mut world_with(json!({"is": "Open", "rank": 1}))).unwrap();
+    assert_eq!(DECODINGS.take(), 2, "once to be cached, and once to be dropped");
+}
+
+/// A known bug: `journal/bugs/comparison-runs-away.md`.
+#[test]
+#[should_panic(expected = "a build's own object is compared name by name")]
+fn small_hash_sets_of_different_variants_take_no_careful_pass() {
+    parts! {
+        #[derive(Hash)] #[serde(tag = "is")] enum Perk { Luck { odds: u8 }, Speed { knots: u8 } }
+    }
+    heroes! {
+        struct Crew(Counted, Vec<HashSet<Perk>>);
+    }
+    let perks = (0..200).map(|n| [Perk::Luck { odds: n }, Perk::Speed { knots: n }].into());
+    written(Crew(Counted(1), perks.collect()));
+    assert!(DECODINGS.take() == 1, "a build's own object is compared name by name");
+}
+
+#[test]
+fn a_flattening_variant_whose_own_number_is_widened_beside_a_rename_does_not_turn_into_another() {
+    parts! {
+        #[serde(untagged)]
+        enum Gear { Carved { level: u8, #[serde(flatten)] sword: Sword, rune: u8 }, Plain { level: u64, edge: u8 } }
+    }
+    heroes! {
+        struct Bag(Gear);
+    }
+    let carved = json!({"level": 300, "edge": 3, "sign": 2});
+    assert_rejected(read::<Bag>(&mut world_with(carved)), "wrong_type", "`sign`");
+    let plain = json!({"level": 3, "edge": 3, "title": "the Blunt"});
+    assert_eq!(read(&mut world_with(plain)), Ok(Bag(Gear::Plain { level: 3, edge: 3 })));
+}
+
+#[test]
+fn a_rename_is_not_misread_by_a_type_that_is_made_from_json() {
+    fn via_json<'de, D: serde::Deserializer<'de>, T: serde::de::DeserializeOwned>(
+        from: D,
+    ) -> Result<T, D::Error> {
+        serde_json::from_value(Json::deserialize(from)?).map_err(serde::de::Error::custom)
+    }
+    parts! {
+        struct Belt { a: u8, #[serde(alias = "blade")] sword: Option<u8> }
+        #[serde(untagged)] enum Gear { Armed { a: u8, sword: u8 }, Plain { a: u8 } }
+    }
+    heroes! {
+        struct Worn(#[serde(deserialize_with = "via_json")] Vec<Belt>);
+        struct Bag(#[serde(deserialize_with = "via_json")] Gear);
+    }
+    assert_rejected(read::<Worn>(&mut world_with(json!([{"a": 1, "weapon": 2}]))), "wrong_type", "`weapon`");
+    assert_rejected(read::<Bag>(&mut world_with(json!({"a": 1, "weapon": 2}))), "wrong_type", "`weapon`");
+    assert_rejected(read::<Bag>(&mut world_with(json!({"a": 1, "sword": 300}))), "wrong_type", "`sword`");
+    assert_eq!(read(&mut world_with(json!({"a": 1, "sword": 2}))), Ok(Bag(Gear::Armed { a: 1, sword: 2 })));
+
+    let belts = Vec::from_iter(
+        (0..6000u16).map(|n| Belt { a: (n / 50) as u8, sword: (n % 9 > 0).then_some(n as u8) }),
+    );
+    let older = belts.iter().map(|it| json!({"a": it.a, "blade": it.sword})).collect();
+    assert!(read(&mut world_with(older)) == Ok(Worn(belts)));
 }
 
 #[test]
