@@ -412,6 +412,22 @@ fn one_node_that_joins_a_hundred_gets_slots_though_no_cell_has_two_to_spare() {
 }
 
 #[test]
+fn a_world_bears_no_more_cells_than_its_map_can_remember_and_its_nodes_can_still_come_and_go() {
+    let mut world = World::opened("abc", 3);
+    world.map.births = 59_998;
+    "abc".chars().for_each(|zone| world.join(zone, 4));
+    world.reshape();
+    assert_eq!((world.map.births, world.map.cells.len()), (60_000, 14));
+
+    world.drain([1]).unwrap();
+    world.reshape();
+    assert_eq!((world.map.births, world.map.cells.len(), world.map.nodes.len()), (60_000, 14, 5));
+    world.drain([2, 3]).unwrap();
+    world.reshape();
+    assert_eq!((world.map.births, world.map.cells.len(), world.map.nodes.len()), (60_000, 12, 3));
+}
+
+#[test]
 fn larger_machines_get_more() {
     let mut world = World::opened("aaaaaa", 3);
     [8, 8, 1].into_iter().for_each(|share| world.join('a', share));

@@ -40,16 +40,16 @@ mod tests {
     use unzoned_cell::{CellId, Layout, NodeId, Stage, Wish};
 
     use super::*;
-    use crate::map::MAX_CELLS;
+    use crate::map::{MAX_BIRTHS, MAX_CELLS};
     use crate::{ClusterId, ClusterMap, Profile};
 
     /// Of a world that has seen much: its seats are anywhere, and every cell has held a muster.
     fn packed_bytes(nodes: u16, cells: usize) -> usize {
-        packed_bytes_after(0, nodes, cells)
+        packed_bytes_after(0, 1, nodes, cells)
     }
 
-    /// So many more cells have come and gone, four at a time.
-    fn packed_bytes_after(retired: u32, nodes: u16, cells: usize) -> usize {
+    /// So many more cells have come and gone, `at_once` at a time.
+    fn packed_bytes_after(retired: u32, at_once: u32, nodes: u16, cells: usize) -> usize {
         let (mut map, mut rng) = (ClusterMap::new(ClusterId(1)), SmallRng::seed_from_u64(0));
         for number in 1..=nodes {
             let [play, admin, peer] =
@@ -69,11 +69,11 @@ mod tests {
             map.mark(rng.random_range(0..map.births), rng.random());
         }
         let living = std::mem::take(&mut map.cells);
-        for _ in 0..retired / 4 {
+        for _ in 0..retired / at_once {
             let mut wish = || Wish { granted: Some(rng.random()), ..Wish::new(Vec::new(), Stage::Open) };
-            map.cells = (map.births..map.births + 4).map(|cell| (CellId(cell), wish())).collect();
-            map.births += 4;
-            map.mark(map.births - 4, rng.random());
+            map.cells = (map.births..map.births + at_once).map(|cell| (CellId(cell), wish())).collect();
+            map.births += at_once;
+            map.mark(map.births - at_once, rng.random());
         }
         map.cells = living;
         let packed = pack(&map);
@@ -91,8 +91,14 @@ mod tests {
     /// No birth is forgotten.
     #[test]
     fn the_largest_world_still_fits_when_eighty_thousand_cells_have_retired() {
-        packed_bytes_after(8_000, 3, 12);
-        assert!(packed_bytes_after(80_000, MAX_CELLS as u16, MAX_CELLS) < 1536 << 10);
+        packed_bytes_after(8_000, 4, 3, 12);
+        assert!(packed_bytes_after(80_000, 4, MAX_CELLS as u16, MAX_CELLS) < 1536 << 10);
+    }
+
+    #[test]
+    fn the_largest_world_fits_after_all_the_births_that_it_may_have_though_each_took_a_write() {
+        let retired = MAX_BIRTHS - MAX_CELLS as u32;
+        assert!(packed_bytes_after(retired, 1, MAX_CELLS as u16, MAX_CELLS) < 1400 << 10);
     }
 
     /// With the flags of `deploy/kubernetes/etcd.yaml`, etcd needs about 11,000 times the map.

@@ -3,12 +3,13 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use tracing::info;
+use tracing::{info, warn};
 use unzoned_cell::{Move, Time};
 
 use super::client::{Guard, Hiccup, Lease, Revision};
 use super::mirror::{Mirror, Sight};
 use super::{Etcd, history};
+use crate::map::MAX_BIRTHS;
 use crate::{ClusterMap, Planner, Settings};
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -78,6 +79,13 @@ fn log_change(old: &ClusterMap, new: &ClusterMap) {
             }
             _ => info!(%cell, stage = ?wish.stage, seats = ?wish.seats, "a cell is in a new stage"),
         }
+    }
+    if new.births > old.births.max(MAX_BIRTHS / 10 * 9) {
+        let left = MAX_BIRTHS.saturating_sub(new.births);
+        warn!(
+            left,
+            "this world can have few more new cells. One that is restored from its backup begins afresh"
+        );
     }
     for cell in old.cells.keys().filter(|cell| !new.cells.contains_key(cell)) {
         info!(%cell, "a cell is gone");
