@@ -253,6 +253,8 @@ impl Mover {
         if !std::mem::replace(&mut batch.has_begun, true) {
             seen = batch.add_memory(cx, objects);
             batch.shorten(cx, self.batch_keys(cx));
+            // To grow, it would have to move them all.
+            batch.logged.reserve(2 * (batch.keys.len() + batch.crowd.len()));
         } else if batch.is_nearly_done(objects.draft.books(), count) {
             seen = batch.add_memory(cx, objects);
         }

@@ -5,12 +5,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
-use super::Stamp;
+use super::{Stamp, Table};
 use crate::CellId;
 
 /// Who owns a key, and since which keep.
@@ -22,7 +20,7 @@ pub(crate) struct Directory(BTreeMap<u32, Page>);
 /// One slot's titles. Their order is the same in every replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Page {
-    titles: IndexMap<Key, Title, FxBuildHasher>,
+    titles: Table<Title>,
     /// The first so many have been sent.
     sent: usize,
 }
@@ -42,10 +40,10 @@ impl Directory {
 
     pub(super) fn set(&mut self, key: Key, title: Title) {
         let page = self.0.entry(key.slot().0).or_default();
-        let (at, _) = page.titles.insert_full(key, title);
+        let at = page.titles.insert(key, title);
         if at < page.sent {
             page.sent -= 1;
-            page.titles.swap_indices(at, page.sent);
+            page.titles.swap(at, page.sent);
         }
     }
 
@@ -66,9 +64,9 @@ impl Directory {
     pub(super) fn send(&mut self, slots: Range<u32>, count: usize) -> Vec<(Key, Title)> {
         let mut titles = Vec::new();
         for (_, page) in self.0.range_mut(slots) {
-            let next = page.titles[page.sent..].iter().take(count - titles.len());
+            let next = page.titles.iter_from(page.sent).take(count - titles.len());
             page.sent += next.len();
-            titles.extend(next.map(|(key, &title)| (key.clone(), title)));
+            titles.extend(next.cloned());
         }
         titles
     }
@@ -85,5 +83,10 @@ impl Directory {
 
     pub(super) fn add_slots(&mut self, other: Directory) {
         self.0.extend(other.0);
+    }
+
+    #[cfg(test)]
+    pub(super) fn largest_part(&self) -> usize {
+        self.0.values().map(|page| page.titles.largest_part()).max().unwrap_or(0)
     }
 }

@@ -66,7 +66,7 @@ impl Books {
     /// Records that we own a key whose home we are.
     pub(super) fn come_home(&mut self, key: &Key) {
         if self.is_departing(key) {
-            self.guests.insert(key.clone());
+            self.guests.insert(key.clone(), ());
             self.directory.set(key.clone(), (self.here, self.clock));
         } else {
             self.guests.swap_remove(key);
@@ -136,7 +136,7 @@ impl Books {
         }
         let titles = self.send_titles(slots.clone(), TITLES_PER_LETTER);
         debug_assert!(
-            self.guests.iter().take(TITLES_PER_LETTER).all(|it| !self.is_departing(it) || self.has_title(it)),
+            self.guests.keys().take(TITLES_PER_LETTER).all(|it| !self.is_departing(it) || self.has_title(it)),
             "a guest's slot goes without its title"
         );
         self.departure = None;

@@ -10,6 +10,7 @@ mod directory;
 mod homes;
 mod notes;
 mod op;
+mod table;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
@@ -18,7 +19,7 @@ mod wandering;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use indexmap::{IndexMap, IndexSet};
+use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
@@ -30,6 +31,7 @@ pub(crate) use self::directory::{Directory, Title};
 pub(crate) use self::homes::{Departure, Handover, Stamp, Titles};
 pub(crate) use self::notes::{Note, Notes};
 pub(crate) use self::op::{Alarm, Letter, LetterNo, LoanId, Op, Ring};
+use self::table::Table;
 use crate::disk::Damaged;
 use crate::planted::{self, Bug};
 use crate::state::format::{self, FORMAT};
@@ -47,7 +49,7 @@ pub(crate) struct Books {
     clock: Stamp,
     /// What this cell owns and is not the home of. There may be millions, and to look one up is to wait for memory.
     /// Around a handover it also has keys whose home is here. Each of those has a title too, which it overrides.
-    guests: IndexSet<Key, FxBuildHasher>,
+    guests: Table<()>,
     /// A title for each key of this cell's slots that does not simply rest here.
     directory: Directory,
     departure: Option<Departure>,
@@ -135,7 +137,7 @@ impl Books {
     pub fn key_on_record(&self, position: usize) -> Option<&Key> {
         match position.checked_sub(self.guests.len()) {
             Some(position) => self.claims.get_index(position).map(|(key, _)| key),
-            None => self.guests.get_index(position),
+            None => Some(&self.guests.at(position).0),
         }
     }
 
@@ -341,7 +343,7 @@ impl Books {
         if self.is_home(&key) {
             self.come_home(&key);
         } else {
-            self.guests.insert(key.clone());
+            self.guests.insert(key.clone(), ());
             post(
                 &mut self.channels,
                 home,

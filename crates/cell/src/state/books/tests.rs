@@ -148,19 +148,14 @@ fn no_step_of_a_handover_grows_with_its_slot() {
     );
 }
 
-/// See journal/bugs/slot-stalls-its-leader.md.
+/// A table that is in one part moves all its records when it grows.
 #[test]
-#[should_panic(expected = "one piece of a handover has moved a table")]
 fn no_piece_of_a_handover_moves_all_the_records_before_it() {
     let mut world = World::new();
     for keys in crowd(40_000).chunks(4000) {
-        let (records, room) = (world.books[0].guests.len(), world.books[0].guests.capacity());
         world.entitle(C, keys, 4000);
-        let is_moved = world.books[0].guests.capacity() > room;
-        assert!(
-            !is_moved || records <= 10_000,
-            "one piece of a handover has moved a table of {records} keys"
-        );
+        let records = world.books[0].guests.largest_part().max(world.books[0].directory.largest_part());
+        assert!(records <= 10_000, "one piece of a handover has moved a table of {records} keys");
     }
 }
 

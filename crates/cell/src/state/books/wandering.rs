@@ -1,5 +1,6 @@
 //! Three cells' books pass slots and their keys around at random, while the titles go ahead one at a time.
 
+use indexmap::IndexSet;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
