@@ -156,6 +156,16 @@ impl World {
         (wires.map, wires.is_map_stuck) = (Some(self.cluster.etcd.map.clone()), true);
     }
 
+    /// What the cell's leader tells the `stuck` command.
+    pub fn ask_for_stuck(&mut self, cell: CellId) -> Vec<unzoned_cell::Stuck> {
+        let (node, _) = self.cluster.leader(cell).expect("the cell has a leader");
+        let run = self.start_tool(async move |terminal| terminal.ask(node, cell, &Query::Stuck).await);
+        match self.outcome_of("query", run) {
+            Some(Reply::Stuck(stuck)) => stuck,
+            other => panic!("the leader answered {other:?}"),
+        }
+    }
+
     pub(crate) fn start_tool<T: 'static>(
         &mut self,
         tool: impl AsyncFnOnce(Terminal) -> T + 'static,

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use unzoned_api::Key;
 
+use crate::state::books::{Alarm, Books};
 use crate::{CellId, Now};
 
 /// How many one replica remembers. Beyond that it has as many places again, one for each account, so that one
@@ -30,11 +31,20 @@ pub struct Stuck {
     pub why: String,
 }
 
+impl Stuck {
+    /// Whether this only says that the list may lack a task: an earlier leader put it off, and this one has not tried it.
+    pub fn is_untried(&self) -> bool {
+        self.tried_ms == 0
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct StuckTasks {
     by_anchor: BTreeMap<Key, Stuck>,
     /// By account, those that came when there were [`MAX_STUCK`] already.
     latecomers: BTreeMap<SmolStr, Key>,
+    /// When the lead was taken, and the alarms that had been put off by then, and of which nothing is known since.
+    inherited: (u64, BTreeMap<Key, u64>),
     /// How many tasks have got nowhere, players' among them.
     count: u64,
 }
@@ -54,6 +64,7 @@ impl StuckTasks {
             }
             self.latecomers.insert(stuck.caller.clone(), stuck.anchor.clone());
         }
+        self.inherited.1.remove(&stuck.anchor);
         self.by_anchor.insert(stuck.anchor.clone(), stuck);
     }
 
@@ -67,6 +78,30 @@ impl StuckTasks {
 
     pub fn forget(&mut self, anchor: &Key) {
         self.by_anchor.remove(anchor);
+        self.inherited.1.remove(anchor);
+    }
+
+    /// The list is not replicated, but a new leader's books say what it may lack.
+    pub fn inherit(&mut self, now: Now, books: &Books) {
+        let put_off = books.alarms().iter().filter(|(_, ring)| ring.tries > 0);
+        self.inherited =
+            (now.wall_ms(), put_off.map(|(alarm, _)| (alarm.key.clone(), alarm.due_ms)).collect());
+    }
+
+    /// The list, and then the tasks that are [untried](Stuck::is_untried).
+    pub fn list_with_untried(&mut self, now: Now, books: &Books) -> Vec<Stuck> {
+        let mut all = self.list(now);
+        let (since_ms, inherited) = &mut self.inherited;
+        inherited.retain(|key, &mut due_ms| {
+            since_ms.abs_diff(now.wall_ms()) < LAPSES_MS
+                && !self.by_anchor.contains_key(key)
+                && books.alarms().contains_key(&Alarm { due_ms, key: key.clone() })
+        });
+        all.extend(inherited.iter().map(|(key, &due_ms)| {
+            let (task, caller, why) = Default::default();
+            Stuck { anchor: key.clone(), task, caller, due_ms, cell: books.here(), tried_ms: 0, why }
+        }));
+        all
     }
 
     /// Empties the list, which another replica is to keep.

@@ -43,7 +43,10 @@ impl Replica {
         let now = self.cx.now;
         let reply = match query {
             Query::Look => Some(Reply::Looks(self.replication.looks(setting!(self)))),
-            Query::Stuck => self.leader.as_ref().map(|_| Reply::Stuck(self.cx.stuck.list(now))),
+            Query::Stuck => {
+                let books = self.leader.as_ref().map(|_| &self.cx.committed_books);
+                books.map(|books| Reply::Stuck(self.cx.stuck.list_with_untried(now, books)))
+            }
             Query::Refound(decree) => {
                 self.replication.handle_decree(setting!(self), decree);
                 Some(Reply::Looks(self.replication.looks(setting!(self))))

@@ -95,7 +95,7 @@ pub enum Reply {
     NotHome,
     /// In words for an operator.
     Refused(String),
-    /// The longest overdue first, and about a thousand at most.
+    /// The longest overdue first, and about two thousand at most. Then any that are [untried](Stuck::is_untried).
     Stuck(Vec<Stuck>),
 }
 

@@ -118,6 +118,23 @@ fn the_list_of_stuck_tasks_goes_with_the_lead() {
 }
 
 #[test]
+fn a_leader_that_was_elected_after_a_crash_says_what_its_list_of_stuck_tasks_lacks() {
+    play(3, 3, |stage| {
+        let player = stage.player_in(A);
+        assert_eq!(answer(stage, player, Unruly::WanderLater), "committed");
+        stage.run_for(70 * SECOND);
+        let stuck = stage.cluster.diaries().stuck[0].clone();
+        stage.apply(Fault::Crash(stage.leader(stuck.cell)));
+        stage.run_for(2 * SECOND);
+        let listed = stage.ask_for_stuck(stuck.cell);
+        assert!(listed.iter().any(|it| it.anchor == stuck.anchor), "the list passes for whole: {listed:?}");
+        stage.run_for(35 * SECOND);
+        let listed = stage.ask_for_stuck(stuck.cell);
+        assert_eq!(Vec::from_iter(listed.iter().map(|it| (&*it.task, it.is_untried()))), [("wander", false)]);
+    });
+}
+
+#[test]
 fn a_leader_whose_handover_comes_to_nothing_still_lists_its_stuck_tasks() {
     play(3, 3, |stage| {
         let player = stage.player_in(A);

@@ -42,7 +42,7 @@ impl Cancel {
         let Some(task) = self.task else {
             return cancel_all(&login, self.timers.iter().map(|text| key(text)), self.end_sessions);
         };
-        let listing = Listing::gather(&self.access, &login.addresses()?)?;
+        let listing = Listing::gather_patiently(&self.access, &login.addresses()?)?;
         let mut timers =
             listing.stuck.iter().filter(|it| it.task == task).map(|it| it.anchor.clone()).peekable();
         if timers.peek().is_none() {

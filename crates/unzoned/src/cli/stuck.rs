@@ -1,7 +1,8 @@
 //! `stuck`: the scheduled tasks and hooks that get nowhere, as each cell's leader knows them.
 
 use std::cmp::Reverse;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::ensure;
 use futures_util::stream::FuturesUnordered;
@@ -18,6 +19,8 @@ use super::output;
 use super::remote::Remote;
 
 const CELLS_AT_ONCE: usize = 64;
+/// A little over the longest pause between two tries.
+const REFILL: Duration = Duration::from_secs(35);
 pub(super) const HEADER: [&str; 6] = ["TIMER OR SESSION", "TASK", "CALLER", "OVERDUE", "CELL", "WHY"];
 
 #[derive(clap::Args)]
@@ -38,6 +41,8 @@ pub(super) struct Listing {
     pub stuck: Vec<Stuck>,
     /// The cells whose leader did not answer.
     unanswered: Vec<CellId>,
+    /// How many tasks had been put off, and have not been tried since their cell changed its leader.
+    untried: usize,
 }
 
 impl ListStuck {
@@ -72,6 +77,19 @@ impl Listing {
         Ok(Listing::of(remote.run(answers.collect())))
     }
 
+    /// Gives new leaders the time to try what their forerunners had put off.
+    pub fn gather_patiently(access: &AdminAccess, cluster: &Addresses) -> anyhow::Result<Listing> {
+        let (began, mut listing) = (Instant::now(), Listing::gather(access, cluster)?);
+        if listing.untried > 0 {
+            eprintln!("A cell has a new leader. Waiting up to {} s for its list.", REFILL.as_secs());
+        }
+        while listing.untried > 0 && began.elapsed() < REFILL {
+            std::thread::sleep(Duration::from_secs(1));
+            listing = Listing::gather(access, cluster)?;
+        }
+        Ok(listing)
+    }
+
     fn of(answers: Vec<(CellId, Option<Vec<Stuck>>)>) -> Listing {
         let mut all = Listing::default();
         for (cell, answer) in answers {
@@ -80,6 +98,10 @@ impl Listing {
                 None => all.unanswered.push(cell),
             }
         }
+        let untried = all.stuck.extract_if(.., |it| it.is_untried());
+        let mut untried = BTreeSet::from_iter(untried.map(|it| it.anchor));
+        all.stuck.iter().for_each(|it| _ = untried.remove(&it.anchor));
+        all.untried = untried.len();
         // A task that travels is known to each cell in which it has been tried.
         all.stuck.sort_by_key(|it| (it.due_ms, it.anchor.clone(), Reverse(it.tried_ms)));
         all.stuck.dedup_by(|later, first| later.anchor == first.anchor);
@@ -92,6 +114,12 @@ impl Listing {
             self.unanswered.is_empty(),
             "there may be more, since no leader answered for these cells: {}. See `status`",
             Vec::from_iter(self.unanswered.iter().map(ToString::to_string)).join(", ")
+        );
+        ensure!(
+            self.untried == 0,
+            "there may be more, since new leaders have yet to list {} that had been put off. Ask again in {} s",
+            self.untried,
+            REFILL.as_secs()
         );
         Ok(())
     }
@@ -120,13 +148,22 @@ async fn ask_leader(remote: &Remote, cell: CellId, replicas: &[NodeId]) -> Optio
 mod tests {
     use super::*;
 
+    fn tried(cell: u32, tried_ms: u64) -> (CellId, Option<Vec<Stuck>>) {
+        let (task, caller, why) = Default::default();
+        let (anchor, cell) = ("$timer/t".into(), CellId(cell));
+        (cell, Some(vec![Stuck { anchor, task, caller, due_ms: 1, cell, tried_ms, why }]))
+    }
+
+    #[test]
+    fn an_untried_task_is_not_listed_and_makes_the_list_doubtful_unless_another_cell_lists_it() {
+        let listing = Listing::of(vec![tried(0, 0)]);
+        assert!(listing.stuck.is_empty() && listing.check_whole().is_err());
+        let listing = Listing::of(vec![tried(0, 0), tried(1, 9)]);
+        assert!(listing.stuck.len() == 1 && listing.check_whole().is_ok());
+    }
+
     #[test]
     fn a_task_that_two_cells_know_is_listed_once_and_a_silent_cell_is_named() {
-        let tried = |cell, tried_ms| {
-            let (task, caller, why) = Default::default();
-            let (anchor, cell) = ("$timer/t".into(), CellId(cell));
-            (cell, Some(vec![Stuck { anchor, task, caller, due_ms: 1, cell, tried_ms, why }]))
-        };
         let listing = Listing::of(vec![tried(0, 5), (CellId(7), None), tried(1, 9)]);
         assert_eq!(Vec::from_iter(listing.stuck.iter().map(|it| it.cell)), [CellId(1)]);
         assert!(listing.check_whole().unwrap_err().to_string().contains("cells: 7."));
