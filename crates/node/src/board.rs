@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,6 +19,8 @@ pub struct Board {
     /// The node has been told to stop, and is handing over first.
     pub stopping: AtomicBool,
     pub stalls: Stalls,
+    /// How many cells the node leads.
+    pub leaders: AtomicUsize,
     /// Totals since the process started.
     pub counters: Mutex<BTreeMap<&'static str, u64>>,
     /// The last one that the replicas and gateways were given.

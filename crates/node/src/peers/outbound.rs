@@ -84,6 +84,7 @@ impl Links {
             if !framed {
                 report_too_long(packet);
             }
+            outbox.leaders_here.store(self.board.leaders.load(Relaxed), Relaxed);
             let queued = framed && outbox.push(scratch, is_urgent);
             scratch.clear();
             scratch.shrink_to(1 << 20);

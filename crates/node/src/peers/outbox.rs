@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+use unzoned_api::host::MAX_OBJECT_BYTES;
+use unzoned_cell::feed::LINK_WINDOW_BYTES;
 
 use super::wire::Wire;
 
@@ -25,6 +27,8 @@ pub struct Outbox {
     pub is_down: AtomicBool,
     /// The connection is relayed, or in doubt.
     pub is_indirect: AtomicBool,
+    /// How many cells this node leads.
+    pub leaders_here: AtomicUsize,
     lanes: Mutex<(Lane, Lane)>,
     arrival: Notify,
     sent: Mutex<Sent>,
@@ -91,7 +95,12 @@ impl Outbox {
         let mut lanes = self.lanes.lock();
         let (urgent, ordinary) = &mut *lanes;
 
-        if is_urgent { urgent.push(frame, URGENT_BYTES) } else { ordinary.push(frame, ORDINARY_BYTES) }
+        if is_urgent { urgent.push(frame, URGENT_BYTES) } else { ordinary.push(frame, self.ordinary_limit()) }
+    }
+
+    /// Each leader's feeds may go beyond their window by one value. If that were dropped, its feed would begin again.
+    fn ordinary_limit(&self) -> usize {
+        ORDINARY_BYTES.max(2 * LINK_WINDOW_BYTES + self.leaders_here.load(Relaxed) * MAX_OBJECT_BYTES)
     }
 
     /// Puts frames ahead of all that waits.
@@ -171,6 +180,14 @@ mod tests {
         let (urgent, ordinary) = outbox.take();
         assert_eq!(urgent, b"heartbeat");
         assert!((1..=CHUNK_BYTES).contains(&ordinary.len()));
+    }
+
+    #[test]
+    fn the_feeds_of_many_leaders_fit_though_each_goes_a_value_beyond_its_window() {
+        let (outbox, leaders) = (Outbox::default(), 200);
+        outbox.leaders_here.store(leaders, Relaxed);
+        let push = vec![0; LINK_WINDOW_BYTES / leaders + (256 << 10)];
+        assert_eq!((0..leaders).filter(|_| outbox.push(&push, false)).count(), leaders);
     }
 
     #[test]

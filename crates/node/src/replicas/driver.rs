@@ -161,6 +161,7 @@ impl Driver {
                 // Only leaders have caches, so they share all the memory that is set aside for them.
                 replica.set_cache_bytes(self.shared.config.cell_cache_bytes(leaders));
                 replica.set_leaders_here(leaders);
+                self.shared.router.board.leaders.store(leaders, Relaxed);
                 replica.set_etcd_contact(self.shared.control.contact());
                 if self.shared.router.board.stopping.load(Relaxed) {
                     replica.set_stopping();
