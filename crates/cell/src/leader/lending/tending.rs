@@ -62,6 +62,9 @@ impl<D: Demands> Tending<'_, D> {
         if keep {
             cx.diary.note_gift(now, key, to, || self.objects.weight(now.time, key));
         }
+        if why == Lending::Gift && to == self.objects.draft.home(key) {
+            self.placement.handle_sent_home(cx, self.objects.size(key).unwrap_or(0));
+        }
         self.broker.handle_letter(key.clone());
         self.objects.lend(cx, key, to, keep)
     }
@@ -287,5 +290,30 @@ mod tests {
         assert_eq!(borrower(Waiter(None), [(B, 7), (C, 5)]), Some(C));
         assert_eq!(borrower(Waiter(Some(6)), [(B, 5), (C, 7)]), Some(B));
         assert_eq!(borrower(Waiter(Some(4)), [(B, 5), (C, 7)]), None);
+    }
+
+    #[test]
+    fn large_idle_guests_drift_home_a_few_at_a_time() {
+        use unzoned_api::host::Value;
+
+        use crate::state::books::Op;
+
+        let Bench { cx, objects, peers } = &mut Bench::new(A);
+        let keys = Vec::from_iter((0..200).map(|number| Key::new("blob", &format!("~0.{number}"))));
+        let value = Value::new(vec![0; 100_000].into());
+        keys.iter().for_each(|key| objects.write(cx.now.time, key.clone(), Some(value.clone())));
+        objects.draft.record(Op::HandOver { slots: 0..1, to: B, keys: keys.clone() });
+        let (broker, placement) = (&mut Broker::default(), &mut Placement::default());
+        let mut upkeep = super::super::Upkeep::new(cx.now.time);
+        cx.now.time = cx.now.time + cx.config.drift_after;
+        let gone = [1, 60].map(|seconds| {
+            for _ in 0..40 * seconds {
+                cx.now.time = cx.now.time + Duration::from_millis(25);
+                upkeep.sweep(cx, objects, peers, placement);
+                Tending { cx, objects, peers, placement, broker, demands: &Waiter(None) }.tend_all();
+            }
+            keys.iter().filter(|key| objects.tenure(key) != Tenure::Owned).count()
+        });
+        assert!(gone[0] < 64 && gone[1] == 200, "{gone:?} had gone after a second and after a minute");
     }
 }

@@ -49,7 +49,7 @@ impl Upkeep {
                 }
             } else if home != objects.here() && objects.draft.may_settle(home) && !peers.is_quiet(now, home) {
                 let last_used = entry.and_then(|entry| entry.heat.last_used).unwrap_or(self.started);
-                if now - last_used >= cx.config.drift_after {
+                if now - last_used >= cx.config.drift_after && placement.may_drift(now) {
                     cx.counters.count(Event::ObjectsSentHome);
                     placement.send_away([key], home);
                 }

@@ -51,6 +51,10 @@ use crate::{CellId, Event, Time};
 /// An object that has come is left in peace for this long, and a heavy one takes as long to show its weight.
 const SETTLING: Duration = Duration::from_secs(3);
 const BALANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// Idle guests drift home no faster than this, but for a second's worth at once. Players need the disks more.
+const DRIFT_BYTES_PER_S: f32 = (1 << 20) as f32;
+/// What follows a slot counts too, and may go faster for hours.
+const LONGEST_DRIFT_PAUSE: Duration = Duration::from_secs(300);
 
 #[derive(Debug, Default)]
 pub(crate) struct Placement {
@@ -67,6 +71,8 @@ pub(crate) struct Placement {
     most_lent: Option<(Key, u32)>,
     balanced_at: Time,
     portable_bytes: usize,
+    /// When all that has been sent home would have gone, at the rate of drift.
+    drifted_until: Time,
 }
 
 impl Placement {
@@ -109,6 +115,16 @@ impl Placement {
 
     pub fn send_away(&mut self, keys: impl IntoIterator<Item = Key>, to: CellId) {
         self.gifts.extend(keys.into_iter().map(|key| (key, to)));
+    }
+
+    /// An object's size is known only once it has been read, so drift pays afterwards, with a pause.
+    pub fn handle_sent_home(&mut self, cx: &Context, bytes: usize) {
+        let (now, pause) = (cx.now.time, Duration::from_secs_f32(bytes as f32 / DRIFT_BYTES_PER_S));
+        self.drifted_until = (self.drifted_until.max(now) + pause).min(now + LONGEST_DRIFT_PAUSE);
+    }
+
+    pub fn may_drift(&self, now: Time) -> bool {
+        self.drifted_until < now + Duration::from_secs(1)
     }
 
     pub fn take_gifts(&mut self) -> impl Iterator<Item = (Key, CellId)> {
