@@ -15,7 +15,7 @@ use unzoned_api::Key;
 /// One entry of the log may change thousands of records, and each may cause its piece to be copied.
 const RECORDS_PER_PIECE: usize = 128;
 /// On average. A shard is plain numbers, which are quick to copy.
-const PLACES_PER_SHARD: usize = 1536;
+const PLACES_PER_SHARD: usize = 384;
 
 #[derive(Clone, Debug)]
 pub(super) struct Table<V> {
