@@ -19,8 +19,7 @@ only notes which of that feed's subscriptions are owed something. They are serve
 
 One feed carries at most about 512 KiB for each round trip and commit. Orders between nodes have a new field.
 
-The windows of the cells that one node leads add up, so above eight of them they share 8 MiB, and each carries less. One value may go beyond a window. So 128 cells on one node, each with a value of
-256 KiB on its way to the same node, would still fill the queue of 32 MiB. By default a node leads at most 8.
+The windows of the cells that one node leads add up, so above eight of them they share 8 MiB, and each carries less. One value may go beyond a window. So the link's queue [grows with the cells](#with-hundreds-of-cells) that the node leads. By default it leads at most 8.
 
 ## Tests
 
@@ -46,3 +45,13 @@ At first each cell had 1 MiB, however many its node led. `the_feeds_of_a_node_th
 The first case was run again with the shared windows: no feed broke, the links were idle within 15 s, and the slowest payment took 101 ms.
 
 Somebody who had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. After the pause, with 1,536 watches, the links were idle again within 15 s and no feed broke. The bystander's slowest payment took 107 ms, against 28 in the control, and none was `unavailable`.
+
+## With hundreds of cells
+
+Each cell may go one value beyond its window, and with over a hundred cells those values alone filled the queue of 32 MiB. The first case was run on two nodes: one led all cells, and the other had the watchers, and was paused for 6 s.
+With 256 cells the links were busy for 30 s, twice what the values need. With 512 cells and 2,048 objects they were still full after 75 s, feeds had broken 10,760 times, and a bystander made ten payments in 15 s.
+
+The queue now has room for the windows, and for one largest object from each cell that its node leads (`node/src/peers/outbox.rs`). Up to 16 cells nothing changes. In a rerun with 512 cells, feeds broke 504 times, all in the first 15 s, since a pause so long makes them lapse.
+The links were idle within 31 s, of which the values need 21. But a bystander's payment took up to 8 s meanwhile, behind that queue. A window that a node's cells really share would be better. It needs state that they share, and fair turns between their threads.
+
+`the_feeds_of_many_leaders_fit_though_each_goes_a_value_beyond_its_window` fails with the fixed limit.

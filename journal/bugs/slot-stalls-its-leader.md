@@ -1,6 +1,6 @@
 # slot-stalls-its-leader: a slot with millions of keys may never finish its move
 
-**Narrowed.** It is what remained of `crowded-slot`. No op passes over a slot's keys any more, but [a few steps still grow](#what-remains) with the books.
+**Fixed,** in two steps. It is what remained of `crowded-slot`. No op passes over a slot's keys any more, and the books' [tables are in pieces](#tables-in-pieces).
 
 ## How it showed
 
@@ -40,14 +40,21 @@ entering it, which only moves the stall. The mover could refuse such a slot, and
 There are two new ops, `CallOffDeparture` and `Untitle`, a new letter, and a new counter, `handover_pieces`. `Entitle` and the books have new encodings. Backups hold none of these.
 During a handover in pieces, the old home has two records of each key. To find a key's owner takes up to three lookups, where it took one.
 
-## What remains
+## Tables in pieces
 
-A slot with 3,000,000 keys of 70 bytes was moved twice between leaders without Raft, in 733 steps each time, in the same kind of build. The last step took 12 ms at most at the old home, and under 4 ms at the new.
+That was not enough. A slot with 3,000,000 keys of 70 bytes was moved twice between leaders without Raft, in 733 steps each time, in the same kind of build. The last step took 12 ms at most at the old home, and under 4 ms at the new.
 But a hash table is moved when it doubles. The three longest steps took 324, 160 and 76 ms at the old home, and 160, 76 and 40 ms at the new. The next doubling comes at 3,700,000 keys, and would outlast
 an election timeout in that build. From reading, each new leader would then meet it again. A release build was not timed.
 
 That is so for any books of that size, whatever has filled them. Each checkpoint and each new leader also copies the whole books, so splitting the tables would only move the limit a little.
-Left to try: tables that grow piece by piece, and that copies of the books share. Before its first and last piece the mover also looks through its cache and overlay, which `--memory` bounds.
+
+So the guests, and each slot's titles, are now in a `Table` (`books/table.rs`). Its records lie in pieces of 128, and its index grows by linear hashing, one small shard at a time. Copies of the books share each piece until they change it.
+It has the order and the encoding of the `IndexMap` that it replaces, so no format has changed, and nor has the course of any seed. The mover's list of logged keys also gets its room beforehand.
+
+A slot of 8,000,000 such keys was then sent in 1,953 steps between two cells' books, which were copied every 200 steps. In the same kind of build, the longest step took 49 ms of processor time at the old home, and 22 ms at the new. The medians were 8 and 4 ms.
+A copy of the books took 3 ms. With shards four times as large the longest step took 85 ms, since the first after a copy unshares thousands. A lookup takes 23 ns among 1,000 keys and 78 ns among 100,000, where it took 15 and 55.
+
+No real cluster was run with such a slot. Before its first and last piece the mover still looks through its cache and overlay, which `--memory` bounds. A retiring cell that finds no guest that can leave looks through them all, and so does `/census`.
 
 ## Tests
 
@@ -57,7 +64,8 @@ Four tests beside it change a title after it has gone ahead, call a move off, se
 `the_first_seeds_that_grow_and_shrink_pass_with_handovers_in_small_pieces` runs seeds with one to three titles in a piece: plain, with late listings, with advances and with backups.
 It fails if no title went ahead. `UNZONED_PIECE_SEEDS` tries more.
 
-`no_piece_of_a_handover_moves_all_the_records_before_it` shows what remains, and is expected to fail.
+`no_piece_of_a_handover_moves_all_the_records_before_it` was the second expected failure. It has the same keys and limit. It asked whether the one table had grown, and now asks how large the largest part of either table is.
+The tests in `table.rs` compare a table and its copies with an `IndexMap`, byte for byte, also with keys of one hash.
 
 ## Attempts to break it
 

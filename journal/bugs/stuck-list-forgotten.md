@@ -13,7 +13,14 @@ The failed run's logs were gone, so that a lead moved just then is inferred, and
 
 A leader that hands over sends its list to its successor, and forgets it. If the handover comes to nothing, it takes the list back.
 
-After a crash or an election, or if that packet is lost, the list still fills again only as the tasks are tried, within 35 s. No timer is lost by that, and operations.md says so.
+### After an election
+
+After a crash or an election, or if that packet is lost, the list fills again only as the tasks are tried, within 35 s. Meanwhile `stuck` said that it had found nothing, and `cancel --task` cancelled a part, and both succeeded.
+
+A new leader's books do say which alarms have been put off. It now names those of which it knows nothing yet, for a minute at most. `stuck` counts them, says that there may be more, and fails, as it does for a silent cell.
+`cancel --task` waits up to 35 s for them. They are never shown or cancelled, since they may only have been late. No encoding has changed.
+
+This misses a timer whose alarm is on a sheet, or in another cell than the one that tried it and then held an election.
 
 ## What it cost
 
@@ -21,7 +28,7 @@ One new message between nodes, at a handover, if anything is stuck.
 
 ## Tests
 
-`the_list_of_stuck_tasks_goes_with_the_lead` failed before the fix. The test that first showed it is unchanged.
+`the_list_of_stuck_tasks_goes_with_the_lead` failed before the fix, and `a_leader_that_was_elected_after_a_crash_says_what_its_list_of_stuck_tasks_lacks` fails without the second. The test that first showed it is unchanged.
 
 ## Attempts to break it
 

@@ -210,7 +210,7 @@ mod tests {
         for step in 0..steps {
             let key = &keys[rng.random_range(0..keys.len())];
             // It grows, shrinks, and does both again.
-            if rng.random_bool(if 4 * step / steps % 2 == 0 { 0.9 } else { 0.05 }) {
+            if rng.random_bool(if (4 * step / steps).is_multiple_of(2) { 0.9 } else { 0.05 }) {
                 assert_eq!(table.insert(key.clone(), step), model.insert_full(key.clone(), step).0);
                 let [a, b] = [(); 2].map(|()| rng.random_range(0..model.len()));
                 table.swap(a, b);
