@@ -63,5 +63,11 @@ These are in [the list of suspicions](bugs.md#open).
   One run of [`cheap`](../docs/overload.md#what-is-still-missed) had not recovered. To miss a rate is no bug, but not to recover would be. The simulator does not model processor time, and a machine that is shared cannot tell the two apart.
   We ran `overload cheap --seconds 10` once more, in a debug build at a load average of 48. Commits went on in every phase, with no election and no player lost. But 68% of the tasks got `busy` at half load
   after the rude phase, against 23% before any overload, so that run settles nothing.
+
+  Three runs of `cheap --seconds 60`, in a release build at a load average of 60 to 90, point to a cause. Rude players send more than one core can even refuse. The rest waits in their own connections, and each of those tasks is owed an answer, in order.
+  They committed 14%, 42% and 74% of the capacity, the last two with the nodes' priority raised. In the first two their answers were 60 and 35 s late when the run ended. In the third that backlog was gone within 8 s, and commits were back at 100%.
+  Three other players, who joined only that run, committed throughout: their median stayed under 180 ms, and was 9 ms straight after the rude phase. A minute of polite overload committed 111%, and the next phase was normal.
+  We did not see the longer backlogs to their end, or stage the cold starts again.
 - **999 nodes** [took 322 s to get one map](../docs/scale.md), all in one process on four cores. Large maps have [since been compressed](bugs/map-too-large.md), and it was not measured again. A replica that is moved needlessly loses nothing.
+  The planner's part was staged once, in a test that is not kept: 999 nodes each went without a lease for up to 50 s, two in five of them at a time, and no seat or lead was moved. So a node must stay out of touch for all of `--replace-after-ms`.
 - **Seen once.** Three elections at half load, with the test suite running beside ([overload.md](../docs/overload.md)), and stalls of 1.6, 6 and 3 s in entries 97, 100 and 27. We have nothing to stage them from.

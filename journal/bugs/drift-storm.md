@@ -24,7 +24,8 @@ Large guests stay on record for longer, at about a hundred bytes each.
 
 `large_idle_guests_drift_home_a_few_at_a_time`, in `cell/src/leader/lending/tending.rs`, fails without the fix.
 
-The first case was run again, in a debug build. RERUN
+The first case was run again, in a debug build. It had no such stall through all five rounds, and the nodes had at most 1,469 MiB. The longest pause between two commits was 4.7 s, where it had been 19, and 29 tasks were `unavailable`, where 3,608 had been in all.
+Several leads changed in both runs, which begins the five minutes again.
 
 ## Attempts to break it
 

@@ -48,4 +48,16 @@ The first case was run again on a real node. All of its objects took 517 MiB, th
 Three real nodes, in a debug build with `--memory 1GiB` and their files in memory, took 30,000 objects of 50,000 bytes, which is 1,430 MiB. Each was then written over five times, in random order, with a caller's id beside each write.
 A node's folder, looked at every two seconds, had at most 2,332 MiB, and its memory was at most 970 MiB. With 50,000 objects, which is 2,384 MiB, they were 3,964 MiB and 1,061 MiB. All are within what [the sizing](../../docs/operations.md) allows.
 
+Later runs did worse. Thirty players wrote at random through all three nodes, in six cells, and each emptied an object before filling it again. The machine's load average was about 90. These are the largest folder and the most memory, in MiB:
+
+| objects | the world | build | written over | folder | memory |
+|--:|--:|---|---|--:|--:|
+| 80,000 | 3,815 | release | stopped in the second round, for want of room | 8,513 | 1,531 |
+| 60,000 | 2,861 | release | likewise | 7,756 | 2,073 |
+| 44,000 | 2,098 | release | five times | 7,349 | 1,895 |
+| 44,000 | 2,098 | debug, with drift paced | five times | 6,937 | 1,469 |
+
+In the third run the last level alone held one and a half times the world. We think that objects which move between cells leave their old copies there, but did not check it. Those folders stopped growing in the third round, and ended at 4,931 MiB or less.
+Their peak came with a [storm of drifting objects](drift-storm.md). Even without that, a folder can take about three times what the node holds, so the sizing now says three, where it said two.
+
 Dropping an erased replica's tables was part of the [runs against a model](store-halts-at-2gb.md#attempts-to-break-it).

@@ -28,6 +28,8 @@ The one about loans also fails if only that rule is taken out.
 The first case was run again. The node stayed under 385 MiB through all 4,000 tasks, and said `busy` 1,799 times. Tidefall's seeding of 680,000 accounts was run again on 06d371e, in a debug build with the files in memory.
 With `--memory 2GiB` the node had at most 1.8 GiB, and about 200 files open, where it had had 2,382.
 
+In a release build, with `--memory 2GiB`, that seeding of 2,720,655 objects ended after 477 s. The node's memory peaked at 1,779 MiB. Looked at every five seconds, its log had under 300 MiB, and it had about 200 files open.
+
 ## Attempts to break it
 
 We looked for a way to stay ahead of the disk for good, by reading, and found none. Each of the two conditions needs a write that is already with the disk, and ends with its answer. So one entry beyond the limit does no harm.
