@@ -21,6 +21,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. Players who ignore `busy` stay late until their own backlog has been answered, which outlasted two runs of `overload cheap` ([111](111-suspicions.md#not-settled)).
+- The room of large objects that are deleted, or move to another cell, may come back late: one folder of three was still growing at three times its world ([garbage-never-collected](bugs/garbage-never-collected.md#attempts-to-break-it)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases. The planner would move their sound replicas only if that lasted a minute ([111](111-suspicions.md#not-settled)).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
 - A player who can fill a `HashMap` inside a tagged, untagged or flattened type to near 1 MiB might make those who write that object runaways ([free-bytes](bugs/free-bytes.md#attempts-to-break-it)).

@@ -59,5 +59,7 @@ Later runs did worse. Thirty players wrote at random through all three nodes, in
 
 In the third run the last level alone held one and a half times the world. We think that objects which move between cells leave their old copies there, but did not check it. Those folders stopped growing in the third round, and ended at 4,931 MiB or less.
 Their peak came with a [storm of drifting objects](drift-storm.md). Even without that, a folder can take about three times what the node holds, so the sizing now says three, where it said two.
+**That is not settled.** In the fourth run two folders ended under 3,000 MiB, but the third ended at 6,372, and had grown in every round. Its peak was 3.3 times the world. We did not see its levels.
+Compaction goes by the tables' sizes, and a deletion is tiny. So the room of large objects that were deleted, or have left a cell, may come back only when more is written among them.
 
 Dropping an erased replica's tables was part of the [runs against a model](store-halts-at-2gb.md#attempts-to-break-it).
