@@ -173,6 +173,27 @@ class Protocol(Clocks):
                 self.broken(f"a recording without {node.name} began after {waited:.1f} s, or does not name it", repr(said))
             await asyncio.sleep(11)  # The node wakes to the request, and records for nobody for 10 s.
 
+    async def waking_recording(self, how):
+        """Needs --nodes 5 --replicas 5. One node is down, and another is paused until 1.8 s into the command. It must still begin in time."""
+        for _ in range(2):
+            await self.settle()
+            dead, sleeper, asked = self.pick(3)
+            await self.kill_these([dead])
+            sleeper.send(signal.SIGSTOP)
+            path, began, waits = f"{self.options.out}/trace", time.monotonic(), []
+            asyncio.get_running_loop().call_later(1.8, sleeper.send, signal.SIGCONT)
+
+            def note(so_far):
+                if b"Recording " in so_far:
+                    waits.append(time.monotonic() - began)
+
+            await self.tool("record", "--out", path, "--seconds", 1, at=[asked], on_output=note)
+            pathlib.Path(path).unlink(missing_ok=True)
+            self.say("the recording began after", waited := min(waits, default=float("inf")))
+            if waited > RECORDS_WITHIN:
+                self.broken("a node's pause was added to the wait for a recording", waited)
+            dead.start()
+
     async def late_resume(self, how):
         """A resume and a purchase go to a node that is paused. The player resumes at another, and is told that the purchase has not
         run, and so never will. Then the first node wakes. The resumes may be `numbered`, the game may have `hooks`, and the
