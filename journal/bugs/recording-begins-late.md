@@ -1,6 +1,6 @@
 # recording-begins-late: `record` waits 5 s for a paused node, and not 3
 
-No task is lost, and no answer is wrong.
+No task is lost, and no answer is wrong. It is fixed for a node that stays paused, and [open](#what-is-still-open) for one that wakes.
 
 ## How it showed
 
@@ -30,3 +30,11 @@ If the search takes its whole 2 s, the other nodes have only 1 s left to answer 
 `operate.py` seed 9301 then saw `Recording` after 6.8 s, in the dev profile on a crowded machine with a node down. The trace does begin after 3 s, but the word is printed one round trip later, the slowest so far, since a task's time is known only to within that.
 With one node dead, and another's answers delayed by 0, 0.5 and 1 s, it came after 3.05, 3.6 and 4.1 s. By reading, a round trip may take 2 s, and both moments are noticed only when some node answers or times out. That may explain the 6.8 s, which was not
 reproduced. Nothing was changed: printed sooner, the word would promise tasks that the trace may lack.
+
+## What is still open
+
+Seed 55009 of `operate.py` saw `Recording` after 4.05 s, at 0680e70. Two nodes were paused as the command began, and woke 2.95 s later. A request that waits at a paused node counts as a round trip,
+and `Record::record` prints the word the slowest round trip after the trace has begun. So the pause is added to the 3 s, up to the 2 s of a request's timeout.
+
+`make promises ONLY=waking_recording` stages it, with one node down and another that wakes after 1.8 s. The word came after 4.85 s, both times (seed 57001). That line is expected to fail.
+No fix has been tried. Each node's best round trip may do in place of its worst, if the recorder's times are as good as that.
