@@ -1,8 +1,10 @@
 //! A muster must tell a disk that has been emptied from one that never had the cell's data.
 
-use unzoned_sim::{Cut, Damage, ETCD, Fault, SECOND};
+use unzoned_cell::NodeId;
+use unzoned_sim::{Cut, Damage, ETCD, Fault, SECOND, Setup, World};
 
 use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, reboot, status, with_a_spare};
+use crate::rollbacks::must_wait;
 use crate::stage::{A, Stage, play, play_on};
 
 #[test]
@@ -120,4 +122,43 @@ fn disks_that_an_operator_has_given_up_are_not_missed_again_when_the_survivor_re
         all(stage, slow.map(Fault::Heal));
         must_go_on(stage, A, N1);
     });
+}
+
+/// The third node was a learner just after `recover`, and has heard nothing since. All the voters that it knows are gone.
+#[test]
+fn empty_disks_are_noticed_though_the_only_data_is_from_just_after_a_recovery() {
+    for seed in 0..2 {
+        let stage = &mut Stage::new(Setup { nodes: 5, ..with_a_spare(seed) });
+        let (n5, x) = (NodeId(5), &stage.list_in(A, "x"));
+        let vote = |nodes: [NodeId; 3]| {
+            move |world: &World| {
+                world
+                    .cluster
+                    .leader(A)
+                    .is_some_and(|(_, it)| nodes.iter().all(|node| it.voters.contains(node)))
+            }
+        };
+        all(stage, [N2, N3].map(|node| Fault::Damage(node, Damage::Empty)));
+        stage.run_for(SECOND);
+        assert!(stage.recovers_in_place(vec![N2, N3]));
+        stage.apply(Fault::Start(N3));
+        stage.until("a learner", |world| world.cluster.log_end(N3, A).is_some());
+        all(stage, [Fault::Crash(N3), Fault::Start(N2), Fault::Start(N4), Fault::Resize(N4, 1)]);
+        stage.until("a new voter", vote([N1, N2, N4]));
+        all(stage, [Fault::Start(n5), Fault::Resize(n5, 1)]);
+        stage.run_for(SECOND);
+        stage.apply(Fault::Crash(N1));
+        stage.until("the move", |world| !world.cluster.map().cells[&A].needs(N1));
+        let player = stage.add_player(Some(N2));
+        stage.commit(player, &[], &[x]);
+
+        let cut = stage.isolate(N3);
+        all(stage, [Fault::Start(N3), Fault::Crash(n5)]);
+        stage.until("its seat", |world| world.cluster.map().cells[&A].roll.nodes.contains(&N3));
+        all(stage, [N2, N4, n5].map(|node| Fault::Damage(node, Damage::Empty)));
+        all(stage, [Fault::Start(N2), Fault::Start(N4), Fault::Start(n5), Fault::Heal(cut)]);
+        must_wait(stage, "the cell goes on without a commit that was on the empty disks");
+        let trouble = status(stage, N3, A).and_then(|it| it.trouble);
+        assert!(trouble.as_ref().is_some_and(|it| it.contains("empty disks")), "{trouble:?}");
+    }
 }
