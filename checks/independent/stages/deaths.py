@@ -5,6 +5,8 @@ import asyncio
 from losses import OFF_THE_ROLL
 from stages.base import Stage
 
+TRIES = 8
+
 
 class Deaths(Stage):
     async def death_then_reboot(self, how):
@@ -62,7 +64,17 @@ class Deaths(Stage):
 
     async def death_in_replacement(self, how):
         """Needs --nodes 4 --rebuild. A node is being replaced. Just as the voters change, one of the two that are left dies, and the first
-        returns, so three nodes of four are up. In the control, the death comes 3 s later."""
+        returns, so three nodes of four are up. In the control, the death comes 3 s later.
+
+        The change takes a few milliseconds, so the death may come too late. Then it is all done again, until it has come in time."""
+        for _ in range(TRIES):
+            if await self.kill_as_voters_change(how) or how == "control":
+                return
+            await self.all_ready_for(10)
+        self.broken("the stage has shown nothing", f"none of {TRIES} deaths came while the voters were changing")
+
+    async def kill_as_voters_change(self, how):
+        """Returns whether the death left a cell between its old voters and its new ones."""
         [away] = self.pick(1)
         await self.kill_these([away])
         status, replica, kept = await self.changed_voters([node for node in self.nodes if node is not away], 40)
@@ -72,9 +84,14 @@ class Deaths(Stage):
             await asyncio.sleep(3)
         await second.stop()
         self.say(f"cell {replica['cell']} had the voters {replica['voters']}, and {second.name} is killed")
+        left = [it for status in (await self.statuses()).values() for it in status["replicas"] if it["cell"] == replica["cell"]]
+        # Two of its three old voters are down, so a change that its leader has not finished cannot go on.
+        in_time = len(max(left, key=lambda it: it["applied"])["voters"]) != 3
+        self.say("the change was still under way:", in_time)
         away.start()
         await self.must_go_on(f"{second.name} died as {away.name} was replaced, and {away.name} came back", how == "recover" and second)
         await self.bring_back([second], any_disk=False)
+        return in_time
 
     async def lone_replica(self, how):
         """One node is cut off, first from its peers and then from etcd too, and reboots. The world goes on, so `status` must not
