@@ -18,7 +18,7 @@ use unzoned_cell::{FORMAT, NodeId};
 use crate::ClusterMap;
 
 /// Raise `newest` with every change to how packets are encoded, and `oldest` only a release later.
-pub const WIRE: Span = Span { oldest: 7, newest: 7 };
+pub const WIRE: Span = Span { oldest: 8, newest: 8 };
 pub const FORMATS: Span = Span { oldest: FORMAT as u32, newest: FORMAT as u32 };
 
 /// The fields that a newer build has added to a part of the map. They are written back as they were read.

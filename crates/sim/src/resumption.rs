@@ -82,6 +82,17 @@ impl Cluster {
         self.node(id).machine.disk.volumes.get(&cell)?.entries().last().map(|it| (it.term, it.index))
     }
 
+    /// What the entries on this node's disk say, with their indexes.
+    pub fn log_on_disk(&self, id: NodeId, cell: CellId) -> Vec<(u64, Vec<u8>)> {
+        let entries = self.node(id).machine.disk.volumes.get(&cell).into_iter().flat_map(|it| it.entries());
+        entries.map(|it| (it.index, it.data.to_vec())).collect()
+    }
+
+    /// Stands for a great many elections. The node must be down.
+    pub fn set_term(&mut self, id: NodeId, cell: CellId, term: u64) {
+        self.node_mut(id).machine.disk.volumes.get_mut(&cell).expect("it has the cell").set_term(term);
+    }
+
     /// Only then is it sure that no commit rests on what it forgets: see journal/bugs/memory-goes-back.md.
     fn others_have_all_of(&self, id: NodeId) -> bool {
         self.node(id).statuses().all(|status| {

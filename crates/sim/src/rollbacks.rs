@@ -75,6 +75,18 @@ impl Cluster {
         (node.forgetful, node.machine.has_gone_back) = (true, true);
     }
 
+    /// The same, but the `twin` keeps another machine of the node's, with a lineage of its own.
+    pub fn swap_machines(&mut self, id: NodeId, twin: &mut Cluster) {
+        self.swap_paused(id, twin);
+        std::mem::swap(&mut self.node_mut(id).machine.lineage, &mut twin.node_mut(id).machine.lineage);
+    }
+
+    /// The next lineage that it draws is the same as the present one in the 16 bits that an identity carries.
+    pub fn let_lineages_collide(&mut self, id: NodeId) {
+        let machine = &mut self.node_mut(id).machine;
+        machine.lineages = machine.lineage + u64::from(u16::MAX);
+    }
+
     /// Whether every other replica runs, follows one leader, and has all that this node may have acknowledged. Only then
     /// is a machine that goes back sure to do no harm: see journal/bugs/memory-goes-back.md.
     fn has_nothing_of_its_own(&self, id: NodeId) -> bool {

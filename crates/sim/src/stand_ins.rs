@@ -38,24 +38,16 @@ impl World {
         while self.now() < self.nemesis.until && !self.cluster.has_stand_ins(dead) {
             self.run_for(10 * MS);
         }
-        // A follower that does not know that the strike has committed would wait for the dead node.
-        let applied =
-            |world: &World| Vec::from_iter(world.cluster.statuses().map(|(_, it)| (it.cell, it.applied)));
-        let struck_by = applied(self);
-        let is_known = |world: &World| {
-            let now = applied(world);
-            struck_by.iter().all(|(cell, index)| now.iter().all(|(of, at)| of != cell || at >= index))
-        };
-        while self.now() < self.nemesis.until && !is_known(self) {
-            self.run_for(MS);
+        let returns_in = dice.scale(MS..=SECOND);
+        if dice.chance(0.5) && self.cluster.has_stand_ins(dead) {
+            self.cluster.apply(Fault::Start(away));
+            self.run_for(returns_in);
         }
-        // No fault of these seeds can end a vigil.
-        let vouches = |(_, it): (_, unzoned_cell::Status)| it.vouches_for_etcd;
-        if is_known(self) && self.cluster.has_stand_ins(dead) && self.cluster.statuses().all(vouches) {
+        if self.cluster.has_stand_ins(dead) {
             self.cluster.env.coverage.count("sim_deaths_beside_a_reboot");
             self.cluster.node_mut(dead).retired = true;
             self.cluster.apply(Fault::Damage(dead, Damage::Empty));
         }
-        self.nemesis.later(&mut self.cluster, dice.scale(MS..=SECOND), Fault::Start(away));
+        self.nemesis.later(&mut self.cluster, returns_in, Fault::Start(away));
     }
 }

@@ -1,10 +1,12 @@
 //! What a replica does when its [marks](super::marks) show that another's log has forked from its own.
 //!
 //! Only a term's leader can fork it, and what that leader has now is what it wrote after it had forgotten. So it gives way:
-//! it drops those entries, and its identity. If they have committed, another replica has them too.
+//! it drops those entries, and its identity. If they have committed, another replica has them too. That is not so if a voter
+//! has gone back, and has given the term two leaders. So each entry says who proposed it.
 //!
 //! Nobody else drops anything, because either branch may have committed. Two such replicas neither vote for nor follow each
-//! other, and join no muster, until an operator has chosen. If the cell goes on without one of them, that one takes no snapshot.
+//! other, and join no muster, until an operator has chosen. If the cell goes on without one of them, that one takes no snapshot,
+//! and is not erased.
 
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
@@ -42,40 +44,90 @@ pub(crate) struct Stranded {
     last: Mark,
 }
 
+/// A piece of its sender's branch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    mark: Mark,
+    /// Who led that term, as far as the sender's log says.
+    leader: Option<NodeId>,
+    committed: u64,
+    /// It gets none in its turn.
+    is_answer: bool,
+}
+
 impl Replication {
     /// The commit of another branch that keeps this replica from taking a snapshot, if there is one.
     pub(super) fn stranded_by(&self) -> Option<Mark> {
         self.group.log().state.stranded.filter(|it| it.last == self.group.marks.last()).map(|it| it.theirs)
     }
 
+    /// That node would have this replica's data replaced or erased.
+    pub(super) fn keeps_its_branch(&mut self, setting: &Setting, from: NodeId) -> bool {
+        self.stranded_by().inspect(|&theirs| self.handle_fork(setting, from, theirs)).is_some()
+    }
+
+    /// Any of the others may be the only one that still has the mark.
+    pub(super) fn show_log_before_it_is_replaced(&mut self, setting: &Setting) {
+        let (last, here) = (self.group.marks.last().at.index, self.group.id.node());
+        for &node in setting.wish.roll.nodes.iter().filter(|&&node| node != here && last > 0) {
+            self.send_sample(node, last, false);
+        }
+    }
+
     pub(super) fn handle_forked_raft(&mut self, setting: &Setting, message: &eraftpb::Message, theirs: Mark) {
-        self.handle_fork(setting, ReplicaId(message.from).node(), theirs, true);
+        self.handle_fork(setting, ReplicaId(message.from).node(), theirs);
         let has_committed = match message.get_msg_type() {
             MessageType::MsgHeartbeat | MessageType::MsgSnapshot => true,
             MessageType::MsgAppend => theirs.at.index <= message.commit,
             _ => false,
         };
-        if has_committed && self.group.marks.contradicts(theirs) && self.stranded_by().is_none() {
+        if has_committed {
+            self.note_commit_of(theirs);
+        }
+    }
+
+    pub(super) fn handle_sample(&mut self, setting: &Setting, from: NodeId, sample: Sample) {
+        let Sample { mark, leader, committed, is_answer } = sample;
+        if !self.group.marks.contradicts(mark) {
+            return;
+        }
+        if self.group.drop_own_branch(mark.at, leader.is_none_or(|it| it == self.group.id.node())) {
+            return self.refute();
+        }
+        self.note_fork(setting, from, mark);
+        if committed >= self.group.last_index() {
+            self.note_commit_of(mark);
+        }
+        if !is_answer {
+            self.send_sample(from, mark.at.index, true);
+        }
+    }
+
+    pub(super) fn handle_fork(&mut self, setting: &Setting, from: NodeId, theirs: Mark) {
+        if self.group.drop_own_branch(theirs.at, false) {
+            return self.refute();
+        }
+        self.note_fork(setting, from, theirs);
+        self.send_sample(from, theirs.at.index, false);
+    }
+
+    fn note_fork(&mut self, setting: &Setting, with: NodeId, theirs: Mark) {
+        let until = setting.now + LASTS * setting.config.election_timeout;
+        self.fork = Some(Fork { with, index: theirs.at.index, until });
+    }
+
+    fn note_commit_of(&mut self, theirs: Mark) {
+        if self.group.marks.contradicts(theirs) && self.stranded_by().is_none() {
             tracing::error!(index = theirs.at.index, "the cell has gone on from another branch of its log");
             self.group.log_mut().state.stranded = Some(Stranded { theirs, last: self.group.marks.last() });
             self.group.save_state();
+            self.download.abandon();
         }
     }
 
-    /// Compares a mark that came outside Raft.
-    pub(super) fn handle_mark(&mut self, setting: &Setting, from: NodeId, theirs: Mark, may_answer: bool) {
-        if self.group.marks.contradicts(theirs) {
-            self.handle_fork(setting, from, theirs, may_answer);
-        }
-    }
-
-    pub(super) fn handle_fork(&mut self, setting: &Setting, from: NodeId, theirs: Mark, may_answer: bool) {
-        let (index, until) = (theirs.at.index, setting.now + LASTS * setting.config.election_timeout);
-        if self.group.drop_own_branch(theirs.at) {
-            return self.refute();
-        }
-        self.fork = Some(Fork { with: from, index, until });
-        let own = self.group.marks.at(index).filter(|_| may_answer);
-        self.group.outbox.extend(own.map(|own| (from, Message::Forked(own))));
+    fn send_sample(&mut self, to: NodeId, index: u64, is_answer: bool) {
+        let Some(mark) = self.group.marks.recall(index) else { return };
+        let (leader, committed) = (self.group.log().leader_in(mark.at.term), self.group.committed());
+        self.group.outbox.push((to, Message::Compare(Sample { mark, leader, committed, is_answer })));
     }
 }

@@ -18,6 +18,10 @@ use super::log::{Log, Position, decode_snapshot};
 use crate::disk::Checkpoint;
 use crate::planted::{self, Bug};
 
+/// So many marks are kept, of the entries that follow the last that an absent voter has acknowledged.
+const KEPT_FOR_EACH: u64 = 1 << 14;
+const KEPT_IN_ALL: usize = 1 << 16;
+
 /// Names an entry, and all that came before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mark {
@@ -52,6 +56,8 @@ pub(super) enum Verdict {
 #[derive(Debug, Default)]
 pub(super) struct Marks {
     log: VecDeque<Mark>,
+    /// Some from before the base, in order. The log of a replica that returns late may end at one of them.
+    kept: VecDeque<Mark>,
     /// The latest commit that a leader has told of, whether or not this log has it.
     pub hearsay: Mark,
 }
@@ -105,8 +111,23 @@ impl Marks {
         self.log.back().copied().unwrap_or_default()
     }
 
+    /// The entries before `base` have committed, and are being dropped. The voters have `acknowledged` these indexes.
+    pub fn keep(&mut self, base: u64, acknowledged: &[u64]) {
+        let from = self.kept.back().map_or(0, |it| it.at.index + 1);
+        let dropped = self.log.iter().take_while(|it| it.at.index < base).filter(|it| it.at.index >= from);
+        let is_needed = |index| acknowledged.iter().any(|&it| (it..it + KEPT_FOR_EACH).contains(&index));
+        self.kept.extend(dropped.filter(|it| is_needed(it.at.index)));
+        self.kept.drain(..self.kept.len().saturating_sub(KEPT_IN_ALL));
+    }
+
+    /// Unlike [`Marks::at`], it also looks before the base.
+    pub fn recall(&self, index: u64) -> Option<Mark> {
+        let kept = || self.kept.binary_search_by_key(&index, |it| it.at.index).ok().map(|at| self.kept[at]);
+        self.at(index).or_else(kept)
+    }
+
     pub fn contradicts(&self, mark: Mark) -> bool {
-        self.at(mark.at.index).is_some_and(|own| own.at == mark.at && own != mark)
+        self.recall(mark.at.index).is_some_and(|own| own.at == mark.at && own != mark)
             && !planted::is(Bug::TrustTermAndIndex)
     }
 

@@ -6,6 +6,7 @@ use raft::eraftpb;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 
+use super::forks::Sample;
 use super::founding::Founding;
 use super::log::Position;
 use super::marks::Mark;
@@ -67,8 +68,8 @@ pub(crate) enum Message {
     Stopping,
     /// The cell has gone on from its survivors, in this era.
     Succeeded(Era),
-    /// The sender has this, where the receiver has said that it has another.
-    Forked(Mark),
+    /// The receiver is to see whether its log has forked from the sender's.
+    Compare(Sample),
     /// The sender's disk is often behind, so it is handed the lead only by a leader that must go.
     Lagging,
     /// The sender has gone on from survivors too, and asks whether that was given up.

@@ -11,7 +11,7 @@ use crate::Time;
 /// In election timeouts: how long a word lasts. That outlasts an election, and ends before a silent node leaves the roll.
 const LASTS: u32 = 5;
 
-/// What a leader says of a voter that answers it, and that needs no snapshot.
+/// What a leader says of a voter or a learner that answers it, and that needs no snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Counted {
     Behind = 1,

@@ -1,6 +1,6 @@
 //! The leader's care of its group: who joins, who leaves, and who should lead instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Setting;
@@ -31,6 +31,8 @@ pub(super) struct Steward {
     stopping: BTreeMap<NodeId, Time>,
     /// And that its disk is often behind.
     lagging: BTreeMap<NodeId, Time>,
+    /// Those whose last answer said that they vouch for etcd, or cannot.
+    vigilant: BTreeSet<ReplicaId>,
 }
 
 /// One look at the group.
@@ -53,6 +55,7 @@ impl Steward {
     pub fn next_membership(&mut self, survey: &Survey, applicants: &[ReplicaId]) -> Option<Membership> {
         let membership = survey.group.membership();
         self.first_seen.retain(|&id, _| membership.contains(id));
+        self.vigilant.retain(|&id| membership.contains(id));
         for id in membership.members() {
             self.first_seen.entry(id).or_insert(survey.now);
         }
@@ -60,19 +63,43 @@ impl Steward {
         let (group, lately) = (survey.group, survey.election_timeout / 3);
         membership.next(group.id, survey.wish, applicants, |id| {
             let is_quiet = id != group.id && group.silent_for(survey.now, id) > lately;
-            self.health(survey, id).max(if is_quiet { Health::Silent } else { Health::CaughtUp })
+            let at_best = match is_quiet {
+                true => Health::Silent,
+                false if self.must_vouch_first(survey, id) => Health::Behind,
+                false => Health::CaughtUp,
+            };
+            self.health(survey, id).max(at_best)
         })
     }
 
-    /// `None` unless it casts its node's vote. While its old self has one too, the cell is a vote short.
+    /// A learner that etcd trusts can stand in at a muster, while the cell is a voter short. Once an entry gives it a vote,
+    /// it can do so only if it vouches for etcd.
+    fn must_vouch_first(&self, &Survey { group, wish, .. }: &Survey, id: ReplicaId) -> bool {
+        let Membership { voters, learners, .. } = group.membership();
+        learners.contains(&id)
+            && voters.len() + 1 == wish.seats.len()
+            && voters.iter().all(|voter| voter.node() != id.node())
+            && wish.trusted.contains_key(&id.node())
+            && !self.vigilant.contains(&id)
+    }
+
+    pub fn note_vigil(&mut self, id: ReplicaId, is_vigilant: bool) {
+        _ = if is_vigilant { self.vigilant.insert(id) } else { self.vigilant.remove(&id) };
+    }
+
+    /// `None` while its old self has a vote. The cell is then a vote short.
     pub fn counts(&self, survey: &Survey, id: ReplicaId) -> Option<Counted> {
-        let of_its_node = survey.group.membership().voters.iter().filter(|voter| voter.node() == id.node());
+        let mut others = survey.group.membership().voters.iter().filter(|&&voter| voter != id);
         // Between two offers of a snapshot, Raft has none on record.
         let can_follow = |it: Progress| it.snapshot.is_none() && it.next > survey.group.log().base().index;
+        // The newest roll counts before it has committed, and whoever is caught up vouches for etcd's.
+        let newest = survey.group.log().newest_membership().version.index;
         match self.health(survey, id) {
-            _ if !of_its_node.eq([&id]) => None,
-            Health::CaughtUp => Some(Counted::CaughtUp),
-            Health::Behind if can_follow(survey.group.progress(id)?) => Some(Counted::Behind),
+            _ if others.any(|voter| voter.node() == id.node()) => None,
+            Health::CaughtUp if survey.group.progress(id)?.matched >= newest => Some(Counted::CaughtUp),
+            Health::CaughtUp | Health::Behind if can_follow(survey.group.progress(id)?) => {
+                Some(Counted::Behind)
+            }
             _ => None,
         }
     }

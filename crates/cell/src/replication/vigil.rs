@@ -36,6 +36,11 @@ impl Vigil {
         self.is_led |= caught_up_at.is_some_and(|at| at > since);
     }
 
+    /// Whether it lacks nothing but a leader's word.
+    pub fn awaits_a_leader(&self) -> bool {
+        self.contact.is_some() && !self.is_led
+    }
+
     pub fn is_unbroken(&self) -> bool {
         self.contact.is_some() && self.is_led
     }

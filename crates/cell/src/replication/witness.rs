@@ -60,6 +60,10 @@ impl Witness {
         self.acknowledged = progress.into_iter().map(|(id, index)| (id, index.max(known(id)))).collect();
     }
 
+    pub fn acknowledged(&self) -> Vec<u64> {
+        self.acknowledged.values().copied().collect()
+    }
+
     /// Whether this is from a candidate or a leader that has not come as far as it once had.
     pub fn refutes(&self, message: &Message) -> bool {
         let reach = match message.get_msg_type() {

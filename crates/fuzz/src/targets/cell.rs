@@ -46,8 +46,10 @@ pub fn recovered(input: &[u8]) -> bool {
     // The first poll believes the ops of entries that are known to have committed. `log` has their decoding.
     let poll_without_ops_through = |index| {
         let mut disk = disk.clone();
-        let believed =
-            disk.entries.iter_mut().filter(|entry| entry.context.is_empty() && entry.index <= index);
+        let believed = disk
+            .entries
+            .iter_mut()
+            .filter(|entry| entry.entry_type == Default::default() && entry.index <= index);
         believed.for_each(|entry| entry.data.clear());
         let mut replica = start(disk).expect("a start does not look at ops");
         replica.poll(rig::START, &mut Output::default());

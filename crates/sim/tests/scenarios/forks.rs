@@ -1,9 +1,9 @@
 //! A leader's machine is resumed from a snapshot, and gives new entries the terms and indexes of those that it has forgotten.
 
 use unzoned_cell::NodeId;
-use unzoned_sim::{Cut, Damage, Fault, MS, SECOND, Setup};
+use unzoned_sim::{Cut, Damage, Fault, MS, SECOND, Setup, World};
 
-use crate::one_death::{all, must_go_on, status};
+use crate::one_death::{N4, all, must_go_on, reboot, status, with_a_spare};
 use crate::restarts::seats;
 use crate::rollbacks::must_wait;
 use crate::stage::{A, B, C, Stage};
@@ -21,17 +21,26 @@ struct Plot {
     election: bool,
     /// The other two never elect one of themselves.
     no_heir: bool,
+    /// A fourth node may be started.
+    has_spare: bool,
 }
 
-const SHORTER: Plot =
-    Plot { new: 1, forgotten: 5, third_misses: None, checkpoints: None, election: false, no_heir: false };
+const SHORTER: Plot = Plot {
+    new: 1,
+    forgotten: 5,
+    third_misses: None,
+    checkpoints: None,
+    election: false,
+    no_heir: false,
+    has_spare: false,
+};
 const LONGER: Plot = Plot { new: 12, forgotten: 2, ..SHORTER };
 
 /// `then` gets the cell's seats, and the cuts between the first and each of the others.
 fn fork(plot: Plot, then: impl Fn(&mut Stage, [NodeId; 3], [u64; 2])) {
     for seed in 0..3 {
         let [(mut stage, players), (mut twin, _)] = [(); 2].map(|()| {
-            let mut setup = Setup::quiet(seed, 3, 3);
+            let mut setup = if plot.has_spare { with_a_spare(seed) } else { Setup::quiet(seed, 3, 3) };
             if let Some(bytes) = plot.checkpoints {
                 (setup.cell.checkpoint_bytes, setup.cell.retained_log_bytes) = bytes;
             }
@@ -209,11 +218,6 @@ pub fn two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied(
 fn the_last_copy_of_a_forgotten_branch_is_not_replaced_by_a_snapshot() {
     let plot = Plot { third_misses: Some("Raft"), checkpoints: Some((300, 20_000)), no_heir: true, ..LONGER };
     fork(plot, |stage, [leader, second, third], cuts| {
-        let is_forked = |stage: &Stage| {
-            status(stage, second, A)
-                .and_then(|it| it.trouble)
-                .is_some_and(|it| it.contains("differ at entry"))
-        };
         stage.cluster.expect_a_fork();
         keep_other_cells_from_telling(stage, leader, &[second, third]);
         let apart = stage.cut(Cut::between(&[second], &[third]));
@@ -223,7 +227,7 @@ fn the_last_copy_of_a_forgotten_branch_is_not_replaced_by_a_snapshot() {
         let (_, old_end) = stage.cluster.log_end(second, A).unwrap();
         all(stage, [Fault::Heal(cuts[0]), Fault::Heal(apart)]);
         stage.run_for(SECOND);
-        assert!(is_forked(stage));
+        assert!(is_forked(stage, second));
 
         stage.apply(Fault::Crash(second));
         stage.run_for(SECOND);
@@ -231,7 +235,7 @@ fn the_last_copy_of_a_forgotten_branch_is_not_replaced_by_a_snapshot() {
         stage.apply(Fault::Start(second));
         stage.run_for(10 * SECOND);
         assert!(status(stage, second, A).unwrap().applied <= old_end, "the branch has been erased");
-        assert!(is_forked(stage));
+        assert!(is_forked(stage, second));
 
         // The operator keeps the old branch.
         all(stage, [leader, third].map(|node| Fault::Damage(node, Damage::Empty)));
@@ -239,5 +243,157 @@ fn the_last_copy_of_a_forgotten_branch_is_not_replaced_by_a_snapshot() {
         must_wait(stage, "a minority went on without `recover`");
         let trouble = status(stage, second, A).and_then(|it| it.trouble).unwrap_or_default();
         assert!(trouble.contains("have empty disks"), "{trouble}");
+    });
+}
+
+fn is_forked(stage: &Stage, node: NodeId) -> bool {
+    status(stage, node, A).and_then(|it| it.trouble).is_some_and(|it| it.contains("differ at entry"))
+}
+
+/// The second replica has the only copy of the old branch, and is down until the others' logs have moved on.
+fn return_after_the_log_has_moved_on(meanwhile: impl Fn(&mut Stage, [NodeId; 3])) {
+    let checkpoints = Some((300, 2000));
+    let plot = Plot { third_misses: Some("Raft"), checkpoints, no_heir: true, ..LONGER };
+    fork(plot, |stage, nodes @ [leader, second, third], cuts| {
+        stage.cluster.expect_a_fork();
+        keep_other_cells_from_telling(stage, leader, &[second, third]);
+        keep_other_cells_from_telling(stage, second, &[third]);
+        stage.lose_players();
+        all(stage, [Fault::Crash(second), Fault::Heal(cuts[0]), Fault::Heal(cuts[1])]);
+        let (_, old_end) = stage.cluster.log_end(second, A).unwrap();
+        let (player, list) = (stage.add_player(Some(leader)), stage.list_in(A, "later"));
+        (0..200).for_each(|_| stage.commit(player, &[], &[&list]));
+        stage.run_for(SECOND);
+        meanwhile(stage, nodes);
+        for _ in 0..2 {
+            restart(stage, second);
+            stage.run_for(10 * SECOND);
+            let has_it = status(stage, second, A).is_some_and(|it| it.has_data && it.applied <= old_end);
+            assert!(has_it && is_forked(stage, second), "the branch has been erased");
+            // From now on it knows by itself.
+            [leader, third].into_iter().for_each(|node| restart(stage, node));
+        }
+        all(stage, [leader, third].map(Fault::Crash));
+    });
+}
+
+#[test]
+fn a_forgotten_branch_is_kept_though_its_replica_returns_after_the_log_has_moved_on() {
+    return_after_the_log_has_moved_on(|_, _| {});
+    return_after_the_log_has_moved_on(|stage, [_, second, _]| reboot(stage, second));
+    return_after_the_log_has_moved_on(|stage, [leader, ..]| {
+        stage.apply(Fault::Stop(leader));
+        restart(stage, leader);
+        stage.run_for(10 * SECOND);
+    });
+}
+
+/// See journal/bugs/resumed-leader-forks-its-log.md.
+#[test]
+#[should_panic(expected = "the branch has been erased")]
+fn a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted() {
+    return_after_the_log_has_moved_on(|stage, [leader, _, third]| {
+        [leader, third].into_iter().for_each(|node| restart(stage, node));
+    });
+}
+
+/// Its node has been down for so long that its seat has gone to another.
+#[test]
+fn a_forgotten_branch_is_kept_though_its_replica_is_no_longer_needed() {
+    let checkpoints = Some((300, 2000));
+    let plot = Plot { third_misses: Some("Raft"), checkpoints, no_heir: true, has_spare: true, ..LONGER };
+    for has_seen_the_fork in [true, false] {
+        fork(plot, |stage, [leader, second, third], cuts| {
+            stage.cluster.expect_a_fork();
+            keep_other_cells_from_telling(stage, leader, &[second, third]);
+            keep_other_cells_from_telling(stage, second, &[third, N4]);
+            all(stage, [Fault::Pause(second), Fault::Heal(cuts[1])]);
+            let (_, old_end) = stage.cluster.log_end(second, A).unwrap();
+            let (player, list) = (stage.add_player(Some(leader)), stage.list_in(A, "later"));
+            stage.commit(player, &[], &[&list]);
+            stage.apply(Fault::Heal(cuts[0]));
+            if has_seen_the_fork {
+                restart(stage, second);
+                stage.run_for(SECOND);
+                assert!(is_forked(stage, second));
+            }
+            all(stage, [Fault::Crash(second), Fault::Start(N4)]);
+            stage.until("its leave", |world| !world.cluster.map().cells[&A].needs(second));
+            stage.apply(Fault::Start(second));
+            stage.run_for(10 * SECOND);
+            let has_it = status(stage, second, A).is_some_and(|it| it.has_data && it.applied <= old_end);
+            assert!(has_it && is_forked(stage, second), "the branch has been erased");
+            all(stage, [leader, third, N4].map(Fault::Crash));
+        });
+    }
+}
+
+/// A voter goes back unwitnessed, and votes twice in one term. The first of its two leaders has the only copy of a commit.
+fn two_leaders_in_one_term(before_they_meet: impl Fn(&mut Stage, [NodeId; 3])) {
+    for seed in 0..3 {
+        let stage = &mut Stage::new(Setup::quiet(seed, 3, 3));
+        let (nodes @ [voter, first, second], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        stage.cluster.expect_a_fork();
+        let only = |text: &str| {
+            Some(format!("cell: {A:?}, message: CellMessage(Replication(Raft(msg_type: {text} "))
+        };
+        let apart = stage.cut(Cut::between(&[first], &[second]));
+        let [to_first, to_second] = [first, second].map(|candidate| {
+            stage.cut(Cut {
+                holds: true,
+                only: only("MsgRequestVote"),
+                ..Cut::one_way(&[candidate], &[voter])
+            })
+        });
+        let from_voter = Cut::one_way(&[voter], &[first, second]);
+        let pre_votes =
+            stage.cut(Cut { holds: true, only: only("MsgRequestPreVoteResponse"), ..from_voter.clone() });
+        let gag = stage.cut(Cut { only: only("MsgRequestPreVote"), ..from_voter });
+        restart(stage, voter);
+        stage.run_for(2 * SECOND);
+        stage.apply(Fault::Heal(pre_votes));
+        stage.run_for(5 * MS);
+        assert!(stage.held(to_first) > 0 && stage.held(to_second) > 0);
+
+        let copy = stage.cluster.copy_machine(voter);
+        all(stage, [Fault::Pause(second), Fault::Heal(to_first)]);
+        let leads = |node| move |world: &World| world.cluster.leader(A).is_some_and(|it| it.0 == node);
+        stage.until("the first leader", leads(first));
+        let player = stage.player_in(A);
+        stage.commit(player, &[], &[x]);
+        let term = status(stage, first, A).unwrap().term;
+        stage.lose_players();
+        stage.apply(Fault::Crash(first));
+        let old_branch = stage.cluster.log_on_disk(first, A);
+
+        stage.cluster.go_back_to(voter, copy);
+        keep_other_cells_from_telling(stage, first, &[voter, second]);
+        keep_other_cells_from_telling(stage, voter, &[second]);
+        stage.apply(Fault::Start(voter));
+        stage.run_for(20 * MS);
+        all(stage, [Fault::Resume(second), Fault::Heal(to_second), Fault::Heal(gag)]);
+        stage.until("the second leader", leads(second));
+        assert_eq!(status(stage, second, A).unwrap().term, term);
+        let (player, y) = (stage.player_in(A), &stage.list_in(A, "y"));
+        (0..20).for_each(|_| stage.commit(player, &[], &[y]));
+
+        before_they_meet(stage, nodes);
+        all(stage, [Fault::Heal(apart), Fault::Start(first)]);
+        stage.run_for(10 * SECOND);
+        let has_it = stage.cluster.log_on_disk(first, A).starts_with(&old_branch);
+        assert!(has_it && is_forked(stage, first), "the first leader has dropped a commit");
+        assert!(stage.cluster.leader(A).is_some(), "the second has dropped its own");
+    }
+}
+
+#[test]
+fn neither_of_two_leaders_in_one_term_takes_the_fork_for_its_own_doing() {
+    two_leaders_in_one_term(|_, _| {});
+    two_leaders_in_one_term(|stage, [voter, _, second]| {
+        [voter, second].into_iter().for_each(|node| restart(stage, node));
+    });
+    two_leaders_in_one_term(|stage, [voter, _, second]| {
+        [voter, second].into_iter().for_each(|node| restart(stage, node));
+        stage.run_for(5 * SECOND);
     });
 }

@@ -351,8 +351,9 @@ fn no_cell_needs_an_operator_after_one_death() {
 
 /// A node reboots while it is off the roll. Crashes, pauses, cuts and outages of etcd come before and after another's
 /// death, which is at any moment that the simulator calls fair. If that is before the first votes again, the cell may wait only
-/// if a survivor cannot vouch for etcd. It then returns whether the cell went on without the dead node.
-fn die_beside_a_reboot(seed: u64) -> Option<bool> {
+/// if a survivor cannot vouch for etcd, and one of the faults gives it cause. It then returns whether the cell went on without
+/// the dead node. With `only_cuts` there is never a cause.
+fn die_beside_a_reboot(seed: u64, only_cuts: bool) -> Option<bool> {
     let dice = &mut SmallRng::seed_from_u64(seed);
     let replicas = *[3, 3, 3, 3, 5].choose(dice).unwrap();
     let mut setup =
@@ -368,7 +369,9 @@ fn die_beside_a_reboot(seed: u64) -> Option<bool> {
     await_strike(stage, away);
 
     let (returns_at, dies_at) = (dice.random_range(0..4), dice.random_range(0..6));
-    let (mut undo, mut is_dead, mut is_early) = (Vec::new(), false, false);
+    let (mut undo, mut is_dead, mut early_in) = (Vec::new(), false, Vec::new());
+    // A survivor may have restarted or lost etcd, since the cell last had all its nodes and a while of peace.
+    let mut has_cause = false;
     for step in 0..12 {
         if step == returns_at {
             stage.apply(Fault::Start(away));
@@ -377,15 +380,20 @@ fn die_beside_a_reboot(seed: u64) -> Option<bool> {
             && !is_dead
             && (stage.cluster.may_retire(victim) || stage.cluster.has_stand_ins(victim))
         {
-            is_early = status(stage, away, A).is_none_or(|it| it.role == Role::Recovering);
+            let is_early =
+                |&cell: &CellId| status(stage, away, cell).is_none_or(|it| it.role == Role::Recovering);
+            early_in = stage.cluster.layout().cells_on(away).filter(is_early).collect();
             stage.apply(Fault::PowerCut(victim));
             is_dead = true;
         }
         let node = *stage.others(victim).choose(dice).unwrap();
         let word = ["MsgAppend", "Hello", "Found", "Report", "MsgRequestVote"].choose(dice).unwrap();
         let held = Cut { holds: true, only: Some(word.to_string()), ..Cut::one_way(&nodes, &[node]) };
-        match dice.random_range(0..10) {
-            0 if node != away || step >= returns_at => all(stage, [Fault::Crash(node), Fault::Start(node)]),
+        let (fault, runs) = (dice.random_range(0..10), node != away || step >= returns_at);
+        has_cause |= !only_cuts && (fault == 4 || fault < 2 && runs);
+        match fault {
+            0 | 1 | 4 if only_cuts => {}
+            0 if runs => all(stage, [Fault::Crash(node), Fault::Start(node)]),
             1 => {
                 stage.apply(Fault::Pause(node));
                 undo.push(Fault::Resume(node));
@@ -401,30 +409,42 @@ fn die_beside_a_reboot(seed: u64) -> Option<bool> {
         }
         stage.send(*players.choose(dice).unwrap(), &[x], &[x], None);
         let longest = *[20 * MS, 300 * MS, 3 * SECOND].choose(dice).unwrap();
-        stage.run_for(dice.random_range(0..longest));
+        let lasts = dice.random_range(0..longest);
+        stage.run_for(lasts);
+        has_cause &= is_dead || !undo.is_empty() || lasts < 1500 * MS;
     }
     all(stage, undo);
     stage.run_for(10 * SECOND);
     // Once its old vote has been taken out, the rebooted node may have a new one in somebody's log.
     let is_exempt = |node, it: &Status| node == away && it.voters.contains(&away);
     let is_excused = |(node, it): (_, Status)| {
-        !it.vouches_for_etcd && !is_exempt(node, &it) && stage.cluster.leader(it.cell).is_none()
+        let waits = early_in.contains(&it.cell) && stage.cluster.leader(it.cell).is_none();
+        waits && !it.vouches_for_etcd && !is_exempt(node, &it)
     };
-    let may_wait = is_early && stage.cluster.statuses().any(is_excused);
+    let may_wait = has_cause && stage.cluster.statuses().any(is_excused);
     if may_wait {
         stage.apply(Fault::Start(victim));
     }
     must_go_on(stage, A, away);
     stage.finish();
-    is_early.then_some(!may_wait)
+    early_in.contains(&A).then_some(!may_wait)
 }
 
 #[test]
 fn no_cell_needs_an_operator_after_a_death_beside_a_node_that_rebooted_off_the_roll() {
     let early = Vec::from_iter((0..40).filter_map(|seed| {
-        let outcome = std::panic::catch_unwind(|| die_beside_a_reboot(seed));
+        let outcome = std::panic::catch_unwind(|| die_beside_a_reboot(seed, false));
         outcome.unwrap_or_else(|_| panic!("seed {seed} failed"))
     }));
     assert!(early.len() >= 15, "too few deaths come before the rebooted node has its vote again");
     assert!(early.iter().filter(|&&went_on| went_on).count() >= 5, "too few survivors vouch for etcd");
+}
+
+#[test]
+fn nor_does_any_wait_for_the_dead_node_if_the_others_have_only_been_cut_off_from_each_other() {
+    let early = (0..30).filter_map(|seed| {
+        let outcome = std::panic::catch_unwind(|| die_beside_a_reboot(seed, true));
+        outcome.unwrap_or_else(|_| panic!("seed {seed} failed"))
+    });
+    assert!(early.count() >= 15, "too few deaths come before the rebooted node has its vote again");
 }

@@ -3,7 +3,7 @@
 use unzoned_cell::{NodeId, Role, Status};
 use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup};
 
-use crate::one_death::{N1, N2, N3, N4, all, must_go_on, read, status, with_a_spare};
+use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, read, status, with_a_spare};
 use crate::restarts::{await_strike, seats};
 use crate::stage::{A, B, C, Stage, play, play_on};
 
@@ -378,6 +378,36 @@ fn a_node_that_has_lagged_since_before_etcd_came_back_does_not_vouch_for_it() {
         stage.apply(Fault::Damage(leader, Damage::Empty));
         stage.run_for(SECOND);
         all(stage, [Fault::Heal(entries), Fault::Heal(leaders_cut), Fault::Start(leader)]);
+        must_wait(stage, "the cell goes on without the only disk that has its last commit");
+        stage.apply(Fault::Start(struck));
+        stage.cluster.offer_maps();
+    });
+}
+
+/// It lacks only the later roll, which cannot commit until the node that was struck off has caught up.
+#[test]
+fn a_node_that_lacks_a_roll_that_has_yet_to_commit_does_not_vouch_for_etcd() {
+    play(3, 3, |stage| {
+        let ([leader, behind, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.player_in(A);
+        stage.apply(Fault::Crash(struck));
+        await_strike(stage, struck);
+        stage.run_for(SECOND);
+        let saved = stage.cluster.map().clone();
+        let (slow, entries) = (keep_blank(stage, struck, A), keep_blank(stage, behind, A));
+        let from_etcd = stage.cut(Cut::between(&[behind], &[ETCD]));
+        stage.apply(Fault::Start(struck));
+        stage.run_for(SECOND);
+
+        let others_cut = stage.cut(Cut::between(&[leader, struck], &[ETCD]));
+        stage.cluster.restore_etcd(saved);
+        stage.apply(Fault::Heal(from_etcd));
+        stage.run_for(500 * MS);
+        stage.apply(Fault::Heal(slow));
+        stage.commit(player, &[], &[x]);
+        all(stage, [Fault::Crash(struck), Fault::Damage(leader, Damage::Empty)]);
+        stage.run_for(SECOND);
+        all(stage, [Fault::Heal(entries), Fault::Heal(others_cut), Fault::Start(leader)]);
         must_wait(stage, "the cell goes on without the only disk that has its last commit");
         stage.apply(Fault::Start(struck));
         stage.cluster.offer_maps();

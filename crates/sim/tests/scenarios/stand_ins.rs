@@ -2,10 +2,13 @@
 //!
 //! See journal/bugs/death-and-reboot.md.
 
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 use unzoned_cell::{NodeId, Role};
-use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
 
-use crate::one_death::{all, must_go_on, read, status};
+use crate::one_death::{all, keep_blank, must_go_on, read, status};
 use crate::restarts::{await_strike, seats};
 use crate::rollbacks::must_wait;
 use crate::stage::{A, Stage, play};
@@ -201,5 +204,119 @@ fn no_node_stands_in_for_the_survivor_of_a_recovery_before_it_has_the_data() {
             read(stage, lost[0], x);
             stage.apply(Fault::Start(first));
         });
+    }
+}
+
+fn of_cell_a(kind: &str) -> Option<String> {
+    Some(format!("cell: {A:?}, message: CellMessage(Replication(Raft(msg_type: {kind}"))
+}
+
+/// The entry that gives it a vote is in both logs, and only the leader could have known whether it has committed.
+#[test]
+fn a_node_can_stand_in_for_one_that_dies_just_as_it_gives_it_a_vote() {
+    play(3, 3, |stage| {
+        let [leader, second, away] = strike_one_off(stage, Fault::PowerCut);
+        let slow = keep_blank(stage, away, A);
+        stage.apply(Fault::Start(away));
+        stage.run_for(2 * SECOND);
+        let end = stage.cluster.log_end(second, A);
+        stage.cut(Cut { only: of_cell_a("MsgAppendResponse"), ..Cut::one_way(&[second], &[leader]) });
+        stage.apply(Fault::Heal(slow));
+        stage.until("its vote", |world| world.cluster.log_end(second, A) > end);
+        assert_eq!(status(stage, second, A).unwrap().voters.len(), 2);
+        stage.apply(Fault::PowerCut(leader));
+        must_go_on(stage, A, second);
+    });
+}
+
+/// The follower has the strike, and for a while hears nothing of its commit.
+#[test]
+fn a_node_can_stand_in_for_one_that_dies_as_soon_as_etcd_has_struck_it_off() {
+    play(3, 3, |stage| {
+        let [leader, second, away] = seats(stage, A);
+        stage.run_for(SECOND);
+        stage.apply(Fault::PowerCut(away));
+        // Each word of a change's commit is lost for a while.
+        let is_struck = |world: &World| !world.cluster.map().cells[&A].roll.nodes.contains(&away);
+        let mut news = None;
+        while !is_struck(stage) {
+            let end = stage.cluster.log_end(second, A);
+            let has_entry = |world: &World| world.cluster.log_end(second, A) > end;
+            all(stage, news.take().map(Fault::Heal));
+            stage.run_while(10, |it| (!has_entry(it) && !is_struck(it)).then(|| "no change".into()));
+            news = Some(stage.cut(Cut { only: of_cell_a(""), ..Cut::one_way(&[leader], &[second]) }));
+            let end = stage.now() + 250 * MS;
+            stage.until("a while", |world| is_struck(world) || world.now() >= end);
+        }
+        await_strike(stage, away);
+        all(stage, [Fault::PowerCut(leader), Fault::Start(away), Fault::Heal(news.unwrap())]);
+        must_go_on(stage, A, second);
+    });
+}
+
+/// A node is paused, and started on a second machine with an empty folder. Some time later that machine stops, and the
+/// first wakes, with only one other node in reach and no etcd. Returns whether a task had committed meanwhile.
+fn wake_a_twin(seed: u64, lineages_collide: bool) -> bool {
+    let dice = &mut SmallRng::seed_from_u64(seed);
+    let [mut stage, mut twin] = [(); 2].map(|()| {
+        let mut stage = Stage::new(Setup::quiet(seed, 3, 3));
+        stage.run_for(SECOND);
+        stage
+    });
+    let (stage, mut nodes) = (&mut stage, seats(&twin, A));
+    nodes.shuffle(dice);
+    let ([moved, left_out, third], x) = (nodes, &stage.list_in(A, "x"));
+    for stage in [&mut *stage, &mut twin] {
+        stage.apply(Fault::Pause(moved));
+        stage.run_for(60 * MS);
+    }
+    stage.cluster.swap_machines(moved, &mut twin.cluster);
+    stage.apply(Fault::Crash(moved));
+    if dice.random_bool(0.7) {
+        await_strike(stage, moved);
+    }
+    if lineages_collide {
+        stage.cluster.let_lineages_collide(moved);
+    }
+    all(stage, [Fault::Damage(moved, Damage::Empty), Fault::Start(moved)]);
+    // The node that is left out misses all from some change of the membership on.
+    let view =
+        |world: &World| (world.cluster.log_end(left_out, A), status(world, left_out, A).map(|it| it.voters));
+    for _ in 0..dice.random_range(0..8) {
+        let (before, end) = (view(stage), stage.now() + SECOND);
+        stage.run_while(50, |world| (view(world) == before && world.now() < end).then(|| "no change".into()));
+    }
+    let deaf = stage.cut(Cut::one_way(&[moved, third], &[left_out]));
+    stage.run_for(5 * MS);
+    let cut = stage.isolate(left_out);
+    stage.apply(Fault::Heal(deaf));
+    stage.run_for(dice.random_range(0..500 * MS));
+    stage.cut(Cut::between(&[left_out], &[ETCD]));
+    stage.run_for(15 * SECOND);
+    let goes_on = stage.cluster.leader(A).is_some_and(|(_, it)| it.roll.is_some());
+    if goes_on {
+        let player = stage.add_player(Some(third));
+        stage.commit(player, &[], &[x]);
+    }
+
+    stage.apply(Fault::Pause(moved));
+    stage.run_for(60 * MS);
+    stage.cluster.swap_machines(moved, &mut twin.cluster);
+    stage.cut(Cut::between(&[left_out, moved], &[third, ETCD]));
+    all(stage, [Fault::Heal(cut), Fault::Resume(moved)]);
+    stage.run_for(3 * SECOND);
+    let leads = |node| status(stage, node, A).is_some_and(|it| it.role == Role::Leader);
+    assert!(
+        !(goes_on && (leads(left_out) || leads(moved))),
+        "the twin has helped to elect a leader that lacks a commit"
+    );
+    goes_on
+}
+
+#[test]
+fn a_paused_twin_that_wakes_on_the_first_machine_elects_no_leader_that_lacks_a_commit() {
+    for collides in [false, true] {
+        let went_on = (0..20).filter(|&seed| wake_a_twin(seed, collides)).count();
+        assert!(went_on >= 4, "the cell went on in {went_on} runs only");
     }
 }
