@@ -75,9 +75,9 @@ impl Steward {
     /// A learner that etcd trusts can stand in at a muster, while the cell is a voter short. Once an entry gives it a vote,
     /// it can do so only if it vouches for etcd.
     fn must_vouch_first(&self, &Survey { group, wish, .. }: &Survey, id: ReplicaId) -> bool {
-        let Membership { voters, learners, .. } = group.membership();
+        let Membership { voters, learners, roll, .. } = group.membership();
         learners.contains(&id)
-            && voters.len() + 1 == wish.seats.len()
+            && voters.iter().filter(|it| roll.nodes.contains(&it.node())).count() + 1 == wish.seats.len()
             && voters.iter().all(|voter| voter.node() != id.node())
             && wish.trusted.contains_key(&id.node())
             && !self.vigilant.contains(&id)
