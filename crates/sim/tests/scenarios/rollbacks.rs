@@ -414,6 +414,48 @@ fn a_node_that_lacks_a_roll_that_has_yet_to_commit_does_not_vouch_for_etcd() {
     });
 }
 
+/// etcd forgets that a node is back on the roll. Only the `voucher` reaches it afterwards, and had not seen the later map.
+/// The other two then commit without it, and one of them loses its disk.
+fn vouch_for_an_etcd_that_has_forgotten_an_enrolment(voucher_leads: bool) {
+    play(3, 3, |stage| {
+        let ([mut voucher, mut other, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        if !voucher_leads {
+            std::mem::swap(&mut voucher, &mut other);
+        }
+        stage.apply(Fault::Crash(struck));
+        await_strike(stage, struck);
+        stage.run_for(SECOND);
+        let (saved, from_etcd) = (stage.cluster.map().clone(), stage.cut(Cut::between(&[voucher], &[ETCD])));
+        stage.apply(Fault::Start(struck));
+        stage.until("its return", |world| world.cluster.map().cells[&A].roll.nodes.contains(&struck));
+        stage.run_for(SECOND);
+
+        let others_cut = stage.cut(Cut::between(&[other, struck], &[ETCD]));
+        stage.cluster.restore_etcd(saved);
+        stage.apply(Fault::Heal(from_etcd));
+        stage.run_for(8 * SECOND);
+        let (cut, player) = (stage.isolate(voucher), stage.add_player(Some(other)));
+        stage.commit(player, &[], &[x]);
+        all(stage, [Fault::Crash(struck), Fault::Damage(other, Damage::Empty)]);
+        all(stage, [Fault::Heal(cut), Fault::Heal(others_cut), Fault::Start(other)]);
+        must_wait(stage, "the cell goes on without the only disk that has its last commit");
+        stage.apply(Fault::Start(struck));
+        stage.cluster.offer_maps();
+    });
+}
+
+/// Its log has the later roll. But the others' leases lapse, and so etcd reaches that edition a second time.
+#[test]
+fn a_muster_waits_for_a_seat_that_a_log_has_on_the_roll_though_a_restored_etcd_has_caught_up_in_editions() {
+    vouch_for_an_etcd_that_has_forgotten_an_enrolment(false);
+}
+
+/// No log has the later roll. It is only in the others' maps, by which they count each other.
+#[test]
+fn a_leader_does_not_vouch_for_etcd_while_its_follower_has_a_roll_that_it_lacks() {
+    vouch_for_an_etcd_that_has_forgotten_an_enrolment(true);
+}
+
 /// The map that is put back has never heard of the seat that holds the last commit.
 #[test]
 fn a_muster_on_a_map_that_was_put_back_hears_the_voters_that_the_logs_name() {
