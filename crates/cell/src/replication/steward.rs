@@ -1,12 +1,13 @@
 //! The leader's care of its group: who joins, who leaves, and who should lead instead.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Setting;
 use super::group::{Group, Progress};
 use super::membership::{Health, Membership, ReplicaId};
 use super::standing::Counted;
+use super::vigil::Answer;
 use crate::{NodeId, Time, Wish};
 
 /// A replica this many entries behind the commit counts as caught up.
@@ -31,8 +32,7 @@ pub(super) struct Steward {
     stopping: BTreeMap<NodeId, Time>,
     /// And that its disk is often behind.
     lagging: BTreeMap<NodeId, Time>,
-    /// Those whose last answer said that they vouch for etcd, or cannot.
-    vigilant: BTreeSet<ReplicaId>,
+    answers: BTreeMap<ReplicaId, Answer>,
 }
 
 /// One look at the group.
@@ -55,7 +55,7 @@ impl Steward {
     pub fn next_membership(&mut self, survey: &Survey, applicants: &[ReplicaId]) -> Option<Membership> {
         let membership = survey.group.membership();
         self.first_seen.retain(|&id, _| membership.contains(id));
-        self.vigilant.retain(|&id| membership.contains(id));
+        self.answers.retain(|&id, _| membership.contains(id));
         for id in membership.members() {
             self.first_seen.entry(id).or_insert(survey.now);
         }
@@ -80,11 +80,17 @@ impl Steward {
             && voters.iter().filter(|it| roll.nodes.contains(&it.node())).count() + 1 == wish.seats.len()
             && voters.iter().all(|voter| voter.node() != id.node())
             && wish.trusted.contains_key(&id.node())
-            && !self.vigilant.contains(&id)
+            && !self.answers.get(&id).is_some_and(|it| it.is_settled)
     }
 
-    pub fn note_vigil(&mut self, id: ReplicaId, is_vigilant: bool) {
-        _ = if is_vigilant { self.vigilant.insert(id) } else { self.vigilant.remove(&id) };
+    pub fn note_answer(&mut self, id: ReplicaId, answer: Answer) {
+        self.answers.insert(id, answer);
+    }
+
+    /// Whether a majority knows of no roll that this leader's log lacks.
+    pub fn has_the_latest_roll(&self, group: &Group) -> bool {
+        let agrees = |id| id == group.id || self.answers.get(&id).is_some_and(|it| it.has_logged_its_roll);
+        group.membership().is_quorum(agrees)
     }
 
     /// `None` while its old self has a vote. The cell is then a vote short.
