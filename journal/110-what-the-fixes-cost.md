@@ -66,10 +66,12 @@ Measured once each, on a crowded machine:
 - A node whose disk was [often behind](bugs/slow-disk-keeps-the-lead.md) gets its leads back 20 s after that has ended. A slot that is handed over [in pieces](bugs/slot-stalls-its-leader.md) has two records for each key at its old home.
 - A lead [does not go back to its place](bugs/handover-restarts-snapshot.md) while a snapshot is pulled from it.
 - A node is [not ready](bugs/ready-too-early.md) while it takes on a replica, so a load balancer must not go by `/readyz`.
+- A node that returns from off the roll, or a spare in its place, [gets its vote](bugs/death-and-reboot.md#what-it-cost) about 0.4 s later.
+- A replica with the last copy of [a forked log](bugs/resumed-leader-forks-its-log.md) is not erased when it loses its seat. Each entry is a few bytes longer, and a replica keeps up to 1.5 MB of marks for absent voters.
 
 ## Compatibility
 
-- The format is 6 and the wire 7. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
+- The format is 6 and the wire 8. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
 - `node` [founds a world](bugs/second-world.md) only by `found` or with `--initial-nodes`.
 - Each packet between nodes has up to 13 more bytes for each cell that it names, and the map [remembers every birth](bugs/forked-map.md), at about 20 bytes for each cell that there has ever been, or 10 when it is packed. So a world can retire about 100,000 cells in its life.
 - Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.

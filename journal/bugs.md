@@ -7,6 +7,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | bug | its test |
 |---|---|
 | [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` |
+| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
@@ -180,7 +181,8 @@ write the change checks it. These verdicts come from reading the changes to test
 | `operate.py --recover behind`, `Sequel` | The cut's rules are put in place beforehand, and bite on all nodes at one instant. The excuse for a task that ran on both sides begins 250 ms after that. | **Stricter:** a survivor's lag can no longer make the excuse begin early, and tasks that were sent after that instant have none. The links used to go one by one, within some milliseconds. The 5 s before and the 1.5 s after are the same. Four plants just outside the excuse are caught (seed 51017). Nobody else has read it yet. |
 | `losses.recover_if_asked` | `blackout` and `window` run `recover` if they have wiped etcd, emptied a disk and rebooted another node, and a cell says that its replica may have been moved. | **The old demand was unsafe, and the new one is gentler** in that one state, which is that of [moved-seat-forgotten](bugs/moved-seat-forgotten.md#what-it-cost). The world must then go on in place, and the judge allows nothing to be lost. Without the reboot no operator comes. Nobody else has read it yet. |
 | `b8fd5de` | The link tests' map is `opened`. | **As strict.** Only the new briefing reads that, and no assertion changed. |
-| `dbfb7ba`, seeds from 791,000,000,000 | After stalls in 6 of 200 seeds and 1 of 600, the rebooted node returns only after the death, and the death waits until all know of the strike. | **It changed a workload after failures, and is gentler.** The first wait is needed for safety. The second's cause is a guess. Both are cases of [the open bug](bugs/death-and-reboot.md#what-is-left), but the README and the guarantees said that the cell would go on, and have been corrected. Neither has an expected failure of its own. The seeds are new, and at least 10 of the first 20 must draw the death. |
+| `dbfb7ba`, seeds from 791,000,000,000 | After stalls in 6 of 200 seeds and 1 of 600, the rebooted node returns only after the death, and the death waits until all know of the strike. | **It changed a workload after failures, and is gentler.** The first wait is needed for safety. The second's cause is a guess. Both are cases of [the open bug](bugs/death-and-reboot.md#what-is-left), but the README and the guarantees said that the cell would go on, and have been corrected. Neither has an expected failure of its own. The seeds are new, and at least 10 of the first 20 must draw the death. **Since undone:** both stalls are cured, and the seeds no longer ask who vouches. |
+| `die_beside_a_reboot` and `death_in_replacement`, again | The first excuses a wait only after a fault that can end a vigil, and judges each cell by itself. The second is repeated until its death has come while the voters change, and fails if none of eight has. | **Stricter,** with the same seeds and faults. The first now also excuses a death that is early only in another cell than the first, which it wrongly did not. Nobody else has read this yet. |
 | `9231ba7` | `blackout` waits for the dead node if a second disk was emptied and etcd restarted. | **The old demand was unsafe** where a cell seats both nodes: no majority has data, and a restart of etcd looks like a restore. **The new one is gentler than it has to be** with `--rebuild`, where the dead node may have been replaced, or share no cell with the other. Progress and a sound history are still demanded once it is back. |
 | the independent check, from `da82160` to `f83ea94` | Three expected failures must pass. `most_memory` passes on its job's errors. Upgrades have more types and a new task. `node_returns` turns Python's collector off. | **Stricter, and the last is as strict:** its limits are the same, and the collector's pauses no longer raise the baseline either. |
 | `cf7f924` | `renames.rs` has one bag of boxed items, not a bag for each type. | **As strict.** It has the same four builds, seven shapes, four containers, 48 cases and excuses. Sets are now ordered by an item's meaning, which is the order that was derived before. |

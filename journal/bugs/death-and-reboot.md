@@ -28,7 +28,14 @@ The node that is left out may be alive, and keeps its identity. That takes three
 - **A node is not trusted while the best log counts a voter of its under another lineage.** It may have voted on another machine while etcd was down.
 - **A leader takes up a muster's membership only when it has stepped down,** or it would count the new voters in its old term.
 
-We had not foreseen the last. The model also refuted three drafts of the first: the bar must hold while the strike is in the log and not yet applied, it must hold for the candidate itself, and the runtime now raises the edition when etcd lifts it.
+Two more rules close gaps at the edges. Each was a stall that [the seeds](#attempts-to-break-it) had met.
+
+- **A stand-in vouches before it is given a vote.** From the moment that an entry names it as a voter, it may have committed with the leader, so a muster relies on it only if it has run all along. It could not say so until it had been a voter for
+  300 ms. Now a leader counts learners as caught up too, and a cell that is one vote short promotes a trusted learner only when that vouches, or is out of touch with etcd.
+- **etcd strikes a node off only when a majority knows that the strike has committed.** Until the follower knows, it counts the old voter, and must wait for the leader. This does not shorten the time in which a death stops the cell.
+  It makes "off the roll" mean what we say that it means.
+
+We had not foreseen the last of the three. The model also refuted three drafts of the first: the bar must hold while the strike is in the log and not yet applied, it must hold for the candidate itself, and the runtime now raises the edition when etcd lifts it.
 It found a gap in [the fence](old-identities-outlive-a-muster.md) as well.
 
 ## What is left
@@ -41,12 +48,13 @@ until that node has caught up.
 then need etcd to be counted again. That trades a rare stop for a commoner one, and closes nothing. A node that shuts down in good order could leave its last write in etcd, as proof after the reboot. That was not tried.
 
 The cell also still waits if the third node has restarted, been paused for five seconds or lost touch with etcd since the cell last had a leader: a folder that has gone back, or a restored etcd, looks the same.
-It waits if the death comes just as the stand-in is given its vote, before it can vouch. And it waits if the stand-in reboots a second time before it has caught up, or if etcd has lost its data. With an even number of replicas the old voter cannot be removed first, so a stand-in does not count while it catches up.
+And it waits if the stand-in reboots a second time before it has caught up, or if etcd has lost its data. With an even number of replicas the old voter cannot be removed first, so a stand-in does not count while it catches up.
 
 ## What it cost
 
 A lineage for each replica in the map, and in each node's report. A reboot makes one more edition of each of the node's rolls. A returning node is enrolled a moment later. The muster waits for the dead node's lease to lapse, so such a cell stops for five seconds or more.
 An identity has 32 random bits in place of 48.
+A node that returns from off the roll, or a spare that takes its place, gets its vote about 0.4 s later. A death in that time needs a muster, and so waits for an operator if the third node loses etcd as well. A strike reaches etcd up to a heartbeat later.
 
 **It can lose a commit that used to be kept.** n3 is down for a reboot, and off the roll. n2's running machine is copied, n1 and n2 commit x, and n1 stops. n2 is resumed from the copy with its process, so soon that its connection to etcd
 and its lease still work. That leaves about 1.5 s for the commit, and five for the whole. n3 returns and stands in, and x is lost. The cell used to wait for n1, which has x. No rule can prevent it: to n2, n3 and etcd
@@ -60,7 +68,8 @@ We built the undoing of the fix, and kept the fix. An ordinary failover loses x 
 - **Expected to fail:** `a_cell_outlives_a_death_and_a_reboot_at_once`. `a_death_and_an_old_disk_at_once_lose_nothing` is the run that it cannot be told from, and passes.
 - `a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies` was an expected failure, and passes unchanged. `a_node_that_was_off_the_roll_can_stand_in_with_any_disk_at_any_moment_of_its_return` varies it.
 - `a_node_that_has_been_counted_since_its_return_cannot_stand_in_with_an_old_disk` and `a_stand_in_that_goes_back_to_its_first_machine_elects_no_leader_with_the_node_that_was_left_out`. Each fails with its rule taken out.
-- `no_cell_needs_an_operator_after_a_death_beside_a_node_that_rebooted_off_the_roll` aims random faults at it. The seeds from 791,000,000,000 do so under load, and about two in three draw the death. Other seeds withhold it, since a crash could follow.
+- `no_cell_needs_an_operator_after_a_death_beside_a_node_that_rebooted_off_the_roll` aims random faults at it. The seeds from 791,000,000,000 do so under load, and most draw the death. In half of them the rebooted node returns first. Other seeds withhold it, since a crash could follow.
+- `a_node_can_stand_in_for_one_that_dies_just_as_it_gives_it_a_vote` and `..._as_soon_as_etcd_has_struck_it_off` failed before their rules.
 - The scenarios in `stand_ins.rs`, which are described below. One is **expected to fail:** `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`.
 - The model's `stand_ins` tests, with one for each rule taken out.
 - `stage.py reboot_then_death`, on real processes.
@@ -83,9 +92,14 @@ It has one node with two machines. It does not have `recover` or the vigil, whic
 These did not break it, and are tests now: a leader that was left out while it was only paused or cut off, and returns with or without etcd; a death at five moments after `recover`; and a stand-in once that cell has grown again.
 Nor did 150 random runs in which two nodes had each changed machines, and went back in turn beside a node that was cut off. In 100 runs of rolling reboots while the world grew, with three to five replicas, no cell stalled.
 
-The first 200 seeds of the new stretch also let the node return just before the death. Six then waited, with only two voters in force: the stand-in was being given its vote, and could not yet vouch. It could have committed with the dead node
-and then gone back, so that wait stays, and those seeds now bring the node back after the death. One of 600 then waited, with a death right after the strike and 30% of packets lost. It seems that the follower
-did not yet know that the strike had committed, and so still counted the old voter. The seeds now wait until it does, and 600 pass, of which 385 draw the death. `stage.py reboot_then_death` passed with the new rules.
+**The seeds from 791,000,000,000 were narrowed after stalls, and are wide again.** Six of the first 200 had waited, and then one of 600. So the node was made to return only after the death, and the death to wait until all knew of the strike,
+and until every replica said that it vouched. With the first two undone, 9 of 500 seeds waited, each with two voters in force. The second stall did not come again, but a scenario showed that the guess at its cause was a real one. Both are [cured](#fix).
+With the third undone as well, 2 of about 175 waited, where a spare was taking the rebooted node's seat, so the rule was extended to spares. 1,000 seeds then passed with all three undone.
 
-Only read: if the 16 bits of two lineages collide, the old voter is taken for the stand-in's own and must vouch, so the cell waits. But the machine that the node has left would then be counted when it returns. So one
-in 65,536 of the moves that [the rule about enrolled lineages](#fix) guards against is not guarded, unless etcd's milestones find it out. A paused twin that wakes on the first machine was not staged.
+The random test used to take the runtime's word for who cannot vouch. Now a wait is excused only if the test itself has restarted or paused a survivor, or stopped etcd, since the cell last had 1.5 s of peace, and only in a cell in which the
+rebooted node had no vote yet. It passed for 260 seeds. A second test leaves those faults out, and excuses nothing: all 110 early deaths of 150 seeds went on.
+
+**A paused twin, and lineages that collide, did not break it.** `a_paused_twin_that_wakes_on_the_first_machine_elects_no_leader_that_lacks_a_commit` pauses a node, starts it on a second machine, leaves another node out from a random step
+of its return on, and then wakes the first machine beside that one, without etcd. It ran for 150 seeds, and for 150 more in which the 16 bits of the two lineages are the same. The cell had gone on in 113 and 64 of them, and the twin
+never helped a leader to stay. That was before the two rules above; 20 of each run with the other tests. After a collision the old voter is taken for the stand-in's own, which cannot vouch while that has a vote. So the cell waits, once in 65,536 times,
+until the old voter has been removed, and then Raft itself keeps it out. The two machines never run at the same time in the simulator.

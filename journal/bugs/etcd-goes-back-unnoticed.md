@@ -62,6 +62,16 @@ In the simulator, unless it says otherwise.
   the same contact, and the caller asks again until then. The test is `a_node_that_does_not_know_yet_that_it_has_lost_etcd_does_not_vouch_for_it`. It stages what such a node believes: no real machine was suspended.
   If etcd's machine is resumed with it, from the same moment, their connection may never break. That is an old copy of etcd and of a node, as above.
 
+**Three more broke it,** again with an empty disk, in the simulator. In each, etcd forgets that n3 is back on the roll, and only the voucher reaches the restored etcd. The other two commit, and one loses its disk. Each test failed before its fix.
+
+| the voucher | now | its test |
+|---|---|---|
+| lacked only the entry with the later roll, which had yet to commit, and so was called caught up | it must have the leader's newest membership | `a_node_that_lacks_a_roll_that_has_yet_to_commit_does_not_vouch_for_etcd` |
+| had that entry, but the others' leases lapsed, and etcd reached the same edition again, so nobody objected | such a muster waits for any seat that is on the newest roll in the logs | `a_muster_waits_for_a_seat_that_a_log_has_on_the_roll_though_a_restored_etcd_has_caught_up_in_editions` |
+| led, and the later roll was in no log, only in the others' maps | a follower says whether its map enrols somebody whom its log lacks, and a leader begins to vouch only if a majority says no | `a_leader_does_not_vouch_for_etcd_while_its_follower_has_a_roll_that_it_lacks` |
+
+Only read: a follower could begin to vouch in the one tick before its leader logs a roll that etcd has already forgotten.
+
 By reading, no single fault needs an operator. The rule applies only if one seat is off the roll and another's disk is empty, and with five replicas only after a third fault.
 The models do not have the vigil, since their etcd never goes back unnoticed.
 

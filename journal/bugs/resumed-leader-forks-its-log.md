@@ -1,5 +1,7 @@
 # resumed-leader-forks-its-log: a leader that went back with its memory lost commits, with every node up
 
+Fixed. After [memory-goes-back](memory-goes-back.md) has lost commits, their last copy can [still be overwritten](#what-is-left), which is open.
+
 ## How it showed
 
 It was found in the simulator, in an attempt to break the witnesses of [memory-goes-back](memory-goes-back.md). A leader's machine is resumed from a snapshot that lacks five commits, and takes a task at once.
@@ -28,7 +30,23 @@ speaks to it has been restarted, and remembers nothing; or it joins a muster, or
   join no muster, and [say so](../../docs/operations.md#logs-that-have-forked).
 
 That follower can still help the resumed leader to commit, or elect it. This is what remains of [memory-goes-back](memory-goes-back.md). The replica with the old branch then stays out. Once it has seen a commit of the other branch, it notes that
-on its disk, and takes no snapshot. If it comes back only when the leader's log no longer reaches back so far, nothing can be compared, and a snapshot replaces its data.
+on its disk, and takes no snapshot.
+
+Three more ways of losing that last copy were then staged, and each did lose it.
+
+- **It came back after the others' logs had moved on,** and took a snapshot. Each replica now keeps the marks of the 16,384 entries that follow the last which an absent voter has acknowledged, when it drops the entries.
+  A replica that pulls a snapshot shows its last mark to all the others, and gives up the pull if one of them has committed another.
+- **Its seat had gone to another node,** so the leader had it erased, even if it had noted the fork. A leader now dismisses no replica whose hello shows a fork, and one that has noted a fork does not obey.
+- **A voter had gone back, and given one term two leaders.** The first was restarted, took the fork for its own doing, and dropped a commit. Each entry now names the node that proposed it. A leader that has been restarted gives way only
+  when the other replica has said that its branch is not another leader's. One that has not been restarted knows what it has acknowledged, and drops only the rest.
+
+## What is left
+
+The kept marks are in memory. **If all who had them have been restarted, a snapshot still replaces the old branch in silence.** By reading, the same holds if that branch is over 16,384 entries long, if it ends in a term of its own,
+or if the pull ends though every answer to the mark was lost. And the first of two leaders still gives way if the other replica has no entry of that term left to name its leader.
+
+To refuse every snapshot that cannot be shown to be harmless would need an operator for each honest node that was away during a rolling restart. To keep the marks on disk would narrow it further, but changes the format, and a replica that joins by
+snapshot would have to be sent them. Neither was built.
 
 ## What it cost
 
@@ -36,9 +54,14 @@ on its disk, and takes no snapshot. If it comes back only when the leader's log 
 - About 13 bytes in each append and each answer, and up to three times that in a heartbeat or a vote. Eight bytes at the end of a checkpoint's books. Older backups lack them, and a restore does not read them.
 - A leader saves its state once more when it is elected. A refuted one writes its log since the last checkpoint once more.
 - A fork between two followers needs an operator, even if neither branch had been acknowledged. No snapshot ends that any more.
+- Up to 1.5 MB of kept marks in a replica. Two bytes and their framing in each entry, in a field that entries have always had, so the format is the same. Entries from before name no leader.
+- The wire is 8. Each request for a piece of a snapshot comes with a small packet to each other replica.
+- A replica that keeps a branch stays on its node until an operator empties the folder.
 
 ## Tests
 
+- `a_forgotten_branch_is_kept_though_its_replica_returns_after_the_log_has_moved_on`, `..._is_no_longer_needed` and `neither_of_two_leaders_in_one_term_takes_the_fork_for_its_own_doing` failed before their fixes.
+- **Expected to fail:** `a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted`.
 - `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones` was the expected failure, and passes unchanged.
 - `scenarios/forks.rs` has the other cases: restarted followers, with and without checkpoints, a later term, a muster, a follower that has only heard, and two followers on different branches. `planted.rs` demands that they fail with `trust-term-and-index`.
 - The seeds from 790,000,000,000 resume a process under load, and catch that planted bug. Every seed now checks, from the disks, that no two replicas apply different entries of one term and index.
@@ -61,5 +84,4 @@ By somebody who did not write the fix:
 - **No false fork was found.** Every seed now fails if a replica reports a fork though no machine has gone back. 1,300 seeds with backups, `recover`, plots, rollbacks and strains passed, and so did 1,300 with a resumed process.
   None panicked, and none stalled.
 - Only read: the commit that was heard of cannot keep out a candidate that Raft could elect, since such a one has every commit, and `recover` and musters make the replica forget it. But where it does keep one out, `status` gives no reason.
-- Only read, and not cured: if a voter that has gone back unwitnessed elects two leaders in one term, each takes the fork for its own doing. One that has been restarted since then drops entries that it had acknowledged,
-  which may be their last copy. That needs all that [memory-goes-back](memory-goes-back.md) needs. Nothing in the two logs tells this from a leader that has gone back itself.
+- It was read, and later staged, that two leaders in one term each take the fork for their own doing. That and two more are [above](#fix). The model `witnesses` does not have their fixes.

@@ -68,7 +68,8 @@ The later side was never erased. But in 27 of 200 runs a side still had a leader
 
 With the cures, 1,606 such runs had no leader on the earlier side and no loss on the later. They were not repeated on real processes, but the independent check's `rivals` stages one such meeting there, and has passed.
 
-Only read: a term that outgrows its 24 bits begins an era, so the cell is held, says so, and goes on after `recover`. That takes 16 million elections that each passed a pre-vote.
+A term that outgrows its 24 bits begins an era, so the cell is held, says so, and goes on after `recover`, with nothing lost. `a_cell_whose_term_runs_over_into_an_era_says_so_and_loses_nothing_by_recover` stages that, by setting the term on the disks.
+It takes 16 million elections that each passed a pre-vote, or two months of nothing else, so it was left. The rest was only read.
 No way was found for a cell to miss the note of a second recovery, since none is released before all cells have it, and a cell that is born later knows no era and takes any.
 
 **A third attempt staged two suspicions, and both were true.**

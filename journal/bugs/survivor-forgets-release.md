@@ -22,7 +22,7 @@ Random runs followed: one recovery of three or five replicas, with or without et
 
 1. The release is saved with the replica's term and vote. It reaches the disk before any task that follows it.
 2. A leader takes in no replica of a later era.
-3. Until a recovered cell has logged a membership of full size, only its own voters count as emptied.
+3. Until a recovered cell has logged a membership of full size, only its own voters count as emptied, provided that no majority of them is unheard or blank.
 
 ## What it cost
 
@@ -42,3 +42,7 @@ In `sim/tests/scenarios/backups.rs`, one for each cause. Each was seen to fail w
 The first cure alone made the stall more common, in 9 of the 150 runs, since more replicas were erased. The first form of the third ignored etcd's list only if the map had missed the recovery.
 That passed the 150, but left at least six stalls in 600. The second form passed all 600, with no false rivalry. It was then made to go by the newest membership in the log, not the applied one, and the 600 were not run again.
 The random runs are not in the repository. The independent check's `lost_majority_returns` has since staged the first story on real processes, under load, and passed. It was not run without the cures.
+
+**The third cure let a cell forget.** A learner that had gone down just after the recovery still had the short membership, however long ago that was. When it returned, all its voters had been replaced, and the disks of their successors were empty.
+The muster went on from the learner's data, where it should have refused. Only the voters of a short membership can show that the cell has not grown, so they must now be heard.
+`empty_disks_are_noticed_though_the_only_data_is_from_just_after_a_recovery` failed before.
