@@ -16,6 +16,8 @@ pub struct Etcd {
     pub down: bool,
     /// From a backup, and in silence.
     pub is_restored: bool,
+    /// And it may reach an edition a second time, with another roll.
+    pub reuses_editions: bool,
     policy: Policy,
     pub reports: Health,
     renewed: BTreeMap<NodeId, Micros>,
@@ -27,7 +29,17 @@ impl Etcd {
     pub fn new(policy: Policy) -> Etcd {
         let map = Arc::new(ClusterMap::new(ClusterId(1)));
         let (reports, renewed) = Default::default();
-        Etcd { map, down: false, is_restored: false, policy, reports, renewed, swept_at: 0, elected: None }
+        Etcd {
+            map,
+            down: false,
+            is_restored: false,
+            reuses_editions: false,
+            policy,
+            reports,
+            renewed,
+            swept_at: 0,
+            elected: None,
+        }
     }
 
     /// Registers a node ahead of time, so that ids do not depend on who starts first.

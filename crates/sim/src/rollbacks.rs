@@ -174,6 +174,11 @@ impl Cluster {
         self.offer_maps();
     }
 
+    /// After a restore, a leader may then count a node that is not on etcd's roll.
+    pub fn expect_rolls_that_etcd_has_forgotten(&mut self) {
+        self.etcd.reuses_editions = true;
+    }
+
     /// As on a machine that was suspended, and whose clock has stood still, until its next call to etcd has failed.
     pub fn set_unaware_of_losing_etcd(&mut self, id: NodeId, is_unaware: bool) {
         self.nodes[usize::from(id.0) - 1].machine.is_unaware = is_unaware;

@@ -88,9 +88,12 @@ impl Steward {
     }
 
     /// Whether a majority knows of no roll that this leader's log lacks.
-    pub fn has_the_latest_roll(&self, group: &Group) -> bool {
-        let agrees = |id| id == group.id || self.answers.get(&id).is_some_and(|it| it.has_logged_its_roll);
-        group.membership().is_quorum(agrees)
+    pub fn has_the_latest_roll(&self, &Setting { now, config, .. }: &Setting, group: &Group) -> bool {
+        let answer =
+            |id| self.answers.get(&id).filter(|_| group.silent_for(now, id) <= config.election_timeout / 2);
+        group
+            .membership()
+            .is_quorum(|id| id == group.id || answer(id).is_some_and(|it| it.has_logged_its_roll))
     }
 
     /// `None` while its old self has a vote. The cell is then a vote short.

@@ -12,7 +12,8 @@ type Words = &'static [&'static str];
 /// A checker's verdict on what the players heard.
 const VERDICT: Words =
     &["\nDurability: ", "\nSerializability: ", "\nAtMostOnce: ", "\nSessionOrder: ", "\nBusy: "];
-const STRUCK: Words = &["counts a node that etcd has struck off"];
+/// A player may miss its commit before the leader has reported its roll.
+const STRUCK: Words = &["counts a node that etcd has struck off", "was told to go on from"];
 
 const GUARDS: &[(Bug, fn(), Words)] = &[
     (

@@ -432,6 +432,7 @@ fn vouch_for_an_etcd_that_has_forgotten_an_enrolment(voucher_leads: bool) {
 
         let others_cut = stage.cut(Cut::between(&[other, struck], &[ETCD]));
         stage.cluster.restore_etcd(saved);
+        stage.cluster.expect_rolls_that_etcd_has_forgotten();
         stage.apply(Fault::Heal(from_etcd));
         stage.run_for(8 * SECOND);
         let (cut, player) = (stage.isolate(voucher), stage.add_player(Some(other)));
