@@ -183,7 +183,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `losses.recover_if_asked` | `blackout` and `window` run `recover` if they have wiped etcd, emptied a disk and rebooted another node, and a cell says that its replica may have been moved. | **The old demand was unsafe, and the new one is gentler** in that one state, which is that of [moved-seat-forgotten](bugs/moved-seat-forgotten.md#what-it-cost). The world must then go on in place, and the judge allows nothing to be lost. Without the reboot no operator comes. Nobody else has read it yet. |
 | `b8fd5de` | The link tests' map is `opened`. | **As strict.** Only the new briefing reads that, and no assertion changed. |
 | `dbfb7ba`, seeds from 791,000,000,000 | After stalls in 6 of 200 seeds and 1 of 600, the rebooted node returns only after the death, and the death waits until all know of the strike. | **It changed a workload after failures, and is gentler.** The first wait is needed for safety. The second's cause is a guess. Both are cases of [the open bug](bugs/death-and-reboot.md#what-is-left), but the README and the guarantees said that the cell would go on, and have been corrected. Neither has an expected failure of its own. The seeds are new, and at least 10 of the first 20 must draw the death. **Since undone:** both stalls are cured, and the seeds no longer ask who vouches. |
-| `planted.rs`, `STRUCK` | A muster on an old roll may also be found out by a player whose commit is gone. | A leader now reports its roll a heartbeat later, and the player was quicker. Both are the harm that the rule prevents. Nobody else has read this yet. |
+| `planted.rs`, musters on an old roll | They may also be found out by a player who resumes, and whose commit is gone. | With the new timing of rolls and promotions that check came first. Each is the harm that the rule prevents. Nobody else has read this yet. |
 | `die_beside_a_reboot` and `death_in_replacement`, again | The first excuses a wait only after a fault that can end a vigil, and judges each cell by itself. The second is repeated until its death has come while the voters change, and fails if none of eight has. | **Stricter,** with the same seeds and faults. The first now also excuses a death that is early only in another cell than the first, which it wrongly did not. Nobody else has read this yet. |
 | `9231ba7` | `blackout` waits for the dead node if a second disk was emptied and etcd restarted. | **The old demand was unsafe** where a cell seats both nodes: no majority has data, and a restart of etcd looks like a restore. **The new one is gentler than it has to be** with `--rebuild`, where the dead node may have been replaced, or share no cell with the other. Progress and a sound history are still demanded once it is back. |
 | the independent check, from `da82160` to `f83ea94` | Three expected failures must pass. `most_memory` passes on its job's errors. Upgrades have more types and a new task. `node_returns` turns Python's collector off. | **Stricter, and the last is as strict:** its limits are the same, and the collector's pauses no longer raise the baseline either. |

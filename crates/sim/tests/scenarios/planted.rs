@@ -69,7 +69,7 @@ const GUARDS: &[(Bug, fn(), Words)] = &[
     (
         Bug::GrantOldPetition,
         restarts::a_caller_with_an_old_roll_does_not_grant_its_own_muster_when_etcd_returns,
-        VERDICT,
+        &["\nDurability: ", "\nSerializability: ", "was told to go on from"],
     ),
     (
         Bug::HeedOldWish,

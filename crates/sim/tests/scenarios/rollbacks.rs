@@ -438,6 +438,7 @@ fn vouch_for_an_etcd_that_has_forgotten_an_enrolment(voucher_leads: bool) {
         let (cut, player) = (stage.isolate(voucher), stage.add_player(Some(other)));
         stage.commit(player, &[], &[x]);
         all(stage, [Fault::Crash(struck), Fault::Damage(other, Damage::Empty)]);
+        stage.run_for(SECOND);
         all(stage, [Fault::Heal(cut), Fault::Heal(others_cut), Fault::Start(other)]);
         must_wait(stage, "the cell goes on without the only disk that has its last commit");
         stage.apply(Fault::Start(struck));
