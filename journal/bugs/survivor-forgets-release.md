@@ -46,3 +46,8 @@ The random runs are not in the repository. The independent check's `lost_majorit
 **The third cure let a cell forget.** A learner that had gone down just after the recovery still had the short membership, however long ago that was. When it returned, all its voters had been replaced, and the disks of their successors were empty.
 The muster went on from the learner's data, where it should have refused. Only the voters of a short membership can show that the cell has not grown, so they must now be heard.
 `empty_disks_are_noticed_though_the_only_data_is_from_just_after_a_recovery` failed before.
+
+Later, two cases were run on three real nodes, and both kept the survivor's task and passed an audit of payments. In one, the recovery had no etcd, the survivor lost its power, and the lost majority was back 5 s before it. Both were erased while etcd was still down.
+In the other, etcd lost its data as the survivor lost its power, and the lost majority had 20 s in which to put its old map back.
+
+The way back that `docs/backup.md` offers after a recovery has failed had no test, though etcd by then has the survivors' era and roll. `lost_nodes_that_turn_up_after_a_recovery_has_failed_lose_nothing` passed at once, even with a stale replica back 30 s before the other.

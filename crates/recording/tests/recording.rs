@@ -195,3 +195,43 @@ fn a_line_names_the_player_by_a_number_only_if_that_is_its_exact_name() {
         line("0", Some("a\"b")).ends_with("0,\"task\":\"hit\",\"args\":{\"to\":77},\"id\":\"a\\\"b\"}\n")
     );
 }
+
+/// While the recorder cannot reach it, the node admits a task, and then goes back to a snapshot from before that.
+fn losses_after_going_back(clock_goes_back_us: u64) -> Losses {
+    let mut rig = Rig::new();
+    rig.nodes[1].is_deaf = true;
+    rig.pass(1_000 * MS);
+    rig.admit(1, "x", 1);
+    let node = &mut rig.nodes[1];
+    (node.tape, node.is_deaf) = (Some(Tape::default()), false);
+    node.ahead_us -= clock_goes_back_us;
+    rig.pass(1_000 * MS);
+    let (trace, losses) = rig.finish();
+    assert_eq!(trace, "");
+    losses
+}
+
+#[test]
+fn a_node_whose_clock_has_lost_time_may_have_forgotten_tasks() {
+    let holes = losses_after_going_back(500 * MS).holes;
+    assert!(matches!(&holes[..], [Hole { node, .. }] if node == "b"), "{holes:?}");
+}
+
+/// See journal/bugs/resumed-recording.md.
+#[test]
+#[should_panic(expected = "a task was lost in silence")]
+fn a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on() {
+    assert_ne!(losses_after_going_back(0), Losses::default(), "a task was lost in silence");
+}
+
+#[test]
+fn a_first_answer_that_was_slow_is_not_taken_for_a_clock_that_has_lost_time() {
+    let (mut recorder, mut spool) = (Recorder::new(1), Spool::default());
+    let mut tape = None;
+    for exchange_us in [0..2_000 * MS, 2_000 * MS..3_000 * MS, 3_100 * MS..3_100 * MS] {
+        spool.collect(exchange_us.end, 0, &mut tape);
+        let batch = spool.handle_ask(exchange_us.end, recorder.ask(exchange_us.start, "a"), 7).unwrap();
+        recorder.handle_batch("a", exchange_us, &batch()).unwrap();
+    }
+    assert_eq!(recorder.losses(3_000 * MS..3_100 * MS), Losses::default());
+}
