@@ -89,5 +89,6 @@ Measured once each, on a crowded machine:
   [100,000 distant timers](bugs/dead-alarms.md) that an account may cancel in a day.
 - A timer's arguments are [written and read as strictly as an object](bugs/timer-misreads-arguments.md), at the price of one more encoding and decoding when it is set.
 - An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one. So does any build for an unknown field in [most flattened structs](bugs/renamed-out-of-sight.md), or one that [may belong to an earlier untagged variant](bugs/untagged-falls-through.md#what-it-cost). An alias in untagged variants that only a value tells apart is good for about 4,000 different items in one object.
-- An object that is not cached yet is [decoded twice](bugs/two-panics-in-drop.md#what-it-cost), unless it has nothing to drop.
+- An object that is not cached yet is [decoded twice](bugs/two-panics-in-drop.md#what-it-cost), unless it has nothing to drop. So a task that reads many starts again for each 2 MiB of them.
+- An older build refuses a field that was added to a struct which is [made from JSON](bugs/untagged-falls-through.md#attempts-to-break-it).
 - A game with an allocator of its own [must wrap it](bugs/runaway-holds-allocator.md), or its nodes do not start.

@@ -21,6 +21,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
+| [comparison-runs-away](bugs/comparison-runs-away.md) | `small_hash_sets_of_different_variants_take_no_careful_pass` |
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
@@ -28,7 +29,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 - The room of large objects that are deleted, or move to another cell, may come back late: one folder of three was still growing at three times its world ([garbage-never-collected](bugs/garbage-never-collected.md#attempts-to-break-it)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases. The planner would move their sound replicas only if that lasted a minute ([111](111-suspicions.md#not-settled)).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
-- A player who can fill a `HashMap` inside a tagged, untagged or flattened type to near 1 MiB might make those who write that object runaways ([free-bytes](bugs/free-bytes.md#attempts-to-break-it)).
 
 ## One page for each bug
 
@@ -122,6 +122,9 @@ write the change checks it. These verdicts come from reading the changes to test
 | `02db422` | `a_newer_field_is_noticed_however_serde_hides_it` demanded that its flattened struct be refused, not read. | **The old test was right, and is back unchanged.** That struct has no room for a skipped field, so the runtime can now tell that it is sound. The expected failure that had taken its place passed then, and was given a struct with padding. |
 | `02db422` | The expected failure of `skipped-looks-renamed` has its object written by the newer type, not planted. | **The old test was wrong, and the new one is as strict.** It stores the same bytes today, and has the same demand. But a cure would have to store more, and another test demands that such planted bytes be refused. |
 | `02db422` | Two expected failures of `renamed-out-of-sight` became ordinary tests. | **Stricter.** They have the same objects, and one now also demands the message, and that the sound object be read. |
+| `0ae502c` | The test of two panics in one drop runs on a real node, and expects its read to be a `runaway`. | **Stricter.** Only a node outlives an abort within a task. The old test asked only that its process end without a signal, and would have passed had the read failed. The new one has the same object, and also demands an explicit error, a deletion, and a node that goes on serving. It fails with the fix taken out. |
+| `63c7314` | The property test of untagged enums lets a change pass if the first build's write left the bytes as they were. | **The old test was wrong, and the new one is as strict.** Equal bytes have lost nothing, which is all that it asserts. |
+| `79295c8` | The test of a struct like an untagged variant calls its other field `chest`, not `spare`, and drops an unused variant. | **Stricter.** The struct is now stored first, so its answer is there to be shared. |
 
 ### Since fc20509
 

@@ -39,3 +39,7 @@ In `crates/api/tests/handlers/changing_types.rs`. These failed before the fix:
 - `many_added_fields_are_read_in_maps_of_maps`
 - `an_added_field_is_read_beside_one_that_is_converted_out_of_sight`
 - `a_set_of_variants_that_are_converted_shows_a_rename_and_bears_an_added_field`
+
+## Attempts to break it
+
+Added fields were read in nested untagged enums, and in lists of 20,000 plain, tagged and untagged items. But that [is slow](comparison-runs-away.md#what-is-left). One more kind is now [refused on purpose](untagged-falls-through.md#what-it-cost): a field that is added to a struct which is made from JSON.

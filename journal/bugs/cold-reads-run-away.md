@@ -16,7 +16,7 @@ Such an attempt does not count towards `unsettled`. To excuse the time instead w
 
 ## What it cost
 
-Such a task runs again from the top for each 4 MiB. Its deadline of 5 s is not put off for that, so it may be `unavailable`. Objects that take over 50 ms a megabyte to decode still need a higher `--handler-cpu-ms`.
+Such a task runs again from the top for each 4 MiB, and most objects [count twice](two-panics-in-drop.md#attempts-to-break-it). Its deadline of 5 s is not put off for that, so it may be `unavailable`. Objects that take over 50 ms a megabyte to decode still need a higher `--handler-cpu-ms`.
 
 ## Tests
 

@@ -44,7 +44,7 @@ Nobody else has tried yet. The limits are for each connection, so 16 of them sti
 With the large answers they got 34 `busy`, since all 16 connections spend their burst at once. A new connection starts without a debt, twice a second. A cell's work on a view is charged to nobody: the feed's window bounds it.
 
 Reading back what a task has written was timed as a cost that a player might inflate. It grew in step with the size, for maps and sets in tagged, untagged and flattened types. But a `HashMap` or `HashSet` in one of those
-comes back in another order, and takes the careful pass: 200 KB took about 75 ms to write in a debug build, against 11 for plain structs. By that, one of 700 KB would make its writer a runaway there. A release build was not timed.
+comes back in another order, and takes the careful pass: 200 KB took about 75 ms to write in a debug build, against 11 for plain structs. By that, one of 700 KB would make its writer a runaway there. A release build was not timed. That became [`comparison-runs-away`](comparison-runs-away.md).
 
 The first form limited copies for everybody, and `output_that_is_not_read_counts_against_the_same_limit` failed, since it fills a socket with 60 of them. The test stayed as it was.
 

@@ -11,7 +11,7 @@ To see whether a part would lose anything, each name was counted in what is stor
 
 ## Fix
 
-If they are, names are counted again for each kind of map (`schema/offsets.rs`). A map is known by the keys and the places in tuples that lead to it, and by the plain values in it and above it that the type has left alone, such as a tag. That does not depend on the order of a set.
+If they are, names are counted again for each kind of map (`schema/offsets.rs`). A map is known by the keys and the places in tuples that lead to it, and by the names and plain values that the type has left alone in each item of a collection that it is in, such as a tag. That does not depend on the order of a set.
 Maps that are alike in all that are compared place by place, and one that has come back with fewer names freezes its field, unless their values have turned up elsewhere.
 
 ## What it cost
@@ -30,3 +30,10 @@ Its code was read, and sets of 6,000 items in another order were read with unkno
 **A second attempt broke it.** The first fix took a drop for a change of order whenever the same set of names turned up elsewhere. That is just what happens if the ring and the belt have the same other fields. The level was lost in all six shapes that were tried:
 two structs side by side, a tuple, and lists and sets of enums with and without a tag. The fix above is the second. Its first form relied on numbers that the type converts, and froze a set that had lost nothing.
 A tuple whose lost value was the other part's default still looked like a set in another order, so the writer's notes now say which lists are tuples.
+
+**A third attempt broke that.** In a set of untagged variants which had changed its order, the level was lost in all four shapes where no plain value of its own map, or of one above, told the ring from the belt: they differed in the name of a list, in what a list held,
+in a field beside the struct with the level, or in a part of a tuple. So a map is now known by all that was left alone in each item that it is in, at any depth.
+`an_unknown_field_is_kept_in_a_set_of_untagged_variants_though_another_variant_is_given_one_of_its_name` failed before.
+
+Then 40,000 random nested `HashSet`s of eight such variants were changed. Each of the 9,351 changes that would have lost a level was refused, about 3,000 of them already at the read, and no other was.
+Two items in a reordered set that only a converted value tells apart can still only be compared by place. That was not staged.

@@ -34,3 +34,10 @@ An object that is not cached yet is decoded twice, unless it has nothing to drop
 `two_panics_while_one_cached_object_is_dropped_go_no_further` failed before the fix. It has moved to `crates/node/tests/process/runaways.rs` and runs a real node, since only a node outlives an abort within a task. It has the same object.
 
 `two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further`, in `crates/api/tests/handlers/attempts.rs`, is expected to fail.
+
+## Attempts to break it
+
+**The fix had halved the margin of [`cold-reads-run-away`](cold-reads-run-away.md).** An attempt still paused after 4 MiB of objects, and so decoded 8. An object that is decoded twice now counts twice, so most tasks start again after each 2 MiB.
+`an_attempt_offers_to_pause_by_what_it_has_decoded_though_that_is_each_object_twice` failed before that.
+
+The test kit, the simulator's scenarios of unruly handlers and the cluster's tests of upgrades pass with it. A `Deserialize` or a `Drop` that counts sees one more copy. Nothing promises how many there are.

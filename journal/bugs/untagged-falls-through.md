@@ -1,6 +1,6 @@
 # `untagged-falls-through`: an older build can read one untagged variant as another
 
-**Fixed where the stored bytes show it.** Two forms stay open, and [neither has a cure](#what-cannot-be-cured).
+**Fixed where the stored bytes show it.** Two forms stay open, and [no reader can cure either](#what-cannot-be-cured).
 
 ## How it showed
 
@@ -39,8 +39,11 @@ The first stands for any change that gives the bytes of an added field, such as 
 
 **No reader can tell them apart.** To refuse both would give up added fields in the first row, and a build's own objects in the second.
 
-**Nor could a writer store what is needed.** Serde gives a serializer neither the name nor the number of an untagged variant. In the first row, the two writers make the very same calls to it, and each reads its value back with its first variant.
+**Nor does serde tell a writer what is needed.** It gives a serializer neither the name nor the number of an untagged variant. In the first row, the two writers make the very same calls to it, and each reads its value back with its first variant.
 In the second, the writer could store that its first variant fitted. But so would an older build that has only `Id(u64)`, and that 300 must be read as an `Id` once `Slot` has been added.
+
+That falls short of a proof for writers. One could count its variants, by the complaints that nonsense draws, and store the count with the number of the one that fitted. That would tell both rows apart. But it takes a trial for each such value on every write,
+and a new encoding that today's builds could not read, and it does nothing for what is stored already. We did not build it.
 
 So give the object a new version when an untagged enum changes in any other way than by a new field.
 
@@ -48,6 +51,7 @@ So give the object a new version when an untagged enum changes in any other way 
 
 - An older build gives `wrong_type` for a field that was added to an untagged variant, in the two cases above. A field that is added to the first variant, or to one that reads a name which no earlier one has, is read unless its own name is an earlier one's.
 - An object with more than about 4,000 different items that are read through an alias inside an untagged enum is `wrong_type`, if another variant fails on one of their values, or takes them too. It needs a new version.
+- An added field is `wrong_type` to an older build if its struct is made from JSON, or from another value that was read first.
 - One write of a thread-local for each variant that is passed over. No encoding changed, and an object that holds just what its type writes has no trials.
 
 ## Tests
@@ -70,3 +74,14 @@ It also found a wrong answer that the fix had left. In a set, the item that fell
 lost somewhere is now tried in each item that does not come back exactly as it was stored: `an_untagged_variant_that_falls_through_in_a_set_is_not_mistaken_for_its_neighbour`.
 
 The property test itself was wrong once. It had the first build swap two items that differ only in an added field, which to that build is no change, and then expected them swapped.
+
+A second person then tried some twenty cases by hand, and got two kinds of wrong answer. Both are fixed, and their tests failed before.
+
+- A variant that flattens a struct had a number of its own widened and another field renamed. It failed on the number before it showed any other name, and so was no rival. Now a variant that ignores numbers for names, and fails on a value of the map, is one:
+  `a_flattening_variant_whose_own_number_is_widened_beside_a_rename_does_not_turn_into_another`.
+- Behind a `deserialize_with` that goes through `serde_json::Value`, a renamed `Option` was read as `None`, and a changed variant as the next. JSON asks for its keys as strings, so they were not known to be out of sight. It also fails on nonsense under any name, and its
+  complaints cannot be overheard. Such a struct is now found by a trial with a name that nobody has, and only an alias is let through: `a_rename_is_not_misread_by_a_type_that_is_made_from_json`.
+  A type that is made from a typed map, or from JSON in a string, is still not looked into. That was only read.
+
+Nested untagged enums whose outer variant fails first, and a widened number in the flattened struct itself, were refused or read rightly. The proof for readers holds. The one for writers claimed too much, and has been corrected.
+`make test` now fixes the seed of every property test. With another seed, this one and that of `renames.rs` passed 8,000 cases each.
