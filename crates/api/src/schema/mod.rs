@@ -3,6 +3,7 @@
 //! | what is stored | what happens | where |
 //! |---|---|---|
 //! | just what the type has | one pass, as fast as plain serde | `reader` |
+//! | just that, but in another order | one more walk | `glance` |
 //! | fewer fields | they are filled in | `fields`, `variants`, `zero` |
 //! | more fields | they are kept, or the write is refused | `unknown` |
 //! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread`, `doubts`, `trials` |
