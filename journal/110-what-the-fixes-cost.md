@@ -76,7 +76,7 @@ Measured once each, on a crowded machine:
 - Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each, and may, rarely, have to connect twice.
 - Each resume is [announced to every node](bugs/late-resume.md), and carries up to 16 bytes for each cell. A node that starts or wakes calls all the others, and answers no new player until one has answered, for up to a second.
 - A session's [unacknowledged answers](bugs/fat-session.md) count against its player's rate.
-- So do [large answers](bugs/free-bytes.md), and many copies of a task may share one. By default a player is read at 2 MB a second, and is sent as much of watched values and messages.
+- So do [large answers](bugs/free-bytes.md), and many copies of a task may share one. By default a player is read at 2 MB a second, and is sent as much of watched values, and as much of messages.
 - New limits: [8,192 values](bugs/costly-arguments.md) in a task's arguments, whose size also counts against the rate, [1,000 levels](bugs/too-deep.md) in an object, and
   [100,000 distant timers](bugs/dead-alarms.md) that an account may cancel in a day.
 - An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one. So does any build for an unknown field in [most flattened structs](bugs/renamed-out-of-sight.md), or one that [may belong to an earlier untagged variant](bugs/untagged-falls-through.md#what-it-cost). An alias inside an untagged enum is good for about 4,000 different items in one object.

@@ -81,6 +81,12 @@ impl Key {
         self.text.starts_with('$')
     }
 
+    /// For the types that a game sees. It may choose a shard by a hash, so that must be the same on every node.
+    #[inline]
+    pub(crate) fn hash_unsalted<H: Hasher>(&self, state: &mut H) {
+        state.write_u64(self.hash);
+    }
+
     /// The slot that decides this key's home. Stored worlds depend on it, so it never changes.
     #[inline]
     pub fn slot(&self) -> Slot {

@@ -17,13 +17,17 @@ use crate::context::Context;
 use crate::feeds::Feeds;
 use crate::{ConnectionId, Event};
 
+/// About how much one poll sends to one connection. The driver can then say whether it has room for more. All the
+/// values that a watcher has waited for could overflow its backlog, or put it in debt for half a minute.
+const TURN_BYTES: usize = 256 << 10;
+
 #[derive(Default)]
 pub(crate) struct Audiences {
     ids: FxHashMap<(Key, ViewId), SubscriptionId>,
     all: FxHashMap<SubscriptionId, Audience>,
     /// At most one for each audience.
     alarms: BTreeSet<(Time, SubscriptionId)>,
-    /// Connections whose clients are not taking what they have been sent.
+    /// Connections whose clients are not taking what they have been sent, or have had more than their rate allows.
     stalled: FxHashSet<ConnectionId>,
 }
 
@@ -124,9 +128,10 @@ impl Audiences {
         _ = if is_stalled { self.stalled.insert(who) } else { self.stalled.remove(&who) };
     }
 
-    /// One of its watchers may be behind.
-    pub fn catch_up(&mut self, now: Time, (key, view): (&Key, ViewId)) {
-        self.wake(now, self.ids[&(key.clone(), view)]);
+    /// The watcher may be behind. What it has gone without for longest comes first, or busy objects could shut out the rest.
+    pub fn catch_up(&mut self, now: Time, who: ConnectionId, (key, view): (&Key, ViewId)) {
+        let id = self.ids[&(key.clone(), view)];
+        self.wake(self.all[&id].watchers[&who].next_at.min(now), id);
     }
 
     fn wake(&mut self, at: Time, id: SubscriptionId) {
@@ -141,7 +146,8 @@ impl Audiences {
 
     /// Sends the values that are due, and says when more are.
     pub fn poll(&mut self, now: Time, context: &mut Context) -> Option<Time> {
-        while let Some(&(_, id)) = self.alarms.first().filter(|(at, _)| *at <= now) {
+        let (mut sent_bytes, mut later) = (FxHashMap::<ConnectionId, usize>::default(), Vec::new());
+        while let Some(&(due_at, id)) = self.alarms.first().filter(|(at, _)| *at <= now) {
             self.alarms.pop_first();
             let Audience { text, value, edition, round, watchers, alarm, .. } =
                 self.all.get_mut(&id).expect("an alarm goes with its audience");
@@ -150,16 +156,22 @@ impl Audiences {
                 let has_news = watcher.edition != *edition && watcher.needs <= *round;
                 if !has_news || watcher.allowed_until <= now || self.stalled.contains(&who) {
                     continue;
-                } else if now < watcher.next_at {
-                    *alarm = Some(alarm.map_or(watcher.next_at, |at| at.min(watcher.next_at)));
+                }
+                let sent_bytes = sent_bytes.entry(who).or_default();
+                if now < watcher.next_at || *sent_bytes >= TURN_BYTES {
+                    // One that has had its turn keeps its place in the queue.
+                    let again_at = if now < watcher.next_at { watcher.next_at } else { due_at };
+                    *alarm = Some(alarm.map_or(again_at, |at| at.min(again_at)));
                     continue;
                 }
+                *sent_bytes += value.as_ref().map_or(0, Bytes::len);
                 (watcher.edition, watcher.next_at) = (*edition, now + TICK);
                 context.counters.count(Event::ChangesSent);
                 context.say(who, ServerMessage::Changed { key: text.clone(), value: value.clone() });
             }
-            self.alarms.extend(alarm.map(|at| (at, id)));
+            later.extend(alarm.map(|at| (at, id)));
         }
-        self.alarms.first().map(|&(at, _)| at)
+        self.alarms.extend(later);
+        self.alarms.first().map(|&(at, _)| at.max(now))
     }
 }

@@ -25,7 +25,7 @@ use crate::listeners::Listeners;
 use crate::moves::{self, Addresses, Moves};
 use crate::pause::Pause;
 use crate::watches::Watches;
-use crate::{Authenticator, Config, ConnectionId, Counters, Event, Output, Proof, Status};
+use crate::{Authenticator, Config, ConnectionId, Counters, Event, Held, Output, Proof, Status};
 
 const CUT_OFF: &str =
     "this node is cut off from the others; resume at another, and send unanswered tasks again";
@@ -212,9 +212,14 @@ impl Gateway {
 
     /// While a client does not take what it has been sent, nothing is pushed to it. Then it catches up.
     pub fn set_stalled(&mut self, now: Now, id: ConnectionId, is_stalled: bool) {
+        self.hold(now, id, if is_stalled { Held::ALL } else { Held::default() });
+    }
+
+    /// The same for either kind of push alone.
+    pub fn hold(&mut self, now: Now, id: ConnectionId, held: Held) {
         if self.connections.contains_key(&id) {
-            self.watches.set_stalled(now.time, id, is_stalled);
-            self.listeners.set_stalled(id, is_stalled);
+            self.watches.set_stalled(now.time, id, held.values);
+            self.listeners.set_stalled(id, held.messages);
         }
     }
 

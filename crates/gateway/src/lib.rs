@@ -36,7 +36,7 @@ pub use config::Config;
 pub use gateway::Gateway;
 pub use listener::{Listener, Turn};
 pub use moves::{Addresses, MovePolicy};
-pub use output::{ConnectionId, Output, ToClient};
+pub use output::{ConnectionId, Held, Output, ToClient};
 pub use pace::{Pace, Rate};
 pub use paths::{MeanPath, Paths};
 pub use sources::{ChannelView, InboxView};

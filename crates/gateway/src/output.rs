@@ -22,3 +22,16 @@ pub enum ToClient {
     /// Close the connection, after the messages before this. The gateway has already forgotten it.
     Close,
 }
+
+/// What must not be pushed to a client for now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Held {
+    /// Those of its watches. It gets the latest afterwards.
+    pub values: bool,
+    /// It gets those that are still kept, and a gap for the rest.
+    pub messages: bool,
+}
+
+impl Held {
+    pub const ALL: Held = Held { values: true, messages: true };
+}

@@ -38,7 +38,7 @@ pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
     process::start_logging(&config.log, config.log_format)?;
     if !unzoned_api::host::salt_tables(rand::random()) {
         tracing::warn!(
-            "players can slow this node with names that collide, since the game put a `Ref` in a hash table before \
+            "players can slow this node with names that collide, since the game put a `Key` in a hash table before \
              the node started: make that table later"
         );
     }

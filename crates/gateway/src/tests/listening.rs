@@ -10,7 +10,7 @@ use unzoned_cell::request::{Outcome, Request, Response, SESSION_KIND, Work};
 use unzoned_protocol::{ClientMessage, Cursors, Delivery, ServerMessage};
 
 use super::{at_ms, gateway};
-use crate::{Config, ConnectionId, Gateway, Output, ToClient};
+use crate::{Config, ConnectionId, Gateway, Held, Output, ToClient};
 
 const ANN: ConnectionId = ConnectionId(1);
 
@@ -230,6 +230,15 @@ fn nothing_piles_up_for_a_client_that_does_not_read() {
     }
     scene.gateway.set_stalled(at_ms(scene.now_ms), ANN, false);
     assert_eq!(scene.settle(), "gap to 96, 97, 98, 99, 100");
+}
+
+#[test]
+fn a_client_that_has_had_too_many_watched_values_still_gets_its_messages() {
+    let mut scene = Scene::new();
+    assert_eq!(scene.listen(0, &[]), "");
+    scene.gateway.hold(at_ms(scene.now_ms), ANN, Held { values: true, messages: false });
+    scene.commit(|tx| tx.send_to("ann", "hello"));
+    assert_eq!(scene.publish("@inbox"), "1");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Watchers of one object at one gateway, with the test in the place of the cells.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use unzoned_api::host::ViewId;
 use unzoned_api::{Bytes, Key};
@@ -120,6 +120,11 @@ impl Scene {
         self.settle()
     }
 
+    fn show_large(&mut self, hp: u8) -> String {
+        self.push(0, self.updates(0, Content::Shown(Some(vec![hp; 200 << 10].into()))));
+        self.settle()
+    }
+
     fn wait(&mut self, ms: u64) -> String {
         self.now_ms += ms;
         self.settle()
@@ -193,6 +198,43 @@ fn a_stalled_client_holds_nobody_back_and_then_gets_the_latest() {
     assert_eq!([9, 8].map(|hp| scene.wait(50) + &scene.show(0, hp)), ["1:9", "1:8"]);
     scene.gateway.set_stalled(at_ms(1100), ConnectionId(2), false);
     assert_eq!(scene.settle(), "2:8");
+}
+
+/// One client watches the boss and nine more, and does not read while they all become large.
+fn far_behind() -> Scene {
+    let mut scene = Scene::new(1, Config::default());
+    (2..=10).for_each(|boss| scene.say(1, ClientMessage::Watch { key: format!("boss/~0.{boss}").into() }));
+    assert_eq!(scene.wait(50) + &scene.wait(50), "");
+    scene.gateway.set_stalled(at_ms(scene.now_ms), ConnectionId(1), true);
+    assert_eq!(scene.show_large(0), "");
+    scene
+}
+
+#[test]
+fn a_watcher_that_is_far_behind_is_not_sent_everything_at_once() {
+    let mut scene = far_behind();
+    scene.gateway.set_stalled(at_ms(scene.now_ms), ConnectionId(1), false);
+    let mut output = Output::default();
+    assert_eq!(scene.gateway.poll(at_ms(scene.now_ms), &mut output), Some(at_ms(scene.now_ms).time));
+    assert_eq!(output.clients.len(), 2);
+    assert_eq!((0..8).flat_map(|_| scene.settle().into_bytes()).filter(|&it| it == b':').count(), 8);
+}
+
+#[test]
+fn a_watcher_that_cannot_keep_up_is_shown_each_object_in_turn() {
+    let (mut scene, mut shown) = (far_behind(), BTreeSet::new());
+    for edition in 1..=5 {
+        assert_eq!(scene.wait(100) + &scene.show_large(edition), "");
+        let mut output = Output::default();
+        scene.gateway.set_stalled(at_ms(scene.now_ms), ConnectionId(1), false);
+        scene.gateway.poll(at_ms(scene.now_ms), &mut output);
+        scene.gateway.set_stalled(at_ms(scene.now_ms), ConnectionId(1), true);
+        shown.extend(output.clients.into_iter().filter_map(|(_, said)| match said {
+            ToClient::Message(ServerMessage::Changed { key, .. }) => Some(key),
+            _ => None,
+        }));
+    }
+    assert_eq!(shown.len(), 10);
 }
 
 #[test]

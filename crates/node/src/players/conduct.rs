@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use unzoned_cell::Time;
+use unzoned_gateway::Held;
 use unzoned_protocol::MAX_UNACKNOWLEDGED;
 
 /// A client that is refused this often within a second is not read for the rest of it. One that heeds `busy`
 /// can have no more tasks out than a quarter of this, so only a flood is slowed, and TCP holds it back for us.
 const MAX_REFUSALS: u64 = 4 * MAX_UNACKNOWLEDGED;
 const REFUSALS_WITHIN: Duration = Duration::from_secs(1);
-/// For each task that a player may send in a second, this much of its frames is decoded, and this much is pushed to it.
+/// For each task that a player may send in a second, this much of its frames is decoded, and this much of each kind of push is sent.
 /// A task counts for each KiB, and JSON may take four times the room.
 const BYTES_FOR_A_TASK: u64 = 4 << 10;
 /// A lower rate of tasks slows neither any further, or a large frame would take seconds.
@@ -34,8 +35,9 @@ pub struct Conduct {
     counted_until: Time,
     /// Frames that are no new tasks count against nothing else.
     pub read: Meter,
-    /// Watched values and messages.
-    pub pushed: Meter,
+    pub values: Meter,
+    /// Apart from watched values, since a message that waits may be lost.
+    pub messages: Meter,
 }
 
 /// When all the bytes so far will have been paid for.
@@ -48,7 +50,7 @@ impl Meter {
         self.0 = self.0.max(now) + Duration::from_micros(1_000_000 * bytes as u64 / bytes_per_s);
     }
 
-    pub fn is_overdrawn(&self, now: Time) -> bool {
+    fn is_overdrawn(&self, now: Time) -> bool {
         now + BURST < self.0
     }
 }
@@ -60,6 +62,10 @@ impl Conduct {
             (self.refusals, self.counted_until) = (0, now + REFUSALS_WITHIN);
         }
         self.refusals += 1;
+    }
+
+    pub fn overdrawn(&self, now: Time) -> Held {
+        Held { values: self.values.is_overdrawn(now), messages: self.messages.is_overdrawn(now) }
     }
 
     pub fn lane(&self, now: Time) -> Lane {
@@ -108,6 +114,13 @@ mod tests {
             kib
         };
         assert_eq!([20, 500, 1000].map(kib_in_10_s), [22_001, 22_001, 44_001]);
+    }
+
+    #[test]
+    fn watched_values_do_not_use_up_what_is_allowed_for_messages() {
+        let mut conduct = Conduct::default();
+        conduct.values.charge(at_ms(0), 4 << 20, 500);
+        assert_eq!(conduct.overdrawn(at_ms(0)), Held { values: true, messages: false });
     }
 
     #[test]

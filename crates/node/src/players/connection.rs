@@ -13,6 +13,7 @@ use std::time::Duration;
 use mio::event::Event;
 use smol_str::SmolStr;
 use unzoned_cell::Time;
+use unzoned_gateway::Held;
 use unzoned_protocol::{Encoding, MAX_FRAME_BYTES, Malformed, ServerMessage, code};
 
 use super::conduct::Conduct;
@@ -53,8 +54,8 @@ pub struct Connection {
     /// How much more it may send before that.
     ration_bytes: usize,
     pub conduct: Conduct,
-    /// The gateway has been told to push nothing to it.
-    pub is_held: bool,
+    /// What the gateway has been told not to push to it.
+    pub held: Held,
     /// What it takes of the quotas of its address and its account.
     pub seats: (Option<Seat<IpAddr>>, Option<Seat<SmolStr>>),
     /// Whether it is in one of its shard's lists of connections to read, and in that of those to flush.
@@ -75,7 +76,7 @@ impl Connection {
             place: Some(place),
             ration_bytes: strangers::MAX_BYTES,
             conduct: Conduct::default(),
-            is_held: false,
+            held: Held::default(),
             to_read: false,
             to_flush: false,
         }

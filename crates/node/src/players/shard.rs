@@ -10,11 +10,11 @@ use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 use rustc_hash::{FxHashMap, FxHashSet};
 use unzoned_cell::{Now, Time};
-use unzoned_gateway::{ConnectionId, Gateway, Output, Proof, ToClient};
+use unzoned_gateway::{ConnectionId, Gateway, Held, Output, Proof, ToClient};
 use unzoned_protocol::{Delivery, ServerMessage, code};
 
 use super::buffers::Buffers;
-use super::conduct::Lane;
+use super::conduct::{Lane, Meter};
 use super::connection::{Connection, Received};
 use super::mailbox::{Mail, Mailbox};
 use super::socket::{Gone, Socket};
@@ -279,6 +279,10 @@ impl Shard {
         enlist(&mut self.to_flush, id, &mut connection.to_flush);
         match what {
             ToClient::Message(message) => {
+                let rate = self.gateway.task_rate().filter(|_| connection.is_metered());
+                let charge = |meter: &mut Meter, bytes| {
+                    rate.into_iter().for_each(|rate| meter.charge(now.time, bytes, rate.per_s))
+                };
                 match *message {
                     ServerMessage::Busy { retry_after_ms, .. } => {
                         connection.conduct.note_refusal(now.time, Duration::from_millis(retry_after_ms))
@@ -287,11 +291,11 @@ impl Shard {
                     ServerMessage::Error { .. } | ServerMessage::WatchEnded { .. } | ServerMessage::Pong => {
                         connection.conduct.note_refusal(now.time, Duration::ZERO)
                     }
-                    ServerMessage::Changed { value: Some(ref bytes), .. }
-                    | ServerMessage::Delivery(Delivery::Message { body: ref bytes, .. }) => {
-                        if let Some(rate) = self.gateway.task_rate().filter(|_| connection.is_metered()) {
-                            connection.conduct.pushed.charge(now.time, bytes.len(), rate.per_s);
-                        }
+                    ServerMessage::Changed { value: Some(ref value), .. } => {
+                        charge(&mut connection.conduct.values, value.len())
+                    }
+                    ServerMessage::Delivery(Delivery::Message { ref body, .. }) => {
+                        charge(&mut connection.conduct.messages, body.len())
                     }
                     _ => {}
                 }
@@ -312,13 +316,13 @@ impl Shard {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.to_flush = false;
             let flushed = connection.flush(now.time);
-            let is_overdrawn = connection.conduct.pushed.is_overdrawn(now.time);
-            let is_held = connection.is_stalled() || is_overdrawn;
-            if std::mem::replace(&mut connection.is_held, is_held) != is_held {
-                self.gateway.set_stalled(now, id, is_held);
-                self.has_caught_up |= !is_held;
+            let overdrawn = connection.conduct.overdrawn(now.time);
+            let held = if connection.is_stalled() { Held::ALL } else { overdrawn };
+            if std::mem::replace(&mut connection.held, held) != held {
+                self.gateway.hold(now, id, held);
+                self.has_caught_up |= held != Held::ALL;
             }
-            self.overdrawn.extend(is_overdrawn.then_some(id));
+            self.overdrawn.extend((overdrawn != Held::default()).then_some(id));
             if let Err(Gone) = flushed {
                 self.disconnect(now, id);
                 continue;

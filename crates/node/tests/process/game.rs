@@ -146,6 +146,17 @@ fn groups_of(_tx: &mut Tx, keys: Vec<String>) -> Result<BTreeSet<u64>> {
     Ok(keys.iter().map(|key| group_of(&Key::from(&**key))).collect())
 }
 
+/// What a game might choose a shard by.
+pub fn hashes() -> [u64; 2] {
+    let handle: TimerHandle = serde_json::from_str("\"~0.1\"").unwrap();
+    [FxBuildHasher.hash_one(Ref::<Tome>::named(7)), FxBuildHasher.hash_one(handle)]
+}
+
+#[task]
+fn hash_things(_tx: &mut Tx) -> Result<[u64; 2]> {
+    Ok(hashes())
+}
+
 #[task]
 fn greet(tx: &mut Tx) -> Result<()> {
     tx.send_to(tx.caller(), "hello")
@@ -262,6 +273,7 @@ fn node() {
     let game = game.task(dawdle).task(echo).task(greet).operator(reset).scheduled(tick);
     let game = game.task(count_later).scheduled(count_unless_cursed).task(grumble_later).scheduled(grumble);
     let game = game.task(write_tome).task(read_tomes).task(refuse_all).task(groups_of).scheduled(light);
+    let game = game.task(hash_things);
     let game = game.watch(unzoned_api::watch::anyone, |tome: &Tome| tome.1[..200 << 10].to_owned());
     let game = if config.cluster_name == WITH_HOOKS { with_hooks(game) } else { game };
     if let Err(error) = unzoned_node::run(config, Arc::new(game)) {

@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio_tungstenite::connect_async;
 
 use crate::bad_input::{Raw, exchange, fill_with_players};
-use crate::game::group_of;
+use crate::game::{group_of, hashes};
 use crate::world::{World, count, until, within};
 
 /// So many bytes of a text frame that is to have 256 KiB.
@@ -177,4 +177,11 @@ async fn names_that_a_player_has_chosen_to_collide_are_spread_over_a_nodes_table
     let player = world.player().await;
     let groups: Vec<u64> = within(player.call("groups_of", &json!({"keys": keys}))).await.unwrap();
     assert!(groups.len() > 200, "a thousand keys are in {} of 256 groups", groups.len());
+}
+
+#[tokio::test]
+async fn a_game_gets_the_same_hash_of_a_reference_or_a_handle_in_every_process() {
+    let world = World::start(1).await;
+    let player = world.player().await;
+    assert_eq!(within(player.call::<[u64; 2], _>("hash_things", &json!({}))).await.unwrap(), hashes());
 }

@@ -1,0 +1,26 @@
+# `salted-references`: a game's hash of a `Ref` differed from node to node
+
+## How it showed
+
+By reading the fix of [colliding-names](colliding-names.md), and then on a real node: the same hasher gave a `Ref` or a `TimerHandle` another hash in each process. A game that chose a shard or a colour by such a hash would have
+looked in another place after a restart, or on another node. None of ours does. It was never released.
+
+## Cause
+
+Both hashed their `Key`, into which that fix had mixed the node's secret.
+
+## Fix
+
+They hash as they did before that fix. Only a `Key`, which the runtime's tables use, has the secret.
+
+## What it cost
+
+A game's own table of references gets no protection from names that collide, as before. A `Map` needs none.
+
+## Tests
+
+`a_game_gets_the_same_hash_of_a_reference_or_a_handle_in_every_process`, in `crates/node/tests/process/hoarders.rs`, failed without the fix.
+
+## Attempts to break it
+
+Nobody else has tried yet. By a search, no table of the runtime has a `Ref` for its key.
