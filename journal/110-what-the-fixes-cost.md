@@ -37,6 +37,7 @@ So a task cost 7% more CPU, and the slowest 1% took about half as long again. **
 Measured once each, on a crowded machine:
 
 - The store writes about 1.5 times the bytes, since [large values stay in its tables](bugs/garbage-never-collected.md). It also [scrubs](bugs/rot-goes-unnoticed.md) at up to 8 MiB a second.
+- Each update of a feed is [about two bytes longer](bugs/numbers-given-twice.md).
 - A node [hashes a key's text](bugs/colliding-names.md) at each lookup, and not once. That was not timed.
 - A `create` of a name that is not at hand [ends the attempt](bugs/zombie-create.md). A thousand of them take 6.6 s in a debug build, against 15 ms, unless they are prefetched.
 - A task that reads much that is not decoded yet [starts again for each 4 MiB](bugs/cold-reads-run-away.md). One whose needs keep changing [makes one more attempt](bugs/unsettled-too-late.md). Neither was timed.
@@ -45,7 +46,8 @@ Measured once each, on a crowded machine:
 ## Availability
 
 - After etcd has lost its data, [a muster waits for dead nodes too](bugs/wiped-etcd-old-roll.md), until a leader has struck them off again.
-- If etcd has lost its data, one voter's disk is empty, and another voter has rebooted, the cell [waits for `recover`](bugs/moved-seat-forgotten.md). One power cut that destroys a machine with both etcd and a node does that.
+- If etcd has lost its data, one voter's disk is empty, and another voter has rebooted, the cell [waits for `recover`](bugs/moved-seat-forgotten.md). One power cut that destroys a machine with both etcd and a node does that. So does one that costs only etcd's data, if a voter is off the roll and a newcomer is still blank.
+- If a second node of three dies while the first is being replaced, [the newcomer no longer stands in](bugs/stand-ins-forgotten.md) before it has a vote.
 - Two replicas whose [logs have forked](bugs/resumed-leader-forks-its-log.md) wait for an operator, unless one of them made the fork. Each replica hashes each entry once, and a message has a mark of about 13 bytes, or up to three.
 - A new connection between nodes [waits for a read from etcd](bugs/memory-goes-back.md): 250 ms if etcd is silent, at most once in 10 s. So if it is cut before its first receipt, the search for a relay begins 300 ms later.
 - Two `recover`s of one cell that share neither etcd nor a machine [both stop](bugs/same-era-twice.md) when they meet, until an operator chooses. The nodes of a recovered cell send each other a few bytes in every election timeout.
@@ -56,22 +58,28 @@ Measured once each, on a crowded machine:
 - [A drain ends](bugs/released-on-an-old-map.md) only while every cell has a leader, which has confirmed its roll.
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up.
 - A node whose map cannot be joined with etcd's [stops](bugs/forked-map.md), and needs an operator. So does a lone node with [a damaged log](bugs/damage-cuts-the-log.md).
+- A node that is damaged again before it has caught up [keeps every damaged copy](bugs/second-damage-deletes-the-first.md), which may fill its disk.
 - A leader that is [far ahead of its disk](bugs/leader-outruns-its-disk.md) takes no work, and a node whose disk [hangs](bugs/hung-disk-keeps-the-lead.md) for two minutes stops.
 - A follower that is [96 MiB ahead of its log](bugs/follower-outruns-its-log.md) takes no entries until that write is done.
 - A newcomer at a node that is out of files [may hold up the door](bugs/strangers-keep-players-out.md) for 2.5 s, until strangers are closed.
 - A timer or a hook that the runtime refuses [waits](bugs/hooks-used-up.md), and a waiting hook holds up its player's resume or logout.
 - A failover that takes over 1.2 s, or at worst half a second, [has tasks rejected](bugs/not-rejected-at-once.md) that would have waited.
 - A node that leads over eight cells gives each [a smaller window](bugs/feed-storm.md) for its watchers.
+- One that leads over 16 [may queue 1 MiB more](bugs/feed-storm.md#with-hundreds-of-cells) for each, on each link, and other mail waits behind that.
+- Large idle objects [drift home more slowly](bugs/drift-storm.md). A lookup in the books' [large tables](bugs/slot-stalls-its-leader.md#tables-in-pieces) takes about half as long again.
+- After an election, `stuck` [may fail, and `cancel --task` wait,](bugs/stuck-list-forgotten.md#after-an-election) for up to 35 s.
 - A watch [shows nothing](bugs/stuck-asks.md) while its right cannot be confirmed.
 - A node whose disk was [often behind](bugs/slow-disk-keeps-the-lead.md) gets its leads back 20 s after that has ended. A slot that is handed over [in pieces](bugs/slot-stalls-its-leader.md) has two records for each key at its old home.
 - A lead [does not go back to its place](bugs/handover-restarts-snapshot.md) while a snapshot is pulled from it.
 - A node is [not ready](bugs/ready-too-early.md) while it takes on a replica, so a load balancer must not go by `/readyz`.
+- A node that returns from off the roll, or a spare in its place, [gets its vote](bugs/death-and-reboot.md#what-it-cost) about 0.4 s later.
+- A replica with the last copy of [a forked log](bugs/resumed-leader-forks-its-log.md) is not erased when it loses its seat. Each entry is a few bytes longer, and a replica keeps up to 1.5 MB of marks for absent voters.
 
 ## Compatibility
 
-- The format is 6 and the wire 7. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
+- The format is 6 and the wire 8. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
 - `node` [founds a world](bugs/second-world.md) only by `found` or with `--initial-nodes`.
-- Each packet between nodes has up to 13 more bytes for each cell that it names, and the map [remembers every birth](bugs/forked-map.md), at about 20 bytes for each cell that there has ever been, or 10 when it is packed. So a world can retire about 100,000 cells in its life.
+- Each packet between nodes has up to 13 more bytes for each cell that it names, and the map [remembers every birth](bugs/forked-map.md), at about 20 bytes for each cell that there has ever been, or 10 when it is packed. So a world [may bear 60,000 cells](bugs/map-outgrows-etcd.md) in its life.
 - Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.
 - Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each, and may, rarely, have to connect twice.
 - Each resume is [announced to every node](bugs/late-resume.md), and carries up to 16 bytes for each cell. A node that starts or wakes calls all the others, and answers no new player until one has answered, for up to a second.
@@ -79,6 +87,7 @@ Measured once each, on a crowded machine:
 - So do [large answers](bugs/free-bytes.md), and many copies of a task may share one. By default a player is read at 2 MB a second, and is sent as much of watched values, and as much of messages.
 - New limits: [8,192 values](bugs/costly-arguments.md) in a task's arguments, whose size also counts against the rate, [1,000 levels](bugs/too-deep.md) in an object, and
   [100,000 distant timers](bugs/dead-alarms.md) that an account may cancel in a day.
-- An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one. So does any build for an unknown field in [most flattened structs](bugs/renamed-out-of-sight.md), or one that [may belong to an earlier untagged variant](bugs/untagged-falls-through.md#what-it-cost). An alias inside an untagged enum is good for about 4,000 different items in one object.
 - A timer's arguments are [written and read as strictly as an object](bugs/timer-misreads-arguments.md), at the price of one more encoding and decoding when it is set.
+- An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one. So does any build for an unknown field in [most flattened structs](bugs/renamed-out-of-sight.md), or one that [may belong to an earlier untagged variant](bugs/untagged-falls-through.md#what-it-cost). An alias in untagged variants that only a value tells apart is good for about 4,000 different items in one object.
+- An object that is not cached yet is [decoded twice](bugs/two-panics-in-drop.md#what-it-cost), unless it has nothing to drop.
 - A game with an allocator of its own [must wrap it](bugs/runaway-holds-allocator.md), or its nodes do not start.

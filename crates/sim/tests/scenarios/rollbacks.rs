@@ -3,7 +3,7 @@
 use unzoned_cell::{NodeId, Role, Status};
 use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
 
-use crate::one_death::{N1, N2, N3, N4, all, must_go_on, read, status, with_a_spare};
+use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, read, status, with_a_spare};
 use crate::restarts::{await_strike, seats};
 use crate::stage::{A, B, C, D, Stage, play, play_on};
 
@@ -384,6 +384,80 @@ fn a_node_that_has_lagged_since_before_etcd_came_back_does_not_vouch_for_it() {
     });
 }
 
+/// It lacks only the later roll, which cannot commit until the node that was struck off has caught up.
+#[test]
+fn a_node_that_lacks_a_roll_that_has_yet_to_commit_does_not_vouch_for_etcd() {
+    play(3, 3, |stage| {
+        let ([leader, behind, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.player_in(A);
+        stage.apply(Fault::Crash(struck));
+        await_strike(stage, struck);
+        stage.run_for(SECOND);
+        let saved = stage.cluster.map().clone();
+        let (slow, entries) = (keep_blank(stage, struck, A), keep_blank(stage, behind, A));
+        let from_etcd = stage.cut(Cut::between(&[behind], &[ETCD]));
+        stage.apply(Fault::Start(struck));
+        stage.run_for(SECOND);
+
+        let others_cut = stage.cut(Cut::between(&[leader, struck], &[ETCD]));
+        stage.cluster.restore_etcd(saved);
+        stage.apply(Fault::Heal(from_etcd));
+        stage.run_for(500 * MS);
+        stage.apply(Fault::Heal(slow));
+        stage.commit(player, &[], &[x]);
+        all(stage, [Fault::Crash(struck), Fault::Damage(leader, Damage::Empty)]);
+        stage.run_for(SECOND);
+        all(stage, [Fault::Heal(entries), Fault::Heal(others_cut), Fault::Start(leader)]);
+        must_wait(stage, "the cell goes on without the only disk that has its last commit");
+        stage.apply(Fault::Start(struck));
+        stage.cluster.offer_maps();
+    });
+}
+
+/// etcd forgets that a node is back on the roll. Only the `voucher` reaches it afterwards, and had not seen the later map.
+/// The other two then commit without it, and one of them loses its disk.
+fn vouch_for_an_etcd_that_has_forgotten_an_enrolment(voucher_leads: bool) {
+    play(3, 3, |stage| {
+        let ([mut voucher, mut other, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        if !voucher_leads {
+            std::mem::swap(&mut voucher, &mut other);
+        }
+        stage.apply(Fault::Crash(struck));
+        await_strike(stage, struck);
+        stage.run_for(SECOND);
+        let (saved, from_etcd) = (stage.cluster.map().clone(), stage.cut(Cut::between(&[voucher], &[ETCD])));
+        stage.apply(Fault::Start(struck));
+        stage.until("its return", |world| world.cluster.map().cells[&A].roll.nodes.contains(&struck));
+        stage.run_for(SECOND);
+
+        let others_cut = stage.cut(Cut::between(&[other, struck], &[ETCD]));
+        stage.cluster.restore_etcd(saved);
+        stage.cluster.expect_rolls_that_etcd_has_forgotten();
+        stage.apply(Fault::Heal(from_etcd));
+        stage.run_for(8 * SECOND);
+        let (cut, player) = (stage.isolate(voucher), stage.add_player(Some(other)));
+        stage.commit(player, &[], &[x]);
+        all(stage, [Fault::Crash(struck), Fault::Damage(other, Damage::Empty)]);
+        stage.run_for(SECOND);
+        all(stage, [Fault::Heal(cut), Fault::Heal(others_cut), Fault::Start(other)]);
+        must_wait(stage, "the cell goes on without the only disk that has its last commit");
+        stage.apply(Fault::Start(struck));
+        stage.cluster.offer_maps();
+    });
+}
+
+/// Its log has the later roll. But the others' leases lapse, and so etcd reaches that edition a second time.
+#[test]
+fn a_muster_waits_for_a_seat_that_a_log_has_on_the_roll_though_a_restored_etcd_has_caught_up_in_editions() {
+    vouch_for_an_etcd_that_has_forgotten_an_enrolment(false);
+}
+
+/// No log has the later roll. It is only in the others' maps, by which they count each other.
+#[test]
+fn a_leader_does_not_vouch_for_etcd_while_its_follower_has_a_roll_that_it_lacks() {
+    vouch_for_an_etcd_that_has_forgotten_an_enrolment(true);
+}
+
 /// The map that is put back has never heard of the seat that holds the last commit.
 #[test]
 fn a_muster_on_a_map_that_was_put_back_hears_the_voters_that_the_logs_name() {
@@ -443,7 +517,73 @@ fn a_muster_on_a_map_that_was_put_back_takes_no_drained_node_for_a_witness() {
     }
 }
 
-/// To the three nodes and to etcd, this is the same as the last.
+/// The third node is dead, and the fourth is to replace it. That is a learner, and stays blank until the cut is healed.
+fn begin_a_rebuild(stage: &mut Stage) -> u64 {
+    let blank = keep_blank(stage, N4, A);
+    all(stage, [Fault::Start(N4), Fault::Crash(N3)]);
+    stage.until("a seat for the spare", |world| world.cluster.layout().replicas(A).contains(&N4));
+    stage.run_for(2 * SECOND);
+    blank
+}
+
+/// The same, but the erased node got its vote from a muster whose outcome the second never heard. To that one it is a
+/// learner for good.
+#[test]
+fn nor_does_it_take_a_learner_for_one_if_a_muster_may_have_given_that_a_vote() {
+    let (n5, n6) = (NodeId(5), NodeId(6));
+    for seed in 0..4 {
+        let stage = &mut Stage::new(Setup { nodes: 6, ..with_a_spare(seed) });
+        let (x, wish) = (&stage.list_in(A, "x"), |world: &World| world.cluster.map().cells[&A].clone());
+        let (blank, before) = (begin_a_rebuild(stage), wish(stage).granted);
+        let cuts = ["Found", "Raft"]
+            .map(|it| stage.cut(Cut { only: Some(it.into()), ..Cut::one_way(&[N1, N4], &[N2]) }));
+        all(stage, [Fault::BackUp(N1), Fault::Heal(blank)]);
+        stage.until("the learner's data", |world| wish(world).holders.contains(&N4));
+        all(stage, [Fault::PowerCut(N1), Fault::Start(N1)]);
+        stage.until("a muster", |world| wish(world).granted != before && world.cluster.leader(A).is_some());
+        for (heir, gone) in [(n5, N2), (n6, N4)] {
+            all(stage, [Fault::Crash(gone), Fault::Start(heir)]);
+            stage.until("a replacement", |world| !wish(world).needs(gone) && !wish(world).needs(N3));
+        }
+        let player = stage.add_player(Some(N1));
+        stage.commit(player, &[], &[x]);
+
+        all(stage, [Fault::Crash(n5), Fault::Crash(n6)]);
+        all(stage, [Fault::Damage(N1, Damage::OldCopy), Fault::Damage(N4, Damage::Empty)]);
+        all(stage, cuts.map(Fault::Heal).into_iter().chain([N1, N2, N3, N4].map(Fault::Start)));
+        stage.cluster.wipe_etcd();
+        must_wait(stage, "the cell goes on without the seats that a learner has moved to");
+        all(stage, [n5, n6].map(Fault::Start));
+        stage.cluster.offer_maps();
+        stage.until("a leader", |world| world.cluster.leader(A).is_some());
+        stage.commit(player, &[x], &[x]);
+        unzoned_check::check(&stage.history()).unwrap_or_else(|anomaly| panic!("{anomaly}"));
+    }
+}
+
+/// No disk is harmed. The second and third nodes keep their identities, and only etcd would know that a muster of the
+/// other two had ended their group.
+#[test]
+fn two_voters_of_three_that_were_away_lose_no_commit_when_they_return_to_a_wiped_etcd() {
+    play_on(with_a_spare, |stage| {
+        let (x, blank) = (&stage.list_in(A, "x"), begin_a_rebuild(stage));
+        let player = stage.add_player(Some(N1));
+        all(stage, [Fault::Crash(N2), Fault::Heal(blank)]);
+        stage.run_for(8 * SECOND);
+        stage.send(player, &[], &[x], None);
+        stage.run_for(SECOND);
+
+        all(stage, [Fault::Crash(N1), Fault::Crash(N4), Fault::Start(N2), Fault::Start(N3)]);
+        stage.cluster.wipe_etcd();
+        stage.run_for(10 * SECOND);
+        read(stage, N2, x);
+        unzoned_check::check(&stage.history()).unwrap_or_else(|anomaly| panic!("{anomaly}"));
+        all(stage, [N1, N4].map(Fault::Start));
+        stage.cluster.offer_maps();
+    });
+}
+
+/// To the three nodes and to etcd, this is the same as the drained node's story.
 #[test]
 fn a_power_cut_that_costs_a_disk_and_etcds_data_is_explained_and_recover_then_loses_nothing() {
     play(3, 3, |stage| {
