@@ -23,3 +23,15 @@ A world of fc20509 was refused untouched, with its other nodes up, with all down
 133 sessions resumed (`operate.py --restore-binary`, seed 61002).
 
 The cases' neighbours showed one more bug: [timer-misreads-arguments](bugs/timer-misreads-arguments.md).
+
+## Sessions that dropped and never logged out
+
+The review's script that plays with hooks, through a proxy that holds and breaks connections, failed twice on 06d371e. A few sessions had `login drop` and no more. It was run five more times on 82eb9cf, with every login traced at the
+client and at the proxy, and showed 19 such sessions among 139. **No hook was lost.** No client had ever heard of those sessions:
+
+- For 14, the node sent `opened`, and the proxy broke or held it, or had held the `open`, until the client had gone.
+- For 5, the proxy delivered the `open` after the client had given that connection up, and no `opened` was seen.
+
+Each client opened another session, as [hooks.md](../docs/hooks.md#what-to-know) says. The script reads the diaries within the grace period of 120 s, and demands a logout of every session. Read again after that period, all 19 had `login drop expiry`.
+
+In one of those runs a node ended without a word in its log, and the script did not record its signal. The system logged no crash, and the cluster went on without a wrong answer. Other fault tests were running on the machine. It did not happen again with the same seed, and was never explained.

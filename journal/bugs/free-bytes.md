@@ -24,7 +24,7 @@ All of this is for players who are held to a rate.
 
 - A task counts for each KiB of its arguments or of its answers, whichever are larger. Further copies share an answer once theirs come to 256 KiB. A debt ends with its connection, so one answer must not run up a large one.
 - With a signed token, a connection is read at 4 KiB for each task of its rate, which is 2 MB a second by default, and at least that. A frame that is refused by its numbers counts an eighth, so that a client which sends its tasks again after `busy` is hardly slowed.
-- It is pushed as much. Beyond that it is treated like a client that is not reading: it gets the latest values, and the messages that are still kept, once it has paid.
+- It is sent as much of watched values, and as much of messages. Beyond that it is treated like a client that is not reading: it gets the latest values, and the messages that are still kept, once it has paid.
 
 ## What it cost
 
@@ -40,7 +40,21 @@ Each failed without its part of the fix.
 
 ## Attempts to break it
 
-Nobody else has tried yet. The limits are for each connection, so 16 of them still keep about one core of a debug build busy, as 16 that send real tasks can. With the large frames, the honest 99% was 165 ms in the run above.
+Somebody else found that an honest watcher could be disconnected: [watcher-in-debt](watcher-in-debt.md). The rest held, on real nodes with signed tokens, with the TypeScript client:
+
+| an honest player | what came of it |
+|---|---|
+| asked for 40 answers of the largest size at once | All were right. They took 20 s, which is the limit. |
+| asked for 20 such, between 20 appends, and lost its connection six times with answers on their way | Each call got its own answer, and each append ran once and in order. |
+| did the same with 8, on a link of 100 KB a second | The same, with one resume. |
+| sent 40 tasks of 250 KB at once | All were answered, in 18 s, on one connection. |
+
+Tidefall's `crowd` and `untidy`, with 300 players on a `--secure` cluster, passed their checks and audits, and no listener had a gap. Of 500,000 tasks, 79 got `busy` for their player's rate, and `untidy` overloads that cluster.
+By reading, all copies of a task on one connection have the same answer, and neither client waits for more than one. A listener that is over its limit was not run.
+
+A player who made a new connection twice a second, for 64 watches and 64 answers of 250 KB, got 27 MB a second, and 11 since that fix. Sixteen that stay are allowed 40.
+
+The limits are for each connection, so 16 of them still keep about one core of a debug build busy, as 16 that send real tasks can. With the large frames, the honest 99% was 165 ms in the run above.
 With the large answers they got 34 `busy`, since all 16 connections spend their burst at once. A new connection starts without a debt, twice a second. A cell's work on a view is charged to nobody: the feed's window bounds it.
 
 Reading back what a task has written was timed as a cost that a player might inflate. It grew in step with the size, for maps and sets in tagged, untagged and flattened types. But a `HashMap` or `HashSet` in one of those

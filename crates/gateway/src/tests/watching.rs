@@ -203,7 +203,7 @@ fn a_stalled_client_holds_nobody_back_and_then_gets_the_latest() {
 /// One client watches the boss and nine more, and does not read while they all become large.
 fn far_behind() -> Scene {
     let mut scene = Scene::new(1, Config::default());
-    (2..=10).for_each(|boss| scene.say(1, ClientMessage::Watch { key: format!("boss/~0.{boss}").into() }));
+    (2..=10).for_each(|boss| scene.say(1, ClientMessage::Watch { key: format!("boss/~0.{boss}") }));
     assert_eq!(scene.wait(50) + &scene.wait(50), "");
     scene.gateway.set_stalled(at_ms(scene.now_ms), ConnectionId(1), true);
     assert_eq!(scene.show_large(0), "");
