@@ -100,6 +100,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `operate.py`, `restore` | A try that finds no node waits until the crashed ones have been started. | **The old check was wrong, and the new one is as strict.** It spent its tries while it had every node down itself. There are still four, with the same limits, and a world that is not filled still fails the audit. |
 | `Fact::ReadInTime` | With advances, the model judges an owner's read at the instant at which it ran, and not at its commit. | **The old rule was wrong for advances, and the new one still demands strict serializability.** That instant lies between request and answer. A value that is old by then is judged as before, an uncommitted one is still caught, and nothing changes without advances or for copies. Two tests of removed rules got new traces, and still find a stale read. The model has one object, so it says nothing of a task that reads this one and writes another. |
 | `34b11cc` | The two tests of `chaos/tests/faults/rebuild.rs` above became three. | **The old tests were wrong, and the new ones are stricter.** Each named node must ask for exactly one other, and the cell must then commit a new list, in two of them without the lost node. But only the first of the three power cuts is shown to come during the rebuild, and `commit` tries again after any rejection, not only `unavailable`. They were read, and not run. |
+| `5306819`, `f78fb12` | A helper of the gateway's tests of rates takes a reply, and the node's test game has one more task and a view. | **As strict.** The old tests pass the same empty reply, and no assertion changed. The rest are new tests. |
 | `relayed_by` | It takes the next call if the sender has given one up. | **The old helper was wrong, and the new one is a little gentler.** A sender may give up a call that a slow test has not answered. The call's names and the tests' assertions are unchanged. But every failed handshake is passed over, not only a closed one: a sender that spoils its first call passes, and one that spoils all hangs the test. |
 | `978af4c` | The scenario of the deposed leader's receipt cuts the successor's `Want`. | **The old staging was wrong, and the new one is stricter.** Without the cut the scenario passes even with `receipt-before-commit` planted. With it, it passes without the bug and breaks a promise with it. Both were run. |
 | `gateway/src/tests/transcripts.rs` | The older transcripts run with `early_below` 1. | **They were not wrong, but describe what is no longer the default, and they are as strict only about that.** No line of them changed. With the default of 8, 6 of the 34 at `978af4c` fail, among them those of `busy` from a cell, late tasks, acks and repeats. The new transcripts cover early tasks and their refusal, but not late tasks or repeats among them. Those are left to the simulator and [the independent check](../docs/independent-check.md). |
