@@ -84,7 +84,7 @@ Measured once each, on a crowded machine:
 - Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each, and may, rarely, have to connect twice.
 - Each resume is [announced to every node](bugs/late-resume.md), and carries up to 16 bytes for each cell. A node that starts or wakes calls all the others, and answers no new player until one has answered, for up to a second.
 - A session's [unacknowledged answers](bugs/fat-session.md) count against its player's rate.
-- So do [large answers](bugs/free-bytes.md), and many copies of a task may share one. By default a player is read at 2 MB a second, and is sent as much of watched values and messages.
+- So do [large answers](bugs/free-bytes.md), and many copies of a task may share one. By default a player is read at 2 MB a second, and is sent as much of watched values, and as much of messages.
 - New limits: [8,192 values](bugs/costly-arguments.md) in a task's arguments, whose size also counts against the rate, [1,000 levels](bugs/too-deep.md) in an object, and
   [100,000 distant timers](bugs/dead-alarms.md) that an account may cancel in a day.
 - A timer's arguments are [written and read as strictly as an object](bugs/timer-misreads-arguments.md), at the price of one more encoding and decoding when it is set.
