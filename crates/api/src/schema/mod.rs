@@ -5,16 +5,18 @@
 //! | just what the type has | one pass, as fast as plain serde | `reader` |
 //! | fewer fields | they are filled in | `fields`, `variants`, `zero` |
 //! | more fields | they are kept, or the write is refused | `unknown` |
-//! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread`, `trials` |
+//! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread`, `doubts`, `trials` |
 //! | an untagged variant that has changed, and fits a later one | `wrong_type` | `complaints`, `trials` |
 //! | a number that does not fit | `wrong_type` | `numbers`, `misread` |
 //! | an older version | the game's upgrade function runs | here |
 //! | a newer version | `outdated` | here |
 
 mod complaints;
+mod doubts;
 mod excerpt;
 mod fields;
 mod misread;
+mod noted;
 mod numbers;
 mod reader;
 mod storable;
@@ -67,6 +69,14 @@ pub(crate) fn read<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result<Read
     }
 }
 
+/// Another copy of what [`read`] has given, which shares nothing with that. It takes no second comparison.
+pub(crate) fn read_again<T: Storable>(bytes: &[u8], what: &dyn Display) -> Option<T> {
+    match unstamp(bytes) {
+        (version, body) if version == T::STORED_VERSION => decode_unchecked(body),
+        _ => T::from_older(Older { bytes, what }).ok(),
+    }
+}
+
 /// Decodes what this build has just written. A field that is missing from that is lost, and not new.
 pub(crate) fn read_back<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result<Read<T>> {
     let notes = Notes::default();
@@ -115,11 +125,7 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
             type_name::<T>()
         )
     };
-    let reread = |body: &[u8]| {
-        let value =
-            decode::<T, false>(body, &Notes::default()).or_else(|_| decode_carefully(body).map(|it| it.0));
-        rewrite::<T, false>(&value.ok()?, body, what).ok()
-    };
+    let reread = |body: &[u8]| rewrite::<T, true>(&decode_unchecked(body)?, body, what).ok();
     let find = |value: &T, understood: &[u8], notes| {
         let noted = rewrite::<T, true>(value, body, what)?;
         Unknown::find(body, [understood, &noted], notes, &reread).map_err(|error| misfit(&error))
@@ -136,6 +142,10 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
         }
         (Err(error), _) => Err(misfit(&error)),
     }
+}
+
+fn decode_unchecked<T: Storable>(body: &[u8]) -> Option<T> {
+    decode::<T, false>(body, &Notes::default()).or_else(|_| decode_carefully(body).map(|it| it.0)).ok()
 }
 
 /// Serde names only the first field that is missing, so each pass learns of one more.
