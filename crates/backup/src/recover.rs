@@ -15,7 +15,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use unzoned_cell::planted::{self, Bug};
 use unzoned_cell::query::{Decree, Looks, Order, Query, Reply};
-use unzoned_cell::{CellId, Era, NodeId, Origin, Wish};
+use unzoned_cell::{CellId, Era, Layout, NodeId, Origin};
 
 use crate::Reach;
 use crate::reach::{AT_ONCE, Cluster, RETRY};
@@ -77,7 +77,7 @@ pub async fn survey(reach: &impl Reach, lost: &[NodeId], patience: Duration) -> 
                 continue;
             }
             match looked.values().flatten().find_map(|looks| looks.leader).filter(|_| !has_leader(&looked)) {
-                None => return judge(reach, cell, &looked, lost, layout.cells.get(&cell)),
+                None => return judge(reach, cell, &looked, lost, &layout),
                 Some(_) if reach.now() < began + LEADERLESS_FOR => reach.sleep(RETRY).await,
                 Some(node) => {
                     bail!("cell {cell} has a leader, {}, whose admin port does not answer", reach.name(node))
@@ -134,11 +134,12 @@ fn judge(
     cell: CellId,
     looked: &Looked,
     lost: &[NodeId],
-    wish: Option<&Wish>,
+    layout: &Layout,
 ) -> Result<Option<Wreck>> {
     if has_leader(looked) {
         return Ok(None);
     }
+    let wish = layout.cells.get(&cell);
     let wished =
         &Vec::from_iter(wish.into_iter().flat_map(|it| it.seats.iter().chain(&it.roll.nodes)).copied());
     let replicas = looked.iter().filter_map(|(&node, looks)| Some((node, looks.as_ref()?)));
@@ -155,11 +156,17 @@ fn judge(
         None => wished.iter().copied().collect(),
     };
     let missing: Vec<NodeId> = seats.iter().copied().filter(|node| !survivors.contains_key(node)).collect();
-    if let Some(node) =
-        missing.iter().chain(wished).find(|node| !looked.contains_key(node) && !lost.contains(node))
-    {
+    let is_awaited = |node: &&NodeId| !looked.contains_key(node) && !lost.contains(node);
+    if let Some(node) = missing.iter().chain(wished).find(is_awaited) {
         bail!(
             "cell {cell} could still recover: it waits for {}. Start that, or name it in --lost",
+            reach.name(*node)
+        );
+    }
+    let doubted = wish.filter(|it| it.doubted);
+    if let Some(node) = layout.nodes.iter().find(is_awaited).filter(|_| doubted.is_some()) {
+        bail!(
+            "etcd has lost data, so a replica of cell {cell} may have moved to {}. Start that, or name it in --lost",
             reach.name(*node)
         );
     }
@@ -167,9 +174,9 @@ fn judge(
     let is_half_done = survivors.values().any(|looks| Era::of(looks.term) > era);
     let waits_for_none =
         survivors.values().flat_map(|looks| &looks.seats).chain(wished).all(|node| looked.contains_key(node));
-    // Beside a blank disk, a muster on a doubted roll may wait for a node that nobody can name.
-    let may_have_moved =
-        wish.is_some_and(|it| it.doubted) && looked.values().flatten().any(|looks| looks.last.index == 0);
+    // Beside a blank disk, or after a recovery, a muster on a doubted roll may wait for a node that nobody can name.
+    let has_blank = looked.values().flatten().any(|looks| looks.last.index == 0);
+    let may_have_moved = doubted.is_some_and(|it| has_blank || era > Era(0) && seats.len() < it.seats.len());
     ensure!(
         !(is_whole && waits_for_none) || is_half_done || may_have_moved,
         "cell {cell} has all the nodes that it needs, and should recover by itself. Can they reach each other, and etcd?"
@@ -253,7 +260,7 @@ mod tests {
     use std::cell::Cell;
 
     use futures_util::FutureExt;
-    use unzoned_cell::{Layout, Position};
+    use unzoned_cell::Position;
 
     use super::*;
 

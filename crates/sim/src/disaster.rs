@@ -90,10 +90,20 @@ impl World {
         }
     }
 
+    /// What `recover` would do without these nodes, or why it refuses.
+    pub fn surveys(&mut self, lost: Vec<NodeId>) -> Result<Vec<Wreck>, String> {
+        let survey = self.start_tool(async move |terminal| survey(&terminal, &lost, ENDLESS).await);
+        self.outcome_of("survey", survey).map_err(|error| format!("{error:#}"))
+    }
+
     /// Whether `recover` lets the world go on in place without these nodes.
     pub fn recovers_in_place(&mut self, lost: Vec<NodeId>) -> bool {
-        let survey = self.start_tool(async move |terminal| survey(&terminal, &lost, ENDLESS).await);
-        let wrecks = self.await_tool("survey", survey);
+        let wrecks =
+            self.surveys(lost).unwrap_or_else(|why| panic!("the survey failed: {why}{}", self.describe()));
+        self.recovers(wrecks)
+    }
+
+    pub(crate) fn recovers(&mut self, wrecks: Vec<Wreck>) -> bool {
         let run = self.start_tool(async move |terminal| recover(&terminal, &wrecks, ENDLESS).await);
         matches!(self.await_tool("recovery", run), Verdict::InPlace(_))
     }

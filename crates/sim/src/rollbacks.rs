@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use unzoned_cell::{NodeId, Role};
+use unzoned_cell::{CellId, NodeId, Role};
 use unzoned_control::ClusterMap;
 
 use crate::cluster::Cluster;
@@ -50,12 +50,9 @@ impl Nemesis {
 }
 
 impl World {
-    /// For when all faults have ended. If etcd has lost data and so has a disk, or a voter has been off its roll, a cell
-    /// may be unable to rule out that a seat has moved. Only then does an operator help, and the history must show no loss for it.
+    /// For when all faults have ended. After etcd has lost data, a cell may be unable to rule out that a seat has moved.
+    /// Only then does an operator help, and the history must show no loss for it.
     pub(crate) fn recover_if_asked(&mut self) {
-        if !self.cluster.nodes.iter().any(|node| node.forgetful) && !self.cluster.has_struck_a_voter {
-            return;
-        }
         let asks = |world: &World, cell| {
             let mut replicas = world.cluster.statuses().filter(|(_, it)| it.cell == cell);
             replicas.any(|(_, it)| it.trouble.is_some_and(|it| it.contains("may have been moved")))
@@ -64,15 +61,25 @@ impl World {
             let cells = world.cluster.map().cells.iter().filter(|(_, wish)| wish.doubted);
             Vec::from_iter(cells.map(|(&cell, _)| cell))
         };
+        if !doubted(self).into_iter().any(|cell| self.cluster.may_hide_a_move(cell)) {
+            return;
+        }
         self.run_while(10 * MS, |world| {
-            let cell = doubted(world).into_iter().find(|&cell| !asks(world, cell))?;
+            let has_cause = |cell| asks(world, cell) && world.cluster.may_hide_a_move(cell);
+            let cell = doubted(world).into_iter().find(|&cell| !has_cause(cell))?;
             Some(format!("the roll of cell {cell} stays doubted"))
         });
-        if !doubted(self).is_empty() {
-            self.cluster.env.coverage.count("sim_doubts_ended_by_an_operator");
-            let dead = self.cluster.nodes.iter().filter(|node| node.retired).map(|node| node.machine.id);
-            assert!(self.recovers_in_place(dead.collect()), "`recover` has found commits to be lost");
+        if doubted(self).is_empty() {
+            return;
         }
+        let dead = self.cluster.nodes.iter().filter(|node| node.retired).map(|node| node.machine.id);
+        let wrecks = self.surveys(dead.collect()).unwrap_or_else(|why| panic!("the survey failed: {why}"));
+        for cell in wrecks.iter().map(|it| it.cell) {
+            self.cluster.env.coverage.count("sim_doubts_ended_by_an_operator");
+            let has_cause = asks(self, cell) && self.cluster.may_hide_a_move(cell);
+            assert!(has_cause, "cell {cell} needs `recover` for no good reason{}", self.describe());
+        }
+        assert!(self.recovers(wrecks), "`recover` has found commits to be lost");
     }
 }
 
@@ -80,6 +87,23 @@ impl World {
 pub struct MachineCopy(Disk, u64);
 
 impl Cluster {
+    /// Whether the cell has a right to wait, by the disks and by what has been done to the machines. Its blank disks, with
+    /// a minority of those that have rebooted, must be a majority. One that never had data counts only beside a voter that
+    /// is off the roll, whose vote a muster might have given it.
+    fn may_hide_a_move(&self, cell: CellId) -> bool {
+        let Some(wish) = self.map().cells.get(&cell).filter(|it| it.doubted) else { return false };
+        let lacks_a_voter = self.statuses().filter(|(_, it)| it.cell == cell).any(|(_, it)| {
+            it.roll.is_some_and(|roll| it.voters.iter().any(|node| !roll.nodes.contains(node)))
+        });
+        let is_blank =
+            |&id: &NodeId| self.node(id).machine.disk.volumes.get(&cell).is_none_or(|it| it.is_blank());
+        let (blank, others): (Vec<NodeId>, Vec<NodeId>) = wish.roll.nodes.iter().copied().partition(is_blank);
+        let erased = blank.iter().filter(|&&id| lacks_a_voter || self.have_had.contains(&(cell, id))).count();
+        let rebooted = others.iter().filter(|&&id| self.node(id).rebooted || self.node(id).forgetful).count();
+        let replicas = wish.seats.len();
+        erased + rebooted.min((replicas - 1) / 2) > replicas / 2
+    }
+
     pub fn copy_machine(&mut self, id: NodeId) -> MachineCopy {
         let machine = &self.nodes[usize::from(id.0) - 1].machine;
         MachineCopy(machine.disk.after_crash(&mut self.env.dice), machine.lineage)

@@ -1,0 +1,122 @@
+//! etcd is wiped, and the map that is put back knows nothing of the nodes that have the last commit.
+//!
+//! See journal/bugs/moved-seat-forgotten.md.
+
+use unzoned_cell::{NodeId, Status};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup};
+
+use crate::one_death::{N1, N2, N3, N4, all, read, status, with_a_spare};
+use crate::rollbacks::must_wait;
+use crate::stage::{A, Stage};
+
+const N5: NodeId = NodeId(5);
+
+/// Starts the nodes that have the last commit, which is to `x`, and reads that.
+fn read_back(stage: &mut Stage, nodes: &[NodeId], x: &str) {
+    all(stage, nodes.iter().copied().map(Fault::Start));
+    stage.cluster.offer_maps();
+    stage.until("a leader", |world| world.cluster.leader(A).is_some());
+    let reader = stage.add_player(Some(nodes[0]));
+    stage.commit(reader, &[x], &[x]);
+    unzoned_check::check(&stage.history()).unwrap_or_else(|anomaly| panic!("{anomaly}"));
+}
+
+/// The second node has the entry that swaps the third for the fourth, and goes down before it hears that this has committed.
+#[test]
+fn voters_of_the_outgoing_set_elect_no_second_leader_after_a_wipe() {
+    for seed in 0..4 {
+        let stage = &mut Stage::new(with_a_spare(seed));
+        let x = &stage.list_in(A, "x");
+        let player = stage.add_player(Some(N1));
+        all(stage, [Fault::Start(N4), Fault::Crash(N3)]);
+        let is_joint = |it: Status| it.voters.contains(&N4);
+        stage.run_while(10, |world| (!status(world, N1, A).is_some_and(is_joint)).then(|| "no swap".into()));
+        let cut = stage.isolate(N2);
+        stage.run_for(20 * MS);
+        assert!(!status(stage, N2, A).is_some_and(is_joint));
+        stage.apply(Fault::Crash(N2));
+        stage.run_for(8 * SECOND);
+        stage.send(player, &[], &[x], None);
+        stage.run_for(SECOND);
+
+        all(
+            stage,
+            [Fault::Crash(N1), Fault::Crash(N4), Fault::Heal(cut), Fault::Start(N2), Fault::Start(N3)],
+        );
+        stage.cluster.wipe_etcd();
+        stage.run_for(10 * SECOND);
+        read(stage, N2, x);
+        read_back(stage, &[N1, N4], x);
+        stage.finish();
+    }
+}
+
+#[test]
+fn recover_does_not_pass_over_a_silent_node_to_which_a_seat_may_have_moved() {
+    let stage = &mut Stage::new(with_a_spare(0));
+    let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+    stage.apply(Fault::Start(N4));
+    stage.run_for(SECOND);
+    stage.apply(Fault::BackUp(N1));
+    let cuts = [stage.cut(Cut::between(&[N2], &[ETCD])), stage.isolate(N2)];
+    all(stage, [Fault::Resize(N4, 1), Fault::Drain(N3, true)]);
+    stage.until("the move", |world| {
+        status(world, N1, A).is_some_and(|it| it.voters.contains(&N4) && !it.voters.contains(&N3))
+    });
+    stage.commit(player, &[], &[x]);
+
+    all(stage, [Fault::Crash(N4), Fault::Damage(N1, Damage::OldCopy), Fault::Damage(N3, Damage::Empty)]);
+    all(stage, cuts.map(Fault::Heal));
+    stage.cluster.wipe_etcd();
+    all(stage, [Fault::Start(N1), Fault::Start(N3)]);
+    must_wait(stage, "the cell goes on without the seat that has moved");
+    let refusal = stage.surveys(Vec::new()).expect_err("`recover` would go on without the fourth node");
+    assert!(refusal.contains("may have moved to") && refusal.contains('4'), "{refusal}");
+    assert!(stage.surveys(vec![N4]).is_ok());
+    read_back(stage, &[N4], x);
+}
+
+/// Two disks are lost, and `recover` goes on from the first. That is copied while it is the only voter.
+fn recover_from_one(seed: u64) -> Stage {
+    let mut stage = Stage::new(Setup { nodes: 5, ..with_a_spare(seed) });
+    all(&mut stage, [N2, N3].map(|it| Fault::Damage(it, Damage::Empty)));
+    assert!(stage.recovers_in_place(vec![N2, N3]));
+    stage.run_for(SECOND);
+    stage.apply(Fault::BackUp(N1));
+    stage
+}
+
+#[test]
+fn an_old_disk_from_just_after_a_recovery_does_not_go_on_without_those_that_it_has_grown_to() {
+    for seed in 0..4 {
+        let stage = &mut recover_from_one(seed);
+        let x = &stage.list_in(A, "x");
+        all(stage, [Fault::Start(N4), Fault::Start(N5)]);
+        stage.until("new seats", |world| {
+            world.cluster.leader(A).is_some_and(|(_, it)| [N4, N5].iter().all(|n| it.voters.contains(n)))
+        });
+        let player = stage.add_player(Some(N1));
+        stage.commit(player, &[], &[x]);
+
+        all(stage, [Fault::Crash(N4), Fault::Crash(N5), Fault::Damage(N1, Damage::OldCopy)]);
+        all(stage, [N1, N2, N3].map(Fault::Start));
+        stage.cluster.wipe_etcd();
+        must_wait(stage, "the cell goes on without the seats that it has grown to");
+        read_back(stage, &[N4, N5], x);
+    }
+}
+
+/// To the three nodes and to etcd, this is the same as the last.
+#[test]
+fn a_lone_survivor_that_reboots_beside_a_wiped_etcd_can_be_recovered_again() {
+    let stage = &mut recover_from_one(0);
+    let (player, x) = (stage.add_player(Some(N1)), &stage.list_in(A, "x"));
+    stage.commit(player, &[], &[x]);
+    stage.apply(Fault::PowerCut(N1));
+    all(stage, [N1, N2, N3, N4, N5].map(Fault::Start));
+    stage.cluster.wipe_etcd();
+    must_wait(stage, "the cell goes on though it may have grown");
+    assert!(stage.recovers_in_place(Vec::new()));
+    read_back(stage, &[N1], x);
+    stage.finish();
+}
