@@ -45,8 +45,8 @@ Measured once each, on a crowded machine:
 ## Availability
 
 - After etcd has lost its data, [a muster waits for dead nodes too](bugs/wiped-etcd-old-roll.md), until a leader has struck them off again.
-- If etcd has lost its data, one voter's disk is empty, and another voter has rebooted, the cell [waits for `recover`](bugs/moved-seat-forgotten.md). One power cut that destroys a machine with both etcd and a node does that. So does one that costs only etcd's data, if a voter is off the roll and a newcomer is still blank.
-- If a second node of three dies while the first is being replaced, [the newcomer no longer stands in](bugs/stand-ins-forgotten.md) before it has a vote.
+- If etcd has lost its data, one voter's disk is empty, and another voter has rebooted, the cell [waits for `recover`](bugs/moved-seat-forgotten.md). One power cut that destroys a machine with both etcd and a node does that. So does one that costs only etcd's data, if a voter is off the roll and a newcomer is still blank, or if the cell has not grown again since an earlier `recover`. `recover` then wants every silent node of the map named in `--lost`.
+- If a second node of three dies while the first is being replaced, [the newcomer no longer stands in](bugs/stand-ins-forgotten.md) before the first has lost its vote.
 - Two replicas whose [logs have forked](bugs/resumed-leader-forks-its-log.md) wait for an operator, unless one of them made the fork. Each replica hashes each entry once, and a message has a mark of about 13 bytes, or up to three.
 - A new connection between nodes [waits for a read from etcd](bugs/memory-goes-back.md): 250 ms if etcd is silent, at most once in 10 s. So if it is cut before its first receipt, the search for a relay begins 300 ms later.
 - Two `recover`s of one cell that share neither etcd nor a machine [both stop](bugs/same-era-twice.md) when they meet, until an operator chooses. The nodes of a recovered cell send each other a few bytes in every election timeout.

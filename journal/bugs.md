@@ -177,7 +177,9 @@ write the change checks it. These verdicts come from reading the changes to test
 | `f384c2e` | `check_roll` passes over a leader that is out of touch with an etcd that was restored in silence. The vigil's unit test gives the time at which it caught up. | **The old check was wrong there:** that roll is older than the leader's, and only the leader could say so. No seed restores etcd in that way, and the check is back once the leader is in touch. The unit test keeps every case, and is **stricter** by two words that come from before a break. |
 | `losses.blackout` | It may wait for the dead node only if, by some running node's map or replica, that is still a member of a cell which has no majority without it and the others that were struck. | **Stricter,** and it ends the gentleness of `2edba1f` and `9231ba7`: the same draws and limits, and one more demand. Seeds 51020 to 51022 made that demand eight times, and passed. Nobody else has read it yet. |
 | `operate.py --recover behind`, `Sequel` | The cut's rules are put in place beforehand, and bite on all nodes at one instant. The excuse for a task that ran on both sides begins 250 ms after that. | **Stricter:** a survivor's lag can no longer make the excuse begin early, and tasks that were sent after that instant have none. The links used to go one by one, within some milliseconds. The 5 s before and the 1.5 s after are the same. Four plants just outside the excuse are caught (seed 51017). Nobody else has read it yet. |
-| `losses.recover_if_asked` | `blackout` and `window` run `recover` if they have wiped etcd, emptied a disk and rebooted another node, and a cell says that its replica may have been moved. | **The old demand was unsafe, and the new one is gentler** in that one state, which is that of [moved-seat-forgotten](bugs/moved-seat-forgotten.md#what-it-cost). The world must then go on in place, and the judge allows nothing to be lost. Without the reboot no operator comes. Nobody else has read it yet. |
+| `f3340c8` | The expected failure of `moved-seat-forgotten` became an ordinary test. It ends by reading the commit back, and not with the audit of the whole world. | **The old end was wrong, and was never reached.** The staging empties a node that the other cells still have, beside an old disk, so those must wait. The faults, the four seeds and the 20 s without a leader are the same, and the history is checked. The test on real processes has the whole world go on. |
+| `f3340c8`, `3409d46` | The seeds with rollbacks run `recover` in the calm if a cell says that its replica may have been moved. | **The old demand was unsafe, but the new one was gentler than it had to be.** It took the cell's word once any disk had been harmed or any voter struck off, in any cell, and it recovered every other cell without a leader too. Now the simulator judges each cell that `recover` would touch, by its own record of blank disks and reboots. A planted wait at any blank disk fails seeds 700000000016 and 700000000024. A plant that ignores the disks' proofs passed 300 seeds, so only the unit test guards that. The doubt gets its own 100 s to end, before the usual wait for leaders. The judge itself has had no second reader. |
+| `losses.recover_if_asked` | `blackout` and `window` run `recover` if they have wiped etcd, emptied a disk and rebooted another node, and a cell says that its replica may have been moved. | **The old demand was unsafe, and the new one is gentler** in that one state, which is that of [moved-seat-forgotten](bugs/moved-seat-forgotten.md#what-it-cost). The world must then go on in place, and the judge allows nothing to be lost. Without the reboot no operator comes. **A second reader agrees:** the check goes by its own record of the wipe, the empty disk and the reboot, and not by the cell's word alone. |
 | `large_world` | In its first two rounds a leader may have a cell's size more memory for each snapshot that another node has begun, up to the number of cells that it has led. | **The old check was wrong, and the new one is gentler** only if a snapshot begins. It assumed that none does without a fault. In seed 54202, on a crowded machine, a follower began 13, and a leader had 753 MiB where 708 were allowed. [configuration.md](../docs/configuration.md) allows that log, and more. Nobody else has read it yet. |
 | `b8fd5de` | The link tests' map is `opened`. | **As strict.** Only the new briefing reads that, and no assertion changed. |
 | `dbfb7ba`, seeds from 791,000,000,000 | After stalls in 6 of 200 seeds and 1 of 600, the rebooted node returns only after the death, and the death waits until all know of the strike. | **It changed a workload after failures, and is gentler.** The first wait is needed for safety. The second's cause is a guess. Both are cases of [the open bug](bugs/death-and-reboot.md#what-is-left), but the README and the guarantees said that the cell would go on, and have been corrected. Neither has an expected failure of its own. The seeds are new, and at least 10 of the first 20 must draw the death. |

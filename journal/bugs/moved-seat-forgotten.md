@@ -34,12 +34,15 @@ The other cure that was sketched, to wait until every node in the map has reache
 If etcd has lost its data, one voter's disk is empty, and another voter has rebooted, the cell needs `recover`. One power cut does that, if it destroys a machine that has both etcd and a node. Nothing is lost by it.
 No rule can spare that case: the three nodes and etcd are, byte for byte, as they are in this bug. A wipe or a power cut with whole disks needs no operator, nor does a wipe with one empty disk and no reboot.
 
-Both together need none either, but for one case. If a voter is off the roll, and a newcomer has a seat but no data yet, the cell waits for `recover` even when that voter is back. See below.
+Both together need none either, but for two cases. If a voter is off the roll, and a newcomer has a seat but no data yet, the cell waits for `recover` even when that voter is back. See below.
+
+So does a cell that has not grown again since an earlier `recover`, if its survivor reboots while etcd loses its data.
 
 ## What is left
 
 - If etcd is restored and nobody notices, no roll is doubted. That is [etcd-goes-back-unnoticed](etcd-goes-back-unnoticed.md).
 - A node that was dismissed, and comes back with an *old copy* of its folder, is a second old disk. Nothing can tell that from a power cut.
+- `recover` cannot ask about a node that the old map lacks. If such a node has the last commits and is left switched off, `--accept-data-loss` loses them.
 
 ## Tests
 
@@ -52,7 +55,7 @@ Both together need none either, but for one case. If a voter is off the roll, an
 - Seed 704279667582 fails without the rule, passes with it, and is in `failed-seeds.txt`. The first 2,400 seeds with rollbacks pass.
 
 **The seeds with rollbacks were changed.** They demanded that every cell go on by itself, also in the state that is now known to be unsafe: 17 of the first 400 ended in the new wait. Their faults are the same.
-But if a disk has been lost or a voter has been off its roll, and a cell says that it waits for this reason, the calm now begins with `recover`. That must go on in place, and the whole history must still pass every check.
+But if a cell says that it waits for this reason, and the simulator's own record of the disks and the reboots bears that out (`may_hide_a_move`), the calm now begins with `recover`. That must go on in place, and the whole history must still pass every check.
 
 ## Attempts to break it
 
@@ -64,3 +67,16 @@ That count holds only if a muster on a roll of four makes four voters. One with 
 all three that are left. That case was found by reading, and has only a unit test. Neither of these two rules is in the model.
 
 The first staging of the learner lost commits for another reason: [stand-ins-forgotten](stand-ins-forgotten.md).
+
+**Somebody else then broke it twice more,** in the simulator. Both tests are in `wipes.rs`, and failed first.
+
+- **After `recover`, no blank voter is needed.** n2 and n3 lose their disks, and `recover` goes on from n1, whose disk is copied then. The cell grows onto n4 and n5, and commits. They go down, etcd is wiped, n1 gets the copy, and n2 and n3 start
+  with empty folders. The only voter was n1, which is not blank, so the muster went on without the commit. Now it waits whenever the voters could have forgotten, blank or not, and `recover` accepts that state:
+  `an_old_disk_from_just_after_a_recovery_does_not_go_on_without_those_that_it_has_grown_to`. Its twin with a true disk is `a_lone_survivor_that_reboots_beside_a_wiped_etcd_can_be_recovered_again`.
+- **`recover` passed over the very node that the cell waited for.** In this bug's own scenario, n4 is in the old map, has no seat there, and is down. Without `--lost`, `recover` found "a majority is left", and would have given up the last commit.
+  On a doubted roll it now refuses until every node of the map answers or is named: `recover_does_not_pass_over_a_silent_node_to_which_a_seat_may_have_moved`. That also covers one that leads the cell behind a dead admin port.
+
+These did not break it. 1,200 random runs with three, four and five replicas had deaths, cuts, drains and reboots, and then a wipe, a minority of old or empty disks, emptied folders for replaced nodes, and sometimes a restart before the muster.
+They are weaker than their number: 92 went on, none of them short of a commit, 22 waited by this rule, 17 had no map to put back, and the rest waited for another reason. That test was not kept. 1,400 seeds with rollbacks passed under the simulator's own judge.
+
+Only read: a doubt ends only when a leader has the map's edition in its log, which takes a majority of the voters. And the second count can wait needlessly with four or five replicas, if the log's roll has only three nodes, one blank and one rebooted.

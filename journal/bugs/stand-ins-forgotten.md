@@ -14,13 +14,19 @@ it would not enrol n3 without also telling of the muster. A map that is put back
 
 ## Fix
 
-No muster does without a node on the roll if the voters that it has not heard could make a quorum (`can_do_without_the_rest` in `cell/src/replication/founding.rs`). So every muster ends the old group by itself, whatever etcd forgets.
+No muster does without a node on the roll if the voters that it has not heard, outgoing ones too, are a majority of the seats (`can_do_without_the_rest` in `cell/src/replication/founding.rs`). So every muster ends the old group by itself, whatever etcd forgets.
 
 ## What it cost
 
-If one node of three is being replaced, and a second dies before the newcomer has a vote, the cell waits for either of the two, or for `recover`. It used to go on, with the newcomer as a stand-in.
+If one node of three is being replaced, and a second dies before the newcomer has taken the first one's vote, the cell waits for either of the two, or for `recover`. It used to go on, with the newcomer as a stand-in.
 Two of its three voters are gone then, which is more than the promises cover.
 
 ## Tests
 
 `two_voters_of_three_that_were_away_lose_no_commit_when_they_return_to_a_wiped_etcd` failed before. It was not staged on real processes. The model does not have the rule, and none of its tests has both `--wipe` and `--stand-ins`.
+
+## Attempts to break it
+
+**A swap broke it,** in the simulator. The first cure asked only whether the absent were a quorum of the best log's membership. n2 acknowledges the joint entry that swaps n3 for n4, and goes down before it hears that this has committed.
+To n1 the absent are no quorum, so it holds a muster with n4. But n2 still has the old voters in force. After the wipe n3 elects it, in the term that n1 has used, and the logs fork with no disk harmed.
+So the absent are now counted against the seats. `voters_of_the_outgoing_set_elect_no_second_leader_after_a_wipe` failed before. By reading, five replicas had the same hole while a sixth voter was being added, and the same rule closes it.

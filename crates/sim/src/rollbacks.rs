@@ -61,9 +61,6 @@ impl World {
             let cells = world.cluster.map().cells.iter().filter(|(_, wish)| wish.doubted);
             Vec::from_iter(cells.map(|(&cell, _)| cell))
         };
-        if !doubted(self).into_iter().any(|cell| self.cluster.may_hide_a_move(cell)) {
-            return;
-        }
         self.run_while(10 * MS, |world| {
             let has_cause = |cell| asks(world, cell) && world.cluster.may_hide_a_move(cell);
             let cell = doubted(world).into_iter().find(|&cell| !has_cause(cell))?;

@@ -1,6 +1,6 @@
 //! etcd is wiped, and the map that is put back knows nothing of the nodes that have the last commit.
 //!
-//! See journal/bugs/moved-seat-forgotten.md.
+//! See journal/bugs/moved-seat-forgotten.md and journal/bugs/stand-ins-forgotten.md.
 
 use unzoned_cell::{NodeId, Status};
 use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup};
