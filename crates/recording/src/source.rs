@@ -7,6 +7,8 @@ use crate::{Ask, Sent};
 
 /// Further holes widen the last one.
 const MAX_HOLES: usize = 100;
+/// A node's clock that loses more than this between two answers has not merely drifted.
+const MAX_DRIFT_US: i128 = 100_000;
 
 /// A time in which a node may have admitted tasks that are not in the trace.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +38,8 @@ struct Take {
     next: u64,
     /// The recorder's clock less the node's.
     offset_us: i128,
+    /// The most that it can have been at the last answer.
+    most_us: i128,
     dropped: u64,
     has_begun: bool,
 }
@@ -75,9 +79,12 @@ impl Source {
             id: batch.take,
             next: 0,
             offset_us,
+            most_us: most,
             dropped: 0,
             has_begun: false,
         });
+        // Its machine may have gone back to a snapshot, and forgotten tasks. That is a hole, as before a new take.
+        take.has_begun &= least - std::mem::replace(&mut take.most_us, most) <= MAX_DRIFT_US;
         take.offset_us = take.offset_us.max(least).min(most);
         let (offset_us, earliest_us) = (take.offset_us, self.until_us as i128);
         let ours =

@@ -18,6 +18,7 @@ mod fields;
 mod misread;
 mod noted;
 mod numbers;
+mod offsets;
 mod reader;
 mod storable;
 mod trials;
