@@ -72,17 +72,19 @@ Measured once each, on a crowded machine:
 - A node whose disk was [often behind](bugs/slow-disk-keeps-the-lead.md) gets its leads back 20 s after that has ended. A slot that is handed over [in pieces](bugs/slot-stalls-its-leader.md) has two records for each key at its old home.
 - A lead [does not go back to its place](bugs/handover-restarts-snapshot.md) while a snapshot is pulled from it.
 - A node is [not ready](bugs/ready-too-early.md) while it takes on a replica, so a load balancer must not go by `/readyz`.
+- A node that returns from off the roll, or a spare in its place, [gets its vote](bugs/death-and-reboot.md#what-it-cost) about 0.4 s later.
+- A replica with the last copy of [a forked log](bugs/resumed-leader-forks-its-log.md) is not erased when it loses its seat. Each entry is a few bytes longer, and a replica keeps up to 1.5 MB of marks for absent voters.
 
 ## Compatibility
 
-- The format is 6 and the wire 7. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
+- The format is 6 and the wire 8. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
 - `node` [founds a world](bugs/second-world.md) only by `found` or with `--initial-nodes`.
 - Each packet between nodes has up to 13 more bytes for each cell that it names, and the map [remembers every birth](bugs/forked-map.md), at about 20 bytes for each cell that there has ever been, or 10 when it is packed. So a world [may bear 60,000 cells](bugs/map-outgrows-etcd.md) in its life.
 - Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.
 - Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each, and may, rarely, have to connect twice.
 - Each resume is [announced to every node](bugs/late-resume.md), and carries up to 16 bytes for each cell. A node that starts or wakes calls all the others, and answers no new player until one has answered, for up to a second.
 - A session's [unacknowledged answers](bugs/fat-session.md) count against its player's rate.
-- So do [large answers](bugs/free-bytes.md), and many copies of a task may share one. By default a player is read at 2 MB a second, and is sent as much of watched values and messages.
+- So do [large answers](bugs/free-bytes.md), and many copies of a task may share one. By default a player is read at 2 MB a second, and is sent as much of watched values, and as much of messages.
 - New limits: [8,192 values](bugs/costly-arguments.md) in a task's arguments, whose size also counts against the rate, [1,000 levels](bugs/too-deep.md) in an object, and
   [100,000 distant timers](bugs/dead-alarms.md) that an account may cancel in a day.
 - A timer's arguments are [written and read as strictly as an object](bugs/timer-misreads-arguments.md), at the price of one more encoding and decoding when it is set.
