@@ -1,6 +1,6 @@
 # recording-begins-late: `record` waits 5 s for a paused node, and not 3
 
-No task is lost, and no answer is wrong. It is fixed for a node that stays paused, and [open](#what-is-still-open) for one that wakes.
+No task is lost, and no answer is wrong. It was fixed first for a node that stays paused, and then for [one that wakes](#a-node-that-wakes).
 
 ## How it showed
 
@@ -31,10 +31,13 @@ If the search takes its whole 2 s, the other nodes have only 1 s left to answer 
 With one node dead, and another's answers delayed by 0, 0.5 and 1 s, it came after 3.05, 3.6 and 4.1 s. By reading, a round trip may take 2 s, and both moments are noticed only when some node answers or times out. That may explain the 6.8 s, which was not
 reproduced. Nothing was changed: printed sooner, the word would promise tasks that the trace may lack.
 
-## What is still open
+## A node that wakes
 
-Seed 55009 of `operate.py` saw `Recording` after 4.05 s, at 0680e70. Two nodes were paused as the command began, and woke 2.95 s later. A request that waits at a paused node counts as a round trip,
-and `Record::record` prints the word the slowest round trip after the trace has begun. So the pause is added to the 3 s, up to the 2 s of a request's timeout.
+Seed 55009 of `operate.py` saw `Recording` after 4.05 s, at 0680e70. Two nodes were paused as the command began, and woke 2.95 s later. A request that waits at a paused node counted as a round trip,
+and `Record::record` printed the word the slowest round trip after the trace had begun. So the pause was added to the 3 s, up to the 2 s of a request's timeout.
 
-`make promises ONLY=waking_recording` stages it, with one node down and another that wakes after 1.8 s. The word came after 4.85 s, both times (seed 57001). That line is expected to fail.
-No fix has been tried. Each node's best round trip may do in place of its worst, if the recorder's times are as good as that.
+`make promises ONLY=waking_recording` stages it, with one node down and another that wakes after 1.8 s. The word came after 4.85 s, both times (seed 57001).
+
+Each node's quickest round trip now counts. That is enough, since every exchange can only move the recorder's idea of a node's clock towards the truth. It costs nothing.
+`a_pause_is_not_taken_for_a_round_trip_and_times_are_as_good_as_the_quickest` fails if the slowest counts. A link that is always slow still delays the word by its round trip.
+With seed 57234 the stage then saw the word after 3.07 and 3.03 s.

@@ -73,6 +73,11 @@ impl Recorder {
         self.sources.values().all(Source::has_begun)
     }
 
+    /// How far off a task's time may be, at the nodes that have answered.
+    pub fn round_trip_us(&self) -> u64 {
+        self.sources.values().filter_map(Source::round_trip_us).max().unwrap_or(0)
+    }
+
     /// Leaves out what came before, when some nodes were not recording yet. Call it before the first poll.
     pub fn begin_at(&mut self, from_us: u64) {
         self.splicer.from_us = from_us;

@@ -40,6 +40,8 @@ struct Take {
     offset_us: i128,
     /// The most that it can have been at the last answer.
     most_us: i128,
+    /// The quickest exchange. The offset is right to within that, since each only moves it towards the truth.
+    round_trip_us: u64,
     dropped: u64,
     has_begun: bool,
 }
@@ -51,6 +53,10 @@ impl Source {
 
     pub fn has_begun(&self) -> bool {
         self.take.as_ref().is_some_and(|take| take.has_begun)
+    }
+
+    pub fn round_trip_us(&self) -> Option<u64> {
+        self.take.as_ref().map(|take| take.round_trip_us)
     }
 
     pub fn ask(&self, recording: u64) -> Ask {
@@ -80,12 +86,14 @@ impl Source {
             next: 0,
             offset_us,
             most_us: most,
+            round_trip_us: u64::MAX,
             dropped: 0,
             has_begun: false,
         });
         // Its machine may have gone back to a snapshot, and forgotten tasks. That is a hole, as before a new take.
         take.has_begun &= least - std::mem::replace(&mut take.most_us, most) <= MAX_DRIFT_US;
         take.offset_us = take.offset_us.max(least).min(most);
+        take.round_trip_us = take.round_trip_us.min(exchange_us.end - exchange_us.start);
         let (offset_us, earliest_us) = (take.offset_us, self.until_us as i128);
         let ours =
             |at_us: u64| (at_us as i128 + offset_us).min(exchange_us.end as i128).max(earliest_us) as u64;

@@ -235,3 +235,19 @@ fn a_first_answer_that_was_slow_is_not_taken_for_a_clock_that_has_lost_time() {
     }
     assert_eq!(recorder.losses(3_000 * MS..3_100 * MS), Losses::default());
 }
+
+#[test]
+fn a_pause_is_not_taken_for_a_round_trip_and_times_are_as_good_as_the_quickest() {
+    let (mut recorder, mut spool, mut tape) = (Recorder::new(1), Spool::default(), None);
+    let mut exchange = |tape: &mut Option<Tape>, exchange_us: std::ops::Range<u64>| {
+        spool.collect(exchange_us.end, 0, tape);
+        let batch = spool.handle_ask(exchange_us.end, recorder.ask(exchange_us.start, "a"), 7).unwrap();
+        recorder.handle_batch("a", exchange_us, &batch()).unwrap();
+        recorder.round_trip_us()
+    };
+    assert_eq!(exchange(&mut tape, 0..1_800 * MS), 1_800 * MS);
+    assert_eq!(exchange(&mut tape, 1_900 * MS..1_902 * MS), 2 * MS);
+    tape.as_mut().unwrap().note(&sent(1_950 * MS, "s", 1, unzoned_protocol::NO_ARGS));
+    assert_eq!(exchange(&mut tape, 2_000 * MS..3_900 * MS), 2 * MS);
+    assert!(recorder.drain().unwrap().at_us.abs_diff(1_950 * MS) <= 2 * MS);
+}
