@@ -56,7 +56,7 @@ Measured once each, on a crowded machine:
 - That fix [can lose a commit](bugs/death-and-reboot.md#what-it-cost) where the cell used to wait, if a process is resumed from a snapshot within seconds.
 - With one node of three dead and a second one's disk lost, the cell [waits](bugs/etcd-goes-back-unnoticed.md) if the third has restarted or lost touch with etcd too.
 - [A drain ends](bugs/released-on-an-old-map.md) only while every cell has a leader, which has confirmed its roll.
-- A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up.
+- A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up. If a muster gives it one, nothing commits with its help until etcd has heard that it has data.
 - A node whose map cannot be joined with etcd's [stops](bugs/forked-map.md), and needs an operator. So does a lone node with [a damaged log](bugs/damage-cuts-the-log.md).
 - A node that is damaged again before it has caught up [keeps every damaged copy](bugs/second-damage-deletes-the-first.md), which may fill its disk.
 - A leader that is [far ahead of its disk](bugs/leader-outruns-its-disk.md) takes no work, and a node whose disk [hangs](bugs/hung-disk-keeps-the-lead.md) for two minutes stops.
@@ -78,6 +78,7 @@ Measured once each, on a crowded machine:
 ## Compatibility
 
 - The format is 6 and the wire 8. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
+  Nor is there one from 06d371e, whose wire is 7. Its folders are read after [a full stop](../docs/upgrading.md#from-an-earlier-wire).
 - `node` [founds a world](bugs/second-world.md) only by `found` or with `--initial-nodes`.
 - Each packet between nodes has up to 13 more bytes for each cell that it names, and the map [remembers every birth](bugs/forked-map.md), at about 20 bytes for each cell that there has ever been, or 10 when it is packed. So a world [may bear 60,000 cells](bugs/map-outgrows-etcd.md) in its life.
 - Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.

@@ -301,6 +301,30 @@ class Releases(Stage):
         await self.bring_back(self.nodes, any_disk=False)
         await self.must_go_on("the old release was started again")
 
+    prepare_older_wire = prepare_older_release
+
+    async def older_wire(self, how):
+        """Needs --old-binary, of this format and an earlier wire, which runs the world. Neither build may join the other, and each
+        must go on from the other's folders after a full stop. With `kill`, that stop is a crash."""
+        number = signal.SIGKILL if how == "kill" else signal.SIGTERM
+        builds = self.options.old_binary, self.options.binary
+        for running, coming in builds, builds[::-1]:
+            first, *others = self.pick(len(self.nodes))
+            await first.stop(signal.SIGTERM)
+            status, said = await command([coming if word == running else word for word in first.command], 20)
+            self.say("it said", said.strip().splitlines()[-1:])
+            self.expect("its status, and whether it names the wire", (status, "wire" in said), (1, True))
+            await self.kill_these(others, number)
+            for node in self.nodes:
+                node.command[node.command.index(running)] = coming
+            await asyncio.sleep(8)  # Their leases run out.
+            if coming == self.options.old_binary:  # It takes nodes that start beside it for their last processes.
+                for node in self.nodes:
+                    node.start()
+                    await asyncio.sleep(3)
+            await self.bring_back(self.nodes, any_disk=False)
+            await self.must_go_on("a full stop, and the other build")
+
     def prepare_full_quota(self):
         for node in self.nodes:
             node.command = amended(node.command, account_timers=1000)

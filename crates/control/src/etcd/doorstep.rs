@@ -3,7 +3,7 @@
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::{Etcd, Setback};
+use super::{Etcd, Setback, presence};
 use crate::{ClusterMap, ControlError, Profile, Settings, Terms, admission};
 
 /// The node's profile, with what its certificates say now.
@@ -31,7 +31,10 @@ pub(super) async fn check(etcd: &Etcd, settings: &Settings, map: &ClusterMap) ->
         return Ok(());
     }
     let (entries, _) = etcd.client.list::<Value>(&etcd.live_prefix).await?;
-    let names = entries.iter().filter_map(|entry| entry.key.strip_prefix(&etcd.live_prefix));
-    let alive = Vec::from_iter(names.map(String::from));
+    let names = entries.iter().filter_map(|entry| {
+        let member = map.named(entry.key.strip_prefix(&etcd.live_prefix)?)?;
+        presence::is_registered(&entry.value, &member.profile).then(|| member.profile.name.clone())
+    });
+    let alive = Vec::from_iter(names);
     Ok(admission::judge(map, &profile, &alive).map_err(ControlError::Unwelcome)?)
 }

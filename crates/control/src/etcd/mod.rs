@@ -150,7 +150,8 @@ async fn attend(
 ) -> Result<Infallible, Setback> {
     // A node from another cluster must leave no trace here, so this comes before any write.
     registry.check(link).await?;
-    let presence = Presence::claim(etcd, &settings.profile).await?;
+    let profile = doorstep::profile(settings)?;
+    let presence = Presence::claim(etcd, &profile).await?;
     let (milestones, crowd) = (link.milestones.clone(), registry.crowd());
     milestones.read(etcd, &settings.profile.name).await?;
     let work = async {

@@ -5,13 +5,14 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::info;
 
 use super::client::{Guard, Hiccup, Lease, Revision};
 use super::{Etcd, Setback};
-use crate::{ClusterMap, ControlError, Health, Profile, Report};
+use crate::{ClusterMap, ControlError, Health, Profile, Report, Span, Trust};
 
 /// Cells fail over by themselves, long before this. It only starts the planner's much longer wait.
 const LEASE_TTL: Duration = Duration::from_secs(5);
@@ -27,6 +28,21 @@ pub(crate) struct Record {
     format: u32,
     peer: String,
     report: Report,
+    /// Only until its first report. A node takes its name before it registers, so the map may still describe its last process.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    brings: Option<Brings>,
+}
+
+/// What decides whether two nodes can work together.
+type Brings = (Span, Trust);
+
+fn brings(profile: &Profile) -> Brings {
+    (profile.build.wire, profile.trust.clone())
+}
+
+/// Whether this record, of any format, is of the process that the map describes so.
+pub(super) fn is_registered(record: &Value, as_in_map: &Profile) -> bool {
+    Brings::deserialize(&record["brings"]).ok().is_none_or(|it| it == brings(as_in_map))
 }
 
 pub(super) struct Presence<'a> {
@@ -54,7 +70,8 @@ impl<'a> Presence<'a> {
             }
         }
         let presence = Presence { etcd, profile, key, lease: etcd.client.grant(LEASE_TTL).await? };
-        presence.put(Guard::LastChanged(&presence.key, Revision::default()), Report::starting()).await?;
+        let is_free = Guard::LastChanged(&presence.key, Revision::default());
+        presence.put(is_free, Report::starting(), Some(brings(profile))).await?;
         Ok(presence)
     }
 
@@ -80,14 +97,14 @@ impl<'a> Presence<'a> {
             let Ok(report) = reports.wait_for(|report| *report != written).await.map(|it| it.clone()) else {
                 return Err(Hiccup("the node is stopping".into()));
             };
-            self.put(Guard::HeldBy(&self.key, self.lease), report.clone()).await?;
+            self.put(Guard::HeldBy(&self.key, self.lease), report.clone(), None).await?;
             written = report;
         }
     }
 
-    async fn put(&self, guard: Guard<'_>, report: Report) -> Result<(), Hiccup> {
+    async fn put(&self, guard: Guard<'_>, report: Report, brings: Option<Brings>) -> Result<(), Hiccup> {
         let format = self.profile.build.formats.oldest;
-        let record = Record { format, peer: self.profile.peer.clone(), report };
+        let record = Record { format, peer: self.profile.peer.clone(), report, brings };
         let written = self.etcd.client.put_if(&[guard], &self.key, &record, Some(self.lease)).await?;
         written.then_some(()).ok_or_else(|| Hiccup(format!("{} changed hands", self.key)))
     }
@@ -103,4 +120,25 @@ pub(super) async fn health(etcd: &Etcd, map: &ClusterMap) -> Result<Health, Hicc
 pub(super) fn health_of(etcd: &Etcd, map: &ClusterMap, records: &BTreeMap<String, Record>) -> Health {
     let record = |name: &str| records.get(&format!("{}{name}", etcd.live_prefix));
     map.nodes.iter().filter_map(|it| Some((it.id, record(&it.profile.name)?.report.clone()))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_has_yet_to_register_is_not_taken_for_its_last_process() {
+        let record = |brings| {
+            let record = Record { format: 0, peer: String::new(), report: Report::starting(), brings };
+            serde_json::to_value(record).unwrap()
+        };
+        let [old, mut upgraded, mut certified] = [(); 3].map(|()| Profile::default());
+        upgraded.build.wire = Span { oldest: 98, newest: 99 };
+        certified.trust.signer = Some("a".into());
+        for new in [upgraded, certified] {
+            let first = record(Some(brings(&new)));
+            assert!(!is_registered(&first, &old) && is_registered(&first, &new));
+        }
+        assert!(is_registered(&record(None), &old) && is_registered(&Value::Null, &old));
+    }
 }

@@ -20,7 +20,11 @@ async fn edit_map(cluster: &Cluster, edit: impl FnOnce(&mut Value)) {
     let mut map = cluster.saved_map(0);
     edit(&mut map);
     map["version"] = json!(map["version"].as_u64().unwrap() + 100);
-    let [key, value] = ["/unzoned/map".into(), map.to_string()].map(|text| BASE64_STANDARD.encode(text));
+    put(cluster, "/unzoned/map", &map).await;
+}
+
+async fn put(cluster: &Cluster, key: &str, value: &Value) {
+    let [key, value] = [key.into(), value.to_string()].map(|text| BASE64_STANDARD.encode(text));
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let put = http.post(cluster.etcd().url + "/v3/kv/put").json(&json!({"key": key, "value": value}));
     put.send().await.unwrap().error_for_status().unwrap();
@@ -75,6 +79,26 @@ async fn a_newer_builds_fields_are_kept_and_its_format_is_refused() {
     let before = contents(&cluster.node(2).data);
     Program::new(cluster.node(2).command).fails_saying(&["its format is 99", "newer build"]).await;
     assert!(contents(&cluster.node(2).data) == before);
+}
+
+/// After a full stop, all start at once with another wire. The second has taken its name, and the map still has its old build.
+#[tokio::test]
+async fn a_node_is_not_refused_for_the_last_build_of_one_that_starts_beside_it() {
+    let cluster = cluster(&[]).await;
+    join_all((0..3).map(|node| cluster.kill(node))).await;
+    let wire = cluster.saved_map(0)["nodes"][1]["profile"]["build"]["wire"].take();
+    edit_map(&cluster, |map| map["nodes"][1]["profile"]["build"]["wire"] = json!([1, 1])).await;
+    let mut record = json!({"peer": "127.0.0.1:1", "report": unzoned_control::Report::default()});
+    put(&cluster, "/unzoned/live/n2", &record).await;
+    Program::new(cluster.node(0).command).fails_saying(&["node n2", "wire version"]).await;
+
+    record["brings"] = json!([wire, {}]);
+    put(&cluster, "/unzoned/live/n2", &record).await;
+    let mut node = Program::new(cluster.node(0).command).start(&cluster.log("again"));
+    tokio::select! {
+        () = cluster.until_logged("again", "registered in etcd") => {}
+        _ = node.wait() => panic!("it is refused: {:?}", fs::read_to_string(cluster.log("again"))),
+    }
 }
 
 /// A node's folder `n1`, a `backup` of its world, and the name of a `session`, all made by the `testbed` of fc20509.

@@ -6,7 +6,7 @@ use unzoned_sim::{Cut, Damage, Fault, Hang, MS, SECOND, World};
 use crate::stage::{A, Stage, play_with};
 
 /// A snapshot of the cell takes many seconds, and a hundred tasks fill the log that is kept for it.
-fn cramped() -> Config {
+pub fn cramped() -> Config {
     Config {
         checkpoint_bytes: 2000,
         max_backlog_bytes: 2000,

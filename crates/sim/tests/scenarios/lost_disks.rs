@@ -1,9 +1,12 @@
 //! A muster must tell a disk that has been emptied from one that never had the cell's data.
 
 use unzoned_cell::NodeId;
+use unzoned_check::{Answer, Mark};
 use unzoned_sim::{Cut, Damage, ETCD, Fault, SECOND, Setup, World};
 
+use crate::catching_up::cramped;
 use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, reboot, status, with_a_spare};
+use crate::restarts::await_strike;
 use crate::rollbacks::must_wait;
 use crate::stage::{A, Stage, play, play_on};
 
@@ -161,4 +164,62 @@ fn empty_disks_are_noticed_though_the_only_data_is_from_just_after_a_recovery() 
         let trouble = status(stage, N3, A).and_then(|it| it.trouble);
         assert!(trouble.as_ref().is_some_and(|it| it.contains("empty disks")), "{trouble:?}");
     }
+}
+
+/// The second node dies, and the fourth's empty disk gets a vote in its place. That node loses etcd before it has any data.
+/// Returns a task that was sent then, and the cut.
+fn muster_a_newcomer(stage: &mut Stage) -> (Mark, u64) {
+    let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+    (0..50).for_each(|_| stage.commit(player, &[], &[x]));
+    let only = Some(format!("cell: {A:?}, message: CellMessage(Replication(Raft(msg_type: MsgSnapshot "));
+    let offers = stage.cut(Cut { only, ..Cut::one_way(&[N1, N2], &[N3, N4]) });
+    let slow = [keep_blank(stage, N3, A), keep_blank(stage, N4, A), offers];
+    all(stage, [Fault::Start(N4), Fault::PowerCut(N3)]);
+    await_strike(stage, N3);
+    stage.apply(Fault::Start(N3));
+    stage.until("two voters", |world| world.cluster.leader(A).is_some_and(|(_, it)| it.voters.len() == 2));
+    stage.apply(Fault::Crash(N3));
+    stage.await_new_layout(N3);
+    stage.run_for(5 * SECOND);
+
+    let only = Some(format!("cell: {A:?}, message: CellMessage(Replication(Found {{"));
+    let found = stage.cut(Cut { holds: true, only, ..Cut::one_way(&[N1], &[N4]) });
+    stage.apply(Fault::Crash(N2));
+    stage.until("a founding", |world| world.held(found) > 0);
+    let from_etcd = stage.cut(Cut::between(&[N4], &[ETCD]));
+    all(stage, slow.into_iter().chain([found]).map(Fault::Heal));
+    stage.until("its data", |world| status(world, N4, A).is_some_and(|it| it.new_holder.is_some()));
+    stage.run_for(2 * SECOND);
+    let mark = stage.send(player, &[], &[x], None);
+    stage.run_for(2 * SECOND);
+    (mark, from_etcd)
+}
+
+#[test]
+fn nothing_commits_on_a_disk_that_has_its_vote_from_a_muster_and_would_not_be_missed() {
+    for seed in 0..4 {
+        let stage = &mut Stage::new(with_a_spare(seed));
+        let (mark, from_etcd) = muster_a_newcomer(stage);
+        let has_committed = matches!(stage.answer(mark), Some(Answer::Committed(_)));
+        all(stage, [N1, N4].map(|node| Fault::Damage(node, Damage::Empty)));
+        all(stage, [Fault::Start(N1), Fault::Start(N2), Fault::Start(N4), Fault::Heal(from_etcd)]);
+        if has_committed {
+            must_wait(stage, "the cell goes on without a commit that was on both empty disks");
+        }
+    }
+}
+
+#[test]
+fn a_cell_that_has_mustered_a_newcomer_goes_on_once_etcd_knows_that_it_has_data() {
+    // With half of the seeds the newcomer needs a snapshot.
+    let setup = |seed| match seed % 2 {
+        0 => with_a_spare(seed),
+        _ => Setup { cell: cramped(), ..with_a_spare(seed) },
+    };
+    play_on(setup, |stage| {
+        let (_, from_etcd) = muster_a_newcomer(stage);
+        stage.apply(Fault::Heal(from_etcd));
+        must_go_on(stage, A, N1);
+        all(stage, [N2, N3].map(Fault::Start));
+    });
 }

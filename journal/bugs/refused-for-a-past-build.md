@@ -1,0 +1,29 @@
+# refused-for-a-past-build: after a full stop, nodes of one build refused each other
+
+No task was lost, and no answer was wrong.
+
+## How it showed
+
+A cluster of 06d371e, with wire 7, was stopped whole, and all its nodes were started at once with a build of wire 8 (`stage.py older_wire --how kill`, seed 61002). Every old lease had ended.
+Yet a node exited: "this node and node n2 cannot work together: one speaks wire version 8, and the other 7". No node of wire 7 was running.
+On the way back two nodes refused each other, and were refused at every restart for 5 s. With nothing to restart them they would have stayed down.
+
+## Cause
+
+A node takes its name in etcd, and then writes its build into the map. Another that looked in between saw that it was alive, and judged it by the build of its last process.
+By reading, the same could happen when TLS is brought to a cluster, which also takes a full stop.
+
+## Fix
+
+The key with which a node takes its name says which wire and which certificates it brings, until its first report. If the map says otherwise, that node has not registered, and is passed over (`etcd/presence.rs`).
+It is judged itself when it registers, against those who have by then.
+
+## What it cost
+
+A few bytes in a node's first record, which older builds ignore. Those builds still have the bug, so start them one after another.
+
+A node reads the map, and then the keys. If another both registers and reports between those two reads, the first is still refused, and must be started again. That was not seen.
+
+## Tests
+
+`a_node_is_not_refused_for_the_last_build_of_one_that_starts_beside_it`, on real processes, and `a_node_that_has_yet_to_register_is_not_taken_for_its_last_process` (`control`).
