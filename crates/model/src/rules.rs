@@ -187,6 +187,14 @@ pub enum Rule {
     HearTheNamed,
     /// Nor is a muster held on such a roll if blank disks and a minority of old ones could be a majority of the voters.
     AllowForErasure,
+    /// The same count is made over the members on the log's roll, since a forgotten muster may have given a learner a vote.
+    CountTheLearners,
+    /// A muster does without a node only if the voters that it has not heard are no quorum.
+    EndTheGroup,
+    /// Nor may they be a majority of the seats, since they may not have applied the last change.
+    EndTheGroupBefore,
+    /// A voter on the roll that a muster did without keeps its vote, even if a learner gets one too.
+    KeepStoodIn,
     /// A replica whose membership is from before the last muster counts nobody.
     Fence,
     /// So does one whose log has a membership from after a muster, while it has one from before in force.

@@ -16,10 +16,28 @@ pub enum Action {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum RaftStep {
-    Elect { candidate: NodeId, voters: Nodes, entry: Log },
-    RunTask { leader: NodeId, entry: Log },
-    Propose { leader: NodeId, entry: Log, voters: Nodes, outgoing: Nodes, roll: Nodes, edition: Edition },
-    Acknowledge { follower: NodeId, entry: Log },
+    Elect {
+        candidate: NodeId,
+        voters: Nodes,
+        entry: Log,
+    },
+    RunTask {
+        leader: NodeId,
+        entry: Log,
+    },
+    Propose {
+        leader: NodeId,
+        entry: Log,
+        voters: Nodes,
+        outgoing: Nodes,
+        learners: Nodes,
+        roll: Nodes,
+        edition: Edition,
+    },
+    Acknowledge {
+        follower: NodeId,
+        entry: Log,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -49,7 +67,11 @@ pub enum PlannerStep {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum MusterStep {
     /// All the other steps at once.
-    Whole(Nodes, Nonce),
+    Whole {
+        heard: Nodes,
+        missed_by: Nodes,
+        nonce: Nonce,
+    },
     Call(Nonce, Edition),
     Report(NodeId, Nonce),
     LateHello(NodeId, Nonce),
@@ -95,9 +117,14 @@ impl fmt::Display for RaftStep {
                 write!(f, "{candidate} is elected by {voters}, and appends {entry}")
             }
             RaftStep::RunTask { leader, entry } => write!(f, "{leader} appends {entry}"),
-            RaftStep::Propose { leader, entry, voters, outgoing, roll, edition } => {
+            RaftStep::Propose { leader, entry, voters, outgoing, learners, roll, edition } => {
                 let joint = if outgoing.is_empty() { String::new() } else { format!(" with {outgoing}") };
-                write!(f, "{leader} proposes {entry}: voters {voters}{joint}, roll {roll}, edition {edition}")
+                let learners =
+                    if learners.is_empty() { String::new() } else { format!(", learners {learners}") };
+                write!(
+                    f,
+                    "{leader} proposes {entry}: voters {voters}{joint}{learners}, roll {roll}, edition {edition}"
+                )
             }
             RaftStep::Acknowledge { follower, entry } => write!(f, "{follower} acknowledges {entry}"),
         }
@@ -125,7 +152,10 @@ impl fmt::Display for PlannerStep {
 impl fmt::Display for MusterStep {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            MusterStep::Whole(nodes, _) => write!(f, "{nodes} hold a muster"),
+            MusterStep::Whole { heard, missed_by: Nodes::NONE, .. } => write!(f, "{heard} hold a muster"),
+            MusterStep::Whole { heard, missed_by, .. } => {
+                write!(f, "{heard} hold a muster, and {missed_by} misses the outcome")
+            }
             MusterStep::Call(nonce, edition) => {
                 write!(f, "muster {} is called on edition {edition}", nonce + 1)
             }

@@ -8,7 +8,7 @@ use super::action::Fault;
 use super::logs::Log;
 use super::muster::leave_rounds;
 use super::nodes::NodeId;
-use super::world::{Machine, Node, Role, Twin, World};
+use super::world::{Machine, Node, Role, Twin, Wish, World};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, id: NodeId, offer: &mut impl FnMut(Fault)) {
@@ -48,12 +48,12 @@ pub fn offer(model: &Restart, world: &World, id: NodeId, offer: &mut impl FnMut(
     if size.strays && world.wish().dismissed.has(id) {
         offer(Fault::Replace);
     }
-    // A real leader has stopped counting a node by the time that it reports so. Here one may begin again after a wipe.
-    if size.erasures && !world.spent.wiped {
+    if size.erasures {
         let newest =
             world.memberships(id, node.log).next().map_or(0, |(_, it)| it.edition).max(node.admitted);
         let orders = world.wishes.iter().filter(|copy| copy.dismissed.has(id));
-        let heeded = orders.filter(|copy| copy.edition >= newest || !model.has(Rule::IgnoreOlderErasures));
+        let is_current = |copy: &Wish| copy.dismissed_under.unwrap_or(copy.edition) >= newest;
+        let heeded = orders.filter(|copy| is_current(copy) || !model.has(Rule::IgnoreOlderErasures));
         heeded.for_each(|copy| offer(Fault::Erase(copy.edition)));
     }
 }
@@ -73,6 +73,9 @@ pub fn take(model: &Restart, world: &mut World, id: NodeId, fault: Fault) {
     }
     if matches!(fault, Fault::Reboot | Fault::Damage(_) | Fault::Replace) {
         world.trusted = world.trusted - id;
+        for it in world.all_memberships().filter(|it| model.extras.wipe && it.members().has(id)) {
+            it.unproved = it.unproved | id;
+        }
     }
     match fault {
         Fault::Move(log) => {

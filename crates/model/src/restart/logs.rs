@@ -36,6 +36,10 @@ pub struct Membership {
     pub alive: Nodes,
     /// The voters whose ids are on the machine that their node is not running on.
     pub foreign: Nodes,
+    /// Only with `--newcomers`.
+    pub learners: Nodes,
+    /// Where etcd may be wiped, the members whose disks have drawn a new lineage since they joined.
+    pub unproved: Nodes,
     pub roll: Nodes,
     pub edition: Edition,
     /// That of the muster which founded its group, if there is a fence.
@@ -43,6 +47,10 @@ pub struct Membership {
 }
 
 impl Membership {
+    pub fn members(&self) -> Nodes {
+        self.voters | self.outgoing | self.learners
+    }
+
     pub fn is_quorum(&self, nodes: Nodes) -> bool {
         let has_majority = |voters: Nodes| (nodes & voters).len() >= voters.majority();
         has_majority(self.voters) && (self.outgoing.is_empty() || has_majority(self.outgoing))

@@ -12,6 +12,7 @@ mod muster;
 mod nodes;
 mod planner;
 mod raft;
+mod roster;
 mod trust;
 mod world;
 
@@ -99,6 +100,10 @@ pub struct Extras {
     /// A muster may do without a minority of the roll, if etcd trusts the disks of all the others.
     #[arg(long, requires = "kept_ids")]
     pub stand_ins: bool,
+    /// Only the learners that a membership names catch up. A muster gives its votes as the runtime does, and one node may
+    /// miss the outcome.
+    #[arg(long, requires = "kept_ids", conflicts_with_all = ["slow_musters", "learners", "switches"])]
+    pub newcomers: bool,
     /// Times that one node changes machines. The second has any earlier log, and the one that it leaves keeps its id.
     #[arg(long, default_value_t = 0)]
     pub switches: u8,

@@ -11,19 +11,23 @@ use super::action::MusterStep;
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Muster, Nonce, Role, Round, Wish, World};
-use super::{Restart, trust};
+use super::{Restart, roster, trust};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep)) {
     if world.musters.len() < model.size.musters.into() {
         let (nonce, wish) = (world.musters.len() as Nonce, world.wish());
         if !model.size.slow_musters {
+            let mut offer_whole = |heard: Nodes| {
+                let missed = heard.subsets().filter(|it| it.len() <= u8::from(model.extras.newcomers));
+                missed.for_each(|missed_by| offer(MusterStep::Whole { heard, missed_by, nonce }));
+            };
             if unheard(model, world).is_empty() && !may_have_forgotten_a_move(model, world) {
-                offer(MusterStep::Whole(wish.roll, nonce));
+                offer_whole(wish.roll);
             }
             let suffices = |&heard: &Nodes| trust::suffices(model, world, wish.roll, heard, world.trusted);
             let fewer = wish.roll.subsets().filter(|&heard| model.extras.stand_ins && heard != wish.roll);
-            fewer.filter(suffices).for_each(|heard| offer(MusterStep::Whole(heard, nonce)));
+            fewer.filter(suffices).for_each(offer_whole);
         } else if model.size.guess.is_some() || needs_current_edition(model) {
             // A muster that is sure to be refused only makes nodes drop their ids, as a reboot does.
             offer(MusterStep::Call(nonce, wish.edition));
@@ -62,10 +66,10 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep))
 
 pub fn take(model: &Restart, world: &mut World, step: MusterStep) {
     match step {
-        MusterStep::Whole(nodes, nonce) => {
+        MusterStep::Whole { heard, missed_by, nonce } => {
             take(model, world, MusterStep::Call(nonce, world.wish().edition));
-            nodes.iter().for_each(|node| take(model, world, MusterStep::Report(node, nonce)));
-            take(model, world, MusterStep::Found(nodes, nonce));
+            heard.iter().for_each(|node| take(model, world, MusterStep::Report(node, nonce)));
+            take(model, world, MusterStep::Found(heard - missed_by, nonce));
         }
         MusterStep::Call(_, edition) => {
             let copy = world.wishes.iter().rfind(|copy| copy.edition == edition).expect("it was offered");
@@ -101,27 +105,30 @@ pub fn take(model: &Restart, world: &mut World, step: MusterStep) {
 fn doubted_memberships(world: &World) -> impl Iterator<Item = Membership> {
     let wish = world.wish();
     let best = wish.roll.iter().max_by_key(|&node| world.logs.rank(world[node].log));
-    best.filter(|_| wish.doubted).into_iter().flat_map(|best| {
+    best.filter(|_| wish.doubted).into_iter().flat_map(move |best| {
         let memberships = || world.memberships(best, world[best].log);
         let known = if memberships().next().is_some_and(|(at, _)| world.has_committed(at)) { 1 } else { 2 };
-        memberships().take(known).map(|(_, it)| it)
+        memberships().take(known).map(|(_, it)| it).chain(world.newest_in_force(wish.roll))
     })
 }
 
 /// The nodes that the best log on a doubted roll names, and that are not on it.
 pub fn unheard(model: &Restart, world: &World) -> Nodes {
     let named = doubted_memberships(world).filter(|_| model.has(Rule::HearTheNamed));
-    named.fold(Nodes::NONE, |all, it| all | it.voters | it.outgoing | it.roll) - world.wish().roll
+    named.fold(Nodes::NONE, |all, it| all | it.members() | it.roll) - world.wish().roll
 }
 
-/// Whether the blank disks, with a minority of those that have lost their ids, could have committed more.
+/// Whether the blank disks, with a minority of those that have no proof, could have committed more.
 fn may_have_forgotten_a_move(model: &Restart, world: &World) -> bool {
-    let blank: Nodes = model.nodes().iter().filter(|&node| world[node].log == Log::EMPTY).collect();
+    let blank = world.blank();
     doubted_memberships(world).filter(|_| model.has(Rule::AllowForErasure)).any(|it| {
-        let old = |voters: Nodes| (voters - blank - it.alive).len().min((model.size.replicas - 1) / 2);
+        let old = |voters: Nodes| ((voters - blank) & it.unproved).len().min((model.size.replicas - 1) / 2);
         let could =
             |voters: Nodes| voters.is_empty() || (voters & blank).len() + old(voters) >= voters.majority();
-        !((it.voters | it.outgoing) & blank).is_empty() && could(it.voters) && could(it.outgoing)
+        let has_blank = |nodes: Nodes| !(nodes & blank).is_empty();
+        let mustered = it.members() & it.roll;
+        has_blank(it.voters | it.outgoing) && could(it.voters) && could(it.outgoing)
+            || has_blank(mustered) && could(mustered) && model.has(Rule::CountTheLearners)
     })
 }
 
@@ -199,6 +206,12 @@ fn found(model: &Restart, world: &mut World, adopters: Nodes, nonce: Nonce) {
     for id in adopters.iter() {
         world.drop_identity(id);
         leave_rounds(model, world, id);
+    }
+    let votes = match model.extras.newcomers {
+        true => roster::as_the_runtime_chooses(model, world, reported, adopters),
+        false => roster::of_all_who_reported(model, world, best, reported, adopters),
+    };
+    for id in adopters.iter() {
         let node = &mut world[id];
         (node.role, node.roster) = (Role::Follower, Some(nonce));
         node.floor = if model.has(Rule::Floor) { best } else { Log::EMPTY };
@@ -209,17 +222,8 @@ fn found(model: &Restart, world: &mut World, adopters: Nodes, nonce: Nonce) {
             node.admitted = edition;
         }
     }
-    let short = if model.has(Rule::Padding) { model.size.replicas.saturating_sub(reported.len()) } else { 0 };
-    let former = world.logs.changes(best).take(2).filter(|_| model.extras.kept_ids);
-    let kept = former.fold(Nodes::NONE, |all, (_, it)| all | it.alive) - reported;
-    let foreign = world.logs.changes(best).take(2).fold(Nodes::NONE, |all, (_, it)| all | it.foreign);
-    let padding: Nodes =
-        kept.iter().chain((model.nodes() - reported - kept).iter()).take(short.into()).collect();
-    let (voters, alive) = (reported | padding, adopters | (kept & padding));
-    let foreign = if model.extras.kept_ids { (foreign & padding) - alive } else { Nodes::NONE };
     let roll = if model.extras.stand_ins { called } else { reported };
-    let mustered = world.wish().mustered;
-    let roster = Membership { voters, outgoing: Nodes::NONE, alive, foreign, roll, edition, mustered };
+    let roster = Membership { roll, edition, mustered: world.wish().mustered, ..votes };
     world.musters[usize::from(nonce)] = Muster::Founded { roster, term: term + 1 };
 }
 

@@ -77,6 +77,7 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
             let voters = world.logs[report].change.map_or(Nodes::NONE, |it| it.voters | it.outgoing);
             wish.roll = wish.roll - nodes;
             wish.dismissed = model.nodes() - wish.roll - voters - wish.seats;
+            wish.dismissed_under = None;
             world.damaged = world.damaged - nodes;
             raises_edition = model.has(Rule::StrikeRaisesEdition);
         }
@@ -85,6 +86,12 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
             let copy = *world.wishes.iter().rfind(|copy| copy.edition == edition).expect("it was offered");
             let away = if model.has(Rule::DoubtTheRoll) { Nodes::NONE } else { copy.away };
             wish = Wish { edition: wish.edition, away, doubted: true, ..copy };
+            // It is a leader that gives the order to erase, and never to a node that its membership names.
+            if model.size.erasures {
+                let (_, it) = world.logs.changes(world.acknowledged).next().expect("the first entry has one");
+                wish.dismissed = wish.dismissed - it.members() - it.roll;
+                wish.dismissed_under = Some(it.edition).filter(|_| !wish.dismissed.is_empty());
+            }
         }
         PlannerStep::Notice(_) => trust::notice(world, &mut wish),
         PlannerStep::Object(nodes) => wish.roll = wish.roll | nodes,

@@ -28,7 +28,7 @@ pub fn take(model: &Restart, world: &mut World, step: RaftStep) {
     match step {
         RaftStep::Elect { candidate, voters, .. } => elect(world, candidate, voters),
         RaftStep::RunTask { leader, .. } => propose(world, leader, None),
-        RaftStep::Propose { leader, voters, outgoing, roll, edition, .. } => {
+        RaftStep::Propose { leader, voters, outgoing, learners, roll, edition, .. } => {
             let old = newest(world, leader, world[leader].log);
             let promoted = voters - old.voters;
             if model.size.erasures {
@@ -36,10 +36,21 @@ pub fn take(model: &Restart, world: &mut World, step: RaftStep) {
             }
             let alive = (old.alive & (voters | outgoing)) | promoted;
             let foreign = old.foreign & (voters | outgoing);
+            let unproved = (old.unproved & (voters | outgoing | learners)) - promoted;
             propose(
                 world,
                 leader,
-                Some(Membership { voters, outgoing, alive, foreign, roll, edition, ..old }),
+                Some(Membership {
+                    voters,
+                    outgoing,
+                    alive,
+                    foreign,
+                    learners,
+                    unproved,
+                    roll,
+                    edition,
+                    ..old
+                }),
             );
         }
         RaftStep::Acknowledge { follower, entry } => acknowledge(world, follower, entry),
@@ -164,14 +175,28 @@ fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut
     }
     let entry = world.logs.next();
     if !old.outgoing.is_empty() {
-        let Membership { voters, roll, edition, .. } = old;
-        return offer(RaftStep::Propose { leader, entry, voters, outgoing: Nodes::NONE, roll, edition });
+        let Membership { voters, learners, roll, edition, .. } = old;
+        return offer(RaftStep::Propose {
+            leader,
+            entry,
+            voters,
+            outgoing: Nodes::NONE,
+            learners,
+            roll,
+            edition,
+        });
     }
     let replicas = model.size.replicas;
     let removals = (old.voters - leader).iter().map(|node| old.voters - node);
     let removals = removals.filter(|voters| voters.majority() > replicas / 2 && voters.len() + 1 >= replicas);
+    // The runtime never goes below its seats by removing a voter that may still run. It matters only if that voter can be
+    // counted again, by a replica that has not applied the change.
+    let is_exact = model.extras.newcomers || model.extras.wipe && model.size.erasures;
+    let removals =
+        removals.filter(|&voters| !is_exact || voters.len() >= replicas || voters.covers(old.alive));
     let learners = (model.nodes() - old.voters).iter().filter(|&node| world[node].role == Role::Follower);
     let learners: Nodes = learners.collect();
+    let learners = if model.extras.newcomers { (learners & old.learners) - world.blank() } else { learners };
     let struck = if model.extras.swaps { old.voters - old.roll } else { Nodes::NONE };
     let swaps = struck.iter().flat_map(|out| learners.iter().map(move |node| (old.voters - out) | node));
     let promotions =
@@ -189,9 +214,13 @@ fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut
             let certain = copy.enrolled() | itself;
             for roll in (old.roll - certain).subsets().map(|kept| certain | kept) {
                 let edition = copy.edition;
-                let is_new = (voters, roll, edition) != (old.voters, old.roll, old.edition);
-                if is_new && (roll.covers(joining) || !model.has(Rule::PromoteOnRoll)) {
-                    offer(RaftStep::Propose { leader, entry, voters, outgoing, roll, edition });
+                let welcome = if model.extras.newcomers { roll - voters - outgoing } else { Nodes::NONE };
+                for learners in welcome.subsets().filter(|it| it.covers(old.learners & welcome)) {
+                    let is_new = (voters, learners, roll, edition)
+                        != (old.voters, old.learners, old.roll, old.edition);
+                    if is_new && (roll.covers(joining) || !model.has(Rule::PromoteOnRoll)) {
+                        offer(RaftStep::Propose { leader, entry, voters, outgoing, learners, roll, edition });
+                    }
                 }
             }
         }
@@ -213,7 +242,10 @@ fn may_receive(model: &Restart, world: &World, follower: NodeId, entry: Log) -> 
     }
     let is_voter = world.logs.changes(entry).take(2).any(|(_, it)| it.alive.has(follower));
     let catches_up = |leader: NodeId| world.damaged.has(follower) && world[leader].log == entry;
-    let is_addressed = is_voter || leader.is_some_and(|leader| model.size.learners || catches_up(leader));
+    let is_named =
+        |leader| world.committed_membership(leader).is_some_and(|(_, it)| it.learners.has(follower));
+    let is_addressed = is_voter
+        || leader.is_some_and(|leader| model.size.learners || catches_up(leader) || is_named(leader));
     let asked = || counts(model, world, leader.unwrap_or(follower), entry, Rule::AcksOnRoll);
     let is_barred = || {
         let sender = leader.unwrap_or(follower);

@@ -11,7 +11,7 @@ use crate::rules::Rule;
 
 pub fn vouch(model: &Restart, world: &mut World) {
     for node in model.nodes().iter().filter(|_| model.extras.stand_ins) {
-        let applied = world.memberships(node, world[node].log).find(|&(at, _)| world.has_committed(at));
+        let applied = world.committed_membership(node);
         let has_caught_up = |at| at != Log::EMPTY || !model.has(Rule::TrustAfterCatchingUp);
         if applied.is_some_and(|(at, it)| it.alive.has(node) && has_caught_up(at)) {
             trust(world, node);
@@ -72,7 +72,12 @@ pub fn suffices(model: &Restart, world: &World, roll: Nodes, heard: Nodes, trust
     let named = memberships().take(known).filter(|_| model.has(Rule::NoForeignVoter));
     let foreign = named.fold(Nodes::NONE, |all, (_, it)| all | (it.foreign & it.roll));
     let sound = if model.has(Rule::HearTheTrusted) { (heard & trusted) - foreign } else { heard };
+    let ends_the_group = memberships().take(known).all(|(_, it)| match model.has(Rule::EndTheGroupBefore) {
+        true => (it.alive - heard).len() < majority,
+        false => !it.is_quorum(it.alive - heard),
+    });
     model.extras.stand_ins
+        && (ends_the_group || !model.has(Rule::EndTheGroup))
         && !world.wish().doubted
         && heard.len() >= majority
         && (roll - sound).len() < majority

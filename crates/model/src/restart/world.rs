@@ -47,6 +47,8 @@ pub struct Wish {
     pub roll: Nodes,
     /// Off the roll and no members, and so told to erase their replicas.
     pub dismissed: Nodes,
+    /// Once it has been put back, the edition of the membership under which they are told.
+    pub dismissed_under: Option<Edition>,
     /// It has been put back, and no leader has confirmed its roll.
     pub doubted: bool,
     /// The edition that granted the last muster, if there is a fence.
@@ -197,6 +199,21 @@ impl World {
         let is_newer = move |at: Log| roster.is_none_or(|(_, term)| self.logs[at].term > term);
         let logged = self.logs.changes(log).take_while(move |&(at, _)| is_newer(at));
         logged.chain(roster.map(|(roster, _)| (Log::EMPTY, roster)))
+    }
+
+    /// The newest of those that it may have applied.
+    pub fn committed_membership(&self, node: NodeId) -> Option<(Log, Membership)> {
+        self.memberships(node, self[node].log).find(|&(at, _)| self.has_committed(at))
+    }
+
+    /// The newest that any of these nodes may have applied.
+    pub fn newest_in_force(&self, nodes: Nodes) -> Option<Membership> {
+        let known = nodes.iter().filter_map(|node| self.committed_membership(node));
+        known.max_by_key(|&(at, it)| (it.edition, self.logs.rank(at))).map(|(_, it)| it)
+    }
+
+    pub fn blank(&self) -> Nodes {
+        Nodes::first(MAX_NODES as u8).iter().filter(|&node| self[node].log == Log::EMPTY).collect()
     }
 
     /// The node's Raft id is gone for good. It has a new one, which no membership names.
