@@ -7,6 +7,7 @@ use super::Setting;
 use super::group::{Group, Progress};
 use super::membership::{Health, Membership, ReplicaId};
 use super::standing::Counted;
+use super::vigil::Answer;
 use crate::{NodeId, Time, Wish};
 
 /// A replica this many entries behind the commit counts as caught up.
@@ -31,6 +32,7 @@ pub(super) struct Steward {
     stopping: BTreeMap<NodeId, Time>,
     /// And that its disk is often behind.
     lagging: BTreeMap<NodeId, Time>,
+    answers: BTreeMap<ReplicaId, Answer>,
 }
 
 /// One look at the group.
@@ -53,6 +55,7 @@ impl Steward {
     pub fn next_membership(&mut self, survey: &Survey, applicants: &[ReplicaId]) -> Option<Membership> {
         let membership = survey.group.membership();
         self.first_seen.retain(|&id, _| membership.contains(id));
+        self.answers.retain(|&id, _| membership.contains(id));
         for id in membership.members() {
             self.first_seen.entry(id).or_insert(survey.now);
         }
@@ -60,19 +63,52 @@ impl Steward {
         let (group, lately) = (survey.group, survey.election_timeout / 3);
         membership.next(group.id, survey.wish, applicants, |id| {
             let is_quiet = id != group.id && group.silent_for(survey.now, id) > lately;
-            self.health(survey, id).max(if is_quiet { Health::Silent } else { Health::CaughtUp })
+            let at_best = match is_quiet {
+                true => Health::Silent,
+                false if self.must_vouch_first(survey, id) => Health::Behind,
+                false => Health::CaughtUp,
+            };
+            self.health(survey, id).max(at_best)
         })
     }
 
-    /// `None` unless it casts its node's vote. While its old self has one too, the cell is a vote short.
+    /// A learner that etcd trusts can stand in at a muster, while the cell is a voter short. Once an entry gives it a vote,
+    /// it can do so only if it vouches for etcd.
+    fn must_vouch_first(&self, &Survey { group, wish, .. }: &Survey, id: ReplicaId) -> bool {
+        let Membership { voters, learners, roll, .. } = group.membership();
+        learners.contains(&id)
+            && voters.iter().filter(|it| roll.nodes.contains(&it.node())).count() + 1 == wish.seats.len()
+            && voters.iter().all(|voter| voter.node() != id.node())
+            && wish.trusted.contains_key(&id.node())
+            && !self.answers.get(&id).is_some_and(|it| it.is_settled)
+    }
+
+    pub fn note_answer(&mut self, id: ReplicaId, answer: Answer) {
+        self.answers.insert(id, answer);
+    }
+
+    /// Whether a majority knows of no roll that this leader's log lacks.
+    pub fn has_the_latest_roll(&self, &Setting { now, config, .. }: &Setting, group: &Group) -> bool {
+        let answer =
+            |id| self.answers.get(&id).filter(|_| group.silent_for(now, id) <= config.election_timeout / 2);
+        group
+            .membership()
+            .is_quorum(|id| id == group.id || answer(id).is_some_and(|it| it.has_logged_its_roll))
+    }
+
+    /// `None` while its old self has a vote. The cell is then a vote short.
     pub fn counts(&self, survey: &Survey, id: ReplicaId) -> Option<Counted> {
-        let of_its_node = survey.group.membership().voters.iter().filter(|voter| voter.node() == id.node());
+        let mut others = survey.group.membership().voters.iter().filter(|&&voter| voter != id);
         // Between two offers of a snapshot, Raft has none on record.
         let can_follow = |it: Progress| it.snapshot.is_none() && it.next > survey.group.log().base().index;
+        // The newest roll counts before it has committed, and whoever is caught up vouches for etcd's.
+        let newest = survey.group.log().newest_membership().version.index;
         match self.health(survey, id) {
-            _ if !of_its_node.eq([&id]) => None,
-            Health::CaughtUp => Some(Counted::CaughtUp),
-            Health::Behind if can_follow(survey.group.progress(id)?) => Some(Counted::Behind),
+            _ if others.any(|voter| voter.node() == id.node()) => None,
+            Health::CaughtUp if survey.group.progress(id)?.matched >= newest => Some(Counted::CaughtUp),
+            Health::CaughtUp | Health::Behind if can_follow(survey.group.progress(id)?) => {
+                Some(Counted::Behind)
+            }
             _ => None,
         }
     }
