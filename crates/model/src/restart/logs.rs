@@ -38,6 +38,8 @@ pub struct Membership {
     pub foreign: Nodes,
     /// Only with `--newcomers`.
     pub learners: Nodes,
+    /// Only with `--newcomers`: the voters whose ids never ran.
+    pub vacant: Nodes,
     /// Where etcd may be wiped, the members whose disks have drawn a new lineage since they joined.
     pub unproved: Nodes,
     pub roll: Nodes,

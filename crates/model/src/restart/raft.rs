@@ -36,6 +36,7 @@ pub fn take(model: &Restart, world: &mut World, step: RaftStep) {
             }
             let alive = (old.alive & (voters | outgoing)) | promoted;
             let foreign = old.foreign & (voters | outgoing);
+            let vacant = old.vacant & (voters | outgoing);
             let unproved = (old.unproved & (voters | outgoing | learners)) - promoted;
             propose(
                 world,
@@ -46,6 +47,7 @@ pub fn take(model: &Restart, world: &mut World, step: RaftStep) {
                     alive,
                     foreign,
                     learners,
+                    vacant,
                     unproved,
                     roll,
                     edition,

@@ -32,16 +32,15 @@ pub fn as_the_runtime_chooses(model: &Restart, world: &World, heard: Nodes, adop
     let (blank, with_data) = (heard & world.blank(), heard - world.blank());
     let size = replicas.max(with_data.len());
     let casting = fill(with_data, size / 2 + 1, &[blank & electors, blank]);
-    let (kept, unheard) = (electors - heard, wish.seats - heard);
+    let (kept, unheard) = (electors - former.vacant - heard, wish.seats - heard);
     let mut voters = fill(casting, size, &[kept & unheard, kept, blank, unheard]);
     if model.has(Rule::KeepStoodIn) {
         voters = fill(voters, 2 * casting.len() - 1, &[kept & wish.roll]);
     }
     let alive = (casting & adopters) | (kept & voters & former.alive);
-    // A vacancy is no id of its node's disk.
-    let unproved = (voters - casting - kept) | (kept & voters & former.unproved);
-    let unproved = if model.extras.wipe { unproved } else { Nodes::NONE };
-    Membership { voters, alive, unproved, ..Membership::default() }
+    let vacant = voters - casting - kept;
+    let unproved = if model.extras.wipe { vacant | (kept & voters & former.unproved) } else { Nodes::NONE };
+    Membership { voters, alive, vacant, unproved, ..Membership::default() }
 }
 
 /// Adds nodes, in this order of preference, until there are so many.

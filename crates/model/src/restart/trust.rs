@@ -72,9 +72,10 @@ pub fn suffices(model: &Restart, world: &World, roll: Nodes, heard: Nodes, trust
     let named = memberships().take(known).filter(|_| model.has(Rule::NoForeignVoter));
     let foreign = named.fold(Nodes::NONE, |all, (_, it)| all | (it.foreign & it.roll));
     let sound = if model.has(Rule::HearTheTrusted) { (heard & trusted) - foreign } else { heard };
+    let absent = |it: Membership| (it.voters | it.outgoing) - it.vacant - heard;
     let ends_the_group = memberships().take(known).all(|(_, it)| match model.has(Rule::EndTheGroupBefore) {
-        true => (it.alive - heard).len() < majority,
-        false => !it.is_quorum(it.alive - heard),
+        true => absent(it).len() < majority,
+        false => !it.is_quorum(absent(it)),
     });
     model.extras.stand_ins
         && (ends_the_group || !model.has(Rule::EndTheGroup))

@@ -78,9 +78,9 @@ fn with_a_wipe(rules: Rules, size: Size) -> Restart {
 fn a_wiped_etcd_and_a_bad_disk_lose_nothing() {
     holds(
         with_a_wipe(Rules::ALL, Size { elections: 0, proposals: 2, old_disks: true, ..LAPSE }),
-        expect!["115455 states"],
+        expect!["118452 states"],
     );
-    holds(with_a_wipe(Rules::ALL, Size { elections: 0, proposals: 3, ..MOVE }), expect!["1743028 states"]);
+    holds(with_a_wipe(Rules::ALL, Size { elections: 0, proposals: 3, ..MOVE }), expect!["1854952 states"]);
 }
 
 fn after_a_move(rules: Rules) -> Restart {
@@ -90,7 +90,7 @@ fn after_a_move(rules: Rules) -> Restart {
 
 #[test]
 fn a_wiped_etcd_and_an_old_disk_lose_nothing_though_a_replica_has_been_erased() {
-    holds(after_a_move(Rules::ALL), expect!["3058943 states"]);
+    holds(after_a_move(Rules::ALL), expect!["2869152 states"]);
 }
 
 #[test]
@@ -100,20 +100,20 @@ fn a_muster_that_takes_an_erased_replica_for_a_witness_misses_the_seat_that_has_
         NOT_LOST,
         &[],
         expect![[r#"
-        n1 proposes entry 2: voters n1+n2+n3+n4, roll n1+n2+n3+n4, edition 1
-        n3 acknowledges entry 2
-        n1 proposes entry 3: voters n1+n2+n4, roll n1+n2+n3+n4, edition 1
-        n3 acknowledges entry 3
-        n4 acknowledges entry 3
-        n1 proposes entry 4: voters n1+n2+n4, roll n1+n2+n4, edition 1
-        n4 acknowledges entry 4
-        the planner strikes n3, on a report of entry 4
-        n1 gets an empty disk
-        n3 erases its replica, as edition 2 tells it to
-        etcd is wiped, and edition 0 is put back
-        n1+n2+n3 hold a muster
-        n2 is elected by n1, and appends entry 5
-    "#]],
+            n1 proposes entry 2: voters n1+n2+n3+n4, roll n1+n2+n3+n4, edition 1
+            n3 acknowledges entry 2
+            n1 proposes entry 3: voters n1+n2+n4, roll n1+n2+n3+n4, edition 1
+            n3 acknowledges entry 3
+            n4 acknowledges entry 3
+            n1 proposes entry 4: voters n1+n2+n4, roll n1+n2+n4, edition 1
+            n4 acknowledges entry 4
+            the planner strikes n3, on a report of entry 4
+            etcd is wiped, and edition 0 is put back
+            n1 gets an empty disk
+            n3 erases its replica, as edition 2 tells it to
+            n1+n2+n3 hold a muster
+            n2 is elected by n1, and appends entry 5
+        "#]],
     );
 }
 

@@ -3,6 +3,7 @@
 mod edges;
 mod guesses;
 mod musters;
+mod newcomers;
 mod roll;
 mod stand_ins;
 
