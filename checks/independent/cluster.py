@@ -64,6 +64,7 @@ class Node(Process):
         # A stage may hold a node back, or give it a reason to stop: a disk that hangs, or a handler that gets it killed.
         self.is_founder, self.may_fail, self.may_be_killed, self.kills = True, False, False, 0
         self.rebooted_at = 0
+        self.may_starve = False  # While a stage refuses it memory.
         self.may_leave = False  # While it is being drained.
         self.rot = []  # Each file that we have damaged, the place, and the up to eight bytes that are there since.
         os.mkdir(self.disk)

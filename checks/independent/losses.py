@@ -104,8 +104,10 @@ class Losses(Strains):
         for _ in range(30):
             if not await self.cluster.ready(1):
                 return
-            troubles = [replica["trouble"] or "" for status in (await self.statuses()).values() for replica in status["replicas"]]
-            asked = asked + 1 if any("may have been moved" in trouble for trouble in troubles) else 0
+            replicas = [replica for status in (await self.statuses()).values() for replica in status["replicas"]]
+            leaderless = {it["cell"] for it in replicas} - {it["cell"] for it in replicas if it["role"] == "leader"}
+            asking = {it["cell"] for it in replicas if "may have been moved" in (it["trouble"] or "")}
+            asked = asked + 1 if asking and leaderless <= asking else 0  # `recover` would also end a stall of another kind.
             if asked > 7:  # `recover` leaves alone a cell that has had a leader in the last six seconds.
                 cluster = ",".join(f"http://{node.ip}:7002" for node in self.nodes)
                 status, said = await run([self.options.binary, "recover", "--cluster", cluster, "--accept-data-loss"], 60)
@@ -146,10 +148,10 @@ class Losses(Strains):
         await self.settle()
         dead, second, rest = self.cast()
         await self.back_up([second])
-        began = time.monotonic()
         await self.kill_these(dead)
         await asyncio.sleep(OFF_THE_ROLL)
         for _ in range(2):
+            began = time.monotonic()
             how = self.choose("blackout", ["reboot", "all reboot", "old", "empty", "old, all reboot"])
             etcd = self.choose("etcd", ["up", "up", "late", "wiped"])
             if etcd != "up":

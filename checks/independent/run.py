@@ -70,7 +70,7 @@ async def supervise(cluster, record):
                 last_words = node.last_words()
                 rightly = node.full and node.process.returncode == 1 and "No space left" in last_words
                 rightly |= node.may_fail and node.process.returncode == 1 and "disk" in last_words
-                is_starved = node.process.returncode == -signal.SIGABRT and "memory allocation of" in node.life()
+                is_starved = node.may_starve and node.process.returncode == -signal.SIGABRT and "memory allocation of" in node.life()
                 if node.may_be_killed and (node.process.returncode == -signal.SIGKILL or is_starved):
                     rightly, node.kills = True, node.kills + 1
                 record.add("rotten", node.name, node.rotten_files())

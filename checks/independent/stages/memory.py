@@ -73,6 +73,8 @@ class Memory(Stage):
     async def glutton(self, how):
         """A handler takes memory until there is none. A node that has grown by 512 MiB is `killed`, as the kernel would do, or its allocations
         are `refused`. It must be barred, also as a `timer`, at the cost of at most two deaths for each node, and the world must go on."""
+        for node in self.nodes:
+            node.may_starve = "refused" in how
         field, limited = "VmRSS" if "killed" in how else "VmData", set()
 
         def size(process):

@@ -333,7 +333,7 @@ fn two_leaders_in_one_term(before_they_meet: impl Fn(&mut Stage, [NodeId; 3])) {
     for seed in 0..3 {
         let stage = &mut Stage::new(Setup::quiet(seed, 3, 3));
         let (nodes @ [voter, first, second], x) = (seats(stage, A), &stage.list_in(A, "x"));
-        stage.cluster.expect_a_fork();
+        stage.cluster.expect_two_leaders_in_a_term();
         let only = |text: &str| {
             Some(format!("cell: {A:?}, message: CellMessage(Replication(Raft(msg_type: {text} "))
         };

@@ -458,6 +458,31 @@ fn a_leader_does_not_vouch_for_etcd_while_its_follower_has_a_roll_that_it_lacks(
     vouch_for_an_etcd_that_has_forgotten_an_enrolment(true);
 }
 
+/// A node is moved to another machine, and goes back to the first. Only etcd and the node that is now down knew of the
+/// muster in between. See journal/bugs/memory-goes-back.md.
+#[test]
+#[should_panic(expected = "identities from before a forgotten muster have elected a leader")]
+fn identities_from_before_a_muster_elect_no_leader_though_etcd_has_forgotten_it() {
+    play(3, 3, |stage| {
+        let ([first, moved, away], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.add_player(Some(first));
+        stage.apply(Fault::Crash(away));
+        await_strike(stage, away);
+        stage.apply(Fault::Crash(moved));
+        let old_machine = stage.cluster.copy_machine(moved);
+        all(stage, [Fault::Damage(moved, Damage::Empty), Fault::Start(moved)]);
+        stage.run_for(10 * SECOND);
+        stage.commit(player, &[], &[x]);
+
+        stage.apply(Fault::Crash(first));
+        stage.cluster.go_back_to(moved, old_machine);
+        stage.cluster.expect_two_leaders_in_a_term();
+        all(stage, [Fault::Start(moved), Fault::Start(away)]);
+        stage.cluster.wipe_etcd();
+        must_wait(stage, "identities from before a forgotten muster have elected a leader");
+    });
+}
+
 /// The map that is put back has never heard of the seat that holds the last commit.
 #[test]
 fn a_muster_on_a_map_that_was_put_back_hears_the_voters_that_the_logs_name() {
