@@ -34,12 +34,15 @@ The other cure that was sketched, to wait until every node in the map has reache
 If etcd has lost its data, one voter's disk is empty, and another voter has rebooted, the cell needs `recover`. One power cut does that, if it destroys a machine that has both etcd and a node. Nothing is lost by it.
 No rule can spare that case: the three nodes and etcd are, byte for byte, as they are in this bug. A wipe or a power cut with whole disks needs no operator, nor does a wipe with one empty disk and no reboot.
 
-Both together need none either, but for one case. If a voter is off the roll, and a newcomer has a seat but no data yet, the cell waits for `recover` even when that voter is back. See below.
+Both together need none either, but for two cases. If a voter is off the roll, and a newcomer has a seat but no data yet, the cell waits for `recover` even when that voter is back. See below.
+
+So does a cell that has not grown again since an earlier `recover`, if its survivor reboots while etcd loses its data.
 
 ## What is left
 
 - If etcd is restored and nobody notices, no roll is doubted. That is [etcd-goes-back-unnoticed](etcd-goes-back-unnoticed.md).
 - A node that was dismissed, and comes back with an *old copy* of its folder, is a second old disk. Nothing can tell that from a power cut.
+- `recover` cannot ask about a node that the old map lacks. If such a node has the last commits and is left switched off, `--accept-data-loss` loses them.
 
 ## Tests
 
@@ -48,11 +51,11 @@ Both together need none either, but for one case. If a voter is off the roll, an
 - `a_power_cut_that_costs_a_disk_and_etcds_data_is_explained_and_recover_then_loses_nothing`, in the simulator and on real processes, and `a_power_cut_that_costs_only_etcds_data_stops_no_cell_in_the_middle_of_a_drain`.
 - On real processes, `a_wiped_etcd_and_an_old_disk_lose_nothing_that_has_moved_to_nodes_which_the_old_map_lacks`. Without the rule its old cells find leaders again, and it fails.
 - The independent check's `forgotten_drain` lost sessions and gave wrong answers under load before the fix, and passed with it. Its `machine_with_etcd_lost` stages the cost.
-- The model has the rule `allow-for-erasure`. Without it the checker finds the loss, and with it 3,058,943 states have none. It had missed the bug because no test had both `--wipe` and `--erasures`.
+- The model has the rule `allow-for-erasure`. Without it the checker finds the loss, and with it 2,869,152 states have none. It had missed the bug because no test had both `--wipe` and `--erasures`.
 - Seed 704279667582 fails without the rule, passes with it, and is in `failed-seeds.txt`. The first 2,400 seeds with rollbacks pass.
 
 **The seeds with rollbacks were changed.** They demanded that every cell go on by itself, also in the state that is now known to be unsafe: 17 of the first 400 ended in the new wait. Their faults are the same.
-But if a disk has been lost or a voter has been off its roll, and a cell says that it waits for this reason, the calm now begins with `recover`. That must go on in place, and the whole history must still pass every check.
+But if a cell says that it waits for this reason, and the simulator's own record of the disks and the reboots bears that out (`may_hide_a_move`), the calm now begins with `recover`. That must go on in place, and the whole history must still pass every check.
 
 ## Attempts to break it
 
@@ -61,6 +64,28 @@ After the wipe, n1's old disk and n2's both say that n4 has never voted. So the 
 `nor_does_it_take_a_learner_for_one_if_a_muster_may_have_given_that_a_vote` fails without that. A drain has four on its roll, so its blank newcomer makes nobody wait.
 
 That count holds only if a muster on a roll of four makes four voters. One with a stand-in made three, so now the voter that it does without keeps its vote (`keep_stood_in`). Until the leader has removed one, commits need
-all three that are left. That case was found by reading, and has only a unit test. Neither of these two rules is in the model.
+all three that are left. That case was found by reading. It has a unit test, and [the model](#in-the-model) shows the loss.
 
 The first staging of the learner lost commits for another reason: [stand-ins-forgotten](stand-ins-forgotten.md).
+
+**Somebody else then broke it twice more,** in the simulator. Both tests are in `wipes.rs`, and failed first.
+
+- **After `recover`, no blank voter is needed.** n2 and n3 lose their disks, and `recover` goes on from n1, whose disk is copied then. The cell grows onto n4 and n5, and commits. They go down, etcd is wiped, n1 gets the copy, and n2 and n3 start
+  with empty folders. The only voter was n1, which is not blank, so the muster went on without the commit. Now it waits whenever the voters could have forgotten, blank or not, and `recover` accepts that state:
+  `an_old_disk_from_just_after_a_recovery_does_not_go_on_without_those_that_it_has_grown_to`. Its twin with a true disk is `a_lone_survivor_that_reboots_beside_a_wiped_etcd_can_be_recovered_again`.
+- **`recover` passed over the very node that the cell waited for.** In this bug's own scenario, n4 is in the old map, has no seat there, and is down. Without `--lost`, `recover` found "a majority is left", and would have given up the last commit.
+  On a doubted roll it now refuses until every node of the map answers or is named: `recover_does_not_pass_over_a_silent_node_to_which_a_seat_may_have_moved`. That also covers one that leads the cell behind a dead admin port.
+
+These did not break it. 1,200 random runs with three, four and five replicas had deaths, cuts, drains and reboots, and then a wipe, a minority of old or empty disks, emptied folders for replaced nodes, and sometimes a restart before the muster.
+They are weaker than their number: 92 went on, none of them short of a commit, 22 waited by this rule, 17 had no map to put back, and the rest waited for another reason. That test was not kept. 1,400 seeds with rollbacks passed under the simulator's own judge.
+
+Only read: a doubt ends only when a leader has the map's edition in its log, which takes a majority of the voters. And the second count can wait needlessly with four or five replicas, if the log's roll has only three nodes, one blank and one rebooted.
+
+## In the model
+
+The two rules for learners are `count-the-learners` and `keep-stood-in`, with `--newcomers`. Each loss takes about 25 steps on five nodes, which is too deep for a search from the start. So its test gives the steps up to the
+strike of the learner, and the checker finds the rest. With the first rule, nothing that can follow those steps loses a commit. With the second, the steps cannot be taken. Five replicas were not checked: the model has at most five nodes.
+
+At first the model erased nothing after a wipe, because it found a loss otherwise. A live voter of three is removed, and told to erase its replica. The map that is put back enrols it again, and a leader that has not applied the
+removal commits with it. Then the order arrives, and the leader loses its disk. But a real leader removes a live voter only from four, or by joint consensus, and a commit is then on two disks that stay. The model now keeps to
+that wherever it has both a wipe and erasures, and erases at any time. A move with an election, a wipe and an empty disk has no loss in 34,222,337 states.

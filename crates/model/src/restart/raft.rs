@@ -191,7 +191,7 @@ fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut
     let replicas = model.size.replicas;
     let removals = (old.voters - leader).iter().map(|node| old.voters - node);
     let removals = removals.filter(|voters| voters.majority() > replicas / 2 && voters.len() + 1 >= replicas);
-    // The runtime never goes below its seats by removing a voter that may still run. It matters only if that voter can be
+    // The runtime does not go below its seats by removing a voter that runs. That matters only if the voter can be
     // counted again, by a replica that has not applied the change.
     let is_exact = model.extras.newcomers || model.extras.wipe && model.size.erasures;
     let removals =
