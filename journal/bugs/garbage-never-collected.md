@@ -58,8 +58,37 @@ Later runs did worse. Thirty players wrote at random through all three nodes, in
 | 44,000 | 2,098 | debug, with drift paced | five times | 6,937 | 1,469 |
 
 In the third run the last level alone held one and a half times the world. We think that objects which move between cells leave their old copies there, but did not check it. Those folders stopped growing in the third round, and ended at 4,931 MiB or less.
-Their peak came with a [storm of drifting objects](drift-storm.md). Even without that, a folder can take about three times what the node holds, so the sizing now says three, where it said two.
-**That is not settled.** In the fourth run two folders ended under 3,000 MiB, but the third ended at 6,372, and had grown in every round. Its peak was 3.3 times the world. We did not see its levels.
-Compaction goes by the tables' sizes, and a deletion is tiny. So the room of large objects that were deleted, or have left a cell, may come back only when more is written among them.
+Their peak came with a [storm of drifting objects](drift-storm.md). In the fourth run two folders ended under 3,000 MiB, but the third ended at 6,372, and had grown in every round.
+That led to the [second cause](#deletions-weighed-nothing). Those runs were not made again, so the sizing still says three times what a node holds.
 
 Dropping an erased replica's tables was part of the [runs against a model](store-halts-at-2gb.md#attempts-to-break-it).
+
+## Deletions weighed nothing
+
+Compaction goes by the tables' sizes, and a deletion is tiny. If little else was written among its keys, it never reached the last level, where its object lay. Each cell has its own range of keys, so each kept the room of the most that it had ever held.
+**A folder had no bound in terms of its world.** This is the store alone, with every size divided by 64, and 6,000 objects of 5,000 bytes. The figures are its tables, as multiples of those 30 MB:
+
+| | before | with a first form of the fix, which had twice the ballast |
+|---|--:|--:|
+| emptied and filled again at random, eight times | 1.2 to 1.4 | 1.2 to 1.3 |
+| all replaced by new objects in the same cell, five times | 1.3 | 1.3 to 1.5 |
+| all moved to another cell, once | 1.9 | 1.1 |
+| moved six times | 6.7 | 1.2 |
+| 50,000 objects of 450 bytes, all deleted, as a multiple of what they had been | 1.1 | 0.15 |
+
+Now a record that is deleted, or loses more than half of its bytes, gets *ballast* (`Batch::free`, in `objects/tree.rs`): deletions of keys beside it that never were, half as many bytes of them as it frees. They sink with it, and vanish in the last level.
+So the last level's garbage is at most about twice the levels above it, and those follow its size. By arithmetic, a tree of some gigabytes or more then takes under three times its objects, and a smaller one up to some hundred MiB more than that. No format has changed.
+
+We would have chosen the tables to merge by their deletions, but the engine's types for a strategy are private. Merging the whole tree would stall checkpoints for a time that grows with the world.
+
+**What it cost.** To delete an object, or move it away, now writes half as many bytes as it has. The first test below, at half of the real sizes, writes 2 GB and deletes 1.5: that took 55 s of processor time, and 34 s without the fix. The first form, whose keys were also shorter, was given up for its slowness. Tables of ballast keep about a 64th of their size in memory, by arithmetic. A bulk that is replaced is first read, for its size.
+
+**Tests.** `objects_that_move_from_cell_to_cell_leave_no_copies_behind` allows twice its world, and took 4.1 times without the fix. `objects_that_shrink_or_are_deleted_give_back_their_room_though_nothing_else_is_written` failed too. The first also passed with `UNZONED_SHRINK=2`, and the second with 1.
+
+**Limits,** from reading. Deletions that an older build wrote have no ballast. An object that a small delta cuts short keeps its bulk until half of what is left has changed, or it is deleted. An erased replica's deletions have no ballast, so the few tables that it shared with others may stay.
+
+## Erased while compaction was behind
+
+`an_erased_replica_gives_back_its_room_though_nothing_else_is_written` failed once on a crowded machine, with 3.8 MB left where it allows 3.1. The test was right. A fresh flush spans all keys, so it cannot be dropped with one replica.
+Up to ten were merged only after the drop, and then stayed. So a replica's keys are now swept once more, when compaction has next caught up. A restart in between forgets that.
+`a_cell_that_is_erased_while_compaction_is_behind_gives_back_its_room`, in `objects/mod.rs`, kept all of its bytes without the fix. The older test is unchanged.

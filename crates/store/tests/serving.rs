@@ -245,6 +245,35 @@ fn a_world_that_does_not_grow_does_not_fill_its_disk() {
 }
 
 #[test]
+fn objects_that_move_from_cell_to_cell_leave_no_copies_behind() {
+    let mut world = Growth::new();
+    let count = 200_000 / world.shrink;
+    world.write("pack", 0..count, 5000);
+    for cell in 2..5 {
+        world.delete("pack", 0..count);
+        world.turn_to(cell);
+        world.write("pack", 0..count, 5000);
+    }
+    world.assert_shrinks_to(2 * count * 5000);
+    assert_eq!(world.replica.objects().unwrap().len() as u64, count);
+}
+
+#[test]
+fn objects_that_shrink_or_are_deleted_give_back_their_room_though_nothing_else_is_written() {
+    for (before, after) in [(50_000, Some(600)), (400, None)] {
+        let mut world = Growth::new();
+        let bytes = (1 << 30) / world.shrink;
+        let names = 0..bytes / before as u64;
+        world.write("pack", names.clone(), before);
+        match after {
+            Some(after) => world.write("pack", names, after),
+            None => world.delete("pack", names),
+        }
+        world.assert_shrinks_to(bytes * 2 / 3);
+    }
+}
+
+#[test]
 fn an_erased_replica_gives_back_its_room_though_nothing_else_is_written() {
     let mut world = Growth::new();
     let count = 160_000 / world.shrink;

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::{Key, SLOTS};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{Result, Trouble};
 
@@ -11,6 +12,8 @@ const PREFIX_BYTES: usize = 11;
 /// Added to the slot in the key of an object's bulk. Heads change far more often, and are compacted without them.
 const BULK: u32 = 1 << 15;
 const _: () = assert!(SLOTS <= BULK);
+/// The most that one key of ballast adds to the beginning that it shares. Longer keys would bloat the tables' indexes.
+const BALLAST_BYTES: usize = 512;
 
 /// One whole set of a cell's objects. A snapshot is staged as a new one. Numbers are never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +76,17 @@ impl Generation {
     pub(super) fn end(self) -> Vec<u8> {
         Section::Object.key(self.0 + 1)
     }
+}
+
+/// Keys that sort next to an object's record, and take about so many bytes. Nothing has them, since no name has the byte 0xff.
+pub(super) fn ballast(record: &[u8], bytes: usize) -> impl Iterator<Item = Vec<u8>> {
+    let (near, hash) = (&record[..record.len().min(BALLAST_BYTES)], xxh3_64(record).to_be_bytes());
+    (0..bytes).step_by(BALLAST_BYTES).map(move |done| {
+        // The padding goes last, since tables store a shared beginning only once.
+        let mut key = [near, &[0xff], &hash, &(done as u32).to_be_bytes()].concat();
+        key.resize(key.len() + BALLAST_BYTES.min(bytes - done), 0);
+        key
+    })
 }
 
 pub(crate) fn number<N: TryFrom<u64>>(key: &[u8]) -> Result<N> {

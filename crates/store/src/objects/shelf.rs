@@ -71,10 +71,22 @@ impl Shelf {
             return Ok(());
         }
         let (had_head, had_bulk) = (head.is_some(), matches!(head, Some(Head::Split { .. })));
+        let head_bytes = match &head {
+            Some(Head::Whole(stored)) => stored.bytes.len(),
+            Some(Head::Split { .. }) => view.size(&self.0.head(key))?,
+            None => 0,
+        };
         let base = head.filter(|_| changes.needs_base()).map(|head| self.assemble(view, key, head));
         let merged = changes.merge(base.transpose()?).map_err(misfit(key))?;
-        if had_bulk && merged.as_ref().is_none_or(|stored| stored.bytes.len() < BULKY_BYTES) {
+        let bytes = merged.as_ref().map_or(0, |stored| stored.bytes.len());
+        if had_bulk && bytes < BULKY_BYTES {
             batch.delete(&self.0.bulk(key));
+        }
+        if had_bulk {
+            batch.free(&self.0.bulk(key), view.size(&self.0.bulk(key))?, bytes);
+        }
+        if bytes < BULKY_BYTES {
+            batch.free(&self.0.head(key), head_bytes, bytes);
         }
         match merged {
             Some(stored) => self.add(batch, key, &stored),

@@ -43,9 +43,23 @@ impl Growth {
 
     /// One checkpoint.
     pub fn write(&mut self, kind: &str, names: impl Iterator<Item = u64>, bytes: usize) {
+        let byte = (self.index + 1) as u8;
+        self.set(kind, names, Some(vec![byte; bytes].into()));
+    }
+
+    pub fn delete(&mut self, kind: &str, names: impl Iterator<Item = u64>) {
+        self.set(kind, names, None);
+    }
+
+    /// What follows is written to this cell.
+    pub fn turn_to(&mut self, cell: u32) {
+        self.replica = self.node.as_ref().unwrap().replica(cell).unwrap();
+    }
+
+    fn set(&mut self, kind: &str, names: impl Iterator<Item = u64>, value: Option<Bytes>) {
         self.index += 1;
-        let (names, value) = (BTreeSet::from_iter(names), Bytes::from(vec![self.index as u8; bytes]));
-        let objects = names.iter().map(|n| (Key::new(kind, &n.to_string()), Some(value.clone())));
+        let names = BTreeSet::from_iter(names);
+        let objects = names.iter().map(|n| (Key::new(kind, &n.to_string()), value.clone()));
         let job = CheckpointJob::for_tests(self.index, 1, objects.collect());
         self.replica.disk.submit(DiskRequest::Checkpoint(job));
         if self.replica.replies.recv_timeout(PATIENCE).is_err() {
