@@ -36,7 +36,7 @@ So a task cost 7% more CPU, and the slowest 1% took about half as long again. **
 
 Measured once each, on a crowded machine:
 
-- The store writes about 1.5 times the bytes, since [large values stay in its tables](bugs/garbage-never-collected.md). It also [scrubs](bugs/rot-goes-unnoticed.md) at up to 8 MiB a second.
+- The store writes about 1.5 times the bytes, since [large values stay in its tables](bugs/garbage-never-collected.md). To delete an object, or move it away, [writes half of its size](bugs/garbage-never-collected.md#deletions-weighed-nothing). The store also [scrubs](bugs/rot-goes-unnoticed.md) at up to 8 MiB a second.
 - Each update of a feed is [about two bytes longer](bugs/numbers-given-twice.md).
 - A node [hashes a key's text](bugs/colliding-names.md) at each lookup, and not once. That was not timed.
 - A `create` of a name that is not at hand [ends the attempt](bugs/zombie-create.md). A thousand of them take 6.6 s in a debug build, against 15 ms, unless they are prefetched.
@@ -67,7 +67,7 @@ Measured once each, on a crowded machine:
 - A node that leads over eight cells gives each [a smaller window](bugs/feed-storm.md) for its watchers.
 - One that leads over 16 [may queue 1 MiB more](bugs/feed-storm.md#with-hundreds-of-cells) for each, on each link, and other mail waits behind that.
 - Large idle objects [drift home more slowly](bugs/drift-storm.md). A lookup in the books' [large tables](bugs/slot-stalls-its-leader.md#tables-in-pieces) takes about half as long again.
-- After an election, `stuck` [may fail, and `cancel --task` wait,](bugs/stuck-list-forgotten.md#after-an-election) for up to 35 s.
+- After an election in any cell, `stuck` [may fail, and `cancel --task` wait,](bugs/stuck-list-forgotten.md#after-an-election) for up to 35 s.
 - A watch [shows nothing](bugs/stuck-asks.md) while its right cannot be confirmed.
 - A node whose disk was [often behind](bugs/slow-disk-keeps-the-lead.md) gets its leads back 20 s after that has ended. A slot that is handed over [in pieces](bugs/slot-stalls-its-leader.md) has two records for each key at its old home.
 - A lead [does not go back to its place](bugs/handover-restarts-snapshot.md) while a snapshot is pulled from it.

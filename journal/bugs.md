@@ -24,7 +24,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. Players who ignore `busy` stay late until their own backlog has been answered, which outlasted two runs of `overload cheap` ([111](111-suspicions.md#not-settled)).
-- The room of large objects that are deleted, or move to another cell, may come back late: one folder of three was still growing at three times its world ([garbage-never-collected](bugs/garbage-never-collected.md#attempts-to-break-it)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases. The planner would move their sound replicas only if that lasted a minute ([111](111-suspicions.md#not-settled)).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
 - A player who can fill a `HashMap` inside a tagged, untagged or flattened type to near 1 MiB might make those who write that object runaways ([free-bytes](bugs/free-bytes.md#attempts-to-break-it)).
@@ -121,6 +120,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `02db422` | `a_newer_field_is_noticed_however_serde_hides_it` demanded that its flattened struct be refused, not read. | **The old test was right, and is back unchanged.** That struct has no room for a skipped field, so the runtime can now tell that it is sound. The expected failure that had taken its place passed then, and was given a struct with padding. |
 | `02db422` | The expected failure of `skipped-looks-renamed` has its object written by the newer type, not planted. | **The old test was wrong, and the new one is as strict.** It stores the same bytes today, and has the same demand. But a cure would have to store more, and another test demands that such planted bytes be refused. |
 | `02db422` | Two expected failures of `renamed-out-of-sight` became ordinary tests. | **Stricter.** They have the same objects, and one now also demands the message, and that the sound object be read. |
+| `30c2496` | `no_piece_of_a_handover_moves_all_the_records_before_it`, an expected failure until then, asks how large the tables' largest part is, not whether the one table has grown. | **As strict, or stricter.** The old question has no meaning for a table in pieces. The keys and the limit are the same, it now holds at every step and for the titles too, and a table in one part would fail it. Neither counts the lists of the pieces, which are 128 times shorter. |
 
 ### Since fc20509
 

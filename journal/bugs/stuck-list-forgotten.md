@@ -21,7 +21,11 @@ On three real nodes with twelve stuck timers, 2.5 s after one node was killed, t
 A new leader's books do say which alarms have been put off. It now names those of which it knows nothing yet, for a minute at most. `stuck` counts them, says that there may be more, and fails, as it does for a silent cell.
 `cancel --task` waits up to 35 s for them. They are never shown or cancelled, since they may only have been late. No encoding has changed.
 
-This misses a timer whose alarm is on a sheet, or in another cell than the one that tried it and then held an election.
+Somebody else then staged two gaps in the simulator. With alarms on sheets, 21 of 40 timers passed for all. With timers that had followed their slots to a new cell, whose leader then crashed, 5 of 40 did.
+So a leader now also looks at its alarms when it hears of a new leader in another cell, once a second at most. And if a sheet is then due within 33 s, it says for that long that there may be more, whatever is on the sheet.
+The two tests are named `a_list_of_stuck_tasks_does_not_pass_for_whole_…`, and each failed without its rule.
+
+By reading, the list can still be short without saying so until that news has come, or if a stuck alarm is on a sheet that is being opened in another cell just then.
 
 ## What it cost
 

@@ -428,6 +428,36 @@ fn a_world_bears_no_more_cells_than_its_map_can_remember_and_its_nodes_can_still
 }
 
 #[test]
+fn drains_end_and_dead_nodes_are_replaced_whenever_the_last_birth_comes() {
+    for births_left in 0..8 {
+        for steps_between in [0, 2, 5, 50] {
+            let mut world = World::opened("abc", 3);
+            world.map.births = 60_000 - births_left;
+            for (old, zone) in (1..=6).zip("abcabc".chars()) {
+                world.join(zone, if old < 4 { 1 } else { 6 });
+                for _ in 0..steps_between {
+                    world.pass(1);
+                    world.catch_up();
+                }
+                world.drain([old]).unwrap();
+                world.reshape();
+                assert!(
+                    world.map.member(NodeId(old)).is_none(),
+                    "{births_left}, {steps_between}: n{old} stays"
+                );
+            }
+            world.lose(&[7]);
+            world.join('a', 4);
+            world.heal();
+            world.reshape();
+            assert!(world.cells().all(|seats| seats.len() == 3 && !seats.contains(&NodeId(7))));
+            assert_eq!((world.map.births, world.map.cells.len()), (60_000, world.map.wanted_cells()));
+            assert!(world.map.cells.values().all(|wish| wish.stage == Stage::Open));
+        }
+    }
+}
+
+#[test]
 fn larger_machines_get_more() {
     let mut world = World::opened("aaaaaa", 3);
     [8, 8, 1].into_iter().for_each(|share| world.join('a', share));

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use unzoned_api::Key;
 
+use crate::leader::SHEET_KIND;
 use crate::state::books::{Alarm, Books};
 use crate::{CellId, Now};
 
@@ -14,6 +15,8 @@ use crate::{CellId, Now};
 const MAX_STUCK: usize = 1024;
 /// Twice the longest pause between two tries. One that has not been tried for so long is in another cell, or gone.
 const LAPSES_MS: u64 = 60_000;
+/// By then every alarm that was put off has rung again.
+const REFILL_MS: u64 = 33_000;
 /// A list that is passed on must fit in a packet.
 const MAX_WHY_BYTES: usize = 1024;
 
@@ -43,8 +46,10 @@ pub(crate) struct StuckTasks {
     by_anchor: BTreeMap<Key, Stuck>,
     /// By account, those that came when there were [`MAX_STUCK`] already.
     latecomers: BTreeMap<SmolStr, Key>,
-    /// When the lead was taken, and the alarms that had been put off by then, and of which nothing is known since.
+    /// When a lead last changed hands, and the alarms that had been put off by then, and of which nothing is known since.
     inherited: (u64, BTreeMap<Key, u64>),
+    /// A sheet that was then soon due, and so may have had more of them.
+    inherited_sheet: Option<Alarm>,
     /// How many tasks have got nowhere, players' among them.
     count: u64,
 }
@@ -86,6 +91,15 @@ impl StuckTasks {
         let put_off = books.alarms().iter().filter(|(_, ring)| ring.tries > 0);
         self.inherited =
             (now.wall_ms(), put_off.map(|(alarm, _)| (alarm.key.clone(), alarm.due_ms)).collect());
+        let mut soon = books.alarms().keys().filter(|alarm| alarm.due_ms < now.wall_ms() + REFILL_MS);
+        self.inherited_sheet = soon.find(|alarm| alarm.key.kind() == SHEET_KIND).cloned();
+    }
+
+    /// Our alarms may have been tried, and listed, in that cell. Such news comes in bursts, and one look does for a burst.
+    pub fn handle_new_leader_elsewhere(&mut self, now: Now, books: &Books) {
+        if self.inherited.0.abs_diff(now.wall_ms()) >= 1000 {
+            self.inherit(now, books);
+        }
     }
 
     /// The list, and then the tasks that are [untried](Stuck::is_untried).
@@ -97,7 +111,8 @@ impl StuckTasks {
                 && !self.by_anchor.contains_key(key)
                 && books.alarms().contains_key(&Alarm { due_ms, key: key.clone() })
         });
-        all.extend(inherited.iter().map(|(key, &due_ms)| {
+        let sheet = self.inherited_sheet.as_ref().filter(|_| since_ms.abs_diff(now.wall_ms()) < REFILL_MS);
+        all.extend(inherited.iter().chain(sheet.map(|it| (&it.key, &it.due_ms))).map(|(key, &due_ms)| {
             let (task, caller, why) = Default::default();
             Stuck { anchor: key.clone(), task, caller, due_ms, cell: books.here(), tried_ms: 0, why }
         }));

@@ -1,5 +1,6 @@
 //! Tasks that make up their objects' names, never settle, or set timers by the thousand.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use unzoned_api::Key;
@@ -338,5 +339,71 @@ fn a_cell_retires_while_its_timers_are_stuck_and_each_runs_once_afterwards() {
         stage.cluster.refuse(0);
         stage.run_for(32 * SECOND);
         assert_eq!(answer(stage, player, Unruly::Count(200)), "committed");
+    });
+}
+
+/// What `stuck` makes of all leaders' answers: the tasks that it lists, and whether it says that there may be more.
+fn survey(stage: &mut Stage) -> (BTreeSet<Key>, bool) {
+    let cells = Vec::from_iter(stage.cluster.layout().cell_ids());
+    stage.until("leaders", |world| cells.iter().all(|&cell| world.cluster.leader(cell).is_some()));
+    let all = cells.into_iter().flat_map(|cell| stage.ask_for_stuck(cell));
+    let (untried, tried): (Vec<_>, Vec<_>) = all.partition(|it| it.is_untried());
+    let listed = BTreeSet::from_iter(tried.into_iter().map(|it| it.anchor));
+    let may_be_more = untried.iter().any(|it| !listed.contains(&it.anchor));
+    (listed, may_be_more)
+}
+
+/// Once they have backed off, each leader crashes in turn.
+fn check_that_no_short_list_passes_for_whole(stage: &mut Stage, stuck: usize) {
+    stage.run_for(70 * SECOND);
+    for cell in Vec::from_iter(stage.cluster.layout().cell_ids()) {
+        let (listed, may_be_more) = survey(stage);
+        assert_eq!((listed.len(), may_be_more), (stuck, false), "before the crash in {cell}");
+        let node = stage.leader(cell);
+        [Fault::Crash(node), Fault::Start(node)].into_iter().for_each(|fault| stage.apply(fault));
+        for _ in 0..20 {
+            stage.run_for(2 * SECOND);
+            let (listed, may_be_more) = survey(stage);
+            assert!(listed.len() == stuck || may_be_more, "{} of {stuck} pass for all", listed.len());
+        }
+        stage.run_for(30 * SECOND);
+    }
+}
+
+#[test]
+fn a_list_of_stuck_tasks_does_not_pass_for_whole_while_their_alarms_are_on_sheets() {
+    play_with(Config { alarms_in_memory: 16, ..Config::default() }, 3, 3, |stage| {
+        let player = stage.player_in(A);
+        stage.cluster.refuse(100);
+        assert_eq!(
+            answer(stage, player, Unruly::Flood { timers: 40, after_ms: 100, spread_ms: 100 }),
+            "committed"
+        );
+        check_that_no_short_list_passes_for_whole(stage, 40);
+        stage.cluster.refuse(0);
+    });
+}
+
+#[test]
+fn a_list_of_stuck_tasks_does_not_pass_for_whole_when_they_are_tried_in_other_cells() {
+    play(3, 3, |stage| {
+        let player = stage.player_in(A);
+        // Keys are minted in one slot after another, and a cell gives its last slots away.
+        for _ in 0..9 {
+            let flood = Unruly::Flood { timers: 500, after_ms: 100, spread_ms: 100 };
+            assert_eq!(answer(stage, player, flood), "committed");
+            stage.run_for(SECOND);
+        }
+        stage.cluster.refuse(100);
+        let flood = Unruly::Flood { timers: 40, after_ms: 60_000, spread_ms: 100 };
+        assert_eq!(answer(stage, player, flood), "committed");
+        stage.run_for(30 * SECOND);
+        // Some timers follow their slots to a new cell, and their alarms stay.
+        stage.apply(Fault::Resize(stage.leader(C), 2));
+        stage.until("a new cell", |world| world.cluster.layout().stage(D) == Some(unzoned_cell::Stage::Open));
+        stage.run_for(70 * SECOND);
+        assert!(!stage.ask_for_stuck(D).is_empty());
+        check_that_no_short_list_passes_for_whole(stage, 40);
+        stage.cluster.refuse(0);
     });
 }

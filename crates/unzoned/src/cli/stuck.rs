@@ -117,7 +117,7 @@ impl Listing {
         );
         ensure!(
             self.untried == 0,
-            "there may be more, since new leaders have yet to list {} that had been put off. Ask again in {} s",
+            "there may be more, since new leaders have yet to try {} or more that were waiting. Ask again in {} s",
             self.untried,
             REFILL.as_secs()
         );
