@@ -7,6 +7,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | bug | its test |
 |---|---|
 | [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` |
+| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
 | [late-resume](bugs/late-resume.md#limits) | `a_resume_without_a_number_that_a_proxy_has_held_back_runs_no_task` |
@@ -98,6 +99,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `operate.py`, `restore` | A try that finds no node waits until the crashed ones have been started. | **The old check was wrong, and the new one is as strict.** It spent its tries while it had every node down itself. There are still four, with the same limits, and a world that is not filled still fails the audit. |
 | `Fact::ReadInTime` | With advances, the model judges an owner's read at the instant at which it ran, and not at its commit. | **The old rule was wrong for advances, and the new one still demands strict serializability.** That instant lies between request and answer. A value that is old by then is judged as before, an uncommitted one is still caught, and nothing changes without advances or for copies. Two tests of removed rules got new traces, and still find a stale read. The model has one object, so it says nothing of a task that reads this one and writes another. |
 | `34b11cc` | The two tests of `chaos/tests/faults/rebuild.rs` above became three. | **The old tests were wrong, and the new ones are stricter.** Each named node must ask for exactly one other, and the cell must then commit a new list, in two of them without the lost node. But only the first of the three power cuts is shown to come during the rebuild, and `commit` tries again after any rejection, not only `unavailable`. They were read, and not run. |
+| `5306819`, `f78fb12` | A helper of the gateway's tests of rates takes a reply, and the node's test game has one more task and a view. | **As strict.** The old tests pass the same empty reply, and no assertion changed. The rest are new tests. |
 | `relayed_by` | It takes the next call if the sender has given one up. | **The old helper was wrong, and the new one is a little gentler.** A sender may give up a call that a slow test has not answered. The call's names and the tests' assertions are unchanged. But every failed handshake is passed over, not only a closed one: a sender that spoils its first call passes, and one that spoils all hangs the test. |
 | `978af4c` | The scenario of the deposed leader's receipt cuts the successor's `Want`. | **The old staging was wrong, and the new one is stricter.** Without the cut the scenario passes even with `receipt-before-commit` planted. With it, it passes without the bug and breaks a promise with it. Both were run. |
 | `gateway/src/tests/transcripts.rs` | The older transcripts run with `early_below` 1. | **They were not wrong, but describe what is no longer the default, and they are as strict only about that.** No line of them changed. With the default of 8, 6 of the 34 at `978af4c` fail, among them those of `busy` from a cell, late tasks, acks and repeats. The new transcripts cover early tasks and their refusal, but not late tasks or repeats among them. Those are left to the simulator and [the independent check](../docs/independent-check.md). |
@@ -183,7 +185,9 @@ write the change checks it. These verdicts come from reading the changes to test
 | `losses.recover_if_asked` | `blackout` and `window` run `recover` if they have wiped etcd, emptied a disk and rebooted another node, and a cell says that its replica may have been moved. | **The old demand was unsafe, and the new one is gentler** in that one state, which is that of [moved-seat-forgotten](bugs/moved-seat-forgotten.md#what-it-cost). The world must then go on in place, and the judge allows nothing to be lost. Without the reboot no operator comes. Nobody else has read it yet. |
 | `large_world` | In its first two rounds a leader may have a cell's size more memory for each snapshot that another node has begun, up to the number of cells that it has led. | **The old check was wrong, and the new one is gentler** only if a snapshot begins. It assumed that none does without a fault. In seed 54202, on a crowded machine, a follower began 13, and a leader had 753 MiB where 708 were allowed. [configuration.md](../docs/configuration.md) allows that log, and more. Nobody else has read it yet. |
 | `b8fd5de` | The link tests' map is `opened`. | **As strict.** Only the new briefing reads that, and no assertion changed. |
-| `dbfb7ba`, seeds from 791,000,000,000 | After stalls in 6 of 200 seeds and 1 of 600, the rebooted node returns only after the death, and the death waits until all know of the strike. | **It changed a workload after failures, and is gentler.** The first wait is needed for safety. The second's cause is a guess. Both are cases of [the open bug](bugs/death-and-reboot.md#what-is-left), but the README and the guarantees said that the cell would go on, and have been corrected. Neither has an expected failure of its own. The seeds are new, and at least 10 of the first 20 must draw the death. |
+| `dbfb7ba`, seeds from 791,000,000,000 | After stalls in 6 of 200 seeds and 1 of 600, the rebooted node returns only after the death, and the death waits until all know of the strike. | **It changed a workload after failures, and is gentler.** The first wait is needed for safety. The second's cause is a guess. Both are cases of [the open bug](bugs/death-and-reboot.md#what-is-left), but the README and the guarantees said that the cell would go on, and have been corrected. Neither has an expected failure of its own. The seeds are new, and at least 10 of the first 20 must draw the death. **Since undone:** both stalls are cured, and the seeds no longer ask who vouches. |
+| `planted.rs`, musters on an old roll | They may also be found out by a player who resumes, and whose commit is gone. | With the new timing of rolls and promotions that check came first. Each is the harm that the rule prevents. Nobody else has read this yet. |
+| `die_beside_a_reboot` and `death_in_replacement`, again | The first excuses a wait only after a fault that can end a vigil, and judges each cell by itself. The second is repeated until its death has come while the voters change, and fails if none of eight has. | **Stricter,** with the same seeds and faults. The first now also excuses a death that is early only in another cell than the first, which it wrongly did not. Nobody else has read this yet. |
 | `9231ba7` | `blackout` waits for the dead node if a second disk was emptied and etcd restarted. | **The old demand was unsafe** where a cell seats both nodes: no majority has data, and a restart of etcd looks like a restore. **The new one is gentler than it has to be** with `--rebuild`, where the dead node may have been replaced, or share no cell with the other. Progress and a sound history are still demanded once it is back. |
 | the independent check, from `da82160` to `f83ea94` | Three expected failures must pass. `most_memory` passes on its job's errors. Upgrades have more types and a new task. `node_returns` turns Python's collector off. | **Stricter, and the last is as strict:** its limits are the same, and the collector's pauses no longer raise the baseline either. |
 | `cf7f924` | `renames.rs` has one bag of boxed items, not a bag for each type. | **As strict.** It has the same four builds, seven shapes, four containers, 48 cases and excuses. Sets are now ordered by an item's meaning, which is the order that was derived before. |
