@@ -29,4 +29,5 @@ Several leads changed in both runs, which begins the five minutes again.
 
 ## Attempts to break it
 
-None yet. A disk that is slow to read lets more sweeps begin before the first is paid for.
+Somebody else only read it. A drain or a retiring cell does not wait for drift: the mover sends their guests home at its own rate, and never asks whether they may drift.
+A disk that is slow to read lets more sweeps begin before the first is paid for. That is 32 objects for each 25 ms that a read takes, and drift then pauses for as long as they cost, up to five minutes.

@@ -55,3 +55,5 @@ The queue now has room for the windows, and for one largest object from each cel
 The links were idle within 31 s, of which the values need 21. But a bystander's payment took up to 8 s meanwhile, behind that queue. A window that a node's cells really share would be better. It needs state that they share, and fair turns between their threads.
 
 `the_feeds_of_many_leaders_fit_though_each_goes_a_value_beyond_its_window` fails with the fixed limit.
+
+Somebody else only read that change, and found no fault. A link to a node that takes nothing can now hold 1 MiB for each cell that is led here, which `--memory` does not count.

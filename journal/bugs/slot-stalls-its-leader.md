@@ -84,3 +84,5 @@ that every guest at home has a title, and that no title is of another cell's slo
 - Two backups that `fc20509` took of a world that grew and shrank were restored by that build, and passed the check (9303).
 
 By reading, a new leader sends no title twice, but logs all of the slot's stored keys again. So a crowded slot moves only if one leader lasts through all its pieces.
+
+Somebody else only read `Table`, with empty tables, equal hashes and a record that is swapped with itself in mind, and found no fault. Its hash has no secret, so keys can be aimed at one shard. That one then grows as a whole, but has only eight bytes for each.
