@@ -121,7 +121,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `02db422` | `a_newer_field_is_noticed_however_serde_hides_it` demanded that its flattened struct be refused, not read. | **The old test was right, and is back unchanged.** That struct has no room for a skipped field, so the runtime can now tell that it is sound. The expected failure that had taken its place passed then, and was given a struct with padding. |
 | `02db422` | The expected failure of `skipped-looks-renamed` has its object written by the newer type, not planted. | **The old test was wrong, and the new one is as strict.** It stores the same bytes today, and has the same demand. But a cure would have to store more, and another test demands that such planted bytes be refused. |
 | `02db422` | Two expected failures of `renamed-out-of-sight` became ordinary tests. | **Stricter.** They have the same objects, and one now also demands the message, and that the sound object be read. |
-| `30c2496` | `no_piece_of_a_handover_moves_all_the_records_before_it`, an expected failure until then, asks how large the tables' largest part is, not whether the one table has grown. | **As strict, or stricter.** The old question has no meaning for a table in pieces. The keys and the limit are the same, it now holds at every step and for the titles too, and a table in one part would fail it. Neither counts the lists of the pieces, which are 128 times shorter. |
+| `30c2496` | `no_piece_of_a_handover_moves_all_the_records_before_it`, an expected failure until then, asks how large the tables' largest part is, not whether the one table has grown. | **As strict, or stricter.** The old question has no meaning for a table in pieces. The keys and the limit are the same, it now holds at every step and for the titles too, and it failed when the index was made one shard. Neither counts the lists of the pieces, which are 128 times shorter. |
 | `0ae502c` | The test of two panics in one drop runs on a real node, and expects its read to be a `runaway`. | **Stricter.** Only a node outlives an abort within a task. The old test asked only that its process end without a signal, and would have passed had the read failed. The new one has the same object, and also demands an explicit error, a deletion, and a node that goes on serving. It fails with the fix taken out. |
 | `63c7314` | The property test of untagged enums lets a change pass if the first build's write left the bytes as they were. | **The old test was wrong, and the new one is as strict.** Equal bytes have lost nothing, which is all that it asserts. |
 | `79295c8` | The test of a struct like an untagged variant calls its other field `chest`, not `spare`, and drops an unused variant. | **Stricter.** The struct is now stored first, so its answer is there to be shared. |
