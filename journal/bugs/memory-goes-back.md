@@ -34,7 +34,7 @@ loses nothing, except during a change of voters.
 **The fix of [death-and-reboot](death-and-reboot.md#what-it-cost) widened this.** If the second replica had rebooted while it was off the roll, the cell used to wait for the third, and kept the commit. Now it goes on and loses it, if the
 resumed process has kept its connection to etcd and its lease. We kept that fix, because a routine reboot and a death would otherwise need `recover`, and because an ordinary failover loses the commit in the same run.
 
-Nothing that we know of is left to try:
+For a snapshot, nothing that we know of is left to try:
 
 | idea | what became of it |
 |---|---|
@@ -64,6 +64,12 @@ Nothing that we know of is left to try:
 - **Expected to fail:** `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on` and `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`.
 
 ## Attempts to break it
+
+**A wiped etcd is no witness, and then no snapshot is needed.** The model found this with `--switches 2 --wipe`. n3 is down and off the roll. n2 is moved to another machine, and n1 and n2 hold a muster and commit. n1 goes down, etcd is wiped,
+n2 goes back to its first machine, and n3 returns. Those two put back a map that knows of no muster, and elect a leader. `identities_from_before_a_muster_elect_no_leader_though_etcd_has_forgotten_it` shows it, and is expected to fail.
+
+One cure is left to try for this case: while a roll is doubted, a node that the log has struck off is not counted again. With that the model found no loss in 5,284,957 states, without stand-ins. With them the search did not finish.
+Its cost would be that a cell with one node dead and one just back needs `recover` after a wipe, since the two states are the same to those who are left.
 
 A leader that is resumed with its process lost commits with every node up: see [resumed-leader-forks-its-log](resumed-leader-forks-its-log.md).
 

@@ -23,7 +23,10 @@ Two of its three voters are gone then, which is more than the promises cover.
 
 ## Tests
 
-`two_voters_of_three_that_were_away_lose_no_commit_when_they_return_to_a_wiped_etcd` failed before. It was not staged on real processes. The model does not have the rule, and none of its tests has both `--wipe` and `--stand-ins`.
+`two_voters_of_three_that_were_away_lose_no_commit_when_they_return_to_a_wiped_etcd` failed before. It was not staged on real processes.
+
+The model has the rule as `end-the-group`, and finds the loss without it. With its first form, that the absent are no quorum, it finds another: they have not applied the last change, and are a quorum of the membership before.
+That is `end-the-group-before`. With both, a rebuild with two musters, a wipe, a bad disk and erasures has no loss in 18,181,003 states.
 
 ## Attempts to break it
 
