@@ -45,6 +45,8 @@ struct Health {
     probed_at: Time,
     /// When it last answered something other than tasks, which says nothing of its queue.
     reached_at: Time,
+    /// When the gateway last changed the name on its postmarks.
+    renamed_at: Time,
 }
 
 impl Cells {
@@ -117,7 +119,7 @@ impl Cells {
                 health.silent_since = sent_at;
             }
             health.timeouts = health.timeouts.saturating_add(1);
-            self.routes.doubt(now, cell);
+            self.try_another_way(now, cell);
         }
     }
 
@@ -129,7 +131,19 @@ impl Cells {
     /// Something other than tasks has gone unanswered since `sent_at`. It moves the route, and holds nobody back.
     pub fn doubt(&mut self, now: Time, cell: CellId, sent_at: Time) {
         if self.health.get(&cell).is_none_or(|health| health.heard_at.max(health.reached_at) <= sent_at) {
-            self.routes.doubt(now, cell);
+            self.try_another_way(now, cell);
+        }
+    }
+
+    /// If this machine has gone back to a snapshot, the cell takes its packets for copies of those that it has forgotten.
+    /// So a long silence brings a new name. A leader remembers each, so the next comes only when the silence has doubled.
+    fn try_another_way(&mut self, now: Time, cell: CellId) {
+        self.routes.doubt(now, cell);
+        let health = self.health.entry(cell).or_default();
+        let since = health.heard_at.max(health.reached_at);
+        if now - since >= self.unreachable_after.max(2 * (health.renamed_at - since)) {
+            health.renamed_at = now;
+            self.routes.take_alias(cell, now.0);
         }
     }
 

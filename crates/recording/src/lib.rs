@@ -16,5 +16,5 @@ mod tape;
 
 pub use recorder::{Losses, Recorder};
 pub use source::{BadBatch, Hole};
-pub use spool::{Ask, LEASE_US, Occupied, Spool};
+pub use spool::{Ask, LEASE_US, Occupied, STANDSTILL_US, Spool};
 pub use tape::{Sent, Tape};

@@ -106,6 +106,14 @@ impl Recorder {
         self.splicer.pop(u64::MAX)
     }
 
+    /// When nodes stood still in that time. A pause loses nothing, but a machine may have gone back to a snapshot.
+    pub fn standstills(&self, wanted_us: Range<u64>) -> Vec<Hole> {
+        let all = self.sources.iter().flat_map(|(node, source)| {
+            source.standstills.iter().map(|it| Hole { node: node.clone(), during_us: it.clone() })
+        });
+        all.filter(|it| it.during_us.start < wanted_us.end && wanted_us.start < it.during_us.end).collect()
+    }
+
     /// What is lacking of the time that was to be recorded. Ask once all has been drained.
     pub fn losses(&self, wanted_us: Range<u64>) -> Losses {
         let Splicer { missing, maybe_earlier, .. } = self.splicer;

@@ -31,6 +31,8 @@ pub(crate) struct Source {
     pub advanced_at_us: u64,
     pub holes: Vec<Range<u64>>,
     pub dropped: u64,
+    /// Further ones widen the last, as with holes.
+    pub standstills: Vec<Range<u64>>,
 }
 
 struct Take {
@@ -91,6 +93,9 @@ impl Source {
             |at_us: u64| (at_us as i128 + offset_us).min(exchange_us.end as i128).max(earliest_us) as u64;
 
         tasks.iter_mut().for_each(|sent| sent.at_us = ours(sent.at_us));
+        for it in batch.standstills_us {
+            widen_or_add(&mut self.standstills, ours(it.start)..ours(it.end));
+        }
         self.dropped = self.dropped.saturating_add(batch.dropped.saturating_sub(take.dropped));
         (take.next, take.dropped) = (batch.next, batch.dropped);
         if let Some(until_us) = batch.until_us.map(ours) {
@@ -106,11 +111,15 @@ impl Source {
     }
 
     pub fn miss(&mut self, during_us: Range<u64>) {
-        let is_full = self.holes.len() >= MAX_HOLES;
-        match self.holes.last_mut() {
-            _ if during_us.is_empty() => {}
-            Some(last) if is_full || during_us.start <= last.end => last.end = last.end.max(during_us.end),
-            _ => self.holes.push(during_us),
-        }
+        widen_or_add(&mut self.holes, during_us);
+    }
+}
+
+fn widen_or_add(times: &mut Vec<Range<u64>>, during_us: Range<u64>) {
+    let is_full = times.len() >= MAX_HOLES;
+    match times.last_mut() {
+        _ if during_us.is_empty() => {}
+        Some(last) if is_full || during_us.start <= last.end => last.end = last.end.max(during_us.end),
+        _ => times.push(during_us),
     }
 }

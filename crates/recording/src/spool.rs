@@ -4,6 +4,7 @@
 //! node that restarts takes part again by itself, and a recorder that dies leaves nothing running.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ use crate::Tape;
 
 /// A node that is not asked for this long stops recording, and forgets what it holds.
 pub const LEASE_US: u64 = 10_000_000;
+/// A node at which no tape is collected for longer has stood still. It cannot tell a pause from a return to a snapshot.
+pub const STANDSTILL_US: u64 = 200_000;
 /// With this much waiting for the recorder, tapes are dropped.
 const MAX_BYTES: usize = 64 << 20;
 /// No chunk is added to a batch of this size.
@@ -37,6 +40,7 @@ pub(crate) struct Batch {
     pub dropped: u64,
     pub next: u64,
     pub chunks: Vec<Bytes>,
+    pub standstills_us: Vec<Range<u64>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -69,6 +73,8 @@ struct Chunk {
     bytes: Bytes,
     /// The chunks before it hold all that was admitted until then.
     preceded_until_us: Option<u64>,
+    /// The node stood still just before it.
+    standstill_us: Option<Range<u64>>,
 }
 
 impl Spool {
@@ -81,18 +87,23 @@ impl Spool {
     pub fn collect(&mut self, now_us: u64, gateway: u16, tape: &mut Option<Tape>) {
         self.expire(now_us);
         let preceded_until_us = self.collected_until_us();
+        let latest_us = self.gateways.values().copied().max().flatten();
+        let standstill_us =
+            latest_us.filter(|at_us| now_us > at_us + STANDSTILL_US).map(|at_us| at_us..now_us);
         let collected_at_us = self.gateways.entry(gateway).or_default();
         let Some(take) = &mut self.take else { return *tape = None };
         *collected_at_us = Some(now_us);
         // Even an empty one, so that a machine which goes back to before its first tape has forgotten a chunk.
         let is_first = tape.is_none();
-        let Tape { bytes, tasks, dropped } = tape.replace(Tape::default()).unwrap_or_default();
+        let Tape { mut bytes, tasks, dropped } = tape.replace(Tape::default()).unwrap_or_default();
         take.dropped += dropped;
         if take.bytes >= MAX_BYTES {
             take.dropped += tasks;
-        } else if tasks > 0 || is_first {
+            bytes = Vec::new();
+        }
+        if !bytes.is_empty() || is_first || standstill_us.is_some() {
             take.bytes += bytes.len();
-            take.chunks.push_back(Chunk { bytes: bytes.into(), preceded_until_us });
+            take.chunks.push_back(Chunk { bytes: bytes.into(), preceded_until_us, standstill_us });
         }
     }
 
@@ -111,7 +122,8 @@ impl Spool {
         }
         let collected_until_us = self.collected_until_us();
         let take = self.take.get_or_insert_with(|| Take {
-            id: fresh_id,
+            // Dice that have gone back may give the id of a take that the node has forgotten.
+            id: fresh_id.wrapping_add(u64::from(fresh_id == ask.take)),
             recording: ask.recording,
             ..Take::default()
         });
@@ -135,6 +147,11 @@ impl Spool {
             until_us,
             dropped: take.dropped,
             next: take.first + chunks.len() as u64,
+            standstills_us: take
+                .chunks
+                .range(..chunks.len())
+                .filter_map(|it| it.standstill_us.clone())
+                .collect(),
             chunks,
         };
         take.sent = take.sent.max(batch.next);

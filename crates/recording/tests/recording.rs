@@ -235,3 +235,34 @@ fn a_first_answer_that_was_slow_is_not_taken_for_a_clock_that_has_lost_time() {
     }
     assert_eq!(recorder.losses(3_000 * MS..3_100 * MS), Losses::default());
 }
+
+/// Its dice have gone back too, so it draws the id of the take that it has forgotten.
+#[test]
+fn a_node_that_goes_back_to_before_a_recording_does_not_pass_its_new_take_off_as_the_old() {
+    let mut rig = Rig::new();
+    rig.admit(0, "x", 1);
+    let ask = rig.recorder.ask(rig.now_us, "a");
+    rig.nodes[0] = Node::default();
+    let batch = rig.nodes[0].spool.handle_ask(rig.now_us, ask, ask.take).unwrap()();
+    rig.recorder.handle_batch("a", rig.now_us..rig.now_us, &batch).unwrap();
+    let (trace, losses) = rig.finish();
+    assert!(trace.is_empty() && !losses.holes.is_empty(), "a task was lost in silence");
+}
+
+#[test]
+fn a_node_that_goes_back_a_second_while_its_clock_runs_on_is_said_to_have_stood_still() {
+    let [mut rig, mut snapshot] = [(); 2].map(|()| Rig::new());
+    rig.nodes[1].is_deaf = true;
+    rig.pass(500 * MS);
+    rig.admit(1, "x", 1);
+    let admitted_us = rig.now_us;
+    rig.pass(500 * MS);
+    rig.nodes[1] = Node { is_mute: true, ..std::mem::take(&mut snapshot.nodes[1]) };
+    rig.pass(300 * MS);
+    rig.nodes[1].is_mute = false;
+    rig.pass(300 * MS);
+    let said = rig.recorder.standstills(rig.began_us..rig.now_us);
+    let covers = |it: &Hole| it.node == "b" && it.during_us.contains(&admitted_us);
+    assert!(matches!(&said[..], [only] if covers(only)), "a task was lost in silence: {said:?}");
+    assert_eq!(rig.finish(), (String::new(), Losses::default()));
+}

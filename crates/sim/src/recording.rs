@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use unzoned_cell::NodeId;
-use unzoned_recording::{Recorder, Sent};
+use unzoned_recording::{Hole, Recorder, STANDSTILL_US, Sent};
 
 use crate::World;
 use crate::cluster::Cluster;
@@ -24,7 +24,7 @@ pub struct Recording {
     due_at: Micros,
     /// A node that is not heard until then, and whether the asks still reach it.
     unheard: Option<(NodeId, Micros, bool)>,
-    /// What a machine admitted, and forgot when it went back. If nobody asked meanwhile, nobody can know of it.
+    /// What a machine admitted, and forgot when it went back. If that was brief, and nobody asked meanwhile, nobody can know of it.
     pub forgotten: Option<(NodeId, std::ops::Range<Micros>)>,
 }
 
@@ -88,13 +88,18 @@ impl World {
             recorded.insert((session, seq), sent.at_us);
         }
 
-        let losses = recorder.losses(0..now);
+        let (losses, standstills) = (recorder.losses(0..now), recorder.standstills(0..now));
         let (mut lost, mut overtaken) = (0, 0);
         for task in &self.record.history.tasks {
             let (Some(turn), Some(heard)) = (task.turn, task.outcome()) else { continue };
             let place = (turn.session as usize, turn.seq);
             let is_forgotten = forgotten.as_ref().is_some_and(|(node, during)| {
-                node.0 == heard.node && task.sent.last().is_some_and(|at| during.contains(at))
+                let overlaps = |it: &Hole| it.during_us.start < during.end && during.start < it.during_us.end;
+                let is_said = standstills.iter().any(|it| it.node == node.to_string() && overlaps(it));
+                let is_brief = during.end - during.start <= STANDSTILL_US;
+                node.0 == heard.node
+                    && task.sent.last().is_some_and(|at| during.contains(at))
+                    && (is_said || is_brief)
             });
             if recorded.contains_key(&place) || is_forgotten {
                 continue;

@@ -8,10 +8,13 @@ use crate::cluster::Cluster;
 use crate::dice::Dice;
 use crate::env::{MS, Micros, SECOND};
 use crate::faults::Fault;
+use crate::hooks::FIRST_SEED_WITH_HOOKS;
 use crate::lines::{Down, Up};
+use crate::moving::FIRST_SEED_WITH_MOVES;
 use crate::nemesis::Menace;
 use crate::network::Cut;
 use crate::process::{Input, Process};
+use crate::setup::FIRST_SEED_WITH_ADVANCES;
 use crate::{Setup, World};
 
 /// Each of the thousand million seeds from here is one of the first, with no harm to disks, in which a process goes back.
@@ -23,7 +26,12 @@ pub(crate) fn is_for(seed: u64) -> bool {
 
 pub(crate) fn draw(seed: u64) -> Setup {
     use Menace::*;
-    let mut setup = Setup::draw(seed % 125_000_000);
+    // Further on, they have moves, talk, watchers and sometimes hooks or advances.
+    let (mut stretch, dice) = (seed % 1_000_000_000, &mut Dice::new(seed.rotate_left(11)));
+    if stretch >= FIRST_SEED_WITH_MOVES {
+        stretch += dice.pick(&[0, FIRST_SEED_WITH_HOOKS]) + dice.pick(&[0, FIRST_SEED_WITH_ADVANCES]);
+    }
+    let mut setup = Setup::draw(stretch);
     setup.temper.menaces.retain(|(it, _)| {
         matches!(it, Split | OneWayCut | PartialCut | Flapping | Weather | Overload | Etcd | Censor | Slander)
     });

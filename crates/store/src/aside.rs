@@ -14,10 +14,15 @@ const EARLIER: &str = "earlier";
 pub fn set_aside(folder: &Path, aside: &Path) -> io::Result<()> {
     // An operator may have put an earlier copy back in its place.
     if_present(fs::remove_file(folder.join(REPLACED)))?;
+    sync_dir(folder)?;
+    let mut innermost = folder.to_owned();
+    while innermost.join(EARLIER).exists() {
+        innermost.push(EARLIER);
+    }
     if aside.join(REPLACED).exists() {
         fs::remove_dir_all(aside)?;
-    } else if if_present(fs::rename(aside, folder.join(EARLIER)))?.is_some() {
-        sync_dir(folder)?;
+    } else if if_present(fs::rename(aside, innermost.join(EARLIER)))?.is_some() {
+        sync_dir(&innermost)?;
     }
     fs::rename(folder, aside)?;
     sync_dir(std::path::absolute(aside)?.parent().expect("it is in a folder"))

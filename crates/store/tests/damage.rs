@@ -220,6 +220,18 @@ fn damage_to_a_store_that_has_not_caught_up_does_not_destroy_the_copy_that_was_s
     assert!(dir.path().join("damaged/earlier/earlier/the world").exists(), "the only copy was deleted");
 }
 
+#[test]
+fn a_copy_that_is_put_back_with_an_earlier_one_inside_can_be_set_aside_again() {
+    let dir = tempdir().unwrap();
+    let [data, aside] = ["data", "damaged"].map(|name| dir.path().join(name));
+    for file in [data.join("earlier/first"), aside.join("second")] {
+        std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+        std::fs::write(file, "").unwrap();
+    }
+    unzoned_store::aside::set_aside(&data, &aside).unwrap();
+    assert!(aside.join("earlier/first").exists() && aside.join("earlier/earlier/second").exists());
+}
+
 /// About 40 KB that do not compress.
 fn bulky(index: u64) -> DiskRequest {
     let mut data = vec![0; 40_000];

@@ -25,11 +25,13 @@ struct Route {
     term: u64,
     doubted_at: Time,
     packets: u64,
+    /// Changes the name under which this cell knows the sender.
+    alias: u64,
 }
 
 impl Route {
     fn to(node: NodeId) -> Route {
-        Route { node, term: 0, doubted_at: Time(0), packets: 0 }
+        Route { node, term: 0, doubted_at: Time(0), packets: 0, alias: 0 }
     }
 }
 
@@ -58,7 +60,12 @@ impl Routes {
         let sender = self.sender;
         let route = self.route(cell)?;
         route.packets += 1;
-        Some((route.node, Postmark { term: route.term, sender, serial: route.packets }))
+        Some((route.node, Postmark { term: route.term, sender: sender ^ route.alias, serial: route.packets }))
+    }
+
+    /// From now on the cell takes this sender for one that it has never heard.
+    pub fn take_alias(&mut self, cell: CellId, alias: u64) {
+        self.route(cell).into_iter().for_each(|route| route.alias = alias);
     }
 
     /// All that is known, for a new sender.

@@ -149,3 +149,19 @@ async fn a_resume_without_a_number_that_a_proxy_has_held_back_runs_no_task() {
     let entries = entries(&cluster.client(0, 2).await, "l").await;
     assert!(entries.is_empty(), "a task ran after a resume had said that it never would");
 }
+
+#[tokio::test]
+async fn a_node_that_takes_only_numbered_resumes_runs_nothing_that_a_proxy_has_held_back() {
+    let cluster = cluster(&["--nodes", "1", "--", "--numbered-resumes-only"]).await;
+    let url = cluster.node(0).url;
+    let (_, session) = Socket::open(&url, "dev:1").await;
+    let resume = |number| json!({"type": "resume", "token": "dev:1", "session": session, "number": number});
+    let (_present, opened) = Socket::log_in(&url, resume(Some(2))).await;
+    assert_eq!(opened["next"], 1);
+    assert_eq!(Socket::log_in(&url, resume(Some(1))).await.1["code"], "superseded");
+
+    let (mut proxy, refusal) = Socket::log_in(&url, resume(None)).await;
+    assert_eq!(refusal["code"], "malformed");
+    assert_eq!(proxy.task(1, "append", json!({"list": "l", "entry": 7})).await["code"], "not_open");
+    assert!(entries(&cluster.client(0, 2).await, "l").await.is_empty());
+}

@@ -313,3 +313,17 @@ fn a_gateway_that_has_gone_back_shows_nobody_an_object_that_a_forgotten_player_w
     assert_eq!(scene.settle(), "");
     assert_eq!(scene.show(0, 9), "2:9");
 }
+
+/// An idle connection can outlast a snapshot's return, and keeps its number.
+#[test]
+fn a_gateway_that_has_gone_back_takes_no_verdict_on_a_forgotten_ask_for_one_on_a_new_watch() {
+    let [mut forgotten, mut scene] = before_and_after_going_back();
+    let ask = |scene: &mut Scene, key: &str| {
+        scene.say(1, ClientMessage::Watch { key: key.into() });
+        scene.gateway.take_requests(at_ms(scene.now_ms)).remove(0).1
+    };
+    let (allowed, _) = (ask(&mut forgotten, "ship/~0.3"), ask(&mut scene, "vault/~0.2"));
+    scene.serve(0, allowed);
+    scene.settle();
+    assert_eq!(scene.feeds[&0].subscriptions.len(), 1, "the vault is watched without leave");
+}

@@ -220,11 +220,10 @@ impl Witness {
 
     /// Draws a new lineage, unless this one has been withdrawn already.
     pub(crate) fn withdraw(&self, lineage: u64) -> Result<()> {
-        if self
-            .lineage
-            .compare_exchange(lineage, rand::random(), Ordering::AcqRel, Ordering::Acquire)
-            .is_err()
-        {
+        // A machine that goes back to one snapshot twice has the same dice both times, but not the same nanosecond.
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+        let new = xxhash_rust::xxh3::xxh3_64_with_seed(&now.to_le_bytes(), rand::random());
+        if self.lineage.compare_exchange(lineage, new, Ordering::AcqRel, Ordering::Acquire).is_err() {
             return Ok(());
         }
         error!(

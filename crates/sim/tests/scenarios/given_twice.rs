@@ -1,0 +1,120 @@
+//! A process that is resumed from a snapshot counts the same numbers again, and its dice repeat themselves.
+
+use std::collections::BTreeSet;
+
+use unzoned_cell::{CellId, Config, NodeId};
+use unzoned_check::Answer;
+use unzoned_sim::{Cut, Fault, MS, SECOND, Setup};
+
+use crate::restarts::seats;
+use crate::stage::{A, B, Stage};
+
+/// Two worlds that are the same so far. The second stands for the snapshot.
+fn twins<T>(setup: Setup, past: impl Fn(&mut Stage) -> T) -> (Stage, Stage, T) {
+    let [(stage, cast), (twin, _)] = [(); 2].map(|()| {
+        let mut stage = Stage::new(setup.clone());
+        let cast = past(&mut stage);
+        stage.run_for(SECOND);
+        (stage, cast)
+    });
+    (stage, twin, cast)
+}
+
+fn pause(stage: &mut Stage, node: NodeId) {
+    stage.apply(Fault::Pause(node));
+    stage.run_for(60 * MS);
+}
+
+fn go_back(stage: &mut Stage, twin: &mut Stage, node: NodeId) {
+    pause(stage, node);
+    stage.cluster.swap_paused(node, &mut twin.cluster);
+    stage.apply(Fault::Resume(node));
+}
+
+#[test]
+fn a_cell_hears_a_gateway_that_has_gone_back_however_many_packets_it_has_forgotten() {
+    let (mut stage, mut twin, player) = twins(Setup::quiet(0, 3, 3), |stage| stage.player_in(A));
+    let (leader, node) = (stage.leader(A), stage.leader(B));
+    pause(&mut twin, node);
+    stage.move_player(player, node);
+    (0..2000).for_each(|_| stage.commit(player, &[], &[]));
+    stage.move_player(player, leader);
+    stage.commit(player, &[], &[]);
+    go_back(&mut stage, &mut twin, node);
+    stage.run_for(SECOND);
+
+    stage.move_player(player, node);
+    let mark = stage.send(player, &[], &[], None);
+    stage.run_for(20 * SECOND);
+    let history = stage.history();
+    let answered_by = history.tasks.iter().find(|it| it.mark == mark).and_then(|it| Some(it.outcome()?.node));
+    assert_eq!(answered_by, Some(node.0), "the cell takes the gateway's packets for copies");
+}
+
+/// Has the node lead the cell, and returns the random numbers of some tasks there.
+fn rolls_under(stage: &mut Stage, cell: CellId, node: NodeId, player: usize) -> BTreeSet<usize> {
+    let gag = stage.cut(Cut {
+        only: Some("MsgRequestPreVote ".into()),
+        ..Cut::one_way(&stage.others(node), &stage.cluster.node_ids())
+    });
+    let cut = stage.isolate(stage.leader(cell));
+    stage.until("an heir", |world| world.cluster.leader(cell).is_some_and(|(leader, _)| leader == node));
+    stage.move_player(player, node);
+    let rolls = (0..20).map(|_| {
+        let mark = stage.roll(player);
+        let Answer::Committed(reply) = stage.await_answer(mark) else { panic!("a roll was refused") };
+        reply.reads[0].skipped
+    });
+    let rolls = rolls.collect();
+    [gag, cut].into_iter().for_each(|cut| stage.apply(Fault::Heal(cut)));
+    rolls
+}
+
+#[test]
+fn a_replica_that_has_gone_back_and_leads_again_gives_handlers_other_random_numbers() {
+    let (mut stage, mut twin, player) = twins(Setup::quiet(0, 3, 3), |stage| stage.player_in(A));
+    let [first, node, _] = seats(&stage, A);
+    let is_led_by_first = |world: &unzoned_sim::World| {
+        world.cluster.leader(A).is_some_and(|(leader, _)| leader == first)
+            && world.cluster.unhealthy().is_none()
+    };
+    pause(&mut twin, node);
+    let forgotten = rolls_under(&mut stage, A, node, player);
+    stage.move_player(player, first);
+    stage.until("the first leader", is_led_by_first);
+    go_back(&mut stage, &mut twin, node);
+    stage.run_for(SECOND);
+    stage.until("all to be well", is_led_by_first);
+    assert!(forgotten.is_disjoint(&rolls_under(&mut stage, A, node, player)), "the dice repeat themselves");
+}
+
+/// No other replica vouches for an advance. See journal/bugs/memory-goes-back.md.
+#[test]
+#[should_panic(expected = "a committed write was not seen")]
+fn a_leader_that_has_gone_back_advances_no_old_value() {
+    let setup = Setup { cell: Config { advances: true, ..Config::default() }, ..Setup::quiet(0, 4, 3) };
+    let (mut stage, mut twin, (owner, borrower)) = twins(setup, |stage| {
+        let [owner, borrower] = [A, B].map(|cell| stage.player_in(cell));
+        stage.commit(owner, &[], &[&stage.list_in(A, "x")]);
+        for family in ["hails", "opens the line", "is advanced"] {
+            stage.commit(borrower, &[], &[&stage.list_in(A, family)]);
+            stage.run_for(100 * MS);
+        }
+        (owner, borrower)
+    });
+    let (leader, x) = (stage.leader(A), stage.list_in(A, "x"));
+    pause(&mut twin, leader);
+    stage.commit(owner, &[], &[&x]);
+    stage.run_for(20 * MS);
+    go_back(&mut stage, &mut twin, leader);
+    // For a moment, it is not told that it has gone back.
+    let cut =
+        stage.cut(Cut { only: Some("Replication".into()), ..Cut::between(&[leader], &stage.others(leader)) });
+    let mark = stage.send(borrower, &[], &[&x], None);
+    stage.run_for(50 * MS);
+    if let Some(Answer::Committed(reply)) = stage.answer(mark) {
+        assert_eq!(reply.reads[0].skipped + reply.reads[0].marks.len(), 2, "a committed write was not seen");
+    }
+    stage.apply(Fault::Heal(cut));
+    stage.finish();
+}
