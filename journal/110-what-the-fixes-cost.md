@@ -81,6 +81,7 @@ Measured once each, on a crowded machine:
 - `node` [founds a world](bugs/second-world.md) only by `found` or with `--initial-nodes`.
 - Each packet between nodes has up to 13 more bytes for each cell that it names, and the map [remembers every birth](bugs/forked-map.md), at about 20 bytes for each cell that there has ever been, or 10 when it is packed. So a world [may bear 60,000 cells](bugs/map-outgrows-etcd.md) in its life.
 - Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.
+- `record` [names each pause of a node](bugs/resumed-recording.md) of over 0.2 s, and cannot record the nodes of earlier builds.
 - Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each, and may, rarely, have to connect twice.
 - Each resume is [announced to every node](bugs/late-resume.md), and carries up to 16 bytes for each cell. A node that starts or wakes calls all the others, and answers no new player until one has answered, for up to a second.
 - A session's [unacknowledged answers](bugs/fat-session.md) count against its player's rate.

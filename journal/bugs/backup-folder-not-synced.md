@@ -24,4 +24,4 @@ One sync for each folder on the path. Folders that it makes above its own are no
 
 ## Attempts to break it
 
-None yet.
+Only read, and nothing was found. A folder that can be written to but not read cannot be synced, so a backup into a new folder there is refused before it begins. The files are still private, and so is the folder that holds them if `backup` made it.

@@ -44,6 +44,14 @@ Nothing that we know of is left to try:
 | A node that finds its connections gone gives up its votes | So does every node after a partition. One partition and one death would then stop a cell |
 | The hypervisor's generation id | It is outside the argument, and we could not test it: that takes a virtual machine that can be resumed. It would cover only hypervisors that give one, and no copy of a container or of a folder with its note, which is how the bug is staged |
 
+### Advances
+
+With `--advances true`, which is not the default, less is needed, and a fourth replica does not help. A leader commits a write, goes back, and advances the object's old value before it is refuted. The borrower answers a player from that,
+though both followers have the write. It needs an etcd that cannot tell, as above, and a borrower that no new leader has hailed yet.
+
+An advance is one machine's word that nothing else has committed, and the borrower has seen nothing of a commit that stayed in the lender's cell. To have a follower vouch for it takes the round trip that an advance exists to save.
+So the cure is to leave advances off. A limit on the time since the last commit was thought through and not built: it would hold only while clocks are right. `a_leader_that_has_gone_back_advances_no_old_value` is expected to fail.
+
 ## What it cost
 
 - One small write to etcd for each node every 1.5 s while it writes its log, and twenty a second at most in a cluster. etcd should [compact its history](milestones-fill-etcd.md). A drained node's key stays.

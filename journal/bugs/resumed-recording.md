@@ -1,6 +1,6 @@
 # resumed-recording: a recording lost tasks in silence when a node went back to a snapshot
 
-**Narrowed, and open** for a machine whose clock does not go back with it.
+**Narrowed, and open** for a machine that is running again within 0.3 s of its snapshot.
 
 ## How it showed
 
@@ -16,17 +16,23 @@ A node that is told of a chunk which it has never sent begins a new take, so the
 
 What a machine admitted and then forgot, with no chunk fetched meanwhile, is known to no node. But its steady clock has then lost time against the recorder's, so the recorder reports a hole whenever that is over 100 ms between two answers.
 
-If the clock has run on, the recorder has seen just what it would of a node that was idle and out of reach. To report a hole for that would call every trace incomplete, since no node is heard all the time. The simulator's check excuses the forgotten stretch, and nothing after it.
+If the clock has run on, the recorder has seen just what it would of a node that was idle and out of reach. We first argued that nothing could be done about that. But the node knows more: it collects its tapes every 50 ms, also while
+it is out of reach, and now finds a gap. Only a pause looks the same. So it reports each gap of over 200 ms as a *standstill*, and the command names the node and the time, and says that tasks may be missing if it went back.
+
+What is left is a gap of up to 200 ms with a clock that has lost up to 100 ms. That cannot be told from a thread that was a little late. The simulator's check excuses the forgotten stretch only if it was that short, or a standstill was reported.
 
 ## What it cost
 
-One empty chunk for each gateway in each take. A machine that is only suspended, with its clock, is reported as a hole too.
+One empty chunk for each gateway in each take. A machine that is only suspended, with its clock, is reported as a hole too. A pause that lost nothing is named as a standstill.
+A batch has one more field, so `record` refuses the nodes of earlier builds, and says why.
 
 ## Tests
 
 `the_first_seeds_in_which_a_process_is_resumed_pass` has both seeds. `a_node_whose_clock_has_lost_time_may_have_forgotten_tasks` failed before the rule about clocks.
 
-**Expected to fail:** `a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on`.
+`a_node_that_goes_back_a_second_while_its_clock_runs_on_is_said_to_have_stood_still` has the standstill.
+
+**Expected to fail:** `a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on`, whose node forgets a task and shows no gap.
 
 ## Attempts to break it
 
@@ -34,3 +40,8 @@ The simulator's excuse was wider than this page says: it also covered a task tha
 The fix itself was only read.
 
 The first form of the rule about clocks went by the estimated offset, which a slow first answer puts wrong, and so reported a hole that there was not. It now goes by the bound that the last answer proves.
+
+A node that went back to before a recording could draw the id of the take that it had forgotten, and then no hole was reported. It now avoids the id that it is asked about:
+`a_node_that_goes_back_to_before_a_recording_does_not_pass_its_new_take_off_as_the_old`.
+
+By reading, the rule about clocks reports no false hole after a pause or a step of the wall clock: it reads only steady clocks, which run on during a pause, and a slow exchange only widens its bounds.

@@ -119,7 +119,10 @@ fn the_first_seeds_in_which_machines_or_etcd_go_back_pass() {
 fn the_first_seeds_in_which_a_process_is_resumed_pass() {
     // Two have caught a recording that lost tasks in silence, and the last a mistake in the check for forks.
     all_pass(
-        (0..40).chain([68, 399, 1811]).map(|seed| unzoned_sim::FIRST_SEED_WITH_RESUMED_PROCESSES + seed),
+        (0..40)
+            .chain([68, 399, 1811])
+            .chain(875_000_000..875_000_010)
+            .map(|seed| unzoned_sim::FIRST_SEED_WITH_RESUMED_PROCESSES + seed),
     );
 }
 
