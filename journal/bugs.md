@@ -12,7 +12,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
 | [late-resume](bugs/late-resume.md#limits) | `a_resume_without_a_number_that_a_proxy_has_held_back_runs_no_task` |
 | [resumed-recording](bugs/resumed-recording.md) | `a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
-| [recording-begins-late](bugs/recording-begins-late.md#what-is-still-open) | The independent check's `waking_recording`. `make test` has none yet |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
@@ -21,6 +20,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
+| [comparison-runs-away](bugs/comparison-runs-away.md) | `small_hash_sets_of_different_variants_take_no_careful_pass` |
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
@@ -28,7 +28,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 - The room of large objects that are deleted, or move to another cell, may come back late: one folder of three was still growing at three times its world ([garbage-never-collected](bugs/garbage-never-collected.md#attempts-to-break-it)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases. The planner would move their sound replicas only if that lasted a minute ([111](111-suspicions.md#not-settled)).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
-- A player who can fill a `HashMap` inside a tagged, untagged or flattened type to near 1 MiB might make those who write that object runaways ([free-bytes](bugs/free-bytes.md#attempts-to-break-it)).
 
 ## One page for each bug
 
@@ -123,6 +122,9 @@ write the change checks it. These verdicts come from reading the changes to test
 | `02db422` | `a_newer_field_is_noticed_however_serde_hides_it` demanded that its flattened struct be refused, not read. | **The old test was right, and is back unchanged.** That struct has no room for a skipped field, so the runtime can now tell that it is sound. The expected failure that had taken its place passed then, and was given a struct with padding. |
 | `02db422` | The expected failure of `skipped-looks-renamed` has its object written by the newer type, not planted. | **The old test was wrong, and the new one is as strict.** It stores the same bytes today, and has the same demand. But a cure would have to store more, and another test demands that such planted bytes be refused. |
 | `02db422` | Two expected failures of `renamed-out-of-sight` became ordinary tests. | **Stricter.** They have the same objects, and one now also demands the message, and that the sound object be read. |
+| `0ae502c` | The test of two panics in one drop runs on a real node, and expects its read to be a `runaway`. | **Stricter.** Only a node outlives an abort within a task. The old test asked only that its process end without a signal, and would have passed had the read failed. The new one has the same object, and also demands an explicit error, a deletion, and a node that goes on serving. It fails with the fix taken out. |
+| `63c7314` | The property test of untagged enums lets a change pass if the first build's write left the bytes as they were. | **The old test was wrong, and the new one is as strict.** Equal bytes have lost nothing, which is all that it asserts. |
+| `79295c8` | The test of a struct like an untagged variant calls its other field `chest`, not `spare`, and drops an unused variant. | **Stricter.** The struct is now stored first, so its answer is there to be shared. |
 
 ### Since fc20509
 
@@ -182,7 +184,9 @@ write the change checks it. These verdicts come from reading the changes to test
 | `f384c2e` | `check_roll` passes over a leader that is out of touch with an etcd that was restored in silence. The vigil's unit test gives the time at which it caught up. | **The old check was wrong there:** that roll is older than the leader's, and only the leader could say so. No seed restores etcd in that way, and the check is back once the leader is in touch. The unit test keeps every case, and is **stricter** by two words that come from before a break. |
 | `losses.blackout` | It may wait for the dead node only if, by some running node's map or replica, that is still a member of a cell which has no majority without it and the others that were struck. | **Stricter,** and it ends the gentleness of `2edba1f` and `9231ba7`: the same draws and limits, and one more demand. Seeds 51020 to 51022 made that demand eight times, and passed. Nobody else has read it yet. |
 | `operate.py --recover behind`, `Sequel` | The cut's rules are put in place beforehand, and bite on all nodes at one instant. The excuse for a task that ran on both sides begins 250 ms after that. | **Stricter:** a survivor's lag can no longer make the excuse begin early, and tasks that were sent after that instant have none. The links used to go one by one, within some milliseconds. The 5 s before and the 1.5 s after are the same. Four plants just outside the excuse are caught (seed 51017). Nobody else has read it yet. |
-| `losses.recover_if_asked` | `blackout` and `window` run `recover` if they have wiped etcd, emptied a disk and rebooted another node, and a cell says that its replica may have been moved. | **The old demand was unsafe, and the new one is gentler** in that one state, which is that of [moved-seat-forgotten](bugs/moved-seat-forgotten.md#what-it-cost). The world must then go on in place, and the judge allows nothing to be lost. Without the reboot no operator comes. Nobody else has read it yet. |
+| `f3340c8` | The expected failure of `moved-seat-forgotten` became an ordinary test. It ends by reading the commit back, and not with the audit of the whole world. | **The old end was wrong, and was never reached.** The staging empties a node that the other cells still have, beside an old disk, so those must wait. The faults, the four seeds and the 20 s without a leader are the same, and the history is checked. The test on real processes has the whole world go on. |
+| `f3340c8`, `3409d46` | The seeds with rollbacks run `recover` in the calm if a cell says that its replica may have been moved. | **The old demand was unsafe, but the new one was gentler than it had to be.** It took the cell's word once any disk had been harmed or any voter struck off, in any cell, and it recovered every other cell without a leader too. Now the simulator judges each cell that `recover` would touch, by its own record of blank disks and reboots. A planted wait at any blank disk fails seeds 700000000016 and 700000000024. A plant that ignores the disks' proofs passed 300 seeds, so only the unit test guards that. The doubt gets its own 100 s to end, before the usual wait for leaders. The judge itself has had no second reader. |
+| `losses.recover_if_asked` | `blackout` and `window` run `recover` if they have wiped etcd, emptied a disk and rebooted another node, and a cell says that its replica may have been moved. | **The old demand was unsafe, and the new one is gentler** in that one state, which is that of [moved-seat-forgotten](bugs/moved-seat-forgotten.md#what-it-cost). The world must then go on in place, and the judge allows nothing to be lost. Without the reboot no operator comes. **A second reader agrees:** the check goes by its own record of the wipe, the empty disk and the reboot, and not by the cell's word alone. |
 | `large_world` | In its first two rounds a leader may have a cell's size more memory for each snapshot that another node has begun, up to the number of cells that it has led. | **The old check was wrong, and the new one is gentler** only if a snapshot begins. It assumed that none does without a fault. In seed 54202, on a crowded machine, a follower began 13, and a leader had 753 MiB where 708 were allowed. [configuration.md](../docs/configuration.md) allows that log, and more. Nobody else has read it yet. |
 | `b8fd5de` | The link tests' map is `opened`. | **As strict.** Only the new briefing reads that, and no assertion changed. |
 | `dbfb7ba`, seeds from 791,000,000,000 | After stalls in 6 of 200 seeds and 1 of 600, the rebooted node returns only after the death, and the death waits until all know of the strike. | **It changed a workload after failures, and is gentler.** The first wait is needed for safety. The second's cause is a guess. Both are cases of [the open bug](bugs/death-and-reboot.md#what-is-left), but the README and the guarantees said that the cell would go on, and have been corrected. Neither has an expected failure of its own. The seeds are new, and at least 10 of the first 20 must draw the death. **Since undone:** both stalls are cured, and the seeds no longer ask who vouches. |

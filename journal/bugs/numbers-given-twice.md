@@ -51,4 +51,4 @@ A lineage now also depends on the nanosecond at which it is drawn, for a machine
 Only read: minted keys and sessions' names leave a cell only behind a commit, so they repeat only where memory-goes-back loses that commit. The tickets of disks and of operators' queries never leave the process.
 A replica that nobody refutes keeps its dice. And if a connection with a task in flight outlasts the return, a copy that the forgotten process sent could run after `busy`. That needs the node to have sent the player nothing since the snapshot.
 
-The seeds from 790,125,000,000 now have moves, talk, watchers, hooks and advances. SWEEP They close all of the node's connections and number them for the whole world, and found none of the above.
+The seeds from 790,125,000,000 now have moves, talk, watchers, hooks and advances. Over 1,900 of them passed before these cures, and 400 after. They close all of the node's connections and number them for the whole world, and found none of the above.
