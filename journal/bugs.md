@@ -6,7 +6,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 
 | bug | its test |
 |---|---|
-| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `a_leader_that_has_gone_back_advances_no_old_value` |
+| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `identities_from_before_a_muster_elect_no_leader_though_etcd_has_forgotten_it`, `a_leader_that_has_gone_back_advances_no_old_value` |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
@@ -25,7 +25,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. Players who ignore `busy` stay late until their own backlog has been answered, which outlasted two runs of `overload cheap` ([111](111-suspicions.md#not-settled)).
-- The room of large objects that are deleted, or move to another cell, may come back late: one folder of three was still growing at three times its world ([garbage-never-collected](bugs/garbage-never-collected.md#attempts-to-break-it)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases. The planner would move their sound replicas only if that lasted a minute ([111](111-suspicions.md#not-settled)).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
 
@@ -122,6 +121,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `02db422` | `a_newer_field_is_noticed_however_serde_hides_it` demanded that its flattened struct be refused, not read. | **The old test was right, and is back unchanged.** That struct has no room for a skipped field, so the runtime can now tell that it is sound. The expected failure that had taken its place passed then, and was given a struct with padding. |
 | `02db422` | The expected failure of `skipped-looks-renamed` has its object written by the newer type, not planted. | **The old test was wrong, and the new one is as strict.** It stores the same bytes today, and has the same demand. But a cure would have to store more, and another test demands that such planted bytes be refused. |
 | `02db422` | Two expected failures of `renamed-out-of-sight` became ordinary tests. | **Stricter.** They have the same objects, and one now also demands the message, and that the sound object be read. |
+| `30c2496` | `no_piece_of_a_handover_moves_all_the_records_before_it`, an expected failure until then, asks how large the tables' largest part is, not whether the one table has grown. | **As strict, or stricter.** The old question has no meaning for a table in pieces. The keys and the limit are the same, it now holds at every step and for the titles too, and it failed when the index was made one shard. Neither counts the lists of the pieces, which are 128 times shorter. |
 | `0ae502c` | The test of two panics in one drop runs on a real node, and expects its read to be a `runaway`. | **Stricter.** Only a node outlives an abort within a task. The old test asked only that its process end without a signal, and would have passed had the read failed. The new one has the same object, and also demands an explicit error, a deletion, and a node that goes on serving. It fails with the fix taken out. |
 | `63c7314` | The property test of untagged enums lets a change pass if the first build's write left the bytes as they were. | **The old test was wrong, and the new one is as strict.** Equal bytes have lost nothing, which is all that it asserts. |
 | `79295c8` | The test of a struct like an untagged variant calls its other field `chest`, not `spare`, and drops an unused variant. | **Stricter.** The struct is now stored first, so its answer is there to be shared. |
@@ -182,16 +182,24 @@ write the change checks it. These verdicts come from reading the changes to test
 | `19e99d2` | The expected failure with an empty disk and a restored etcd became an ordinary test, and its staging backs the leader's disk up. | **As strict.** The backup is not used by that test, and the times and checks are the same. The old disk is a new expected failure. |
 | `9a53418` | The test of flipped bits and two tests of a damaged map expect the file to be renamed later. The packed maps include their foundings. | **The old tests pinned a write to a folder that might yet be refused, and the new ones are stricter.** The first now calls the renaming itself, but real nodes must leave the file alone when they are refused, and keep it aside when they are not. A start with no map at all has tests of its own. The packed maps are larger, under the same limits. |
 | `f384c2e` | `check_roll` passes over a leader that is out of touch with an etcd that was restored in silence. The vigil's unit test gives the time at which it caught up. | **The old check was wrong there:** that roll is older than the leader's, and only the leader could say so. No seed restores etcd in that way, and the check is back once the leader is in touch. The unit test keeps every case, and is **stricter** by two words that come from before a break. |
-| `losses.blackout` | It may wait for the dead node only if, by some running node's map or replica, that is still a member of a cell which has no majority without it and the others that were struck. | **Stricter,** and it ends the gentleness of `2edba1f` and `9231ba7`: the same draws and limits, and one more demand. Seeds 51020 to 51022 made that demand eight times, and passed. Nobody else has read it yet. |
-| `operate.py --recover behind`, `Sequel` | The cut's rules are put in place beforehand, and bite on all nodes at one instant. The excuse for a task that ran on both sides begins 250 ms after that. | **Stricter:** a survivor's lag can no longer make the excuse begin early, and tasks that were sent after that instant have none. The links used to go one by one, within some milliseconds. The 5 s before and the 1.5 s after are the same. Four plants just outside the excuse are caught (seed 51017). Nobody else has read it yet. |
+| `losses.blackout` | It may wait for the dead node only if, by some running node's map or replica, that is still a member of a cell which has no majority without it and the others that were struck. | **Stricter,** and it ends the gentleness of `2edba1f` and `9231ba7`: the same draws and limits, and one more demand. Seeds 51020 to 51022 made that demand eight times, and passed. A second reader agrees. The reboot that allows `recover` could be from the fault's earlier round, which had settled. It must now be from the same round. No seed was run for that. |
+| `operate.py --recover behind`, `Sequel` | The cut's rules are put in place beforehand, and bite on all nodes at one instant. The excuse for a task that ran on both sides begins 250 ms after that. | **Stricter:** a survivor's lag can no longer make the excuse begin early, and tasks that were sent after that instant have none. The links used to go one by one, within some milliseconds. The 5 s before and the 1.5 s after are the same. Four plants just outside the excuse are caught (seed 51017). A second reader agrees, from reading: the plant that was dropped guarded a rule that is gone, and has a successor. Records from before this change can no longer be judged. |
 | `f3340c8` | The expected failure of `moved-seat-forgotten` became an ordinary test. It ends by reading the commit back, and not with the audit of the whole world. | **The old end was wrong, and was never reached.** The staging empties a node that the other cells still have, beside an old disk, so those must wait. The faults, the four seeds and the 20 s without a leader are the same, and the history is checked. The test on real processes has the whole world go on. |
 | `f3340c8`, `3409d46` | The seeds with rollbacks run `recover` in the calm if a cell says that its replica may have been moved. | **The old demand was unsafe, but the new one was gentler than it had to be.** It took the cell's word once any disk had been harmed or any voter struck off, in any cell, and it recovered every other cell without a leader too. Now the simulator judges each cell that `recover` would touch, by its own record of blank disks and reboots. A planted wait at any blank disk fails seeds 700000000016 and 700000000024. A plant that ignores the disks' proofs passed 300 seeds, so only the unit test guards that. The doubt gets its own 100 s to end, before the usual wait for leaders. The judge itself has had no second reader. |
 | `losses.recover_if_asked` | `blackout` and `window` run `recover` if they have wiped etcd, emptied a disk and rebooted another node, and a cell says that its replica may have been moved. | **The old demand was unsafe, and the new one is gentler** in that one state, which is that of [moved-seat-forgotten](bugs/moved-seat-forgotten.md#what-it-cost). The world must then go on in place, and the judge allows nothing to be lost. Without the reboot no operator comes. **A second reader agrees:** the check goes by its own record of the wipe, the empty disk and the reboot, and not by the cell's word alone. |
-| `large_world` | In its first two rounds a leader may have a cell's size more memory for each snapshot that another node has begun, up to the number of cells that it has led. | **The old check was wrong, and the new one is gentler** only if a snapshot begins. It assumed that none does without a fault. In seed 54202, on a crowded machine, a follower began 13, and a leader had 753 MiB where 708 were allowed. [configuration.md](../docs/configuration.md) allows that log, and more. Nobody else has read it yet. |
+| `large_world` | In its first two rounds a leader may have a cell's size more memory for each snapshot that another node has begun, up to the number of cells that it has led. | **The old check was wrong, and the new one is gentler** only if a snapshot begins. It assumed that none does without a fault. In seed 54202, on a crowded machine, a follower began 13, and a leader had 753 MiB where 708 were allowed. [configuration.md](../docs/configuration.md) allows that log, and more. A second reader agrees that it is within that promise, but it is **gentler than we would like:** every leader gets the allowance, whosever snapshot was pulled, since `/status` counts snapshots by node and not by cell. The last reading, which has none, is judged as before. |
 | `b8fd5de` | The link tests' map is `opened`. | **As strict.** Only the new briefing reads that, and no assertion changed. |
 | `dbfb7ba`, seeds from 791,000,000,000 | After stalls in 6 of 200 seeds and 1 of 600, the rebooted node returns only after the death, and the death waits until all know of the strike. | **It changed a workload after failures, and is gentler.** The first wait is needed for safety. The second's cause is a guess. Both are cases of [the open bug](bugs/death-and-reboot.md#what-is-left), but the README and the guarantees said that the cell would go on, and have been corrected. Neither has an expected failure of its own. The seeds are new, and at least 10 of the first 20 must draw the death. **Since undone:** both stalls are cured, and the seeds no longer ask who vouches. |
-| `planted.rs`, musters on an old roll | They may also be found out by a player who resumes, and whose commit is gone. | With the new timing of rolls and promotions that check came first. Each is the harm that the rule prevents. Nobody else has read this yet. |
-| `die_beside_a_reboot` and `death_in_replacement`, again | The first excuses a wait only after a fault that can end a vigil, and judges each cell by itself. The second is repeated until its death has come while the voters change, and fails if none of eight has. | **Stricter,** with the same seeds and faults. The first now also excuses a death that is early only in another cell than the first, which it wrongly did not. Nobody else has read this yet. |
+| `planted.rs`, musters on an old roll | They may also be found out by a player who resumes, and whose commit is gone. | With the new timing of rolls and promotions that check came first. Each is the harm that the rule prevents. A second reader agrees: **as strict.** The new words are those of a check that only a lost or invented commit can fail, and the scenarios must still pass with the rules in. |
+| `die_beside_a_reboot` and `death_in_replacement`, again | The first excuses a wait only after a fault that can end a vigil, and judges each cell by itself. The second is repeated until its death has come while the voters change, and fails if none of eight has. | **Stricter,** with the same seeds and faults. The first now also excuses a death that is early only in another cell than the first, which it wrongly did not. A second reader agrees, from reading. Every try of the second is judged, so it is not rerun until it passes. |
+| `losses.recover_if_asked`, read again | `recover` was run as soon as any one cell asked for it. | **Gentler than it had to be,** since `recover` also ends another cell's stall, whatever its cause. Now every cell without a leader must ask. |
+| `run.py`, `supervise` | A node that may be killed may also abort for lack of memory. | **Gentler than it had to be:** that held in the older stage of a killing handler too, which refuses no memory. It now holds only where memory is refused. |
+| `planted.py` | Each plant runs in a forked process, on one loaded history. | **As strict.** Each still starts from the clean history, and an exception counts as a miss. |
+| `d669f9f`, `no_drained_node_is_released_until_...` | Its reports now have leaders. | **As strict.** Its first assertion needs them now. Both assertions are the same, and `planner.rs` has the case without a leader. |
+| `2daec0f`, `only_the_latest_damaged_copy_is_kept` | The node notes between two damages that it has caught up. | **The old test was wrong:** it demanded the deletion of what could be the only copy. The new one demands the same after a catch-up, and a second test the opposite without one. |
+| `93c6b4f`, `sim/src/cluster.rs` | Two leaders in one term were allowed wherever a fork is expected. A leader may count a struck node if a scenario says that etcd has forgotten its roll. | **The first was gentler than it had to be,** for an older scenario too. It now has a switch of its own. The second is set by one new scenario, and by no seed. |
+| `93c6b4f`, `sim/src/stand_ins.rs` | The death no longer waits until all know of the strike and vouch, and half of the time the rebooted node is back first. | **Stricter,** under the same checks. It adds a draw, so these seeds replay other events. |
+| `f3340c8`, the model | No replica was erased after a wipe. That came in together with the rule `allow-for-erasure`. | **Gentler than it had to be, but it hid no loss that the runtime allows,** at the sizes that were checked. The loss that it hid needs a live voter of three to be removed without a successor, which a real leader does only to one on a machine that its node has left. The model now leaves that step out instead, and erases at any time. It was also gentler in taking a voter that had reported to a muster for one without proof, so that it waited where the runtime does not. That is mended. See [moved-seat-forgotten](bugs/moved-seat-forgotten.md#in-the-model). |
 | `9231ba7` | `blackout` waits for the dead node if a second disk was emptied and etcd restarted. | **The old demand was unsafe** where a cell seats both nodes: no majority has data, and a restart of etcd looks like a restore. **The new one is gentler than it has to be** with `--rebuild`, where the dead node may have been replaced, or share no cell with the other. Progress and a sound history are still demanded once it is back. |
 | the independent check, from `da82160` to `f83ea94` | Three expected failures must pass. `most_memory` passes on its job's errors. Upgrades have more types and a new task. `node_returns` turns Python's collector off. | **Stricter, and the last is as strict:** its limits are the same, and the collector's pauses no longer raise the baseline either. |
 | `cf7f924` | `renames.rs` has one bag of boxed items, not a bag for each type. | **As strict.** It has the same four builds, seven shapes, four containers, 48 cases and excuses. Sets are now ordered by an item's meaning, which is the order that was derived before. |
