@@ -200,6 +200,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `93c6b4f`, `sim/src/cluster.rs` | Two leaders in one term were allowed wherever a fork is expected. A leader may count a struck node if a scenario says that etcd has forgotten its roll. | **The first was gentler than it had to be,** for an older scenario too. It now has a switch of its own. The second is set by one new scenario, and by no seed. |
 | `93c6b4f`, `sim/src/stand_ins.rs` | The death no longer waits until all know of the strike and vouch, and half of the time the rebooted node is back first. | **Stricter,** under the same checks. It adds a draw, so these seeds replay other events. |
 | `f3340c8`, the model | No replica was erased after a wipe. That came in together with the rule `allow-for-erasure`. | **Gentler than it had to be, but it hid no loss that the runtime allows,** at the sizes that were checked. The loss that it hid needs a live voter of three to be removed without a successor, which a real leader does only to one on a machine that its node has left. The model now leaves that step out instead, and erases at any time. It was also gentler in taking a voter that had reported to a muster for one without proof, so that it waited where the runtime does not. That is mended. See [moved-seat-forgotten](bugs/moved-seat-forgotten.md#in-the-model). |
+| `ae44c324` | Seeds from 790,125,000,000 draw moves, talk and watchers. A recording may lack what a machine forgot only if that was brief, or is named as a standstill. | The second is **stricter. The first left [a bug](bugs/resumed-leader-doubts-a-receipt.md) without a test:** its three seeds drew other runs, and passed with the fix taken out. They are replaced by the seeds that draw the old runs, which were seen to fail without it. |
 | `9231ba7` | `blackout` waits for the dead node if a second disk was emptied and etcd restarted. | **The old demand was unsafe** where a cell seats both nodes: no majority has data, and a restart of etcd looks like a restore. **The new one is gentler than it has to be** with `--rebuild`, where the dead node may have been replaced, or share no cell with the other. Progress and a sound history are still demanded once it is back. |
 | the independent check, from `da82160` to `f83ea94` | Three expected failures must pass. `most_memory` passes on its job's errors. Upgrades have more types and a new task. `node_returns` turns Python's collector off. | **Stricter, and the last is as strict:** its limits are the same, and the collector's pauses no longer raise the baseline either. |
 | `cf7f924` | `renames.rs` has one bag of boxed items, not a bag for each type. | **As strict.** It has the same four builds, seven shapes, four containers, 48 cases and excuses. Sets are now ordered by an item's meaning, which is the order that was derived before. |

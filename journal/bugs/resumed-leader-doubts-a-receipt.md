@@ -21,4 +21,4 @@ Nothing.
 
 ## Tests
 
-The three seeds are in `failed-seeds.txt`. Each failed before the fix.
+Those three seeds have since been given other draws. Their runs are now those of 790054182078, 790117126494 and 790064183915, which are in `failed-seeds.txt`. Each fails without the fix.
