@@ -103,3 +103,6 @@ rebooted node had no vote yet. It passed for 260 seeds. A second test leaves tho
 of its return on, and then wakes the first machine beside that one, without etcd. It ran for 150 seeds, and for 150 more in which the 16 bits of the two lineages are the same. The cell had gone on in 113 and 64 of them, and the twin
 never helped a leader to stay. That was before the two rules above; 20 of each run with the other tests. After a collision the old voter is taken for the stand-in's own, which cannot vouch while that has a vote. So the cell waits, once in 65,536 times,
 until the old voter has been removed, and then Raft itself keeps it out. The two machines never run at the same time in the simulator.
+
+**The wait for a voucher kept no learner from its vote.** Somebody who did not write it made 1,300 runs in the simulator, with 1 to 5 replicas: a death, a reboot, an empty disk, a drain or a `recover`, while the newcomer or every node
+lost etcd about once a second. All seats came to vote while that went on. The named tests of `crates/chaos` then passed on real processes, but for the two of three minutes, which were not run.

@@ -76,3 +76,6 @@ By reading, no single fault needs an operator. The rule applies only if one seat
 The models do not have the vigil, since their etcd never goes back unnoticed.
 
 After these fixes the independent check's `old_etcd --how restored,empty` passed again on real processes, with seed 7001, and so did `etcd_goes_back` with seed 32060.
+
+**The rule about a later roll in a log stalled no honest muster.** In the runs with three replicas or more that [death-and-reboot](death-and-reboot.md#attempts-to-break-it) describes, a node was then struck off once or twice, and another's disk was emptied
+within half a second. The cell went on without the absent node each time.

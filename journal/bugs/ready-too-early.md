@@ -50,3 +50,6 @@ The review's two runs, with 36,000 lists, were repeated by hand and passed.
 - Five nodes grew, began a drain and called it off, under checked payments. Twenty-four times, as soon as all were ready, a random one was killed and emptied. Every wallet was right, and all were ready again within 2.6 s.
 - With etcd down, two nodes lost power in turn, and became ready again. So did the nodes that returned after a `recover` without etcd. An idle node was ready at each of 200 looks.
 - A node that was struck off the rolls, and returns while etcd is down, is rightly not ready until etcd is back. Its `/readyz` then blames a lost majority, though the cell has a leader.
+
+A leader's heartbeats have since come to count learners too, for the vigil. A replica still passes that word on only if its own membership gives it a vote. In the 1,300 runs described in [death-and-reboot](death-and-reboot.md#attempts-to-break-it),
+every replica was looked at every 10 ms, and none was ready without a vote. By reading, a new voter is now ready as soon as it has applied its promotion, and not an election timeout later. If it takes the place of a struck voter, the joint change may then have one step to go.

@@ -26,4 +26,5 @@ A node reads the map, and then the keys. If another both registers and reports b
 
 ## Tests
 
-`a_node_is_not_refused_for_the_last_build_of_one_that_starts_beside_it`, on real processes, and `a_node_that_has_yet_to_register_is_not_taken_for_its_last_process` (`control`).
+`a_node_is_not_refused_for_the_last_build_of_one_that_starts_beside_it`, on real processes, failed without the fix. So did the stage, which now passes with seeds 61001 and 61002. It waits for the old leases, and starts the old build's nodes in turn.
+There is also `a_node_that_has_yet_to_register_is_not_taken_for_its_last_process` (`control`).

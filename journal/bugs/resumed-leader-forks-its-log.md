@@ -85,3 +85,5 @@ By somebody who did not write the fix:
   None panicked, and none stalled.
 - Only read: the commit that was heard of cannot keep out a candidate that Raft could elect, since such a one has every commit, and `recover` and musters make the replica forget it. But where it does keep one out, `status` gives no reason.
 - It was read, and later staged, that two leaders in one term each take the fork for their own doing. That and two more are [above](#fix). The model `witnesses` does not have their fixes.
+- **Samples and kept marks stranded no honest replica,** in 150 runs by somebody else, with 3 and 5 replicas and hardly any log retained. Three times in each, a leader or a follower was cut off under load, and came back to a snapshot: as it was, after another's reboot, with an old disk, or after a `recover` that had given it up.
+- Entries now name their proposer. On real processes under load, this build went on from the folders of 06d371e, and that build from this one's (`stage.py older_wire`, seeds 61001 and 61002). That found [refused-for-a-past-build](refused-for-a-past-build.md).

@@ -26,3 +26,8 @@ About 13 bytes in such an acknowledgement. No encoding changed. A follower that 
 
 `a_resumed_leader_answers_no_read_with_an_entry_that_its_followers_already_have`, in the simulator, failed before the fix. `planted.rs` demands that it fails with `trust-term-and-index`.
 The model `witnesses` has no reads, and no two of its entries are alike, so it could not find this.
+
+## Attempts to break it
+
+Somebody who did not write the fix ran the scenario 48 times more, with 3, 4 and 5 replicas, one to three forgotten reads, and in half of the runs a follower that had just restarted. No read was stale.
+No honest leader gave way in the runs listed for [the fork](resumed-leader-forks-its-log.md#attempts-to-break-it): they fail if a fork is reported. With two replicas the staging itself stops the reader's cell, so that was not tried.
