@@ -36,6 +36,8 @@ pub struct Wreck {
     pub survivors: Vec<NodeId>,
     /// Whether the survivors are most of its seats. Then they have every commit, unless a disk is an old copy.
     pub is_whole: bool,
+    /// etcd has lost data, so the cell may have gone on with nodes that the map lacks, and that nobody has asked.
+    pub is_doubted: bool,
     origin: Origin,
 }
 
@@ -175,10 +177,13 @@ fn judge(
     let waits_for_none =
         survivors.values().flat_map(|looks| &looks.seats).chain(wished).all(|node| looked.contains_key(node));
     // Beside a blank disk, or after a recovery, a muster on a doubted roll may wait for a node that nobody can name.
-    let has_blank = looked.values().flatten().any(|looks| looks.last.index == 0);
+    let is_blank = |node: &&NodeId| matches!(looked.get(node), Some(Some(looks)) if looks.last.index == 0);
+    let has_blank = looked.keys().any(|node| is_blank(&node));
     let may_have_moved = doubted.is_some_and(|it| has_blank || era > Era(0) && seats.len() < it.seats.len());
+    // A muster counts the empty disks of learners too.
+    let is_emptied = wish.is_some_and(|it| it.holders.iter().filter(is_blank).count() > it.seats.len() / 2);
     ensure!(
-        !(is_whole && waits_for_none) || is_half_done || may_have_moved,
+        !(is_whole && waits_for_none) || is_half_done || may_have_moved || is_emptied,
         "cell {cell} has all the nodes that it needs, and should recover by itself. Can they reach each other, and etcd?"
     );
     let newest =
@@ -187,7 +192,7 @@ fn judge(
     let era = newest.next(reach.unix_s(), survivors.first().copied().unwrap_or(NodeId(0)));
     let after = wish.iter().flat_map(|it| it.past_eras.iter().copied().chain([it.era])).collect();
     let origin = Origin { era, after, at: reach.uptime() };
-    Ok(Some(Wreck { cell, survivors, is_whole, origin }))
+    Ok(Some(Wreck { cell, survivors, is_whole, is_doubted: doubted.is_some(), origin }))
 }
 
 /// Gives up the other replicas of these cells for good. It also finishes what an earlier run began.

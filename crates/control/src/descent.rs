@@ -104,8 +104,10 @@ impl ClusterMap {
     }
 
     /// What etcd should hold in place of `stored`, which is a map of the same cluster. Fails, in words for an operator,
-    /// if the two have given one number to two cells, or to two nodes that hold replicas.
+    /// if the two have given one number to two cells, or to two nodes that hold replicas, or if joining them would
+    /// erase a node that no operator has given up.
     pub(crate) fn reconcile(&self, stored: &ClusterMap) -> Result<ClusterMap, String> {
+        stored.check_recovery_knew_of(self)?;
         if stored.descends_from(self) {
             return Ok(stored.clone());
         } else if let Some(cell) = self.born_twice(stored) {
@@ -114,6 +116,7 @@ impl ClusterMap {
         let is_further = self.descends_from(stored) || self.progress() >= stored.progress();
         let (mut map, other) = if is_further { (self.clone(), stored) } else { (stored.clone(), self) };
         if !map.descends_from(other) {
+            self.check_recovery_knew_of(stored)?;
             map.take_nodes(other)?;
             map.take_cells(other);
             map.recall_seated(other);
@@ -123,6 +126,23 @@ impl ClusterMap {
             map.ancestry.foundings.extend(&other.ancestry.foundings);
         }
         Ok(map.put_back(Some(other)))
+    }
+
+    /// A cell that `recover` has let go on erases the replicas of earlier eras. If that ran on a map that was put back,
+    /// the last commits may be on a node that the operator was never told of.
+    fn check_recovery_knew_of(&self, other: &ClusterMap) -> Result<(), String> {
+        let is_unknown = |name: &&String| self.named(name).is_none() && !self.departed.contains(name);
+        for (cell, theirs) in &other.cells {
+            let holders = theirs.holders.iter().filter_map(|&id| other.member(id));
+            if self.cells.get(cell).is_some_and(|ours| ours.era > theirs.era)
+                && let Some(name) = holders.map(|it| &it.profile.name).find(is_unknown)
+            {
+                return Err(format!(
+                    "`recover` has gone on in one of them without asking {name}, which has data of cell {cell}"
+                ));
+            }
+        }
+        Ok(())
     }
 
     fn born_twice(&self, other: &ClusterMap) -> Option<CellId> {
@@ -325,6 +345,29 @@ mod tests {
             let Wish { holders, roll, .. } = map.cells[&cell].clone();
             assert_eq!((holders, roll.nodes), (nodes(&[1]), nodes(&[1, 2, 3, 4, 5])));
         });
+    }
+
+    #[test]
+    fn a_map_is_not_joined_with_one_in_which_recover_has_never_heard_of_a_holder() {
+        let (cell, saved) = (CellId(0), opened());
+        let moved = write(&join(&saved, "n4"), |map| {
+            map.cells.get_mut(&cell).unwrap().holders = [1, 2, 4].map(NodeId).into();
+        });
+        let recover = |map| write(map, |map| map.cells.get_mut(&cell).unwrap().era = Era(7));
+        for edits in [0, 3 * KEPT] {
+            let refusal = moved.reconcile(&edit(&recover(&saved), edits)).unwrap_err();
+            assert!(refusal.contains("without asking n4"), "{refusal}");
+        }
+        assert!(recover(&saved).reconcile(&moved).is_err());
+
+        let (known, blank) = (join(&saved, "n4"), join(&saved, "n4"));
+        reconciled(&recover(&known), &moved, |_| {});
+        reconciled(&recover(&saved), &blank, |_| {});
+        let drained = write(&recover(&moved), |map| {
+            map.nodes.pop();
+            map.departed.push("n4".into());
+        });
+        reconciled(&drained, &moved, |_| {});
     }
 
     #[test]

@@ -512,21 +512,14 @@ async fn running_nodes_refill_an_etcd_that_was_wiped_under_them() {
 
 /// n2 is replaced while it is down, and n3 is drained. Then n1 gets an old disk, etcd is wiped, and n3 is started with
 /// an empty folder. None of those three has heard of the nodes that have the last commit.
-#[tokio::test]
-async fn a_wiped_etcd_and_an_old_disk_lose_nothing_that_has_moved_to_nodes_which_the_old_map_lacks() {
-    let cluster = Cluster::new(crate::TESTBED);
+async fn forget_the_newcomers(cluster: &Cluster) -> (Running, [Running; 3]) {
     cluster.up(&["--cells-per-node", "1", "--", "--replace-after-ms", "3000"]).await;
     append(&cluster.client(0, 1).await, "l", 1).await;
     let (data, copy) = (cluster.node(0).data, cluster.dir().join("n1-copy"));
     tokio::join!(cluster.kill(0), cluster.kill(1));
     Program::new(["cp".as_ref(), "-a".as_ref(), data.as_os_str(), copy.as_os_str()]).succeeds().await;
     let first = cluster.start_by_hand(0);
-    let newcomer = |name| {
-        let node =
-            another_node(&cluster, name).args(&["--cells-per-node", "1", "--replace-after-ms", "3000"]);
-        node.start(&cluster.log(name))
-    };
-    let newcomers = ["n4", "n5"].map(newcomer);
+    let newcomers = ["n4", "n5"].map(|name| start_newcomer(cluster, name));
     for name in ["n4", "n5"] {
         cluster.until_logged(name, "players connect to ").await;
     }
@@ -544,9 +537,55 @@ async fn a_wiped_etcd_and_an_old_disk_lose_nothing_that_has_moved_to_nodes_which
         fs::remove_dir_all(folder).unwrap();
     }
     fs::rename(copy, data).unwrap();
-    let _old = (start_etcd(&cluster).await, [0, 1, 2].map(|node| cluster.start_by_hand(node)));
-    crate::recovery::await_doubt(&cluster).await;
-    let _newcomers = ["n4", "n5"].map(newcomer);
+    let old = (start_etcd(cluster).await, [0, 1, 2].map(|node| cluster.start_by_hand(node)));
+    crate::recovery::await_doubt(cluster).await;
+    old
+}
+
+fn start_newcomer(cluster: &Cluster, name: &str) -> Running {
+    let node = another_node(cluster, name).args(&["--cells-per-node", "1", "--replace-after-ms", "3000"]);
+    node.start(&cluster.log(name))
+}
+
+#[tokio::test]
+async fn a_wiped_etcd_and_an_old_disk_lose_nothing_that_has_moved_to_nodes_which_the_old_map_lacks() {
+    let cluster = Cluster::new(crate::TESTBED);
+    let _old = forget_the_newcomers(&cluster).await;
+    let _newcomers = ["n4", "n5"].map(|name| start_newcomer(&cluster, name));
+    assert_eq!(entries(&cluster.client(0, 2).await, "l").await, [1, 2]);
+}
+
+#[tokio::test]
+async fn a_node_that_recover_could_not_ask_stops_and_keeps_its_data() {
+    let cluster = Cluster::new(crate::TESTBED);
+    let (mut etcd, old) = forget_the_newcomers(&cluster).await;
+    let said = cluster.command(&["recover", "--cluster", "DIR", "--accept-data-loss"]).succeeds().await;
+
+    let mut newcomer = start_newcomer(&cluster, "n4");
+    let log = || fs::read_to_string(cluster.log("n4")).unwrap();
+    let seen = log().len();
+    until("the node to stop", async || {
+        let has_stopped = newcomer.try_wait().unwrap().is_some();
+        assert!(
+            !log()[seen..].contains("erase"),
+            "it is erased, though nobody gave it up: {}",
+            &log()[seen..]
+        );
+        has_stopped
+    })
+    .await;
+    cluster.until_logged("n4", "`recover` has gone on in one of them without asking n4").await;
+    assert!(said.contains("ALL TASKS SINCE") && !said.contains("Nothing is lost"), "{said}");
+
+    // The operator chooses the newcomers' side.
+    for (index, mut node) in old.into_iter().enumerate() {
+        node.kill().await.unwrap();
+        fs::remove_dir_all(cluster.node(index).data).unwrap();
+    }
+    etcd.kill().await.unwrap();
+    fs::remove_dir_all(cluster.etcd().data).unwrap();
+    let _etcd = start_etcd(&cluster).await;
+    let _nodes = (["n4", "n5"].map(|name| start_newcomer(&cluster, name)), cluster.start_by_hand(0));
     assert_eq!(entries(&cluster.client(0, 2).await, "l").await, [1, 2]);
 }
 

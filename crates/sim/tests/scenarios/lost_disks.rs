@@ -1,7 +1,7 @@
 //! A muster must tell a disk that has been emptied from one that never had the cell's data.
 
 use unzoned_cell::NodeId;
-use unzoned_sim::{Cut, Damage, ETCD, Fault, SECOND, Setup, World};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
 
 use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, reboot, status, with_a_spare};
 use crate::rollbacks::must_wait;
@@ -85,6 +85,31 @@ fn two_empty_disks_are_noticed_though_the_third_has_missed_a_move() {
         stage.run_for(SECOND);
         stage.commit(player, &[], &[x]);
     });
+}
+
+/// etcd knows that the newcomer has had data, but not that its leader has never heard so.
+#[test]
+fn recover_ends_the_wait_for_the_empty_disks_of_a_voter_and_a_learner() {
+    let stage = &mut Stage::new(with_a_spare(0));
+    let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+    stage.commit(player, &[], &[x]);
+    let slow = keep_blank(stage, N4, A);
+    stage.apply(Fault::Start(N4));
+    stage.run_for(SECOND);
+    all(stage, [Fault::Resize(N4, 1), Fault::Drain(N3, true)]);
+    stage.until("a new seat", |world| world.cluster.layout().replicas(A).contains(&N4));
+    stage.run_for(SECOND);
+    stage.apply(Fault::Heal(slow));
+    let is_holder = |world: &World| world.cluster.map().cells[&A].holders.contains(&N4);
+    stage.run_while(MS / 10, |world| (!is_holder(world)).then(|| "no new holder".into()));
+    all(stage, [N1, N4].map(|node| Fault::Damage(node, Damage::Empty)));
+    all(stage, [Fault::PowerCut(N2), Fault::Start(N1), Fault::Start(N2), Fault::Start(N4)]);
+    must_wait(stage, "the cell goes on though two holders have empty disks");
+    let trouble = status(stage, N2, A).and_then(|it| it.trouble).unwrap_or_default();
+    assert!(trouble.contains("empty disks"), "{trouble}");
+    assert!(stage.recovers_in_place(Vec::new()));
+    must_go_on(stage, A, N2);
+    unzoned_check::check(&stage.history()).unwrap_or_else(|anomaly| panic!("{anomaly}"));
 }
 
 #[test]

@@ -1,11 +1,11 @@
 //! etcd is wiped, and the map that is put back knows nothing of the nodes that have the last commit.
 //!
-//! See journal/bugs/moved-seat-forgotten.md and journal/bugs/stand-ins-forgotten.md.
+//! See moved-seat-forgotten.md, stand-ins-forgotten.md and erased-holder-taken-for-a-lost-disk.md in journal/bugs.
 
 use unzoned_cell::{NodeId, Status};
 use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup};
 
-use crate::one_death::{N1, N2, N3, N4, all, read, status, with_a_spare};
+use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, read, status, with_a_spare};
 use crate::rollbacks::must_wait;
 use crate::stage::{A, Stage};
 
@@ -119,4 +119,63 @@ fn a_lone_survivor_that_reboots_beside_a_wiped_etcd_can_be_recovered_again() {
     assert!(stage.recovers_in_place(Vec::new()));
     read_back(stage, &[N1], x);
     stage.finish();
+}
+
+/// The third node is drained and its folder is thrown away. The power fails before the others hear that it has left the
+/// roll, and that costs etcd's data and the fourth's disk. The simulator's seed 708386118005 found this.
+#[test]
+fn a_drained_node_that_an_old_map_takes_for_a_holder_is_not_reported_as_a_lost_disk() {
+    let stage = &mut Stage::new(with_a_spare(0));
+    let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+    stage.commit(player, &[], &[x]);
+    stage.apply(Fault::Start(N4));
+    stage.run_for(SECOND);
+    all(stage, [Fault::Resize(N4, 1), Fault::Drain(N3, true)]);
+    stage.run_while(MS / 10, |world| world.cluster.map().cells[&A].needs(N3).then(|| "no move".into()));
+    all(stage, [N1, N2].map(Fault::PowerCut));
+    all(stage, [N3, N4].map(|it| Fault::Damage(it, Damage::Empty)));
+    all(stage, [N1, N2, N3, N4].map(Fault::Start));
+    stage.cluster.wipe_etcd();
+    assert_eq!(stage.cluster.map().cells[&A].holders, [N1, N2, N3, N4].into());
+    must_wait(stage, "the cell goes on though a seat may have moved");
+    let trouble = status(stage, N1, A).and_then(|it| it.trouble).unwrap_or_default();
+    assert!(trouble.contains("the node with id 4 has none of this cell"), "{trouble}");
+    assert!(stage.recovers_in_place(Vec::new()));
+    read_back(stage, &[N1], x);
+}
+
+/// Two seats move, and their replicas are erased. Then the first cell's wish goes back to before the moves.
+fn forget_two_moves() -> Stage {
+    let mut stage = Stage::new(Setup { nodes: 5, ..with_a_spare(0) });
+    let old = stage.cluster.map().cells[&A].clone();
+    all(&mut stage, [Fault::Start(N4), Fault::Start(N5), Fault::Crash(N2)]);
+    stage.until("one move", |world| !world.cluster.map().cells[&A].needs(N2));
+    stage.apply(Fault::Crash(N3));
+    stage.until("another", |world| !world.cluster.map().cells[&A].needs(N3));
+    stage.run_for(SECOND);
+    all(&mut stage, [N2, N3].map(|it| Fault::Damage(it, Damage::Empty)));
+    let mut map = stage.cluster.map().clone();
+    map.cells.insert(A, old);
+    stage.cluster.restore_etcd(map.put_back_with(None, 0));
+    stage
+}
+
+#[test]
+fn nor_do_two_of_them_stop_a_cell_whose_voters_have_all_their_data() {
+    let stage = &mut forget_two_moves();
+    all(stage, [N1, N4, N5].map(Fault::PowerCut));
+    all(stage, [N1, N2, N3, N4, N5].map(Fault::Start));
+    must_go_on(stage, A, N1);
+}
+
+#[test]
+fn nor_after_a_leader_has_ended_the_doubt() {
+    let stage = &mut forget_two_moves();
+    let slow = [N2, N3].map(|it| keep_blank(stage, it, A));
+    all(stage, [N2, N3].map(Fault::Start));
+    stage.until("the doubt to end", |world| !world.cluster.map().cells[&A].doubted);
+    all(stage, [N1, N4, N5].map(Fault::PowerCut));
+    all(stage, slow.map(Fault::Heal));
+    all(stage, [N1, N4, N5].map(Fault::Start));
+    must_go_on(stage, A, N1);
 }

@@ -68,12 +68,16 @@ impl Recover {
     }
 }
 
-fn describe(remote: &Remote, Wreck { cell, survivors, is_whole, .. }: &Wreck) -> String {
+fn describe(remote: &Remote, Wreck { cell, survivors, is_whole, is_doubted, .. }: &Wreck) -> String {
     let names: Vec<String> = survivors.iter().map(|&node| remote.name(node)).collect();
     match (names.join(", "), is_whole) {
         (names, _) if names.is_empty() => {
             format!("cell {cell}: NO REPLICA IS LEFT. All that it held is lost")
         }
+        (names, true) if *is_doubted => format!(
+            "cell {cell}: a majority is left ({names}). But etcd has lost data: if the cell has moved to nodes that \
+             are switched off, ALL TASKS SINCE THEN ARE LOST. First start every node that the cluster has had"
+        ),
         (names, true) => format!(
             "cell {cell}: a majority is left ({names}). Nothing is lost, unless a disk is an old copy"
         ),
