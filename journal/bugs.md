@@ -185,7 +185,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `losses.blackout` | It may wait for the dead node only if, by some running node's map or replica, that is still a member of a cell which has no majority without it and the others that were struck. | **Stricter,** and it ends the gentleness of `2edba1f` and `9231ba7`: the same draws and limits, and one more demand. Seeds 51020 to 51022 made that demand eight times, and passed. A second reader agrees. The reboot that allows `recover` could be from the fault's earlier round, which had settled. It must now be from the same round. No seed was run for that. |
 | `operate.py --recover behind`, `Sequel` | The cut's rules are put in place beforehand, and bite on all nodes at one instant. The excuse for a task that ran on both sides begins 250 ms after that. | **Stricter:** a survivor's lag can no longer make the excuse begin early, and tasks that were sent after that instant have none. The links used to go one by one, within some milliseconds. The 5 s before and the 1.5 s after are the same. Four plants just outside the excuse are caught (seed 51017). A second reader agrees, from reading: the plant that was dropped guarded a rule that is gone, and has a successor. Records from before this change can no longer be judged. |
 | `f3340c8` | The expected failure of `moved-seat-forgotten` became an ordinary test. It ends by reading the commit back, and not with the audit of the whole world. | **The old end was wrong, and was never reached.** The staging empties a node that the other cells still have, beside an old disk, so those must wait. The faults, the four seeds and the 20 s without a leader are the same, and the history is checked. The test on real processes has the whole world go on. |
-| `f3340c8`, `3409d46` | The seeds with rollbacks run `recover` in the calm if a cell says that its replica may have been moved. | **The old demand was unsafe, but the new one was gentler than it had to be.** It took the cell's word once any disk had been harmed or any voter struck off, in any cell, and it recovered every other cell without a leader too. Now the simulator judges each cell that `recover` would touch, by its own record of blank disks and reboots. A planted wait at any blank disk fails seeds 700000000016 and 700000000024. A plant that ignores the disks' proofs passed 300 seeds, so only the unit test guards that. The doubt gets its own 100 s to end, before the usual wait for leaders. The judge itself has had no second reader. |
+| `f3340c8`, `3409d46` | The seeds with rollbacks run `recover` in the calm if a cell says that its replica may have been moved. | **The old demand was unsafe, but the new one was gentler than it had to be.** It took the cell's word once any disk had been harmed or any voter struck off, in any cell, and it recovered every other cell without a leader too. Now the simulator judges each cell that `recover` would touch, by its own record of blank disks and reboots. A planted wait at any blank disk fails seeds 700000000016 and 700000000024. A plant that ignores the disks' proofs passed 300 seeds, so only the unit test guards that. The doubt gets its own 100 s to end, before the usual wait for leaders. A second reader found two faults in the judge. **It was gentler than it had to be:** it counted an erased replica that every disk knew to have left. **And it was wrong** about a blank newcomer beside a voter that is off the roll: it read the roll from a field that only leaders fill, so it never excused that wait. Both are mended. It still takes the size of a majority from the seats, even during a move. The mended judge has had no reader of its own. |
 | `losses.recover_if_asked` | `blackout` and `window` run `recover` if they have wiped etcd, emptied a disk and rebooted another node, and a cell says that its replica may have been moved. | **The old demand was unsafe, and the new one is gentler** in that one state, which is that of [moved-seat-forgotten](bugs/moved-seat-forgotten.md#what-it-cost). The world must then go on in place, and the judge allows nothing to be lost. Without the reboot no operator comes. **A second reader agrees:** the check goes by its own record of the wipe, the empty disk and the reboot, and not by the cell's word alone. |
 | `large_world` | In its first two rounds a leader may have a cell's size more memory for each snapshot that another node has begun, up to the number of cells that it has led. | **The old check was wrong, and the new one is gentler** only if a snapshot begins. It assumed that none does without a fault. In seed 54202, on a crowded machine, a follower began 13, and a leader had 753 MiB where 708 were allowed. [configuration.md](../docs/configuration.md) allows that log, and more. A second reader agrees that it is within that promise, but it is **gentler than we would like:** every leader gets the allowance, whosever snapshot was pulled, since `/status` counts snapshots by node and not by cell. The last reading, which has none, is judged as before. |
 | `b8fd5de` | The link tests' map is `opened`. | **As strict.** Only the new briefing reads that, and no assertion changed. |

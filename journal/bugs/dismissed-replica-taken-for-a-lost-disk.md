@@ -19,7 +19,7 @@ does not need it, and that map has ended its time as a holder.
 
 A field in the nodes' reports, and one more report from each new holder. A node must have the present roll to become one.
 
-A map that is put back after etcd has lost its data can still name a holder that has been dismissed since. With a lost disk and a muster as well, the cell refuses. That is from reading.
+A map that is put back after etcd has lost its data can still name a holder that has been dismissed since. That became [a bug of its own](erased-holder-taken-for-a-lost-disk.md), which is fixed.
 
 ## Tests
 

@@ -42,7 +42,7 @@ So does a cell that has not grown again since an earlier `recover`, if its survi
 
 - If etcd is restored and nobody notices, no roll is doubted. That is [etcd-goes-back-unnoticed](etcd-goes-back-unnoticed.md).
 - A node that was dismissed, and comes back with an *old copy* of its folder, is a second old disk. Nothing can tell that from a power cut.
-- `recover` cannot ask about a node that the old map lacks. If such a node has the last commits and is left switched off, `--accept-data-loss` loses them.
+- `recover` cannot ask about a node that the old map lacks. If such a node has the last commits and is left switched off, `--accept-data-loss` goes on without them. It warns of that, and the node [keeps its data](unasked-node-erased.md) when it returns.
 
 ## Tests
 

@@ -85,17 +85,18 @@ pub struct MachineCopy(Disk, u64);
 
 impl Cluster {
     /// Whether the cell has a right to wait, by the disks and by what has been done to the machines. Its blank disks, with
-    /// a minority of those that have rebooted, must be a majority. One that never had data counts only beside a voter that
-    /// is off the roll, whose vote a muster might have given it.
+    /// a minority of those that have rebooted, must be a majority. One that never had data, or that is a voter to no disk,
+    /// counts only beside a voter that is off the roll, whose vote a muster might have given it.
     fn may_hide_a_move(&self, cell: CellId) -> bool {
         let Some(wish) = self.map().cells.get(&cell).filter(|it| it.doubted) else { return false };
-        let lacks_a_voter = self.statuses().filter(|(_, it)| it.cell == cell).any(|(_, it)| {
-            it.roll.is_some_and(|roll| it.voters.iter().any(|node| !roll.nodes.contains(node)))
-        });
+        let statuses = Vec::from_iter(self.statuses().map(|(_, it)| it).filter(|it| it.cell == cell));
+        let lacks_a_voter = statuses.iter().any(|it| !it.vacant.is_empty());
+        let has_voted =
+            |id| self.have_had.contains(&(cell, id)) && statuses.iter().any(|it| it.voters.contains(&id));
         let is_blank =
             |&id: &NodeId| self.node(id).machine.disk.volumes.get(&cell).is_none_or(|it| it.is_blank());
         let (blank, others): (Vec<NodeId>, Vec<NodeId>) = wish.roll.nodes.iter().copied().partition(is_blank);
-        let erased = blank.iter().filter(|&&id| lacks_a_voter || self.have_had.contains(&(cell, id))).count();
+        let erased = blank.iter().filter(|&&id| lacks_a_voter || has_voted(id)).count();
         let rebooted = others.iter().filter(|&&id| self.node(id).rebooted || self.node(id).forgetful).count();
         let replicas = wish.seats.len();
         erased + rebooted.min((replicas - 1) / 2) > replicas / 2

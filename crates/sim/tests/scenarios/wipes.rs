@@ -2,7 +2,7 @@
 //!
 //! See moved-seat-forgotten.md, stand-ins-forgotten.md and erased-holder-taken-for-a-lost-disk.md in journal/bugs.
 
-use unzoned_cell::{NodeId, Status};
+use unzoned_cell::{NodeId, Status, Wish};
 use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup};
 
 use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, read, status, with_a_spare};
@@ -154,10 +154,14 @@ fn forget_two_moves() -> Stage {
     stage.until("another", |world| !world.cluster.map().cells[&A].needs(N3));
     stage.run_for(SECOND);
     all(&mut stage, [N2, N3].map(|it| Fault::Damage(it, Damage::Empty)));
+    put_back(&mut stage, old);
+    stage
+}
+
+fn put_back(stage: &mut Stage, old: Wish) {
     let mut map = stage.cluster.map().clone();
     map.cells.insert(A, old);
     stage.cluster.restore_etcd(map.put_back_with(None, 0));
-    stage
 }
 
 #[test]
@@ -178,4 +182,20 @@ fn nor_after_a_leader_has_ended_the_doubt() {
     all(stage, slow.map(Fault::Heal));
     all(stage, [N1, N4, N5].map(Fault::Start));
     must_go_on(stage, A, N1);
+}
+
+/// The fourth node has a vote, but is off the log's roll. The old wish gives it no seat, so etcd will never enrol it.
+#[test]
+fn no_muster_is_put_off_for_an_election_that_needs_a_voter_which_the_old_wish_does_not_seat() {
+    let stage = &mut Stage::new(with_a_spare(0));
+    let old = stage.cluster.map().cells[&A].clone();
+    all(stage, [Fault::Start(N4), Fault::Crash(N3)]);
+    stage.until("the move", |world| !world.cluster.map().cells[&A].needs(N3));
+    stage.apply(Fault::Crash(N4));
+    stage.until("the strike", |world| !world.cluster.map().cells[&A].roll.nodes.contains(&N4));
+    stage.run_for(SECOND);
+    stage.apply(Fault::PowerCut(N1));
+    put_back(stage, old);
+    all(stage, [N1, N3, N4].map(Fault::Start));
+    must_go_on(stage, A, N2);
 }
