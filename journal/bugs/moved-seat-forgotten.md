@@ -81,6 +81,11 @@ They are weaker than their number: 92 went on, none of them short of a commit, 2
 
 Only read: a doubt ends only when a leader has the map's edition in its log, which takes a majority of the voters. And the second count can wait needlessly with four or five replicas, if the log's roll has only three nodes, one blank and one rebooted.
 
+**A third person** took out the repairs for `recover` and for silent nodes, and their three tests failed. Then about 3,500 random runs, three in four with five replicas, aimed crashes at the steps of a move. Each then lost etcd's data, with a minority of old or empty disks.
+About 2,300 got that far, and in about 500 the cell went on before all nodes were back. Some 200 ended in this wait, and `recover` accepted each. No history was wrong. That test was not kept.
+Three runs showed a stall, which is fixed with [erased-holder-taken-for-a-lost-disk](erased-holder-taken-for-a-lost-disk.md). Two more stalled only because the simulator tells maps apart by their versions, and had given one out twice.
+A test of `recover` beside a forgotten node found [unasked-node-erased](unasked-node-erased.md).
+
 ## In the model
 
 The two rules for learners are `count-the-learners` and `keep-stood-in`, with `--newcomers`. Each loss takes about 25 steps on five nodes, which is too deep for a search from the start. So its test gives the steps up to the

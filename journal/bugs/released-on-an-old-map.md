@@ -37,3 +37,5 @@ After etcd has lost its data, a drain ends only when every cell has had a leader
 These were staged on the planner and on the command's logic, and not on real processes. Their cost: a drain does not end while any cell has no leader, even one that never had that node.
 
 By reading, a node that has joined again and has lost both its maps still believes the old map's list, and stops with the advice to empty its folder.
+
+Somebody else read those three cures, and found nothing. No new case was staged.

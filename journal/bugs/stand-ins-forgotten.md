@@ -32,4 +32,6 @@ That is `end-the-group-before`. With both, a rebuild with two musters, a wipe, a
 
 **A swap broke it,** in the simulator. The first cure asked only whether the absent were a quorum of the best log's membership. n2 acknowledges the joint entry that swaps n3 for n4, and goes down before it hears that this has committed.
 To n1 the absent are no quorum, so it holds a muster with n4. But n2 still has the old voters in force. After the wipe n3 elects it, in the term that n1 has used, and the logs fork with no disk harmed.
-So the absent are now counted against the seats. `voters_of_the_outgoing_set_elect_no_second_leader_after_a_wipe` failed before. By reading, five replicas had the same hole while a sixth voter was being added, and the same rule closes it.
+So the absent are now counted against the seats. `voters_of_the_outgoing_set_elect_no_second_leader_after_a_wipe` failed before.
+
+Somebody else then staged five replicas while a sixth voter is being added: `three_voters_of_five_elect_no_second_leader_after_a_wipe_though_they_are_only_half_of_six`. With the first cure put back its logs fork, and the swap's test fails too. With the present rule both pass.

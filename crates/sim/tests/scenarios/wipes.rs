@@ -51,6 +51,39 @@ fn voters_of_the_outgoing_set_elect_no_second_leader_after_a_wipe() {
     }
 }
 
+/// The fifth node is off the roll. The third and fourth go down before they hear that the sixth has been given a vote.
+#[test]
+fn three_voters_of_five_elect_no_second_leader_after_a_wipe_though_they_are_only_half_of_six() {
+    let (n6, mut setup) = (NodeId(6), Setup { nodes: 6, ..Setup::quiet(0, 5, 5) });
+    setup.policy.reshape_after = with_a_spare(0).policy.reshape_after;
+    let stage = &mut Stage::new(setup);
+    let (player, x) = (stage.add_player(Some(N1)), &stage.list_in(A, "x"));
+    stage.apply(Fault::Start(n6));
+    stage.run_for(SECOND);
+    let slow = keep_blank(stage, n6, A);
+    all(stage, [Fault::Resize(n6, 1), Fault::Drain(N4, true)]);
+    stage.until("a new seat", |world| world.cluster.layout().replicas(A).contains(&n6));
+    stage.apply(Fault::Crash(N5));
+    stage.until("the strike", |world| !world.cluster.map().cells[&A].roll.nodes.contains(&N5));
+    stage.apply(Fault::Heal(slow));
+    let has_six = |it: Status| it.voters.len() == 6;
+    stage.run_while(10, |world| (!status(world, N1, A).is_some_and(has_six)).then(|| "no sixth".into()));
+    let cut = stage.cut(Cut::between(&[N3, N4], &[N1, N2, n6]));
+    stage.run_for(20 * MS);
+    assert!([N3, N4].iter().all(|&it| !status(stage, it, A).is_some_and(has_six)));
+    all(stage, [N3, N4].map(Fault::Crash));
+    stage.run_for(8 * SECOND);
+    stage.send(player, &[], &[x], None);
+    stage.run_for(SECOND);
+
+    all(stage, [N1, N2, n6].map(Fault::Crash));
+    all(stage, [Fault::Heal(cut), Fault::Start(N3), Fault::Start(N4), Fault::Start(N5)]);
+    stage.cluster.wipe_etcd();
+    stage.run_for(10 * SECOND);
+    read(stage, N3, x);
+    read_back(stage, &[N1, N2, n6], x);
+}
+
 #[test]
 fn recover_does_not_pass_over_a_silent_node_to_which_a_seat_may_have_moved() {
     let stage = &mut Stage::new(with_a_spare(0));
