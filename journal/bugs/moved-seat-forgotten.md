@@ -42,7 +42,7 @@ So does a cell that has not grown again since an earlier `recover`, if its survi
 
 - If etcd is restored and nobody notices, no roll is doubted. That is [etcd-goes-back-unnoticed](etcd-goes-back-unnoticed.md).
 - A node that was dismissed, and comes back with an *old copy* of its folder, is a second old disk. Nothing can tell that from a power cut.
-- `recover` cannot ask about a node that the old map lacks. If such a node has the last commits and is left switched off, `--accept-data-loss` loses them.
+- `recover` cannot ask about a node that the old map lacks. If such a node has the last commits and is left switched off, `--accept-data-loss` goes on without them. It warns of that, and the node [keeps its data](unasked-node-erased.md) when it returns.
 
 ## Tests
 
@@ -80,6 +80,11 @@ These did not break it. 1,200 random runs with three, four and five replicas had
 They are weaker than their number: 92 went on, none of them short of a commit, 22 waited by this rule, 17 had no map to put back, and the rest waited for another reason. That test was not kept. 1,400 seeds with rollbacks passed under the simulator's own judge.
 
 Only read: a doubt ends only when a leader has the map's edition in its log, which takes a majority of the voters. And the second count can wait needlessly with four or five replicas, if the log's roll has only three nodes, one blank and one rebooted.
+
+**A third person** took out the repairs for `recover` and for silent nodes, and their three tests failed. Then about 3,500 random runs, three in four with five replicas, aimed crashes at the steps of a move. Each then lost etcd's data, with a minority of old or empty disks.
+About 2,300 got that far, and in about 500 the cell went on before all nodes were back. Some 200 ended in this wait, and `recover` accepted each. No history was wrong. That test was not kept.
+Three runs showed a stall, which is fixed with [erased-holder-taken-for-a-lost-disk](erased-holder-taken-for-a-lost-disk.md). Two more stalled only because the simulator tells maps apart by their versions, and had given one out twice.
+A test of `recover` beside a forgotten node found [unasked-node-erased](unasked-node-erased.md).
 
 ## In the model
 
