@@ -183,6 +183,8 @@ pub enum Rule {
     BothMajorities,
     /// A wish that is put back has every seat on its roll again.
     DoubtTheRoll,
+    /// Such a wish does not give a voter that has left the roll its vote back. Only a membership that commits does.
+    DoubtTheReturn,
     /// A muster on such a wish also hears the nodes that the best log names.
     HearTheNamed,
     /// Nor is a muster held on such a roll if blank disks and a minority of old ones could be a majority of the voters.

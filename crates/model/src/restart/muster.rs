@@ -11,7 +11,7 @@ use super::action::MusterStep;
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Muster, Nonce, Role, Round, Wish, World};
-use super::{Restart, roster, trust};
+use super::{Restart, raft, roster, trust};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep)) {
@@ -22,7 +22,9 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep))
                 let missed = heard.subsets().filter(|it| it.len() <= u8::from(model.extras.newcomers));
                 missed.for_each(|missed_by| offer(MusterStep::Whole { heard, missed_by, nonce }));
             };
-            if unheard(model, world).is_empty() && !may_have_forgotten_a_move(model, world) {
+            let is_safe =
+                !may_have_forgotten_a_move(model, world) || raft::could_elect(model, world, wish.roll);
+            if unheard(model, world).is_empty() && is_safe {
                 offer_whole(wish.roll);
             }
             let suffices = |&heard: &Nodes| trust::suffices(model, world, wish.roll, heard, world.trusted);

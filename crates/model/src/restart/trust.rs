@@ -47,18 +47,20 @@ fn trust(world: &mut World, node: NodeId) {
 
 /// The voters that a replica does not count, if it has this membership in force and that one last in its log.
 pub fn barred(model: &Restart, world: &World, in_force: &Membership, newest: &Membership) -> Nodes {
-    let Some(twin) = world.twin.filter(|_| model.has(Rule::CountTheEnrolledMachine)) else {
-        return Nodes::NONE;
-    };
-    let admits = |copy: &Wish| {
+    // These rules only withhold steps, so they are left out where no id outlives a muster.
+    let Some(twin) = world.twin else { return Nodes::NONE };
+    let admits = |copy: &Wish, node: NodeId| {
         let is_here = copy.machine.is_none_or(|machine: Machine| machine == twin.runs_on);
-        (copy.mustered..=copy.edition).contains(&newest.edition) && copy.enrolled().has(twin.id) && is_here
+        let is_enrolled =
+            (copy.mustered..=copy.edition).contains(&newest.edition) && copy.enrolled().has(node);
+        let is_believed = !copy.doubted || !model.has(Rule::DoubtTheReturn);
+        match node == twin.id && model.has(Rule::CountTheEnrolledMachine) {
+            true => is_enrolled && is_believed && is_here,
+            false => is_enrolled && is_believed || !model.extras.wipe,
+        }
     };
-    if world.wishes.iter().any(admits) {
-        Nodes::NONE
-    } else {
-        (in_force.alive - (in_force.roll & newest.roll)) & twin.id.into()
-    }
+    let returning = in_force.alive - (in_force.roll & newest.roll);
+    returning.iter().filter(|&node| !world.wishes.iter().any(|copy| admits(copy, node))).collect()
 }
 
 /// Whether a muster may do with those who were `heard`: they are a majority, and no majority can be made of the rest

@@ -459,17 +459,15 @@ fn a_leader_does_not_vouch_for_etcd_while_its_follower_has_a_roll_that_it_lacks(
 }
 
 /// A node is moved to another machine, and goes back to the first. Only etcd and the node that is now down knew of the
-/// muster in between. See journal/bugs/memory-goes-back.md.
-#[test]
-#[should_panic(expected = "identities from before a forgotten muster have elected a leader")]
-fn identities_from_before_a_muster_elect_no_leader_though_etcd_has_forgotten_it() {
+/// muster in between. etcd is wiped, or else restored to what it was before.
+fn forget_a_muster(is_noticed: bool) {
     play(3, 3, |stage| {
         let ([first, moved, away], x) = (seats(stage, A), &stage.list_in(A, "x"));
         let player = stage.add_player(Some(first));
         stage.apply(Fault::Crash(away));
         await_strike(stage, away);
         stage.apply(Fault::Crash(moved));
-        let old_machine = stage.cluster.copy_machine(moved);
+        let (old_machine, saved) = (stage.cluster.copy_machine(moved), stage.cluster.map().clone());
         all(stage, [Fault::Damage(moved, Damage::Empty), Fault::Start(moved)]);
         stage.run_for(10 * SECOND);
         stage.commit(player, &[], &[x]);
@@ -478,8 +476,79 @@ fn identities_from_before_a_muster_elect_no_leader_though_etcd_has_forgotten_it(
         stage.cluster.go_back_to(moved, old_machine);
         stage.cluster.expect_two_leaders_in_a_term();
         all(stage, [Fault::Start(moved), Fault::Start(away)]);
-        stage.cluster.wipe_etcd();
+        if is_noticed {
+            stage.cluster.wipe_etcd()
+        } else {
+            stage.cluster.restore_etcd(saved)
+        }
         must_wait(stage, "identities from before a forgotten muster have elected a leader");
+        stage.apply(Fault::Start(first));
+        stage.cluster.offer_maps();
+        must_go_on(stage, A, away);
+    });
+}
+
+#[test]
+fn identities_from_before_a_muster_elect_no_leader_though_etcd_has_forgotten_it() {
+    forget_a_muster(true);
+}
+
+/// See journal/bugs/forgotten-muster.md.
+#[test]
+#[should_panic(expected = "identities from before a forgotten muster have elected a leader")]
+fn identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence() {
+    forget_a_muster(false);
+}
+
+/// There has been no muster. The leader dies, and the node that was struck off returns.
+fn return_after_the_leaders_death(stage: &mut Stage) -> [NodeId; 3] {
+    let (nodes @ [first, second, away], x) = (seats(stage, A), &stage.list_in(A, "x"));
+    let player = stage.add_player(Some(first));
+    stage.apply(Fault::Crash(away));
+    await_strike(stage, away);
+    stage.commit(player, &[], &[x]);
+    all(stage, [Fault::Crash(second), Fault::Crash(first), Fault::Start(second), Fault::Start(away)]);
+    nodes
+}
+
+/// To the two nodes and to etcd, this is the same as the silent restore.
+#[test]
+fn a_node_that_was_struck_off_takes_a_dead_ones_place_though_etcd_has_been_restarted() {
+    play(3, 3, |stage| {
+        let [_, second, _] = return_after_the_leaders_death(stage);
+        let saved = stage.cluster.map().clone();
+        stage.cluster.restore_etcd(saved);
+        must_go_on(stage, A, second);
+    });
+}
+
+/// And this is the same as the wipe.
+#[test]
+fn after_a_wipe_it_says_whom_it_waits_for_and_recover_then_loses_nothing() {
+    play(3, 3, |stage| {
+        let [first, second, _] = return_after_the_leaders_death(stage);
+        stage.cluster.wipe_etcd();
+        must_wait(stage, "the cell goes on though a muster may have been forgotten");
+        let trouble = status(stage, second, A).and_then(|it| it.trouble).unwrap_or_default();
+        assert!(trouble.contains(&format!("waits for the nodes with ids [{}]", first.0)), "{trouble}");
+        assert!(stage.recovers_in_place(vec![first]));
+        must_go_on(stage, A, second);
+    });
+}
+
+/// The muster that takes the place of an election must not ask more than that would have.
+#[test]
+fn a_wipe_and_a_reboot_need_no_operator_beside_a_node_that_was_struck_off_and_its_blank_heir() {
+    play_on(with_a_spare, |stage| {
+        let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+        let blank = begin_a_rebuild(stage);
+        stage.commit(player, &[], &[x]);
+        stage.run_for(SECOND);
+        all(stage, [Fault::PowerCut(N1), Fault::Crash(N2)]);
+        all(stage, [N1, N2, N3].map(Fault::Start));
+        stage.cluster.wipe_etcd();
+        stage.apply(Fault::Heal(blank));
+        must_go_on(stage, A, N2);
     });
 }
 

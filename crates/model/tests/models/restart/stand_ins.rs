@@ -64,6 +64,27 @@ fn an_old_id_that_has_the_new_groups_entries_is_elected_by_the_old_voters_on_the
     );
 }
 
+fn with_two_machines_and_a_wipe(rules: Rules, stand_ins: bool, opening: &str) -> Restart {
+    let extras = Extras { kept_ids: true, switches: 2, wipe: true, stand_ins, ..Extras::default() };
+    after(opening, Restart::new(Size { proposals: 2, disk_faults: 2, ..LAPSE }, rules).with(extras))
+}
+
+#[test]
+fn a_node_can_go_back_to_its_first_machine_though_etcd_has_forgotten_the_muster() {
+    holds(with_two_machines_and_a_wipe(Rules::ALL, false, MOVED), expect![""]);
+    holds(with_two_machines_and_a_wipe(Rules::ALL, true, MOVED), expect![""]);
+}
+
+#[test]
+fn a_wish_that_is_put_back_and_believed_revives_the_group_that_a_muster_has_ended() {
+    finds(
+        with_two_machines_and_a_wipe(Rules::ALL.without(Rule::DoubtTheReturn), false, MOVED),
+        NOT_LOST,
+        &[],
+        expect![""],
+    );
+}
+
 fn with_stand_ins(rules: Rules, size: Size, switches: u8) -> Restart {
     Restart::new(size, rules).with(Extras { kept_ids: true, stand_ins: true, switches, ..Extras::default() })
 }
