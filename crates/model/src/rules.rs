@@ -185,6 +185,8 @@ pub enum Rule {
     DoubtTheRoll,
     /// Such a wish does not give a voter that has left the roll its vote back. Only a membership that commits does.
     DoubtTheReturn,
+    /// The roll that ends the doubt is fenced as a muster's is, since etcd may have forgotten one.
+    FenceAfterDoubt,
     /// A muster on such a wish also hears the nodes that the best log names.
     HearTheNamed,
     /// Nor is a muster held on such a roll if blank disks and a minority of old ones could be a majority of the voters.

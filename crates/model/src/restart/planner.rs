@@ -97,6 +97,9 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
         PlannerStep::Object(nodes) => wish.roll = wish.roll | nodes,
         PlannerStep::Confirm(report) => {
             (wish.roll, wish.doubted) = (world.logs[report].change.expect("it was offered").roll, false);
+            if world.twin.is_some() && model.is_fenced() && model.has(Rule::FenceAfterDoubt) {
+                wish.mustered = wish.edition;
+            }
         }
     }
     let new = wish.enrolled() - wish.roll;

@@ -500,6 +500,36 @@ fn identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_si
     forget_a_muster(false);
 }
 
+/// Only the second machine has a map that knows of the muster, and it never reaches the wiped etcd. The new group confirms
+/// the roll, so that the node that was struck off is enrolled again in earnest.
+#[test]
+fn nor_do_they_elect_one_after_the_doubt_has_ended() {
+    play(3, 3, |stage| {
+        let (player, x) = (stage.add_player(Some(N2)), &stage.list_in(A, "x"));
+        all(stage, [Fault::BackUp(N1), Fault::Crash(N3)]);
+        await_strike(stage, N3);
+        stage.run_for(SECOND);
+        let (from_etcd, old_machine) =
+            (stage.cut(Cut::between(&[N2], &[ETCD])), stage.cluster.copy_machine(N1));
+        stage.cut(Cut { only: Some("MsgTimeoutNow".into()), ..Cut::one_way(&[N2], &[N1]) });
+        all(stage, [Fault::Damage(N1, Damage::OldCopy), Fault::Start(N1)]);
+        stage.run_for(10 * SECOND);
+        stage.commit(player, &[], &[x]);
+
+        stage.apply(Fault::Heal(from_etcd));
+        let from_etcd = stage.cut(Cut::between(&[N1], &[ETCD]));
+        stage.cluster.wipe_etcd();
+        stage.until("a confirmed roll", |world| !world.cluster.map().cells[&A].doubted);
+        stage.apply(Fault::Crash(N2));
+        stage.cluster.go_back_to(N1, old_machine);
+        stage.cluster.expect_two_leaders_in_a_term();
+        all(stage, [Fault::Heal(from_etcd), Fault::Start(N1), Fault::Start(N3)]);
+        must_wait(stage, "identities from before a forgotten muster have elected a leader");
+        stage.apply(Fault::Start(N2));
+        must_go_on(stage, A, N3);
+    });
+}
+
 /// There has been no muster. The leader dies, and the node that was struck off returns.
 fn return_after_the_leaders_death(stage: &mut Stage) -> [NodeId; 3] {
     let (nodes @ [first, second, away], x) = (seats(stage, A), &stage.list_in(A, "x"));

@@ -80,7 +80,7 @@ fn a_wiped_etcd_and_a_bad_disk_lose_nothing() {
         with_a_wipe(Rules::ALL, Size { elections: 0, proposals: 2, old_disks: true, ..LAPSE }),
         expect!["118452 states"],
     );
-    holds(with_a_wipe(Rules::ALL, Size { elections: 0, proposals: 3, ..MOVE }), expect!["1854952 states"]);
+    holds(with_a_wipe(Rules::ALL, Size { elections: 0, proposals: 3, ..MOVE }), expect!["1871613 states"]);
 }
 
 fn after_a_move(rules: Rules) -> Restart {
@@ -90,7 +90,7 @@ fn after_a_move(rules: Rules) -> Restart {
 
 #[test]
 fn a_wiped_etcd_and_an_old_disk_lose_nothing_though_a_replica_has_been_erased() {
-    holds(after_a_move(Rules::ALL), expect!["2869152 states"]);
+    holds(after_a_move(Rules::ALL), expect!["2904247 states"]);
 }
 
 #[test]

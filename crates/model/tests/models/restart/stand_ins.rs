@@ -64,24 +64,48 @@ fn an_old_id_that_has_the_new_groups_entries_is_elected_by_the_old_voters_on_the
     );
 }
 
-fn with_two_machines_and_a_wipe(rules: Rules, stand_ins: bool, opening: &str) -> Restart {
-    let extras = Extras { kept_ids: true, switches: 2, wipe: true, stand_ins, ..Extras::default() };
+fn with_two_machines_and_a_wipe(rules: Rules, opening: &str) -> Restart {
+    let extras = Extras { kept_ids: true, switches: 2, wipe: true, ..Extras::default() };
     after(opening, Restart::new(Size { proposals: 2, disk_faults: 2, ..LAPSE }, rules).with(extras))
 }
 
 #[test]
 fn a_node_can_go_back_to_its_first_machine_though_etcd_has_forgotten_the_muster() {
-    holds(with_two_machines_and_a_wipe(Rules::ALL, false, MOVED), expect![""]);
-    holds(with_two_machines_and_a_wipe(Rules::ALL, true, MOVED), expect![""]);
+    holds(with_two_machines_and_a_wipe(Rules::ALL, STRUCK), expect!["1001414 states"]);
 }
 
 #[test]
 fn a_wish_that_is_put_back_and_believed_revives_the_group_that_a_muster_has_ended() {
     finds(
-        with_two_machines_and_a_wipe(Rules::ALL.without(Rule::DoubtTheReturn), false, MOVED),
+        with_two_machines_and_a_wipe(Rules::ALL.without(Rule::DoubtTheReturn), MOVED),
         NOT_LOST,
         &[],
-        expect![""],
+        expect![[r#"
+            etcd is wiped, and edition 0 is put back
+            n1 is elected by n2, and appends entry 3
+            n2 acknowledges entry 3
+            n2 goes back to the machine that it left
+            n2 is elected by n3, and appends entry 4
+        "#]],
+    );
+}
+
+#[test]
+fn so_does_one_that_a_leader_has_confirmed_if_the_fence_stays_forgotten() {
+    finds(
+        with_two_machines_and_a_wipe(Rules::ALL.without(Rule::FenceAfterDoubt), MOVED),
+        NOT_LOST,
+        &[],
+        expect![[r#"
+            etcd is wiped, and edition 0 is put back
+            n1 is elected by n2, and appends entry 3
+            n2 acknowledges entry 3
+            n1 proposes entry 4: voters n1+n2+n3, roll n1+n2+n3, edition 4
+            n2 acknowledges entry 4
+            the planner takes the roll from a report of entry 4
+            n2 goes back to the machine that it left
+            n2 is elected by n3, and appends entry 5
+        "#]],
     );
 }
 
