@@ -46,6 +46,7 @@ Measured once each, on a crowded machine:
 ## Availability
 
 - After etcd has lost its data, [a muster waits for dead nodes too](bugs/wiped-etcd-old-roll.md), until a leader has struck them off again.
+- After etcd has lost its data, a node that had been struck off [cannot take a dead one's place](bugs/forgotten-muster.md#what-it-cost): the cell waits for the dead node, or for `recover`.
 - If etcd has lost its data, one voter's disk is empty, and another voter has rebooted, the cell [waits for `recover`](bugs/moved-seat-forgotten.md). One power cut that destroys a machine with both etcd and a node does that. So does one that costs only etcd's data, if a voter is off the roll and a newcomer is still blank, or if the cell has not grown again since an earlier `recover`. `recover` then wants every silent node of the map named in `--lost`.
 - If a second node of three dies while the first is being replaced, [the newcomer no longer stands in](bugs/stand-ins-forgotten.md) before the first has lost its vote.
 - Two replicas whose [logs have forked](bugs/resumed-leader-forks-its-log.md) wait for an operator, unless one of them made the fork. Each replica hashes each entry once, and a message has a mark of about 13 bytes, or up to three.

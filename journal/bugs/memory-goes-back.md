@@ -73,13 +73,7 @@ So the cure is to leave advances off. A limit on the time since the last commit 
 
 ## Attempts to break it
 
-**A wiped etcd is no witness, and then no snapshot is needed.** The model found this with `--switches 2 --wipe`. n3 is down and off the roll. n2 is moved to another machine, and n1 and n2 hold a muster and commit. n1 goes down, etcd is wiped,
-n2 goes back to its first machine, and n3 returns. Those two put back a map that knows of no muster, and elect a leader. `identities_from_before_a_muster_elect_no_leader_though_etcd_has_forgotten_it` shows it, and is expected to fail.
-
-One cure for this case was built and taken out again: while a roll is doubted, a node that the log has struck off is not counted again (`Roll::enrols`, `Membership::next_roll`). The staged cell then waited, and the model found
-no loss in 5,284,957 states without stand-ins. With stand-ins it still found one, but that trial had left the rule for returning voters as it was. In the simulator two cells stayed without a leader though every node ran: the staged one after its
-last node had returned, and that of `a_cell_elects_or_musters_though_etcd_has_gone_back_behind_its_log`. Why was not traced, so the cure may yet be made to work. Even then, a cell with one node dead and one just back would need
-`recover` after a wipe, since the two states are the same to those who are left.
+**A wiped etcd is no witness, and then no snapshot was needed:** see [forgotten-muster](forgotten-muster.md).
 
 A leader that is resumed with its process lost commits with every node up: see [resumed-leader-forks-its-log](resumed-leader-forks-its-log.md).
 

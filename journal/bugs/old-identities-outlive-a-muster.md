@@ -18,7 +18,7 @@ fence comes in that map. A leader of such a group proposes no membership either,
 **The model later found a gap.** The old identity can be sent the new group's entries, as a learner. If its log then has a membership from after the muster that it has not applied, the newest roll is not fenced, and the old voters are still in force.
 With a voter that the muster did without, they elect a leader that may lack commits. The same goes for that voter. So a membership names its muster (`founded_in`), and a replica counts nobody while the one in force and the newest differ in that. In the simulator, `nor_do_they_when_one_has_an_entry_from_after_the_muster` fails without that.
 
-etcd now also tells such a node that its proof is false: see [memory-goes-back](memory-goes-back.md).
+etcd now also tells such a node that its proof is false: see [memory-goes-back](memory-goes-back.md). For an etcd that has lost the fence, see [forgotten-muster](forgotten-muster.md).
 
 ## What it cost
 

@@ -1,0 +1,65 @@
+# forgotten-muster: a wiped etcd let identities from before a muster elect a leader (fixed, but for a silent restore)
+
+## How it showed
+
+The model found it, with `--switches 2 --wipe`, and the simulator staged it. n3 is down and off the roll. n2 is moved to another machine, and n1 and n2 hold a muster and commit. n1 goes down, etcd is wiped,
+n2 goes back to its first machine, and n3 returns. Those two put back a map that knows of no muster, and elect a leader that lacks the commit. It has not been staged on real processes.
+
+## Cause
+
+A muster ends only the identities that it hears. n3 was not heard, nor was n2's first machine, and those two are a majority of the old group. They can meet only if etcd enrols n3 again, and
+[the fence](old-identities-outlive-a-muster.md) comes in that same map. A map that is put back enrols every seat, and may have no fence.
+
+## Fix
+
+- **A doubted map gives no voter its vote back** (`Roll::enrols`). A leader may still put that node on the roll in its log, and it counts once that has committed. That takes a majority which was on the roll all along, and a muster would have
+  ended one of those. It is the log that says who was struck off, so the age of the map does not matter: one from before the strike has a later edition once it is put back, and is doubted like any other.
+- **A cell that needs that vote holds a muster** (`Report::could_win`), which hears everybody. So it hears n1.
+- **That muster asks no more than the election would have** (`is_held_up_by_doubt`). If the latest group still has a majority of its identities, no [move](moved-seat-forgotten.md) can have gone by without them, and that check is left out.
+- **The roll that ends the doubt is fenced,** as a muster's is (`planner/rolls.rs`). It has committed, so a log that lacks it could not have won an honest election.
+
+## What is left, and why it stays
+
+If etcd is not wiped, but restored from a backup of before the muster, and [no running node has a later map](etcd-goes-back-unnoticed.md), nothing is doubted, and the commit is still lost.
+
+Take the backup when n2 leaves its first machine. In another run n2 only stops at that moment, n1 dies for good, etcd is restarted, and n2 and n3 come back. The two nodes, their machines and etcd hold the same in both runs. In the second, a majority
+has whole disks, etcd has lost nothing, and the cell [must go on](../../docs/guarantees.md). No rule can wait in one and go on in the other. To delete the cluster's keys after a restore makes it a wipe.
+
+## What it cost
+
+- The wipe has such a twin too: n3 is off the roll, n1 dies, etcd is wiped, and n3 returns. That cell used to go on. Now it says that it waits for n1, and `recover` ends the wait and loses nothing. The same holds if n3 returns first, and n1 dies before n2 has
+  heard that the roll with n3 has committed. A node that has not been struck off is not affected.
+- With every node running, such a cell holds a muster where it used to hold an election. If that muster is cut short, the identities are gone, and the next is judged like any other on a doubted roll. So with a blank newcomer and a rebooted voter as well, it may
+  [wait for `recover`](moved-seat-forgotten.md#what-it-cost). That is from reading.
+- A `recover` by a caller and survivors that all know nothing of the end of the doubt must be repeated, [as after a muster](old-identities-outlive-a-muster.md#what-it-cost). That too is from reading.
+- No encoding has changed.
+
+## Tests
+
+In the simulator. Each of the first four was seen to fail with its rule taken out.
+
+| rule | test |
+|---|---|
+| no vote back | `identities_from_before_a_muster_elect_no_leader_though_etcd_has_forgotten_it`. It was the expected failure, and now also demands that the cell goes on when n1 is back |
+| a muster instead | `a_cell_elects_or_musters_though_etcd_has_gone_back_behind_its_log` |
+| it asks no more | `a_wipe_and_a_reboot_need_no_operator_beside_a_node_that_was_struck_off_and_its_blank_heir` |
+| the fence after the doubt | `nor_do_they_elect_one_after_the_doubt_has_ended` |
+| the cost | `after_a_wipe_it_says_whom_it_waits_for_and_recover_then_loses_nothing` |
+| **expected to fail** | `identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence` |
+| its twin, which must go on | `a_node_that_was_struck_off_takes_a_dead_ones_place_though_etcd_has_been_restarted` |
+
+In the model, `a_node_can_go_back_to_its_first_machine_though_etcd_has_forgotten_the_muster` holds, and two tests take out `doubt-the-return` and `fence-after-doubt`. Its musters also leave out the check for a move as the runtime's do,
+which raised two pinned counts by about 1%. It cannot combine a second machine with `--newcomers`.
+
+## Wrong guesses
+
+**The first rule alone left two cells without a leader, with every node running,** and was taken out again. `could_win` still took every voter on etcd's roll for one that would soon be counted. So each replica expected an election, and none called a muster.
+The election needed the doubt to end, and that needed a leader. That trial also kept the node out of the roll that a leader proposes, which is not needed.
+
+**The first two rules sent a cell with whole disks to the operator.** With a blank newcomer and one rebooted voter, the muster could not rule out a move, where the election had not had to. Hence the third.
+
+**The first three only put the loss off.** The model found that with a second proposal. The new group confirms the roll, the doubt ends, and the fence stays forgotten. n3 is then enrolled in earnest, and n2 goes back. Hence the fourth.
+
+## Attempts to break it
+
+SWEEP
