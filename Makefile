@@ -14,9 +14,6 @@ demo-check:
 play:
 	@scripts/tools.sh --node scripts/demo.sh play "$(PORT)"
 
-# The property tests draw the same cases each time, so that a commit passes or fails for good. Set it to try others.
-export PROPTEST_RNG_SEED ?= 1
-
 # Formatting, lints and every test, including those with real clusters.
 test:
 	@scripts/tools.sh --lints true

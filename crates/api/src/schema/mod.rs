@@ -5,7 +5,7 @@
 //! | just what the type has | one pass, as fast as plain serde | `reader` |
 //! | just that, but in another order | one more walk | `glance` |
 //! | fewer fields | they are filled in | `fields`, `variants`, `zero` |
-//! | more fields | they are kept, or the write is refused | `unknown` |
+//! | more fields | they are kept, or the write is refused | `unknown`, `offsets`, `sifting` |
 //! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread`, `doubts`, `trials` |
 //! | an untagged variant that has changed, and fits a later one | `wrong_type` | `complaints`, `trials` |
 //! | a number that does not fit | `wrong_type` | `numbers`, `misread` |
@@ -22,6 +22,7 @@ mod noted;
 mod numbers;
 mod offsets;
 mod reader;
+mod sifting;
 mod storable;
 mod trials;
 mod unknown;
@@ -115,8 +116,11 @@ fn decode<T: Storable, const CAREFUL: bool>(body: &[u8], notes: &Notes) -> Resul
 
 #[cold]
 fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Display) -> Result<Read<T>> {
+    let is_all_kept = |value: &T, understood: &[u8]| {
+        glance::is_all_kept(body, understood, &|| rewrite::<T, true>(value, body, what).ok())
+    };
     let first_try = match first_try.map(|value| (rewrite::<T, false>(&value, body, what), value)) {
-        Some((Ok(understood), value)) if glance::is_all_kept(body, &understood) => return Ok((value, None)),
+        Some((Ok(understood), value)) if is_all_kept(&value, &understood) => return Ok((value, None)),
         Some((understood, value)) => Some((understood?, value)),
         None => None,
     };
@@ -137,7 +141,7 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
         (Ok((value, notes)), _) if !notes.has_doubts() => Ok((value, None)),
         (Ok((value, notes)), _) => {
             let understood = rewrite::<T, false>(&value, body, what)?;
-            if glance::is_all_kept(body, &understood) {
+            if is_all_kept(&value, &understood) {
                 return Ok((value, None));
             }
             let unknown = find(&value, &understood, notes)?;

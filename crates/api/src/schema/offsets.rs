@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rmpv::Value;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::sifting::Sieve;
 use super::unknown::Balance;
 use super::writer::NOTE;
 
@@ -42,22 +43,26 @@ impl Tuples {
         }
     }
 
-    fn turn(&self, way: u64, at: u64) -> u64 {
-        if self.0.contains(&way) { at } else { 0 }
+    pub fn has(&self, way: u64) -> bool {
+        self.0.contains(&way)
+    }
+
+    pub fn turn(&self, way: u64, at: u64) -> u64 {
+        if self.has(way) { at } else { 0 }
     }
 }
 
 /// What a key adds to the way. One that has parts may have been given more.
-fn turn(key: &Value) -> u64 {
+pub(super) fn turn(key: &Value) -> u64 {
     if is_plain(key) { digest(key, &mut drop) } else { 0 }
 }
 
 /// In a `field` of the outermost struct, or else in the whole value.
-pub(super) fn offset_loss<'a>(
+pub(super) fn offset_loss<'a, 's: 'a>(
     field: Option<&Value>,
     [stored, understood]: [&'a Value; 2],
     balance: &Balance<'_>,
-    tuples: &Tuples,
+    sieve: &Sieve<'s>,
 ) -> Option<&'a str> {
     let mut entries = Entries::default();
     entries.count(stored, 1);
@@ -65,7 +70,7 @@ pub(super) fn offset_loss<'a>(
     entries.0.retain(|_, surplus| *surplus != 0);
     let way = field.map_or(0, |field| join((0, turn(field))));
     let [had, has] = [stored, understood].map(|value| {
-        let mut names = Names { entries: &entries, balance, tuples, found: Vec::new() };
+        let mut names = Names { entries: &entries, balance, tuples: &sieve.tuples, found: Vec::new() };
         names.list(value, way, ITEM);
         names.found.sort_unstable_by_key(|name| name.place);
         names.found
@@ -78,7 +83,9 @@ pub(super) fn offset_loss<'a>(
     // An item that has lost one name is unlike itself, so its other names seem lost too.
     let likeliest =
         lost.max_by_key(|it| (is_plain(&it.entry.1), is_plain(&it.entry.1) && entries.surplus(it.entry) > 0));
-    likeliest.and_then(|name| name.entry.0.as_str()).or_else(|| entries.dropped_in_place(stored, understood))
+    (likeliest.and_then(|name| name.entry.0.as_str()))
+        .or_else(|| entries.dropped_in_place(stored, understood))
+        .or_else(|| entries.has_converted(stored, ITEM).then(|| sieve.loss(field))?)
 }
 
 struct Names<'a, 'b> {
@@ -152,6 +159,17 @@ impl Entries {
         self.0.range(rivals).next().is_none().then_some(value)
     }
 
+    /// Whether some plain value in the `stored` value of a `key` has not come back.
+    fn has_converted(&self, stored: &Value, key: u64) -> bool {
+        match stored {
+            Value::Array(items) => items.iter().any(|item| self.has_converted(item, ITEM)),
+            Value::Map(entries) => entries.iter().any(|(key, it)| {
+                self.has_converted(it, turn(key)) || !is_plain(key) && self.has_converted(key, ITEM)
+            }),
+            plain => self.0.get(&(key, digest(plain, &mut drop))).is_some_and(|surplus| *surplus > 0),
+        }
+    }
+
     /// For maps that are alike in all else. In a set that is only in another order, a place has other names too. But
     /// their values have all turned up elsewhere.
     fn dropped_in_place<'a>(&self, stored: &'a Value, understood: &'a Value) -> Option<&'a str> {
@@ -173,7 +191,7 @@ impl Entries {
     }
 }
 
-fn is_plain(value: &Value) -> bool {
+pub(super) fn is_plain(value: &Value) -> bool {
     !matches!(value, Value::Array(_) | Value::Map(_))
 }
 
@@ -183,7 +201,7 @@ fn spelling(key: &Value) -> Result<&str, u64> {
 }
 
 /// Leaves out the order of lists and maps. `note` is given those of every entry and plain item within.
-fn digest(value: &Value, note: &mut impl FnMut((u64, u64))) -> u64 {
+pub(super) fn digest(value: &Value, note: &mut impl FnMut((u64, u64))) -> u64 {
     match value {
         Value::Array(items) => {
             let item = |item| {
@@ -213,6 +231,6 @@ fn digest_entry((key, value): &(Value, Value), note: &mut impl FnMut((u64, u64))
     entry
 }
 
-fn join((first, second): (u64, u64)) -> u64 {
+pub(super) fn join((first, second): (u64, u64)) -> u64 {
     xxh3_64_with_seed(&second.to_le_bytes(), first)
 }

@@ -13,6 +13,7 @@ use rmpv::decode::{Error as Unreadable, read_value_with_max_depth};
 use super::misread;
 use super::offsets::{Tuples, offset_loss};
 use super::reader::{Notes, Part};
+use super::sifting::Sieve;
 use super::trials::Reread;
 use crate::{Error, Result, code, reject};
 
@@ -47,10 +48,11 @@ impl Unknown {
         let (stored, understood) = (parse(body)?, parse(understood)?);
         let balance = Balance::of(&stored, &understood);
         misread::check(body, noted, &notes, &balance, reread).map_err(|why| reject!("{why}"))?;
-        let tuples = &Tuples::of(&parse(noted)?);
-        let unknown = Unknown::by_field(&stored, &understood, notes, tuples).unwrap_or_else(|| Unknown {
+        let noted = parse(noted)?;
+        let sieve = &Sieve { stored: &stored, noted: &noted, tuples: Tuples::of(&noted), reread };
+        let unknown = Unknown::by_field(&stored, &understood, notes, sieve).unwrap_or_else(|| Unknown {
             fields: Vec::new(),
-            frozen: Frozen::if_lossy(None, &stored, &understood, tuples).into_iter().collect(),
+            frozen: Frozen::if_lossy(None, &stored, &understood, sieve).into_iter().collect(),
         });
         Ok((!unknown.fields.is_empty() || !unknown.frozen.is_empty()).then_some(unknown))
     }
@@ -66,7 +68,7 @@ impl Unknown {
     }
 
     /// `None` unless both are structs whose fields can be matched up.
-    fn by_field(stored: &Value, understood: &Value, notes: Notes, tuples: &Tuples) -> Option<Unknown> {
+    fn by_field(stored: &Value, understood: &Value, notes: Notes, sieve: &Sieve) -> Option<Unknown> {
         let (stored, understood) = (stored.as_map()?, understood.as_map()?);
         let mut unknown = Unknown { fields: Vec::new(), frozen: Vec::new() };
         for part in notes.suspects.into_inner() {
@@ -76,7 +78,7 @@ impl Unknown {
                 unknown.fields.push((name.clone(), value.clone()));
             } else {
                 let (_, known) = understood.iter().find(|(known, _)| known == name)?;
-                unknown.frozen.extend(Frozen::if_lossy(Some(name), value, known, tuples));
+                unknown.frozen.extend(Frozen::if_lossy(Some(name), value, known, sieve));
             }
         }
         Some(unknown)
@@ -129,13 +131,13 @@ impl Frozen {
         field: Option<&Value>,
         stored: &Value,
         understood: &Value,
-        tuples: &Tuples,
+        sieve: &Sieve<'_>,
     ) -> Option<Frozen> {
         if stored == understood {
             return None;
         }
         let balance = Balance::of(stored, understood);
-        let loss = balance.loss().or_else(|| offset_loss(field, [stored, understood], &balance, tuples))?;
+        let loss = balance.loss().or_else(|| offset_loss(field, [stored, understood], &balance, sieve))?;
         let (field, loss) = (field.cloned(), loss.to_owned());
         Some(Frozen { field, stored: stored.clone(), understood: understood.clone(), loss })
     }
@@ -183,7 +185,7 @@ impl<'a> Balance<'a> {
     }
 }
 
-fn parse(mut bytes: &[u8]) -> Result<Value, Unreadable> {
+pub(super) fn parse(mut bytes: &[u8]) -> Result<Value, Unreadable> {
     read_value_with_max_depth(&mut bytes, MAX_LEVELS)
 }
 

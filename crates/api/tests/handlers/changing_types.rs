@@ -805,6 +805,144 @@ fn an_unknown_field_is_kept_in_a_set_of_untagged_variants_though_another_variant
     check!(InTuple: [1, {"worth": 1}], ["a", {"worth": 1, "level": 9}]);
 }
 
+parts! {
+    /// Stored as a float, so a whole number is converted.
+    #[serde(from = "f64", into = "f64")]
+    struct Halves(i64);
+}
+
+impl From<f64> for Halves {
+    fn from(number: f64) -> Halves {
+        Halves((number * 2.0) as i64)
+    }
+}
+
+impl From<Halves> for f64 {
+    fn from(halves: Halves) -> f64 {
+        halves.0 as f64 / 2.0
+    }
+}
+
+#[test]
+fn an_unknown_field_is_kept_in_a_set_whose_items_only_a_converted_value_tells_apart() {
+    parts! {
+        #[serde(tag = "is")]
+        enum ByTag {
+            #[serde(alias = "Ring")] Band { worth: u8 },
+            #[serde(alias = "Belt")] Sash { worth: u8, #[serde(default)] level: u8 },
+        }
+        #[serde(untagged)] enum BySize { Belt { size: u8, #[serde(default)] level: u8 }, Ring { size: Halves } }
+        struct Chest { level: u8, gear: BTreeSet<ByTag> }
+    }
+    macro_rules! check {
+        ($gear:ty: $($stored:tt)*) => {{
+            heroes! { struct Bag { gold: u8, gear: $gear } }
+            let mut world = world_with(json!({"gold": 5, "gear": $($stored)*}));
+            change::<Bag>(&mut world, |bag| bag.gold += 1).unwrap();
+            assert_eq!(stored(&world), json!({"gold": 6, "gear": $($stored)*}));
+            assert_rejected(change::<Bag>(&mut world, |bag| bag.gear.clear()), "outdated", "`level`");
+        }};
+    }
+    for level in [9, 0] {
+        let pair = json!([{"is": "Belt", "worth": 1}, {"is": "Ring", "worth": 1, "level": level}]);
+        check!(BTreeSet<ByTag>: pair);
+        check!(Vec<Chest>: [{"level": 1, "gear": []}, {"level": 2, "gear": pair}]);
+        check!(BTreeMap<String, BTreeSet<ByTag>>: {"a": [{"is": "Belt", "worth": 2}], "b": pair});
+        check!(Vec<(BTreeSet<ByTag>, Chest)>: [
+            [[{"is": "Belt", "worth": 2}], {"level": 1, "gear": []}],
+            [pair, {"level": 1, "gear": []}],
+        ]);
+        check!(BTreeSet<BySize>: [{"size": 300, "level": level}, {"size": 1}]);
+    }
+}
+
+#[test]
+fn converted_items_that_have_lost_nothing_can_be_changed() {
+    parts! {
+        #[serde(tag = "is")]
+        enum Gear { #[serde(alias = "Ring")] Band { size: Halves }, #[serde(alias = "Belt")] Sash { level: u8 } }
+        struct Chest { gear: BTreeSet<Gear> }
+        #[serde(untagged)] enum Rack { Few { marks: Vec<u8>, on: Vec<Few> }, Many { marks: Vec<u16>, on: Vec<Gear> } }
+        struct Few {}
+    }
+    heroes! {
+        struct Bag { chests: BTreeSet<Chest>, rack: Rack }
+    }
+    let gear = |size| json!([{"is": "Belt", "level": 1}, {"is": "Ring", "size": size}]);
+    // Without their rings, the chests are equal. Without its marks, the rack is another variant.
+    let chests = json!([{"gear": gear(1)}, {"gear": gear(2)}]);
+    let mut world = world_with(json!({"chests": chests, "rack": {"marks": [300], "on": gear(3)}}));
+    let clear =
+        |bag: &mut Bag| *bag = Bag { chests: [].into(), rack: Rack::Few { marks: vec![], on: vec![] } };
+    change(&mut world, clear).unwrap();
+}
+
+#[test]
+fn a_long_tuple_whose_parts_have_traded_a_field_is_not_taken_for_a_set_in_another_order() {
+    type N = u8;
+    parts! {
+        struct Ring { worth: u8 }
+        struct Belt { worth: u8, #[serde(default)] level: u8 }
+        struct Long(Ring, Belt, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N, N);
+    }
+    heroes! {
+        struct Bag { gold: u8, gear: Long }
+    }
+    let gear = [vec![json!({"worth": 1, "level": 0}), json!({"worth": 1})], vec![json!(0); 31]].concat();
+    let mut world = world_with(json!({"gold": 5, "gear": gear}));
+    change::<Bag>(&mut world, |bag| bag.gold += 1).unwrap();
+    assert_eq!(stored(&world), json!({"gold": 6, "gear": gear}));
+}
+
+parts! {
+    /// Picks from a map what it knows.
+    #[serde(from = "BTreeMap<String, u8>", into = "BTreeMap<String, u8>")]
+    struct Might(u8);
+}
+
+impl From<BTreeMap<String, u8>> for Might {
+    fn from(stats: BTreeMap<String, u8>) -> Might {
+        Might(stats.get("might").copied().unwrap_or(0))
+    }
+}
+
+impl From<Might> for BTreeMap<String, u8> {
+    fn from(might: Might) -> Self {
+        [("might".into(), might.0)].into()
+    }
+}
+
+/// A known bug: `journal/bugs/converted-by-hand.md`.
+#[test]
+#[should_panic(expected = "a key that the game's own conversion ignores is lost")]
+fn an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map() {
+    heroes! {
+        struct Bag { gold: u8, stats: Might }
+    }
+    let mut world = world_with(json!({"gold": 5, "stats": {"might": 1, "luck": 9}}));
+    let _ = change::<Bag>(&mut world, |bag| bag.gold += 1);
+    assert!(stored(&world)["stats"]["luck"] == 9, "a key that the game's own conversion ignores is lost");
+}
+
+/// A known bug: `journal/bugs/converted-by-hand.md`.
+#[test]
+#[should_panic(expected = "a field of JSON in a string is lost")]
+fn an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string() {
+    fn parse<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Sword, D::Error> {
+        serde_json::from_str(&String::deserialize(from)?).map_err(serde::de::Error::custom)
+    }
+    fn print<S: serde::Serializer>(sword: &Sword, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(&json!(sword))
+    }
+    heroes! {
+        struct Bag { gold: u8, #[serde(deserialize_with = "parse", serialize_with = "print")] sword: Sword }
+    }
+    let sword = r#"{"edge":1,"level":9}"#;
+    let mut world = world_with(json!({"gold": 5, "sword": sword}));
+    let _ = change::<Bag>(&mut world, |bag| bag.gold += 1);
+    assert!(stored(&world)["sword"] == sword, "a field of JSON in a string is lost");
+}
+
 thread_local! {
     static DECODINGS: Cell<usize> = const { Cell::new(0) };
 }
@@ -842,9 +980,7 @@ fn nor_does_a_variant_that_is_given_a_default() {
     assert_eq!(DECODINGS.take(), 2, "once to be cached, and once to be dropped");
 }
 
-/// A known bug: `journal/bugs/comparison-runs-away.md`.
 #[test]
-#[should_panic(expected = "a build's own object is compared name by name")]
 fn small_hash_sets_of_different_variants_take_no_careful_pass() {
     parts! {
         #[derive(Hash)] #[serde(tag = "is")] enum Perk { Luck { odds: u8 }, Speed { knots: u8 } }
