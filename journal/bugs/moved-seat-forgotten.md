@@ -51,7 +51,7 @@ So does a cell that has not grown again since an earlier `recover`, if its survi
 - `a_power_cut_that_costs_a_disk_and_etcds_data_is_explained_and_recover_then_loses_nothing`, in the simulator and on real processes, and `a_power_cut_that_costs_only_etcds_data_stops_no_cell_in_the_middle_of_a_drain`.
 - On real processes, `a_wiped_etcd_and_an_old_disk_lose_nothing_that_has_moved_to_nodes_which_the_old_map_lacks`. Without the rule its old cells find leaders again, and it fails.
 - The independent check's `forgotten_drain` lost sessions and gave wrong answers under load before the fix, and passed with it. Its `machine_with_etcd_lost` stages the cost.
-- The model has the rule `allow-for-erasure`. Without it the checker finds the loss, and with it 3,058,943 states have none. It had missed the bug because no test had both `--wipe` and `--erasures`.
+- The model has the rule `allow-for-erasure`. Without it the checker finds the loss, and with it 2,869,152 states have none. It had missed the bug because no test had both `--wipe` and `--erasures`.
 - Seed 704279667582 fails without the rule, passes with it, and is in `failed-seeds.txt`. The first 2,400 seeds with rollbacks pass.
 
 **The seeds with rollbacks were changed.** They demanded that every cell go on by itself, also in the state that is now known to be unsafe: 17 of the first 400 ended in the new wait. Their faults are the same.
@@ -64,7 +64,7 @@ After the wipe, n1's old disk and n2's both say that n4 has never voted. So the 
 `nor_does_it_take_a_learner_for_one_if_a_muster_may_have_given_that_a_vote` fails without that. A drain has four on its roll, so its blank newcomer makes nobody wait.
 
 That count holds only if a muster on a roll of four makes four voters. One with a stand-in made three, so now the voter that it does without keeps its vote (`keep_stood_in`). Until the leader has removed one, commits need
-all three that are left. That case was found by reading, and has only a unit test. Neither of these two rules is in the model.
+all three that are left. That case was found by reading. It has a unit test, and [the model](#in-the-model) shows the loss.
 
 The first staging of the learner lost commits for another reason: [stand-ins-forgotten](stand-ins-forgotten.md).
 
@@ -80,3 +80,12 @@ These did not break it. 1,200 random runs with three, four and five replicas had
 They are weaker than their number: 92 went on, none of them short of a commit, 22 waited by this rule, 17 had no map to put back, and the rest waited for another reason. That test was not kept. 1,400 seeds with rollbacks passed under the simulator's own judge.
 
 Only read: a doubt ends only when a leader has the map's edition in its log, which takes a majority of the voters. And the second count can wait needlessly with four or five replicas, if the log's roll has only three nodes, one blank and one rebooted.
+
+## In the model
+
+The two rules for learners are `count-the-learners` and `keep-stood-in`, with `--newcomers`. Each loss takes about 25 steps on five nodes, which is too deep for a search from the start. So its test gives the steps up to the
+strike of the learner, and the checker finds the rest. With the first rule, nothing that can follow those steps loses a commit. With the second, the steps cannot be taken. Five replicas were not checked: the model has at most five nodes.
+
+At first the model erased nothing after a wipe, because it found a loss otherwise. A live voter of three is removed, and told to erase its replica. The map that is put back enrols it again, and a leader that has not applied the
+removal commits with it. Then the order arrives, and the leader loses its disk. But a real leader removes a live voter only from four, or by joint consensus, and a commit is then on two disks that stay. The model now keeps to
+that wherever it has both a wipe and erasures, and erases at any time. A move with an election, a wipe and an empty disk has no loss in 34,222,337 states.
