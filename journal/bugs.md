@@ -19,8 +19,9 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [three-objects-bar-views](bugs/three-objects-bar-views.md) | `objects_whose_views_run_away_bar_no_other_objects_view` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
+| [converted-by-hand](bugs/converted-by-hand.md) | `an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map`, `an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
-| [comparison-runs-away](bugs/comparison-runs-away.md) | `small_hash_sets_of_different_variants_take_no_careful_pass` |
+| [comparison-runs-away](bugs/comparison-runs-away.md) | `a_hash_map_beside_a_default_takes_no_careful_pass` |
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
@@ -124,6 +125,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `30c2496` | `no_piece_of_a_handover_moves_all_the_records_before_it`, an expected failure until then, asks how large the tables' largest part is, not whether the one table has grown. | **As strict, or stricter.** The old question has no meaning for a table in pieces. The keys and the limit are the same, it now holds at every step and for the titles too, and it failed when the index was made one shard. Neither counts the lists of the pieces, which are 128 times shorter. |
 | `0ae502c` | The test of two panics in one drop runs on a real node, and expects its read to be a `runaway`. | **Stricter.** Only a node outlives an abort within a task. The old test asked only that its process end without a signal, and would have passed had the read failed. The new one has the same object, and also demands an explicit error, a deletion, and a node that goes on serving. It fails with the fix taken out. |
 | `63c7314` | The property test of untagged enums lets a change pass if the first build's write left the bytes as they were. | **The old test was wrong, and the new one is as strict.** Equal bytes have lost nothing, which is all that it asserts. |
+| `c86158c` | `make test` fixed the seed of every property test. | **Gentler,** since they would have drawn the same cases for ever. It has been undone. |
 | `79295c8` | The test of a struct like an untagged variant calls its other field `chest`, not `spare`, and drops an unused variant. | **Stricter.** The struct is now stored first, so its answer is there to be shared. |
 
 ### Since fc20509

@@ -23,7 +23,7 @@ Where serde reads out of our sight, the value is written again and compared with
 
 ## Fix
 
-One walk first looks for the two usual cases (`schema/glance.rs`): only the order differs, or all that is stored is still in its place. A short list whose items have different names must keep its order, since it may be a tuple that has [lost one field and gained another](loss-offset-by-a-gain.md).
+One walk first looks for the two usual cases (`schema/glance.rs`): only the order differs, or all that is stored is still in its place. A tuple must keep its order, since it may have [lost one field and gained another](loss-offset-by-a-gain.md). So if items with different names have changed places, the value is written once more, with notes that say which lists are tuples.
 
 ## What is left
 
@@ -31,17 +31,21 @@ The rest still takes 0.4 to 1 ms a KB in a debug build, so an object of some hun
 
 - one that has unknown fields, when an older build reads it;
 - one that has a tagged, untagged or flattened part, and both gains a field and comes back in another order;
-- one with many small `HashSet`s whose items have different fields, such as the variants of an enum. The bytes do not tell those from tuples.
+- one that has such a part, and whose values change as they are read, as when an `f32` has been widened. That took 1.1 ms a KB.
 
 ## What it cost
 
-One more walk where the comparison is needed after all. No encoding changed.
+One more walk where the comparison is needed after all. A large `HashSet` of different variants takes twice as long as under the first form of the fix: 60 ms to write 434 KB, against 32. No encoding changed.
 
 ## Tests
 
-In `crates/api/tests/handlers/changing_types.rs`. They count decodings. `a_hash_map_that_comes_back_in_another_order_takes_no_careful_pass` and `nor_does_a_variant_that_is_given_a_default` failed before the fix.
-`small_hash_sets_of_different_variants_take_no_careful_pass` is expected to fail.
+In `crates/api/tests/handlers/changing_types.rs`. They count decodings. `a_hash_map_that_comes_back_in_another_order_takes_no_careful_pass` and `nor_does_a_variant_that_is_given_a_default` failed before the fix, and `small_hash_sets_of_different_variants_take_no_careful_pass` before its second form.
+`a_hash_map_beside_a_default_takes_no_careful_pass` is expected to fail.
 
 ## Attempts to break it
 
-Nobody else has tried yet.
+A second person ran 18 shapes through an older build's write: sets, maps, tuples of lists, sets that shrink, a narrowed float, and fields that trade places. **One lost a field through the shortcut.** Its first form took any list of more than 32 items for a collection, but a tuple struct
+may be longer. One part lost `level: 0`, its neighbour was given that by default, and they seemed to have changed places. The writer's notes now decide, not the length, which also made the small sets quick.
+`a_long_tuple_whose_parts_have_traded_a_field_is_not_taken_for_a_set_in_another_order` failed before.
+
+The other losses were not the shortcut's: [converted items in a set](loss-offset-by-a-gain.md#attempts-to-break-it), and [`converted-by-hand`](converted-by-hand.md).

@@ -36,4 +36,10 @@ in a field beside the struct with the level, or in a part of a tuple. So a map i
 `an_unknown_field_is_kept_in_a_set_of_untagged_variants_though_another_variant_is_given_one_of_its_name` failed before.
 
 Then 40,000 random nested `HashSet`s of eight such variants were changed. Each of the 9,351 changes that would have lost a level was refused, about 3,000 of them already at the read, and no other was.
-Two items in a reordered set that only a converted value tells apart can still only be compared by place. That was not staged.
+
+**A fourth attempt broke it again,** with two items that only a converted value tells apart: tags that are both read through an alias, or a whole number that is read as a float. In a reordered set, the ring without its level looked just like the belt as it was stored.
+No comparison can tell, so the type is now asked (`schema/sifting.rs`). Where some value was converted, it reads the object again for each name that only some items have, with just those items. None is left to gain the name, so a loss shows.
+`an_unknown_field_is_kept_in_a_set_whose_items_only_a_converted_value_tells_apart` failed before, and `converted_items_that_have_lost_nothing_can_be_changed` guards against freezing too much.
+
+Of 20,000 random objects with such sets, alone, in sets and in tuples, 9,657 had a level to lose. Before, 2,402 changes lost one. The fix as first built still let 56 through, where a neighbouring set had no level and gained one. Now none is lost, and no other change is refused.
+To change 89 KB of tagged variants whose floats had been widened took 100 ms in a debug build, against 60. Only 128 names in a field are tried, and four different numbers of one name in an item.

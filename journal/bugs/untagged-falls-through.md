@@ -1,6 +1,6 @@
 # `untagged-falls-through`: an older build can read one untagged variant as another
 
-**Fixed where the stored bytes show it.** Two forms stay open, and [no reader can cure either](#what-cannot-be-cured).
+**Fixed where the stored bytes show it.** Two forms stay open, and [no reader can cure either](#what-cannot-be-cured). A cure by the writer [was built, and failed](#a-mark-from-the-writer-was-built-and-failed).
 
 ## How it showed
 
@@ -42,10 +42,47 @@ The first stands for any change that gives the bytes of an added field, such as 
 **Nor does serde tell a writer what is needed.** It gives a serializer neither the name nor the number of an untagged variant. In the first row, the two writers make the very same calls to it, and each reads its value back with its first variant.
 In the second, the writer could store that its first variant fitted. But so would an older build that has only `Id(u64)`, and that 300 must be read as an `Id` once `Slot` has been added.
 
-That falls short of a proof for writers. One could count its variants, by the complaints that nonsense draws, and store the count with the number of the one that fitted. That would tell both rows apart. But it takes a trial for each such value on every write,
-and a new encoding that today's builds could not read, and it does nothing for what is stored already. We did not build it.
-
 So give the object a new version when an untagged enum changes in any other way than by a new field.
+
+## A mark from the writer was built, and failed
+
+A writer can learn more than it is told, by reading its own value back. We built three forms of that, in about 100 lines. Each put a mark in front of the object's bytes, and a reader that came to another mark gave `wrong_type`. An object without a mark was read as before.
+
+- **Digest.** A hash of the complaints that the value draws.
+- **Count.** For each outermost untagged value: its place, how many complaints it draws, and how many nonsense draws there. That is which variant of how many.
+- **Lenient count.** The same, but a reader with more variants than the writer does not mind.
+
+They were run on the tests in `crates/api/tests/handlers` and on twenty pairs of builds. Wrong outcomes are in bold.
+
+| the writer | the reader | today | digest | count | lenient |
+|---|---|---|---|---|---|
+| the two rows above | | **misread** | **misread** | refused | refused |
+| `Magic { a, spell }, Plain { a }` | `Plain { a }, Coin(u8)` | **misread** | **misread** | **misread** | **misread** |
+| `Gems(5)` of `Gems(u8), Gold(u32), Name(String)` | `Gold(u32), Name(String), Flag(bool)` | **misread** | **misread** | **misread** | **misread** |
+| `Id(5)` of `Id(u8), Slot(u64)` | `Slot(u8), Id(u64)` | **misread** | **misread** | **misread** | **misread** |
+| `Plain { a, spell }` | `Magic { a, spell }, Plain { a }` | **misread** | **misread** | refused | **misread** |
+| `Plain { a }` | `Plain { a }, Coin(u8)` | read | read | **refused** | read |
+| the same | an upgrade function from that | read | read | **refused** | read |
+| `Plain` of `Plain { a }, Coin(u8)` | `Plain { a }` | read | read | **refused** | **refused** |
+| `Plain` of `Plain { a }, Coin(u8)` | `Coin(u8), Plain { a }` | read | read | **refused** | **refused** |
+| `Plain { a, price }`, where `price` is untagged too | `Plain { a }` | read | **refused** | **refused** | **refused** |
+
+The digest cures neither row, and fails the property test by a false refusal. The counts pass both expected failures and the property test. **But they are no cure.** They miss a variant that comes as another goes. And no mark can do better in the third and fourth lines: the name of a
+variant that holds one value never reaches a serializer, a deserializer or a complaint. In the fourth, the writer does exactly what the reader itself would do to store `Slot(5)`.
+
+**And they are worse than the bug.** It takes a change that [needs a new version](../../docs/changing-types.md), and a value that fits two variants. A count makes a build that has only appended a variant refuse every object that holds that enum, for good. The lenient one does so to the older build,
+during each such deploy and after going back. Both refuse an added field of an untagged type, which we promise to read: serde does not say where one variant's complaints end, so an inner enum's count as the outer's.
+
+There was more, which further work might have mended.
+
+- A build that does not know the field around the value kept that field and dropped its mark, and the next reader was wrong again.
+- An enum with `#[serde(expecting)]` was not recognised, and got no mark.
+- A list of 1,000 small numbers grew from 1 KB to 13 KB. As built, it took 70 ms to write instead of 0.1, since the whole was decoded for each part, and so objects over 20 KB were not marked.
+- Each extra decoding is one more value to drop, and the test of panics in `Drop` aborted. The rest of `attempts.rs` was therefore skipped. Two tests that take stored bytes for plain MessagePack failed, and one that counts decodings.
+
+From reading only: deltas and backups copy bytes, and watches go through the type, so none would mind. The console and `get` would show the mark unless they were taught it. It would be in collections' values and timers' arguments too. It needs a new `FORMAT`, and does nothing for what is stored already.
+
+None of it was kept, and we know of nothing else to try, short of forbidding untagged enums.
 
 ## What it cost
 
@@ -81,7 +118,7 @@ A second person then tried some twenty cases by hand, and got two kinds of wrong
   `a_flattening_variant_whose_own_number_is_widened_beside_a_rename_does_not_turn_into_another`.
 - Behind a `deserialize_with` that goes through `serde_json::Value`, a renamed `Option` was read as `None`, and a changed variant as the next. JSON asks for its keys as strings, so they were not known to be out of sight. It also fails on nonsense under any name, and its
   complaints cannot be overheard. Such a struct is now found by a trial with a name that nobody has, and only an alias is let through: `a_rename_is_not_misread_by_a_type_that_is_made_from_json`.
-  A type that is made from a typed map, or from JSON in a string, is still not looked into. That was only read.
+  A type that is made from a typed map, or from JSON in a string, is [still not looked into](converted-by-hand.md).
 
-Nested untagged enums whose outer variant fails first, and a widened number in the flattened struct itself, were refused or read rightly. The proof for readers holds. The one for writers claimed too much, and has been corrected.
-`make test` now fixes the seed of every property test. With another seed, this one and that of `renames.rs` passed 8,000 cases each.
+Nested untagged enums whose outer variant fails first, and a widened number in the flattened struct itself, were refused or read rightly. The proof for readers holds. The one for writers claimed too much, so their cure was built.
+The property test and that of `renames.rs` passed 8,000 cases each, and later RUNS runs each on random seeds.

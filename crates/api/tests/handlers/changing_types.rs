@@ -993,6 +993,19 @@ fn small_hash_sets_of_different_variants_take_no_careful_pass() {
     assert!(DECODINGS.take() == 1, "a build's own object is compared name by name");
 }
 
+/// A known bug: `journal/bugs/comparison-runs-away.md`.
+#[test]
+#[should_panic(expected = "an object that has lost nothing is compared name by name")]
+fn a_hash_map_beside_a_default_takes_no_careful_pass() {
+    heroes! {
+        #[serde(tag = "is")]
+        enum Guild { Open { members: HashMap<String, u8>, #[serde(default)] motto: String, rank: Counted } }
+    }
+    let members = Json::from_iter((0..200).map(|n| (format!("no. {n}"), n)));
+    read::<Guild>(&mut world_with(json!({"is": "Open", "members": members, "rank": 1}))).unwrap();
+    assert!(DECODINGS.take() == 2, "an object that has lost nothing is compared name by name");
+}
+
 #[test]
 fn a_flattening_variant_whose_own_number_is_widened_beside_a_rename_does_not_turn_into_another() {
     parts! {
