@@ -176,10 +176,9 @@ fn judge(
     let is_half_done = survivors.values().any(|looks| Era::of(looks.term) > era);
     let waits_for_none =
         survivors.values().flat_map(|looks| &looks.seats).chain(wished).all(|node| looked.contains_key(node));
-    // Beside a blank disk, or after a recovery, a muster on a doubted roll may wait for a node that nobody can name.
     let is_blank = |node: &&NodeId| matches!(looked.get(node), Some(Some(looks)) if looks.last.index == 0);
-    let has_blank = looked.keys().any(|node| is_blank(&node));
-    let may_have_moved = doubted.is_some_and(|it| has_blank || era > Era(0) && seats.len() < it.seats.len());
+    // A muster on a doubted roll may wait for a node that nobody can name.
+    let may_have_moved = doubted.is_some();
     // A muster counts the empty disks of learners too.
     let is_emptied = wish.is_some_and(|it| it.holders.iter().filter(is_blank).count() > it.seats.len() / 2);
     ensure!(

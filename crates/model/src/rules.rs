@@ -191,6 +191,8 @@ pub enum Rule {
     HearTheNamed,
     /// Nor is a muster held on such a roll if blank disks and a minority of old ones could be a majority of the voters.
     AllowForErasure,
+    /// A voter that has lost its id, or is off the roll, counts as old there: another may have gone back to its first machine.
+    ProveByIdentity,
     /// The same count is made over the members on the log's roll, since a forgotten muster may have given a learner a vote.
     CountTheLearners,
     /// A muster does without a node only if the voters that it has not heard are no quorum.

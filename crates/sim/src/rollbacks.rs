@@ -85,8 +85,9 @@ pub struct MachineCopy(Disk, u64);
 
 impl Cluster {
     /// Whether the cell has a right to wait, by the disks and by what has been done to the machines. Its blank disks, with
-    /// a minority of those that have rebooted, must be a majority. One that never had data, or that is a voter to no disk,
-    /// counts only beside a voter that is off the roll, whose vote a muster might have given it.
+    /// a minority of those that have rebooted or are off the roll, must be a majority. One that never had data, or that is a
+    /// voter to no disk, counts only beside a voter that is off the roll, whose vote a muster might have given it. A voter
+    /// that the newest disk lacks counts as blank.
     fn may_hide_a_move(&self, cell: CellId) -> bool {
         let Some(wish) = self.map().cells.get(&cell).filter(|it| it.doubted) else { return false };
         let statuses = Vec::from_iter(self.statuses().map(|(_, it)| it).filter(|it| it.cell == cell));
@@ -97,9 +98,15 @@ impl Cluster {
             |&id: &NodeId| self.node(id).machine.disk.volumes.get(&cell).is_none_or(|it| it.is_blank());
         let (blank, others): (Vec<NodeId>, Vec<NodeId>) = wish.roll.nodes.iter().copied().partition(is_blank);
         let erased = blank.iter().filter(|&&id| lacks_a_voter || has_voted(id)).count();
-        let rebooted = others.iter().filter(|&&id| self.node(id).rebooted || self.node(id).forgetful).count();
+        let is_unproved = |id: &&NodeId| {
+            self.node(**id).rebooted
+                || self.node(**id).forgetful
+                || statuses.iter().any(|it| it.vacant.contains(id))
+        };
         let replicas = wish.seats.len();
-        erased + rebooted.min((replicas - 1) / 2) > replicas / 2
+        let newest = statuses.iter().filter(|it| it.has_data).max_by_key(|it| it.applied);
+        let lacking = newest.map_or(0, |it| replicas.saturating_sub(it.voters.len()));
+        erased.max(lacking) + others.iter().filter(is_unproved).count().min((replicas - 1) / 2) > replicas / 2
     }
 
     pub fn copy_machine(&mut self, id: NodeId) -> MachineCopy {

@@ -11,7 +11,7 @@ use super::action::MusterStep;
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Muster, Nonce, Role, Round, Wish, World};
-use super::{Restart, raft, roster, trust};
+use super::{Restart, roster, trust};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep)) {
@@ -22,9 +22,7 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep))
                 let missed = heard.subsets().filter(|it| it.len() <= u8::from(model.extras.newcomers));
                 missed.for_each(|missed_by| offer(MusterStep::Whole { heard, missed_by, nonce }));
             };
-            let is_safe =
-                !may_have_forgotten_a_move(model, world) || raft::could_elect(model, world, wish.roll);
-            if unheard(model, world).is_empty() && is_safe {
+            if unheard(model, world).is_empty() && !may_have_forgotten_a_move(model, world) {
                 offer_whole(wish.roll);
             }
             let suffices = |&heard: &Nodes| trust::suffices(model, world, wish.roll, heard, world.trusted);
@@ -124,7 +122,9 @@ pub fn unheard(model: &Restart, world: &World) -> Nodes {
 fn may_have_forgotten_a_move(model: &Restart, world: &World) -> bool {
     let blank = world.blank();
     doubted_memberships(world).filter(|_| model.has(Rule::AllowForErasure)).any(|it| {
-        let old = |voters: Nodes| ((voters - blank) & it.unproved).len().min((model.size.replicas - 1) / 2);
+        let doubtful = (it.voters | it.outgoing) - (it.alive & it.roll);
+        let unproved = if model.has(Rule::ProveByIdentity) { it.unproved | doubtful } else { it.unproved };
+        let old = |voters: Nodes| ((voters - blank) & unproved).len().min((model.size.replicas - 1) / 2);
         let could =
             |voters: Nodes| voters.is_empty() || (voters & blank).len() + old(voters) >= voters.majority();
         let has_blank = |nodes: Nodes| !(nodes & blank).is_empty();

@@ -115,20 +115,6 @@ fn counts(model: &Restart, world: &World, node: NodeId, log: Log, rule: Rule) ->
     }
 }
 
-/// Whether one of the latest group would be elected if all of these were counted.
-pub fn could_elect(model: &Restart, world: &World, nodes: Nodes) -> bool {
-    let rank = |log| world.logs.rank(log);
-    let group = |node: NodeId| newest(world, node, world[node].log).mustered;
-    let latest = nodes.iter().map(group).max();
-    nodes.iter().filter(|&node| Some(group(node)) == latest).any(|candidate| {
-        let log = world[candidate].log;
-        let agrees = |&node: &NodeId| rank(log) >= rank(world[node].log).max(rank(world[node].floor));
-        let willing: Nodes = nodes.iter().filter(agrees).collect();
-        in_force(model, world, candidate, log)
-            .any(|it| (it.alive & willing).has(candidate) && it.is_quorum(it.alive & willing))
-    })
-}
-
 fn offer_elections(model: &Restart, world: &World, candidate: NodeId, offer: &mut impl FnMut(RaftStep)) {
     let log = world[candidate].log;
     if !counts(model, world, candidate, log, Rule::StandOnRoll).has(candidate) {

@@ -3,7 +3,7 @@
 use unzoned_cell::{NodeId, Role, Status};
 use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
 
-use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, read, status, with_a_spare};
+use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, read, reboot, status, with_a_spare};
 use crate::restarts::{await_strike, seats};
 use crate::stage::{A, B, C, D, Stage, play, play_on};
 
@@ -566,9 +566,27 @@ fn after_a_wipe_it_says_whom_it_waits_for_and_recover_then_loses_nothing() {
     });
 }
 
-/// The muster that takes the place of an election must not ask more than that would have.
+/// All nodes run, but the disks are as they would be if a seat had moved and been forgotten.
+fn must_ask_for_recover(stage: &mut Stage, through: NodeId) {
+    must_wait(stage, "the cell goes on though a seat may have moved");
+    let trouble = status(stage, through, A).and_then(|it| it.trouble).unwrap_or_default();
+    assert!(trouble.contains("may have been moved"), "{trouble}");
+    assert!(stage.recovers_in_place(Vec::new()));
+}
+
+/// The election would need the vote that the doubt withholds.
 #[test]
-fn a_wipe_and_a_reboot_need_no_operator_beside_a_node_that_was_struck_off_and_its_blank_heir() {
+fn after_a_wipe_a_cell_that_needs_a_node_that_was_struck_off_holds_a_muster() {
+    play(3, 3, |stage| {
+        let [first, second, _] = return_after_the_leaders_death(stage);
+        reboot(stage, first);
+        stage.cluster.wipe_etcd();
+        must_go_on(stage, A, second);
+    });
+}
+
+#[test]
+fn a_wipe_and_a_reboot_lose_nothing_beside_a_node_that_was_struck_off_and_its_blank_heir() {
     play_on(with_a_spare, |stage| {
         let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
         let blank = begin_a_rebuild(stage);
@@ -578,6 +596,7 @@ fn a_wipe_and_a_reboot_need_no_operator_beside_a_node_that_was_struck_off_and_it
         all(stage, [N1, N2, N3].map(Fault::Start));
         stage.cluster.wipe_etcd();
         stage.apply(Fault::Heal(blank));
+        must_ask_for_recover(stage, N2);
         must_go_on(stage, A, N2);
     });
 }
@@ -642,7 +661,7 @@ fn a_muster_on_a_map_that_was_put_back_takes_no_drained_node_for_a_witness() {
 }
 
 /// The third node is dead, and the fourth is to replace it. That is a learner, and stays blank until the cut is healed.
-fn begin_a_rebuild(stage: &mut Stage) -> u64 {
+pub fn begin_a_rebuild(stage: &mut Stage) -> u64 {
     let blank = keep_blank(stage, N4, A);
     all(stage, [Fault::Start(N4), Fault::Crash(N3)]);
     stage.until("a seat for the spare", |world| world.cluster.layout().replicas(A).contains(&N4));
@@ -806,6 +825,9 @@ fn a_cell_elects_or_musters_though_etcd_has_gone_back_behind_its_log() {
                 stage.cluster.restore_etcd(saved)
             }
             stage.apply(Fault::Start(leader));
+            if is_noticed {
+                must_ask_for_recover(stage, second);
+            }
             must_go_on(stage, A, second);
         });
     }

@@ -3,10 +3,11 @@
 //! See moved-seat-forgotten.md, stand-ins-forgotten.md and erased-holder-taken-for-a-lost-disk.md in journal/bugs.
 
 use unzoned_cell::{NodeId, Status, Wish};
-use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
 
-use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, read, status, with_a_spare};
-use crate::rollbacks::must_wait;
+use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, read, reboot, status, with_a_spare};
+use crate::restarts::await_strike;
+use crate::rollbacks::{begin_a_rebuild, must_wait};
 use crate::stage::{A, Stage};
 
 const N5: NodeId = NodeId(5);
@@ -231,4 +232,173 @@ fn no_muster_is_put_off_for_an_election_that_needs_a_voter_which_the_old_wish_do
     put_back(stage, old);
     all(stage, [N1, N3, N4].map(Fault::Start));
     must_go_on(stage, A, N2);
+}
+
+/// The nodes are replaced one by one, and the cell commits with their heirs, which then go down.
+fn move_on(stage: &mut Stage, moves: &[(NodeId, NodeId)], through: NodeId, x: &str) {
+    for &(gone, heir) in moves {
+        all(stage, [Fault::Crash(gone), Fault::Start(heir)]);
+        stage.until("a replacement", |world| !world.cluster.map().cells[&A].needs(gone));
+    }
+    let player = stage.add_player(Some(through));
+    stage.commit(player, &[], &[x]);
+    all(stage, moves.iter().map(|&(_, heir)| Fault::Crash(heir)));
+}
+
+/// The second node is moved to another machine, and goes back. The third has no part in the muster in between, and the
+/// first, which could tell of it, has been replaced and erased.
+fn forget_a_muster_and_its_witness(is_struck_off: bool) {
+    let stage = &mut Stage::new(Setup { nodes: 5, ..with_a_spare(0) });
+    let x = &stage.list_in(A, "x");
+    let granted = stage.cluster.map().cells[&A].granted;
+    if is_struck_off {
+        stage.apply(Fault::Crash(N3));
+        await_strike(stage, N3);
+    }
+    stage.apply(Fault::Crash(N2));
+    let old_machine = stage.cluster.copy_machine(N2);
+    let cuts = ["Found", "Raft"]
+        .map(|it| stage.cut(Cut { only: Some(it.into()), ..Cut::one_way(&[N1, N2], &[N3]) }));
+    [N1, N2].into_iter().for_each(|node| reboot(stage, node));
+    stage.until("a muster", |world| {
+        world.cluster.map().cells[&A].granted != granted && world.cluster.leader(A).is_some()
+    });
+    all(stage, cuts.map(Fault::Heal).into_iter().chain([Fault::Crash(N3), Fault::Start(N4)]));
+    stage.until("an heir", |world| !world.cluster.map().cells[&A].needs(N3));
+    move_on(stage, &[(N1, N5)], N2, x);
+
+    all(stage, [Fault::Crash(N4), Fault::Damage(N1, Damage::Empty)]);
+    stage.cluster.go_back_to(N2, old_machine);
+    stage.cluster.expect_two_leaders_in_a_term();
+    all(stage, [N1, N2, N3].map(Fault::Start));
+    stage.cluster.wipe_etcd();
+    must_wait(
+        stage,
+        "a node that has gone back to its first machine is taken for proof that no seat has moved",
+    );
+    read_back(stage, &[N4, N5], x);
+}
+
+#[test]
+fn a_machine_that_a_node_has_gone_back_to_is_no_proof_beside_a_voter_that_was_struck_off() {
+    forget_a_muster_and_its_witness(true);
+}
+
+#[test]
+fn nor_beside_one_that_has_joined_a_muster_and_never_heard_the_outcome() {
+    forget_a_muster_and_its_witness(false);
+}
+
+/// The first node's old machine and the third are a majority of the old voters, and have their identities. The muster in
+/// between gave the fourth a vote, and the second never heard so.
+#[test]
+fn nor_is_a_majority_of_old_identities_proof_that_a_blank_learner_has_never_voted() {
+    let (n6, stage) = (NodeId(6), &mut Stage::new(Setup { nodes: 6, ..with_a_spare(0) }));
+    let (x, wish) = (&stage.list_in(A, "x"), |world: &World| world.cluster.map().cells[&A].clone());
+    let (blank, granted) = (begin_a_rebuild(stage), wish(stage).granted);
+    let cuts = ["Found", "Raft"]
+        .map(|it| stage.cut(Cut { only: Some(it.into()), ..Cut::one_way(&[N1, N4], &[N2]) }));
+    let old_machine = stage.cluster.copy_machine(N1);
+    stage.apply(Fault::Heal(blank));
+    stage.until("the learner's data", |world| wish(world).holders.contains(&N4));
+    let from_etcd = stage.cut(Cut::between(&[N2], &[ETCD]));
+    reboot(stage, N1);
+    stage.until("a muster", |world| wish(world).granted != granted && world.cluster.leader(A).is_some());
+    move_on(stage, &[(N2, N5), (N4, n6)], N1, x);
+
+    stage.cluster.go_back_to(N1, old_machine);
+    stage.cluster.expect_two_leaders_in_a_term();
+    all(stage, [Fault::PowerCut(N2), Fault::Heal(from_etcd), Fault::Damage(N4, Damage::Empty)]);
+    all(stage, cuts.map(Fault::Heal).into_iter().chain([N1, N2, N3, N4].map(Fault::Start)));
+    stage.cluster.wipe_etcd();
+    must_wait(stage, "a muster leaves out its check for a move because old identities are a majority");
+    read_back(stage, &[N5, n6], x);
+}
+
+/// The cell is down to two voters. The second dies before it hears of the fourth, which stands in for it, and commits.
+fn muster_a_stranger(stage: &mut Stage, x: &str) {
+    shrink_to_two_voters(stage);
+    stage.run_while(MS / 10, |world| (!world.cluster.map().cells[&A].needs(N4)).then(|| "no seat".into()));
+    stage.apply(Fault::Crash(N2));
+    stage.run_for(10 * SECOND);
+    let player = stage.add_player(Some(N1));
+    stage.commit(player, &[], &[x]);
+    stage.cluster.expect_two_leaders_in_a_term();
+}
+
+/// The third node reboots while it is off the roll, and dies after its old vote has been taken away.
+fn shrink_to_two_voters(stage: &mut Stage) {
+    let slow = keep_blank(stage, N3, A);
+    all(stage, [Fault::Start(N4), Fault::PowerCut(N3)]);
+    await_strike(stage, N3);
+    stage.apply(Fault::Start(N3));
+    stage.until("two voters", |world| world.cluster.leader(A).is_some_and(|(_, it)| it.voters.len() == 2));
+    stage.apply(Fault::Crash(N3));
+    stage.run_for(SECOND);
+    await_strike(stage, N3);
+    all(stage, [Fault::BackUp(N1), Fault::Heal(slow)]);
+}
+
+#[test]
+fn two_voters_of_three_seats_are_no_proof_that_a_stranger_has_not_stood_in() {
+    let stage = &mut Stage::new(with_a_spare(0));
+    let x = &stage.list_in(A, "x");
+    muster_a_stranger(stage, x);
+    all(stage, [Fault::Crash(N4), Fault::Damage(N1, Damage::OldCopy)]);
+    all(stage, [N1, N2, N3].map(Fault::Start));
+    stage.cluster.wipe_etcd();
+    must_wait(stage, "the cell goes on without a stand-in that no log names");
+    read_back(stage, &[N4], x);
+}
+
+#[test]
+fn nor_does_a_wipe_hide_that_such_a_stranger_has_lost_its_disk_too() {
+    let stage = &mut Stage::new(with_a_spare(0));
+    let x = &stage.list_in(A, "x");
+    muster_a_stranger(stage, x);
+    let saved = stage.cluster.map().cells[&A].clone();
+    all(stage, [N1, N4].map(|node| Fault::Damage(node, Damage::Empty)));
+    put_back(stage, saved);
+    all(stage, [N1, N2, N3, N4].map(Fault::Start));
+    must_wait(stage, "the cell goes on without a commit that was on both empty disks");
+}
+
+/// The map that is put back names the learner as a holder, and the one that ends the doubt does not. It is cut off from
+/// etcd, so it cannot say anew that it has data.
+#[test]
+fn a_learner_that_a_doubt_has_dropped_from_the_holders_gets_no_vote() {
+    for seed in 0..4 {
+        let stage = &mut Stage::new(with_a_spare(seed));
+        let blank = begin_a_rebuild(stage);
+        let is_holder = |world: &World| world.cluster.map().cells[&A].holders.contains(&N4);
+        stage.apply(Fault::Heal(blank));
+        stage.until("its data", |world| status(world, N4, A).is_some_and(|it| it.has_data));
+        let acks = stage.cut(Cut::one_way(&[N4], &[N1, N2]));
+        stage.until("a new holder", is_holder);
+        stage.run_for(SECOND);
+        let from_etcd = stage.cut(Cut::between(&[N4], &[ETCD]));
+        let votes = |world: &World| world.cluster.leader(A).is_some_and(|(_, it)| it.voters.contains(&N4));
+        stage.cluster.wipe_etcd();
+        stage.until("the end of the doubt", |world| !world.cluster.map().cells[&A].doubted);
+        let late = stage.cut(Cut::between(&[N1, N2], &[ETCD]));
+        stage.apply(Fault::Heal(acks));
+        stage.run_for(SECOND);
+        assert!(is_holder(stage) || !votes(stage), "a disk has a vote, and would not be missed");
+        all(stage, [late, from_etcd].map(Fault::Heal));
+        stage.until("its vote", votes);
+    }
+}
+
+#[test]
+fn two_voters_that_reboot_beside_a_wiped_etcd_can_be_recovered() {
+    let stage = &mut Stage::new(with_a_spare(0));
+    let (player, x) = (stage.add_player(Some(N1)), &stage.list_in(A, "x"));
+    stage.commit(player, &[], &[x]);
+    shrink_to_two_voters(stage);
+    stage.run_for(SECOND);
+    [N1, N2, N3].into_iter().for_each(|node| reboot(stage, node));
+    stage.cluster.wipe_etcd();
+    must_wait(stage, "the cell goes on though a stranger may have stood in");
+    assert!(stage.recovers_in_place(Vec::new()));
+    read_back(stage, &[N1], x);
 }

@@ -78,9 +78,9 @@ fn with_a_wipe(rules: Rules, size: Size) -> Restart {
 fn a_wiped_etcd_and_a_bad_disk_lose_nothing() {
     holds(
         with_a_wipe(Rules::ALL, Size { elections: 0, proposals: 2, old_disks: true, ..LAPSE }),
-        expect!["118452 states"],
+        expect!["117931 states"],
     );
-    holds(with_a_wipe(Rules::ALL, Size { elections: 0, proposals: 3, ..MOVE }), expect!["1871613 states"]);
+    holds(with_a_wipe(Rules::ALL, Size { elections: 0, proposals: 3, ..MOVE }), expect!["1848569 states"]);
 }
 
 fn after_a_move(rules: Rules) -> Restart {
@@ -90,7 +90,7 @@ fn after_a_move(rules: Rules) -> Restart {
 
 #[test]
 fn a_wiped_etcd_and_an_old_disk_lose_nothing_though_a_replica_has_been_erased() {
-    holds(after_a_move(Rules::ALL), expect!["2904247 states"]);
+    holds(after_a_move(Rules::ALL), expect!["2862567 states"]);
 }
 
 #[test]
@@ -121,22 +121,22 @@ fn a_muster_that_takes_an_erased_replica_for_a_witness_misses_the_seat_that_has_
 fn a_roll_that_is_put_back_as_it_was_misses_a_node_that_has_returned() {
     let rules = Rules::ALL.without(Rule::DoubtTheRoll).without(Rule::HearTheNamed);
     finds(
-        with_a_wipe(rules, Size { elections: 0, proposals: 2, ..LAPSE }),
+        with_a_wipe(rules, Size { elections: 0, proposals: 2, old_disks: true, ..LAPSE }),
         NOT_LOST,
         &[],
         expect![[r#"
-        n3's lease lapses
-        n1 proposes entry 2: voters n1+n2+n3, roll n1+n2, edition 1
-        n1 appends entry 3
-        n2 acknowledges entry 2
-        the planner strikes n3, on a report of entry 2
-        n3 is enrolled again
-        etcd is wiped, and edition 2 is put back
-        n3 acknowledges entry 3
-        n1 gets an empty disk
-        n1+n2 hold a muster
-        n2 is elected by n1, and appends entry 4
-    "#]],
+            n3's lease lapses
+            n1 proposes entry 2: voters n1+n2+n3, roll n1+n2, edition 1
+            n1 appends entry 3
+            n2 acknowledges entry 2
+            the planner strikes n3, on a report of entry 2
+            n3 is enrolled again
+            etcd is wiped, and edition 2 is put back
+            n3 acknowledges entry 3
+            n1 gets an old disk, which ends at entry 1
+            n1+n2 hold a muster
+            n2 is elected by n1, and appends entry 4
+        "#]],
     );
 }
 

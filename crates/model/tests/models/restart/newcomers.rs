@@ -105,7 +105,7 @@ fn after_a_learner_has_come_and_gone(rules: Rules) -> Restart {
 
 #[test]
 fn an_erased_learner_is_not_taken_for_a_witness() {
-    holds(after_a_learner_has_come_and_gone(Rules::ALL), expect!["14705 states"]);
+    holds(after_a_learner_has_come_and_gone(Rules::ALL), expect!["14391 states"]);
 }
 
 #[test]
@@ -116,12 +116,12 @@ fn a_muster_that_counts_only_voters_misses_the_seat_that_a_learner_has_passed_on
         NOT_LOST,
         &[],
         expect![[r#"
-        etcd is wiped, and edition 2 is put back
-        n1 gets an empty disk
-        n4 erases its replica, as edition 6 tells it to
-        n1+n2+n3+n4 hold a muster
-        n2 is elected by n3, and appends entry 8
-    "#]],
+            etcd is wiped, and edition 2 is put back
+            n1 gets an old disk, which ends at entry 1
+            n4 erases its replica, as edition 6 tells it to
+            n1+n2+n3+n4 hold a muster
+            n2 is elected by n1, and appends entry 8
+        "#]],
     );
 }
 
@@ -166,11 +166,11 @@ fn if_they_could_one_erasure_and_one_bad_disk_would_hide_all_that_they_did() {
         NOT_LOST,
         &[],
         expect![[r#"
-        etcd is wiped, and edition 1 is put back
-        n1 gets an empty disk
-        n4 erases its replica, as edition 5 tells it to
-        n1+n2+n3+n4 hold a muster
-        n2 is elected by n3, and appends entry 8
-    "#]],
+            etcd is wiped, and edition 1 is put back
+            n1 gets an old disk, which ends at entry 1
+            n4 erases its replica, as edition 5 tells it to
+            n1+n2+n3+n4 hold a muster
+            n2 is elected by n1, and appends entry 8
+        "#]],
     );
 }

@@ -71,7 +71,7 @@ fn with_two_machines_and_a_wipe(rules: Rules, opening: &str) -> Restart {
 
 #[test]
 fn a_node_can_go_back_to_its_first_machine_though_etcd_has_forgotten_the_muster() {
-    holds(with_two_machines_and_a_wipe(Rules::ALL, STRUCK), expect!["1001414 states"]);
+    holds(with_two_machines_and_a_wipe(Rules::ALL, STRUCK), expect!["966961 states"]);
 }
 
 #[test]
@@ -226,6 +226,59 @@ fn a_leader_that_was_done_without_commits_in_its_old_term_with_the_new_voters() 
         n2+n3 hold a muster
         n1 hears of muster 1
         n3 is elected by n2, and appends entry 4
+    "#]],
+    );
+}
+
+/// The only other node that knows of the muster is replaced, and told to erase its replica.
+fn after_the_witness_has_gone(rules: Rules) -> Restart {
+    let extras = Extras { kept_ids: true, switches: 2, wipe: true, ..Extras::default() };
+    let size = Size {
+        nodes: 4,
+        moves: 1,
+        elections: 2,
+        proposals: 4,
+        musters: 2,
+        disk_faults: 2,
+        erasures: true,
+        ..LAPSE
+    };
+    let opening = format!(
+        "{MOVED}
+        n1 is elected by n2, and appends entry 3
+        n2 acknowledges entry 3
+        the planner moves n1's seat to n4
+        n2 is elected by n1, and appends entry 4
+        n1 acknowledges entry 4
+        n2 proposes entry 5: voters n1+n2+n3+n4, roll n1+n2+n4, edition 4
+        n1 acknowledges entry 5
+        n2 proposes entry 6: voters n2+n3+n4, roll n1+n2+n4, edition 4
+        n1 acknowledges entry 6
+        n4 acknowledges entry 6
+        n2 proposes entry 7: voters n2+n3+n4, roll n2+n4, edition 4
+        n4 acknowledges entry 7
+        the planner strikes n1, on a report of entry 7"
+    );
+    after(&opening, Restart::new(size, rules).with(extras))
+}
+
+#[test]
+fn a_node_can_go_back_to_its_first_machine_though_the_witness_of_the_muster_has_been_erased() {
+    holds(after_the_witness_has_gone(Rules::ALL), expect!["6306 states"]);
+}
+
+#[test]
+fn a_muster_that_takes_a_lineage_for_proof_misses_what_that_node_did_on_its_second_machine() {
+    finds(
+        after_the_witness_has_gone(Rules::ALL.without(Rule::ProveByIdentity)),
+        NOT_LOST,
+        &[],
+        expect![[r#"
+        etcd is wiped, and edition 0 is put back
+        n1 erases its replica, as edition 5 tells it to
+        n2 goes back to the machine that it left
+        n1+n2+n3 hold a muster
+        n2 is elected by n1, and appends entry 8
     "#]],
     );
 }
