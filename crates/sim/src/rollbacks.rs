@@ -50,20 +50,23 @@ impl Nemesis {
 }
 
 impl World {
-    /// For when all faults have ended. After etcd has lost data, a cell may be unable to rule out that a seat has moved.
-    /// Only then does an operator help, and the history must show no loss for it.
+    /// For when all faults have ended. After etcd has lost data, a cell may be unable to rule out that a seat has moved,
+    /// or that a dead node has held a muster. Only then does an operator help, and the history must show no loss for it.
     pub(crate) fn recover_if_asked(&mut self) {
-        let asks = |world: &World, cell| {
+        let says = |world: &World, cell, words| {
             let mut replicas = world.cluster.statuses().filter(|(_, it)| it.cell == cell);
-            replicas.any(|(_, it)| it.trouble.is_some_and(|it| it.contains("may have been moved")))
+            replicas.any(|(_, it)| it.trouble.is_some_and(|it| it.contains(words)))
+        };
+        let has_cause = |world: &World, cell| {
+            says(world, cell, "may have been moved") && world.cluster.may_hide_a_move(cell)
+                || says(world, cell, "has lost its majority") && world.cluster.may_hide_a_muster(cell)
         };
         let doubted = |world: &World| {
             let cells = world.cluster.map().cells.iter().filter(|(_, wish)| wish.doubted);
             Vec::from_iter(cells.map(|(&cell, _)| cell))
         };
         self.run_while(10 * MS, |world| {
-            let has_cause = |cell| asks(world, cell) && world.cluster.may_hide_a_move(cell);
-            let cell = doubted(world).into_iter().find(|&cell| !has_cause(cell))?;
+            let cell = doubted(world).into_iter().find(|&cell| !has_cause(world, cell))?;
             Some(format!("the roll of cell {cell} stays doubted"))
         });
         if doubted(self).is_empty() {
@@ -73,8 +76,11 @@ impl World {
         let wrecks = self.surveys(dead.collect()).unwrap_or_else(|why| panic!("the survey failed: {why}"));
         for cell in wrecks.iter().map(|it| it.cell) {
             self.cluster.env.coverage.count("sim_doubts_ended_by_an_operator");
-            let has_cause = asks(self, cell) && self.cluster.may_hide_a_move(cell);
-            assert!(has_cause, "cell {cell} needs `recover` for no good reason{}", self.describe());
+            assert!(
+                has_cause(self, cell),
+                "cell {cell} needs `recover` for no good reason{}",
+                self.describe()
+            );
         }
         assert!(self.recovers(wrecks), "`recover` has found commits to be lost");
     }
@@ -86,11 +92,12 @@ pub struct MachineCopy(Disk, u64);
 impl Cluster {
     /// Whether the cell has a right to wait, by the disks and by what has been done to the machines. Its blank disks, with
     /// a minority of those that have rebooted, must be a majority. One that never had data, or that is a voter to no disk,
-    /// counts only beside a voter that is off the roll, whose vote a muster might have given it.
+    /// counts only beside a voter that is off the roll or gone, whose vote a muster might have given it.
     fn may_hide_a_move(&self, cell: CellId) -> bool {
         let Some(wish) = self.map().cells.get(&cell).filter(|it| it.doubted) else { return false };
         let statuses = Vec::from_iter(self.statuses().map(|(_, it)| it).filter(|it| it.cell == cell));
-        let lacks_a_voter = statuses.iter().any(|it| !it.vacant.is_empty());
+        let is_short = |voters: usize| (1..wish.seats.len()).contains(&voters);
+        let lacks_a_voter = statuses.iter().any(|it| !it.vacant.is_empty() || is_short(it.voters.len()));
         let has_voted =
             |id| self.have_had.contains(&(cell, id)) && statuses.iter().any(|it| it.voters.contains(&id));
         let is_blank =
@@ -100,6 +107,22 @@ impl Cluster {
         let rebooted = others.iter().filter(|&&id| self.node(id).rebooted || self.node(id).forgetful).count();
         let replicas = wish.seats.len();
         erased + rebooted.min((replicas - 1) / 2) > replicas / 2
+    }
+
+    /// Whether the cell has a right to wait for a node that is dead for good: it has a majority only with a voter that
+    /// had been struck off. See journal/bugs/forgotten-muster.md.
+    fn may_hide_a_muster(&self, cell: CellId) -> bool {
+        let Some(wish) = self.map().cells.get(&cell).filter(|it| it.doubted) else { return false };
+        let statuses = self.statuses().map(|(_, it)| it).filter(|it| it.cell == cell);
+        let Some(best) = statuses.max_by_key(|it| it.applied) else { return false };
+        let has_vote = |&&id: &&NodeId| {
+            let node = self.node(id);
+            !(node.retired || node.rebooted || node.forgetful)
+        };
+        let sound = Vec::from_iter(best.voters.iter().filter(has_vote));
+        let counted = sound.iter().filter(|id| !best.vacant.contains(id)).count();
+        let awaits_the_dead = wish.roll.nodes.iter().any(|&id| self.node(id).retired);
+        awaits_the_dead && counted < sound.len() && 2 * counted <= best.voters.len()
     }
 
     pub fn copy_machine(&mut self, id: NodeId) -> MachineCopy {

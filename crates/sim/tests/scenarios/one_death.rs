@@ -208,6 +208,24 @@ fn a_node_that_was_off_the_roll_can_stand_in_with_any_disk_at_any_moment_of_its_
 }
 
 #[test]
+fn a_late_answer_from_its_old_self_does_not_keep_a_node_from_standing_in() {
+    for delay_ms in (200..500).step_by(50) {
+        let mut stage = Stage::new(Setup::quiet(delay_ms, 3, 3));
+        let [first, away, third] = seats(&mut stage, A);
+        let only = Some("MsgHeartbeatResponse".into());
+        let late = stage.cut(Cut { holds: true, only, ..Cut::one_way(&[away], &[first]) });
+        stage.run_for(200 * MS);
+        stage.apply(Fault::PowerCut(away));
+        await_strike(&mut stage, away);
+        all(&mut stage, [Fault::PowerCut(third), Fault::Start(away)]);
+        stage.run_for(delay_ms * MS);
+        stage.apply(Fault::Heal(late));
+        must_go_on(&mut stage, A, first);
+        stage.finish();
+    }
+}
+
+#[test]
 fn a_node_that_has_been_counted_since_its_return_cannot_stand_in_with_an_old_disk() {
     play(3, 3, |stage| {
         let x = &stage.list_in(A, "x");
