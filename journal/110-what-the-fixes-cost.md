@@ -47,7 +47,7 @@ Measured once each, on a crowded machine:
 
 - After etcd has lost its data, [a muster waits for dead nodes too](bugs/wiped-etcd-old-roll.md), until a leader has struck them off again.
 - After etcd has lost its data, a node that had been struck off [cannot take a dead one's place](bugs/forgotten-muster.md#what-it-cost): the cell waits for the dead node, or for `recover`.
-- If etcd has lost its data, one voter's disk is empty, and another voter has rebooted, the cell [waits for `recover`](bugs/moved-seat-forgotten.md). One power cut that destroys a machine with both etcd and a node does that. So does one that costs only etcd's data, if a voter is off the roll and a newcomer is still blank, or if the cell has not grown again since an earlier `recover`. `recover` then wants every silent node of the map named in `--lost`.
+- If etcd has lost its data, one voter's disk is empty, and another voter has rebooted or [is off the roll](bugs/first-machine-taken-for-proof.md#what-it-cost), the cell [waits for `recover`](bugs/moved-seat-forgotten.md). One power cut that destroys a machine with both etcd and a node does that. So does one that costs only etcd's data, if a voter is off the roll and a newcomer is still blank, or if the cell has not grown again since an earlier `recover`, or [lacks a voter and has no learner](bugs/stranger-stands-in.md#what-it-cost). `recover` then wants every silent node of the map named in `--lost`.
 - If a second node of three dies while the first is being replaced, [the newcomer no longer stands in](bugs/stand-ins-forgotten.md) before the first has lost its vote.
 - Two replicas whose [logs have forked](bugs/resumed-leader-forks-its-log.md) wait for an operator, unless one of them made the fork. Each replica hashes each entry once, and a message has a mark of about 13 bytes, or up to three.
 - A new connection between nodes [waits for a read from etcd](bugs/memory-goes-back.md): 250 ms if etcd is silent, at most once in 10 s. So if it is cut before its first receipt, the search for a relay begins 300 ms later.
@@ -59,7 +59,7 @@ Measured once each, on a crowded machine:
 - [A drain ends](bugs/released-on-an-old-map.md) only while every cell has a leader, which has confirmed its roll.
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up. If a muster gives it one, nothing commits with its help until etcd has heard that it has data.
 - A node that `recover` [had never heard of](bugs/unasked-node-erased.md) stops when it returns, and needs an operator.
-- After etcd has lost its data, a learner waits [one more round trip](bugs/erased-holder-taken-for-a-lost-disk.md) for its vote.
+- After etcd has lost its data, a learner gets its vote only [a round trip after the doubt has ended](bugs/erased-holder-taken-for-a-lost-disk.md#what-it-cost).
 - A node whose map cannot be joined with etcd's [stops](bugs/forked-map.md), and needs an operator. So does a lone node with [a damaged log](bugs/damage-cuts-the-log.md).
 - A node that is damaged again before it has caught up [keeps every damaged copy](bugs/second-damage-deletes-the-first.md), which may fill its disk.
 - A leader that is [far ahead of its disk](bugs/leader-outruns-its-disk.md) takes no work, and a node whose disk [hangs](bugs/hung-disk-keeps-the-lead.md) for two minutes stops.

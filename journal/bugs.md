@@ -209,6 +209,11 @@ write the change checks it. These verdicts come from reading the changes to test
 | `cf7f924` | `renames.rs` has one bag of boxed items, not a bag for each type. | **As strict.** It has the same four builds, seven shapes, four containers, 48 cases and excuses. Sets are now ordered by an item's meaning, which is the order that was derived before. |
 | `cf7f924` | The expected failure with a flattened struct got a field that leaves padding. `a_newer_field_is_noticed_however_serde_hides_it` no longer demands a refusal of its flattened struct. | **The old assertion demanded a false refusal, and the new one is stricter:** the same bytes must be read, and their unknown field not lost. That covers the old expected failure's case, which now passes. The new one is the part of the bug that is left. |
 | `2daec0f` | `only_the_latest_damaged_copy_is_kept` has the node catch up between the two damages, and says so in its name. | **The old test was wrong,** since it demanded the deletion of what might be the only copy. **The new one is as strict:** it still demands the deletion once that is safe, and also looks in `earlier/`. |
+| `43643fcf`, `may_hide_a_move` | It reads vacancies from every replica, and counts an erased replica only if some disk has it as a voter. | **The second is stricter. The first is gentler, and the old judge was wrong:** it read a field that only leaders fill, of a cell that has none, so it never excused a wait that is needed. It takes a vacancy from any disk, even a stale one, which is a little more than it has to. |
+| `a28b9ad3`, `catching_up.rs` | `cramped` is public. | **The same test.** |
+| `5b6a1f56`, `forget_a_muster` | The expected failure must pass, and a twin with a silent restore is expected to fail. | **Stricter.** The faults, their order and the 20 s are the same, and the cell must now also go on when the first node is back. |
+| `5b6a1f56` to `97cbd9e8`, the model | Two pinned counts rose by 1%, since its musters left out a check. A doubted roll bars a returning voter. | **As strict:** the sizes and properties were the same, and it took more steps than before. The bar withholds only what the runtime does. But no size had both a second machine and erasures, so it could not see that [leaving out the check was unsafe](bugs/first-machine-taken-for-proof.md). |
+| [first-machine-taken-for-proof](bugs/first-machine-taken-for-proof.md) | `a_cell_elects_or_musters_...` after a wipe, and the scenario of a struck node and its blank heir, demand the wait and then `recover`. `machine_with_etcd_lost --how dead,control` and `blackout` allow it. `may_hide_a_move` counts a voter that is off the roll as rebooted, and one that is lacking as blank. | **The old demand was unsafe, and the new one is gentler** in those states only. The faults are the same, the cell must say why it waits, and nothing may be lost. A new scenario demands the muster where no disk is blank. In the model five counts fell by up to 4%, and three losses that it must find now use an old disk, not an empty one. This verdict is the author's own. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.

@@ -21,16 +21,16 @@ Two more ways to wait for good turned up while it was staged:
 ## Fix
 
 - While a roll is doubted, a holder counts only if it is a voter in the best log (`check_not_emptied`). One that the logs have merely not heard of is the business of `check_no_move_is_forgotten`, which allows for any number of blank voters.
-- When a leader ends the doubt, the planner keeps only its voters as holders. The others say anew that they have data.
+- When a leader ends the doubt, the planner keeps only its voters as holders. The others say anew that they have data, and until the doubt has ended no leader promotes them.
 - On a doubted roll, the message also suggests starting the nodes that have taken the empty ones' place.
 - `recover` accepts a cell of which more than half as many holders as seats have empty disks.
-- `could_win` counts on a voter's return only if etcd can enrol it.
+- `could_win` counts on no voter's return while the roll is doubted. That rule came with [forgotten-muster](forgotten-muster.md), and made a narrower one needless.
 
 To forget all holders with the doubt would have been simpler. But a voter that is cut off from etcd would then be no holder for as long as that lasts, and the loss of its disk could go unnoticed.
 
 ## What it cost
 
-After a doubt, a learner waits one more round trip through etcd for its vote. No encoding changed.
+A learner gets no vote during a doubt, and then waits one more round trip through etcd. So if etcd fails again before the doubt has ended, a node that reboots stays a learner until etcd is back. No encoding changed.
 
 ## Tests
 
@@ -46,4 +46,8 @@ The seed is in `failed-seeds.txt`, but need not replay the same events any more.
 
 ## Attempts to break it
 
-Only by its author, with the random runs that [moved-seat-forgotten](moved-seat-forgotten.md#attempts-to-break-it) describes last. The model was not changed.
+Its author made the random runs that [moved-seat-forgotten](moved-seat-forgotten.md#attempts-to-break-it) describes last. The model was not changed. A second person then broke it twice, in the simulator:
+
+- **A voter that was no holder.** The doubted map named a learner as a holder, so the leader promoted it, while the end of the doubt took it off the list. It was cut off from etcd, and stayed off. Hence no promotion during a doubt.
+  `a_learner_that_a_doubt_has_dropped_from_the_holders_gets_no_vote` failed before.
+- **Two empty disks went unnoticed,** since one was a holder that no log named, and `check_no_move_is_forgotten` did not allow for it after all. See [stranger-stands-in](stranger-stands-in.md).

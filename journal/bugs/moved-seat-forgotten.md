@@ -20,8 +20,8 @@ There is no such hole while etcd keeps its data. The newcomer is on the roll bef
 ## Fix
 
 While a roll is doubted, a muster looks at the voters of the best log (`check_no_move_is_forgotten` in `cell/src/replication/founding.rs`). Any blank disk among them may have been erased by the rules, and a
-minority of the others may be old besides. If those together could be a majority, they could have moved a seat and forgotten it, and the muster waits. A disk that still has the lineage under which it became
-a voter is not old. With three replicas: beside one blank voter, both others must have that proof.
+minority of the others may be old besides. If those together could be a majority, they could have moved a seat and forgotten it, and the muster waits. A voter that still has its identity, and is on the log's roll,
+is not old. At first its lineage was enough, but [that was wrong](first-machine-taken-for-proof.md). With three replicas: beside one blank voter, both others must have that proof.
 
 It does not ask why the disk is blank, nor which nodes or maps there are. So it is the same for a drain and a rebalance, for a node that the old map lacks, and for an etcd that was wiped or was seen to be restored.
 
@@ -31,12 +31,12 @@ The other cure that was sketched, to wait until every node in the map has reache
 
 ## What it cost
 
-If etcd has lost its data, one voter's disk is empty, and another voter has rebooted, the cell needs `recover`. One power cut does that, if it destroys a machine that has both etcd and a node. Nothing is lost by it.
-No rule can spare that case: the three nodes and etcd are, byte for byte, as they are in this bug. A wipe or a power cut with whole disks needs no operator, nor does a wipe with one empty disk and no reboot.
+If etcd has lost its data, one voter's disk is empty, and another voter has rebooted or is off the roll, the cell needs `recover`. One power cut does that, if it destroys a machine that has both etcd and a node. Nothing is lost by it.
+No rule can spare that case: the three nodes and etcd are, byte for byte, as they are in this bug. A wipe or a power cut with whole disks needs no operator, nor does a wipe with one empty disk while the others run on.
 
-Both together need none either, but for two cases. If a voter is off the roll, and a newcomer has a seat but no data yet, the cell waits for `recover` even when that voter is back. See below.
+Both together need none either, but for these cases. If a voter is off the roll, and a newcomer has a seat but no data yet, the cell waits for `recover` even when that voter is back. See below.
 
-So does a cell that has not grown again since an earlier `recover`, if its survivor reboots while etcd loses its data.
+So does a cell that has not grown again since an earlier `recover`, if its survivor reboots while etcd loses its data, and one that [lacks a voter](stranger-stands-in.md#what-it-cost) for another reason.
 
 ## What is left
 
@@ -51,7 +51,7 @@ So does a cell that has not grown again since an earlier `recover`, if its survi
 - `a_power_cut_that_costs_a_disk_and_etcds_data_is_explained_and_recover_then_loses_nothing`, in the simulator and on real processes, and `a_power_cut_that_costs_only_etcds_data_stops_no_cell_in_the_middle_of_a_drain`.
 - On real processes, `a_wiped_etcd_and_an_old_disk_lose_nothing_that_has_moved_to_nodes_which_the_old_map_lacks`. Without the rule its old cells find leaders again, and it fails.
 - The independent check's `forgotten_drain` lost sessions and gave wrong answers under load before the fix, and passed with it. Its `machine_with_etcd_lost` stages the cost.
-- The model has the rule `allow-for-erasure`. Without it the checker finds the loss, and with it 2,869,152 states have none. It had missed the bug because no test had both `--wipe` and `--erasures`.
+- The model has the rule `allow-for-erasure`. Without it the checker finds the loss, and with it 2,862,567 states have none. It had missed the bug because no test had both `--wipe` and `--erasures`.
 - Seed 704279667582 fails without the rule, passes with it, and is in `failed-seeds.txt`. The first 2,400 seeds with rollbacks pass.
 
 **The seeds with rollbacks were changed.** They demanded that every cell go on by itself, also in the state that is now known to be unsafe: 17 of the first 400 ended in the new wait. Their faults are the same.
