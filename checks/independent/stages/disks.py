@@ -14,10 +14,19 @@ from fleet import amended, until
 from losses import OFF_THE_ROLL, swap
 from operations import roll_back
 from stages.base import Stage
+from stages.maps import clear_etcd
 from strains import BALLAST
 
 
 class Disks(Stage):
+    async def take_snapshot(self, node):
+        node.send(signal.SIGSTOP)
+        while any(stat.read_text().rpartition(") ")[2][0] != "T" for stat in pathlib.Path(f"/proc/{node.process.pid}/task").glob("*/stat")):
+            time.sleep(0.001)
+        shutil.copytree(node.memory, node.memory + ".old")
+        await shell(f"rm -rf {node.data}.old; cp -a {node.data} {node.data}.old")
+        node.send(signal.SIGCONT)
+
     async def resumed_snapshot(self, how):
         """A running machine is frozen, its disk and its tmpfs are saved, and it runs on. Later it goes back to both.
 
@@ -28,12 +37,7 @@ class Disks(Stage):
         if how == "unwitnessed":
             await self.cluster.etcd.stop()
             await self.isolate([behind])
-        second.send(signal.SIGSTOP)
-        while any(stat.read_text().rpartition(") ")[2][0] != "T" for stat in pathlib.Path(f"/proc/{second.process.pid}/task").glob("*/stat")):
-            time.sleep(0.001)
-        shutil.copytree(second.memory, second.memory + ".old")
-        await shell(f"rm -rf {second.data}.old; cp -a {second.data} {second.data}.old")
-        second.send(signal.SIGCONT)
+        await self.take_snapshot(second)
         await asyncio.sleep(3)
         await self.isolate([behind])
         await asyncio.sleep(1)
@@ -50,6 +54,75 @@ class Disks(Stage):
             await asyncio.sleep(8 if how == "unwitnessed" else 4)
         await self.cut([])
         self.cluster.etcd.start()
+
+    async def start_afresh(self):
+        """A new world, so that the run can come to its verdict."""
+        await self.kill_these(self.nodes)
+        await self.wipe_etcd()
+        for node in self.nodes:
+            self.spoil(node, "empty, reboot")
+            node.start()
+        await self.settle()
+
+    async def before_forked_logs(self, how):
+        """One branch is given up, so nothing that is played here is recorded."""
+        [keeper], second, [behind] = self.cast()
+        names = [f"branch{i}" for i in range(80)]
+
+        async def write(nodes, tag, times):
+            with self.stranger(f"brancher{tag}", nodes) as session:
+                for _ in range(times):
+                    answer = await self.insist(session, "step", tag=tag, plan={"writes": names}, hints=[])
+            self.expect(f"the last write of the tag {tag}", answer["type"], "committed")
+
+        async def silent():
+            return [r["cell"] for r in (await self.status(keeper))["replicas"] or [{"cell": None}] if "differ at entry" not in (r.get("trouble") or "")]
+
+        await self.cluster.etcd.stop()
+        await self.isolate([behind])
+        await asyncio.sleep(3)
+        await self.take_snapshot(second)
+        if how == "term":
+            await self.kill_these([keeper, second])
+            keeper.start()
+            second.start()
+        await within(write([keeper], 2, 20), 60)
+        await self.kill_these([second])
+        roll_back(second)
+        swap(second.memory, second.memory + ".old")
+        await self.cut(self.across([keeper]))
+        second.start()
+        await within(write([second, behind], 4, 40), 60)
+        await self.cut([])
+        self.cluster.etcd.start()
+        await asyncio.sleep(10)
+        self.expect(f"cells of {keeper.name} that report no fork", await self.eventually(20, silent), [])
+        self.expect("`status` reports it", "differ at entry" in (await self.tool("status"))[1], True)
+        await self.kill_these(self.nodes)
+        for node in self.nodes:
+            node.reboot()
+            node.start()
+        await asyncio.sleep(10)
+        self.expect("and after a reboot", await self.eventually(20, silent), [])
+        await self.kill_these([second, behind])
+        for node in second, behind:
+            self.spoil(node, "empty")
+            node.start()
+        await asyncio.sleep(9)
+        status, said = await self.tool("recover", "--accept-data-loss")
+        self.expect("the status of `recover`", status, 0)
+        if status:
+            self.say("it said", said)
+            return await self.start_afresh()
+        await self.settle()
+        with self.stranger("auditor") as session:
+            lists = [(await self.insist(session, "audit", name=name, page=0)).get("reply") for name in names]
+        self.expect("lists that are not those of the old branch", [it for it in lists if it != [20, [2] * 20]][:3], [])
+
+    async def forked_logs(self, how):
+        """As in `resumed_snapshot --how unwitnessed`, two nodes go on without commits that the third has. With `term`, both branches are of one term.
+        The third must say so, and keep them though all reboot. The operator then chooses its branch, which must be whole."""
+        await self.must_go_on("the old branch was chosen")
 
     async def moved_and_back(self, how):
         """A node runs for a while on another machine. Then it is started on the first again, with the folder that it left there.
@@ -213,6 +286,41 @@ class Disks(Stage):
             await asyncio.sleep(12)
         await self.must_go_on("all were back")
 
+    async def forgotten_muster(self, how):
+        """As `first_machine`, but the third node, which alone has the muster's commits, is paused before the others return, and etcd is `wiped`,
+        or `restored` to before the muster. A restored etcd may be `cleared` of the cluster's keys. In the control etcd is unharmed."""
+        [away], mover, [keeper] = self.cast()
+        etcd, folder, usual = self.cluster.etcd, self.cluster.etcd.command[2], mover.command
+        await self.kill_these([away])
+        await asyncio.sleep(OFF_THE_ROLL)
+        await self.kill_these([mover])
+        etcd.send(signal.SIGSTOP)
+        await shell(f"cp -a {folder} {folder}.old")
+        etcd.send(signal.SIGCONT)
+        os.mkdir(mover.memory + "/other")
+        mover.command = amended(usual, data=mover.data + ".other", proof_dir=mover.memory + "/other")
+        mover.start()
+        await self.must_go_on(f"{mover.name} moved to another machine")
+        await self.settle()
+        await asyncio.sleep(2)
+        keeper.send(signal.SIGSTOP)
+        await self.kill_these([mover])
+        if "wiped" in how:
+            await self.wipe_etcd()
+        elif "restored" in how:
+            await etcd.stop()
+            swap(folder, folder + ".old")
+            etcd.start()
+        if "cleared" in how:
+            await asyncio.to_thread(clear_etcd)
+        mover.command = usual
+        mover.start()
+        away.start()
+        with self.watching(f"with {keeper.name} paused"):
+            await asyncio.sleep(20)
+        keeper.send(signal.SIGCONT)
+        await self.must_go_on("all were back")
+
     async def hung_disk(self, how):
         """One node's disk hangs for 40 s. From 20 s on, the others must serve as they would if it were paused, and it must not be ready."""
         await within(asyncio.gather(*map(self.load_ballast, range(20))), 120)
@@ -248,6 +356,31 @@ class Disks(Stage):
             for at in range(0, BALLAST, 100):
                 await session.call(**self.workload.step({"reads": [f"ballast{i}" for i in range(at, at + 100)]}))
         await asyncio.sleep(3)
+
+    async def before_unread_rot(self, how):
+        await within(asyncio.gather(*map(self.load_ballast, range(20))), 120)
+        [node] = self.pick(1)
+        await asyncio.sleep(10)
+        await node.stop()
+        files = [path for path in pathlib.Path(node.data).glob("store/data/objects/**/*") if path.parent.name in ("tables", "blobs")]
+        path = max(files, key=lambda path: path.stat().st_size)
+        self.flip(node, path, path.stat().st_size // 3, self.rng)
+        node.start()
+        process, node.process, start = node.process, None, time.monotonic()  # So that its end is not taken for a fault of its own.
+        status, seconds = await until(process.poll, 660), time.monotonic() - start
+        process.kill()
+        self.say(f"after {seconds:.0f} s it has said:", node.last_words())
+        self.expect("its status, and whether it names the file", (status, f"{path} fails" in node.last_words()), (1, True))
+        if seconds < 590:
+            self.record.add("stall", "something read the damage, so the scrub was not tried", seconds)
+        await asyncio.to_thread(process.wait)
+        node.start()
+        await self.settle()
+        self.expect("the damaged file was set aside", any(pathlib.Path(node.data).glob(f"store/damaged/**/{path.parent.name}/{path.name}")), True)
+
+    async def unread_rot(self, how):
+        """As `late_rot`, but nobody plays or reads for ten minutes. The scrub must then stop the node, which must set its data aside and catch up."""
+        await self.must_go_on("the damage was found")
 
     async def hanging_disks(self, how):
         """A node's syncs hang for seconds at a time, while another hands its cells over or links flap. Give it a quick drift."""
