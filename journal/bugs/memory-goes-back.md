@@ -50,7 +50,12 @@ With `--advances true`, which is not the default, less is needed, and a fourth r
 though both followers have the write. It needs an etcd that cannot tell, as above, and a borrower that no new leader has hailed yet.
 
 An advance is one machine's word that nothing else has committed, and the borrower has seen nothing of a commit that stayed in the lender's cell. To have a follower vouch for it takes the round trip that an advance exists to save.
-So the cure is to leave advances off. A limit on the time since the last commit was thought through and not built: it would hold only while clocks are right. `a_leader_that_has_gone_back_advances_no_old_value` is expected to fail.
+
+No cure is possible short of that. Take the leader's snapshot just before the borrower asks. In one run nothing fails. In the other the borrower's machine is paused with its clocks, while the leader commits a write and goes back with its own.
+From then on both machines are the same in the two runs, clocks included, and only the followers differ. If the borrower answers in the first before a follower's word has reached it, it does so in the second.
+
+So the cure is to leave advances off. A limit on the time since the leader's last commit cannot tell those runs apart. The leader cannot apply it, since its clocks go back with it. The borrower could, and would catch a snapshot that is older than the limit
+if its own clock has run on and agrees with the leader's. That narrowing was not built. `a_leader_that_has_gone_back_advances_no_old_value` is expected to fail.
 
 ## What it cost
 

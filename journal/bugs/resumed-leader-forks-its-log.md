@@ -42,11 +42,23 @@ Three more ways of losing that last copy were then staged, and each did lose it.
 
 ## What is left
 
-The kept marks are in memory. **If all who had them have been restarted, a snapshot still replaces the old branch in silence.** By reading, the same holds if that branch is over 16,384 entries long, if it ends in a term of its own,
-or if the pull ends though every answer to the mark was lost. And the first of two leaders still gives way if the other replica has no entry of that term left to name its leader.
+The kept marks are in memory. **If all who had them have been restarted or replaced, a snapshot still replaces the old branch in silence.** So it does if every answer to the mark is lost, and plain appends do if the branch
+is all of a term of its own. By reading, the same holds if it is over 16,384 entries long. And the first of two leaders still gives way if the other replica has no entry of that term left to name its leader.
 
-To refuse every snapshot that cannot be shown to be harmless would need an operator for each honest node that was away during a rolling restart. To keep the marks on disk would narrow it further, but changes the format, and a replica that joins by
-snapshot would have to be sent them. Neither was built.
+**No cure is complete.**
+
+- *A branch that is all of a term of its own.* A node is elected by a voter, commits with it, and crashes. The voter goes back, and on with the third in a later term. In a second run the voter never got those entries, and nothing went back.
+  The disks are the same in both, since a commit is not written down. In the second Raft must replace the entries, as after any failover, so it does in the first. Writing each commit down before it is answered would add a sync to every task,
+  and still not help if only a follower has the branch.
+- *A fork can begin at any entry that the others did not see acknowledged,* and the resumed process does not know that it has begun one. So a record of terms, proposers or processes is the same on both branches.
+  It takes a digest for each such entry, and any bound on those leaves a branch that is not recognised.
+- To refuse every snapshot that cannot be shown to be harmless would need an operator for each honest node that was long away. To set the old data aside instead would double the disk that each such node needs, and a bound on
+  that would lose the branch at a later snapshot. These two were not built.
+
+**A narrowing was built, worked, and is not in this release.** Each checkpoint saved the kept marks between its books and its digest, with a checksum. A snapshot so brought them along, and its receiver compared them with its own log before it
+installed anything. That is about 80 lines. The first three expected failures below then passed, with all other scenarios. Of 3,500 seeds two failed for want of progress: one does so without it too, and in the other a lost `Hail` was sent again only after 1.2 s.
+
+It was left out because it changes what is stored, which [takes a new format](../../docs/upgrading.md#changing-a-format-or-the-wire), although by reading 06d371e would pass over the new bytes. No build has yet read two formats, and that was not attempted.
 
 ## What it cost
 
@@ -61,7 +73,7 @@ snapshot would have to be sent them. Neither was built.
 ## Tests
 
 - `a_forgotten_branch_is_kept_though_its_replica_returns_after_the_log_has_moved_on`, `..._is_no_longer_needed` and `neither_of_two_leaders_in_one_term_takes_the_fork_for_its_own_doing` failed before their fixes.
-- **Expected to fail:** `a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted`.
+- **Expected to fail:** `a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted`, `..._every_answer_to_its_mark_is_lost`, `..._none_of_the_cells_disks_has_seen_the_fork` and `..._it_is_all_of_a_term_of_its_own`.
 - `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones` was the expected failure, and passes unchanged.
 - `scenarios/forks.rs` has the other cases: restarted followers, with and without checkpoints, a later term, a muster, a follower that has only heard, and two followers on different branches. `planted.rs` demands that they fail with `trust-term-and-index`.
 - The seeds from 790,000,000,000 resume a process under load, and catch that planted bug. Every seed now checks, from the disks, that no two replicas apply different entries of one term and index.

@@ -297,6 +297,80 @@ fn a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarte
     });
 }
 
+#[test]
+#[should_panic(expected = "the branch has been erased")]
+fn a_forgotten_branch_is_kept_though_every_answer_to_its_mark_is_lost() {
+    return_after_the_log_has_moved_on(|stage, [leader, second, third]| {
+        stage.cut(Cut { only: Some("Compare(".into()), ..Cut::one_way(&[leader, third], &[second]) });
+    });
+}
+
+/// All three have joined by snapshot since.
+#[test]
+#[should_panic(expected = "the branch has been erased")]
+fn a_forgotten_branch_is_kept_though_none_of_the_cells_disks_has_seen_the_fork() {
+    let checkpoints = Some((300, 2000));
+    let plot = Plot { third_misses: Some("Raft"), checkpoints, no_heir: true, has_spare: true, ..LONGER };
+    fork(plot, |stage, [leader, second, third], cuts| {
+        stage.cluster.expect_a_fork();
+        keep_other_cells_from_telling(stage, leader, &[second, third]);
+        stage.lose_players();
+        all(stage, [Fault::Crash(second), Fault::Heal(cuts[0]), Fault::Heal(cuts[1])]);
+        let (_, old_end) = stage.cluster.log_end(second, A).unwrap();
+        let (player, list) = (stage.add_player(Some(leader)), stage.list_in(A, "later"));
+        (0..200).for_each(|_| stage.commit(player, &[], &[&list]));
+        stage.apply(Fault::Start(N4));
+        stage.until("its leave", |world| !world.cluster.map().cells[&A].needs(second));
+        for node in [third, leader] {
+            all(stage, [Fault::Damage(node, Damage::Empty), Fault::Start(node)]);
+            stage.run_for(5 * SECOND);
+            assert!(status(stage, node, A).is_some_and(|it| it.is_counted));
+        }
+        stage.apply(Fault::Start(second));
+        stage.run_for(10 * SECOND);
+        let has_it = status(stage, second, A).is_some_and(|it| it.has_data && it.applied <= old_end);
+        assert!(has_it && is_forked(stage, second), "the branch has been erased");
+        all(stage, [leader, third, N4].map(Fault::Crash));
+    });
+}
+
+/// The second replica is elected by the first, and commits with it. The first then goes back, and on with the third. Their
+/// entries are of a later term, so Raft replaces the old ones, as it does any that a deposed leader has left.
+/// See journal/bugs/resumed-leader-forks-its-log.md.
+#[test]
+#[should_panic(expected = "the branch has been erased")]
+fn a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own() {
+    let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
+    stage.run_for(SECOND);
+    stage.cluster.expect_a_fork();
+    stage.cluster.expect_two_leaders_in_a_term();
+    let ([voter, second, third], x) = (seats(stage, A), &stage.list_in(A, "x"));
+    all(stage, [voter, third].map(Fault::Crash));
+    let copy = stage.cluster.copy_machine(voter);
+    let gag = stage.cut(Cut { only: Some("MsgRequestPreVote ".into()), ..Cut::one_way(&[voter], &[second]) });
+    stage.apply(Fault::Start(voter));
+    stage.until("an heir", |world| world.cluster.leader(A).is_some_and(|it| it.0 == second));
+    let player = stage.player_in(A);
+    stage.commit(player, &[], &[x]);
+    stage.lose_players();
+    all(stage, [Fault::Crash(second), Fault::Crash(voter), Fault::Heal(gag)]);
+    let (old_term, _) = stage.cluster.log_end(second, A).unwrap();
+    let old_branch = stage.cluster.log_on_disk(second, A);
+
+    stage.cluster.go_back_to(voter, copy);
+    let mute = stage.cut(Cut { only: Some("MsgAppend ".into()), ..Cut::between(&[voter], &[third]) });
+    all(stage, [voter, third].map(Fault::Start));
+    stage.run_for(SECOND);
+    [voter, third].into_iter().for_each(|node| restart(stage, node));
+    stage.apply(Fault::Heal(mute));
+    stage.until("a later leader", |world| world.cluster.leader(A).is_some_and(|it| it.1.term > old_term));
+    let (player, y) = (stage.player_in(A), &stage.list_in(A, "y"));
+    (0..20).for_each(|_| stage.commit(player, &[], &[y]));
+    stage.apply(Fault::Start(second));
+    stage.run_for(10 * SECOND);
+    assert!(stage.cluster.log_on_disk(second, A).starts_with(&old_branch), "the branch has been erased");
+}
+
 /// Its node has been down for so long that its seat has gone to another.
 #[test]
 fn a_forgotten_branch_is_kept_though_its_replica_is_no_longer_needed() {
