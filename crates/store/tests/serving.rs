@@ -274,6 +274,21 @@ fn objects_that_shrink_or_are_deleted_give_back_their_room_though_nothing_else_i
 }
 
 #[test]
+fn short_lived_objects_with_rising_names_in_one_slot_leave_nothing_behind() {
+    let mut world = Growth::new();
+    let count = 200_000 / world.shrink;
+    world.write("pack", 0..count, 5000);
+    let step = 2000 / world.shrink;
+    for round in 0..1000 {
+        let first = 1_000_000 + round * step;
+        world.write_minted(first..first + step, Some(5000));
+        world.write_minted(first..first + step, None);
+    }
+    world.assert_shrinks_to(3 * count * 5000);
+    assert_eq!(world.replica.objects().unwrap().len() as u64, count);
+}
+
+#[test]
 fn an_erased_replica_gives_back_its_room_though_nothing_else_is_written() {
     let mut world = Growth::new();
     let count = 160_000 / world.shrink;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tempfile::TempDir;
-use unzoned_api::Key;
+use unzoned_api::{Key, Slot};
 use unzoned_cell::CellId;
 use unzoned_cell::disk::{CheckpointJob, DiskRequest};
 use unzoned_store::Options;
@@ -56,10 +56,21 @@ impl Growth {
         self.replica = self.node.as_ref().unwrap().replica(cell).unwrap();
     }
 
+    /// Writes or deletes objects that were all made in one slot.
+    pub fn write_minted(&mut self, names: impl Iterator<Item = u64>, bytes: Option<usize>) {
+        self.checkpoint(
+            names.map(|n| Key::minted("letter", Slot(9), n)),
+            bytes.map(|bytes| vec![1; bytes].into()),
+        );
+    }
+
     fn set(&mut self, kind: &str, names: impl Iterator<Item = u64>, value: Option<Bytes>) {
+        self.checkpoint(names.map(|n| Key::new(kind, &n.to_string())), value);
+    }
+
+    fn checkpoint(&mut self, keys: impl Iterator<Item = Key>, value: Option<Bytes>) {
         self.index += 1;
-        let names = BTreeSet::from_iter(names);
-        let objects = names.iter().map(|n| (Key::new(kind, &n.to_string()), value.clone()));
+        let objects = BTreeSet::from_iter(keys).into_iter().map(|key| (key, value.clone()));
         let job = CheckpointJob::for_tests(self.index, 1, objects.collect());
         self.replica.disk.submit(DiskRequest::Checkpoint(job));
         if self.replica.replies.recv_timeout(PATIENCE).is_err() {
