@@ -6,7 +6,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 
 | bug | its test |
 |---|---|
-| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `identities_from_before_a_muster_elect_no_leader_though_etcd_has_forgotten_it` |
+| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `identities_from_before_a_muster_elect_no_leader_though_etcd_has_forgotten_it`, `a_leader_that_has_gone_back_advances_no_old_value` |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
@@ -200,10 +200,12 @@ write the change checks it. These verdicts come from reading the changes to test
 | `93c6b4f`, `sim/src/cluster.rs` | Two leaders in one term were allowed wherever a fork is expected. A leader may count a struck node if a scenario says that etcd has forgotten its roll. | **The first was gentler than it had to be,** for an older scenario too. It now has a switch of its own. The second is set by one new scenario, and by no seed. |
 | `93c6b4f`, `sim/src/stand_ins.rs` | The death no longer waits until all know of the strike and vouch, and half of the time the rebooted node is back first. | **Stricter,** under the same checks. It adds a draw, so these seeds replay other events. |
 | `f3340c8`, the model | No replica was erased after a wipe. That came in together with the rule `allow-for-erasure`. | **Gentler than it had to be, but it hid no loss that the runtime allows,** at the sizes that were checked. The loss that it hid needs a live voter of three to be removed without a successor, which a real leader does only to one on a machine that its node has left. The model now leaves that step out instead, and erases at any time. It was also gentler in taking a voter that had reported to a muster for one without proof, so that it waited where the runtime does not. That is mended. See [moved-seat-forgotten](bugs/moved-seat-forgotten.md#in-the-model). |
+| `ae44c324` | Seeds from 790,125,000,000 draw moves, talk and watchers. A recording may lack what a machine forgot only if that was brief, or is named as a standstill. | The second is **stricter. The first left [a bug](bugs/resumed-leader-doubts-a-receipt.md) without a test:** its three seeds drew other runs, and passed with the fix taken out. They are replaced by the seeds that draw the old runs, which were seen to fail without it. |
 | `9231ba7` | `blackout` waits for the dead node if a second disk was emptied and etcd restarted. | **The old demand was unsafe** where a cell seats both nodes: no majority has data, and a restart of etcd looks like a restore. **The new one is gentler than it has to be** with `--rebuild`, where the dead node may have been replaced, or share no cell with the other. Progress and a sound history are still demanded once it is back. |
 | the independent check, from `da82160` to `f83ea94` | Three expected failures must pass. `most_memory` passes on its job's errors. Upgrades have more types and a new task. `node_returns` turns Python's collector off. | **Stricter, and the last is as strict:** its limits are the same, and the collector's pauses no longer raise the baseline either. |
 | `cf7f924` | `renames.rs` has one bag of boxed items, not a bag for each type. | **As strict.** It has the same four builds, seven shapes, four containers, 48 cases and excuses. Sets are now ordered by an item's meaning, which is the order that was derived before. |
 | `cf7f924` | The expected failure with a flattened struct got a field that leaves padding. `a_newer_field_is_noticed_however_serde_hides_it` no longer demands a refusal of its flattened struct. | **The old assertion demanded a false refusal, and the new one is stricter:** the same bytes must be read, and their unknown field not lost. That covers the old expected failure's case, which now passes. The new one is the part of the bug that is left. |
+| `2daec0f` | `only_the_latest_damaged_copy_is_kept` has the node catch up between the two damages, and says so in its name. | **The old test was wrong,** since it demanded the deletion of what might be the only copy. **The new one is as strict:** it still demands the deletion once that is safe, and also looks in `earlier/`. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.

@@ -44,6 +44,14 @@ For a snapshot, nothing that we know of is left to try:
 | A node that finds its connections gone gives up its votes | So does every node after a partition. One partition and one death would then stop a cell |
 | The hypervisor's generation id | It is outside the argument, and we could not test it: that takes a virtual machine that can be resumed. It would cover only hypervisors that give one, and no copy of a container or of a folder with its note, which is how the bug is staged |
 
+### Advances
+
+With `--advances true`, which is not the default, less is needed, and a fourth replica does not help. A leader commits a write, goes back, and advances the object's old value before it is refuted. The borrower answers a player from that,
+though both followers have the write. It needs an etcd that cannot tell, as above, and a borrower that no new leader has hailed yet.
+
+An advance is one machine's word that nothing else has committed, and the borrower has seen nothing of a commit that stayed in the lender's cell. To have a follower vouch for it takes the round trip that an advance exists to save.
+So the cure is to leave advances off. A limit on the time since the last commit was thought through and not built: it would hold only while clocks are right. `a_leader_that_has_gone_back_advances_no_old_value` is expected to fail.
+
 ## What it cost
 
 - One small write to etcd for each node every 1.5 s while it writes its log, and twenty a second at most in a cluster. etcd should [compact its history](milestones-fill-etcd.md). A drained node's key stays.
@@ -68,8 +76,10 @@ For a snapshot, nothing that we know of is left to try:
 **A wiped etcd is no witness, and then no snapshot is needed.** The model found this with `--switches 2 --wipe`. n3 is down and off the roll. n2 is moved to another machine, and n1 and n2 hold a muster and commit. n1 goes down, etcd is wiped,
 n2 goes back to its first machine, and n3 returns. Those two put back a map that knows of no muster, and elect a leader. `identities_from_before_a_muster_elect_no_leader_though_etcd_has_forgotten_it` shows it, and is expected to fail.
 
-One cure is left to try for this case: while a roll is doubted, a node that the log has struck off is not counted again. With that the model found no loss in 5,284,957 states, without stand-ins. With them the search did not finish.
-Its cost would be that a cell with one node dead and one just back needs `recover` after a wipe, since the two states are the same to those who are left.
+One cure for this case was built and taken out again: while a roll is doubted, a node that the log has struck off is not counted again (`Roll::enrols`, `Membership::next_roll`). The staged cell then waited, and the model found
+no loss in 5,284,957 states without stand-ins. With stand-ins it still found one, but that trial had left the rule for returning voters as it was. In the simulator two cells stayed without a leader though every node ran: the staged one after its
+last node had returned, and that of `a_cell_elects_or_musters_though_etcd_has_gone_back_behind_its_log`. Why was not traced, so the cure may yet be made to work. Even then, a cell with one node dead and one just back would need
+`recover` after a wipe, since the two states are the same to those who are left.
 
 A leader that is resumed with its process lost commits with every node up: see [resumed-leader-forks-its-log](resumed-leader-forks-its-log.md).
 
