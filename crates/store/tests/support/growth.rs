@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tempfile::TempDir;
-use unzoned_api::{Key, Slot};
+use unzoned_api::{Key, SLOTS, Slot};
 use unzoned_cell::CellId;
 use unzoned_cell::disk::{CheckpointJob, DiskRequest};
 use unzoned_store::Options;
@@ -56,10 +56,10 @@ impl Growth {
         self.replica = self.node.as_ref().unwrap().replica(cell).unwrap();
     }
 
-    /// Writes or deletes objects that were all made in one slot.
+    /// Writes or deletes objects that were all made in one slot, and sort after the others.
     pub fn write_minted(&mut self, names: impl Iterator<Item = u64>, bytes: Option<usize>) {
         self.checkpoint(
-            names.map(|n| Key::minted("letter", Slot(9), n)),
+            names.map(|n| Key::minted("reply", Slot(SLOTS - 1), n)),
             bytes.map(|bytes| vec![1; bytes].into()),
         );
     }
