@@ -127,3 +127,24 @@ fn a_cell_that_elects_a_leader_just_as_its_borrower_is_lost_goes_on_when_that_is
         stage.commit(owner, &[], &[&x]);
     });
 }
+
+/// Other cells reject what needs a frozen one, so it must not wait long to ask again.
+#[test]
+fn a_leader_whose_hails_were_lost_for_seconds_goes_on_as_soon_as_one_could_get_through() {
+    for lost_ms in [3000, 3400, 3800] {
+        play(|stage| {
+            let (_, borrower, x) = cast(stage);
+            lend(stage, borrower, 3);
+            let (leader, nodes) = (stage.leader(A), stage.cluster.node_ids());
+            let links = nodes.iter().flat_map(|&from| nodes.iter().map(move |&to| (from, to))).collect();
+            let hails = stage.cut(Cut { links, holds: false, only: Some("Hail {".into()) });
+            stage.apply(Fault::Crash(leader));
+            stage.send(borrower, &[], &[&x], None);
+            stage.run_for(lost_ms * MS);
+            assert!(stage.coverage().times("leaders_frozen") > 0);
+            stage.apply(Fault::Heal(hails));
+            stage.run_for(500 * MS);
+            stage.commit(borrower, &[], &[&x]);
+        });
+    }
+}

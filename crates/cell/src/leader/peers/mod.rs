@@ -355,7 +355,9 @@ impl Peers {
     fn resend_from(&mut self, cx: &mut Context, objects: &Objects, to: CellId, first: LetterNo) {
         let now = cx.now.time;
         let Some(Peer { unanswered: Some(unanswered), sent, .. }) = self.peers.get_mut(&to) else { return };
-        unanswered.resend_at = now + (now - unanswered.since).clamp(FIRST_RESEND, LAST_RESEND);
+        // Until its hails are answered, other cells reject the tasks that need a frozen leader.
+        let longest = if objects.draft.is_frozen() { FIRST_RESEND } else { LAST_RESEND };
+        unanswered.resend_at = now + (now - unanswered.since).clamp(FIRST_RESEND, longest);
         let channel = objects.draft.books().channel(to).expect("letters were posted to it");
         let fresh = std::mem::take(&mut self.bags.entry(to).or_default().parcels);
         let before = fresh.first().map_or(sent.next(), |parcel| parcel.number);
