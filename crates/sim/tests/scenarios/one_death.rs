@@ -211,7 +211,7 @@ fn a_node_that_was_off_the_roll_can_stand_in_with_any_disk_at_any_moment_of_its_
 fn a_late_answer_from_its_old_self_does_not_keep_a_node_from_standing_in() {
     for delay_ms in (200..500).step_by(50) {
         let mut stage = Stage::new(Setup::quiet(delay_ms, 3, 3));
-        let [first, away, third] = seats(&mut stage, A);
+        let [first, away, third] = seats(&stage, A);
         let only = Some("MsgHeartbeatResponse".into());
         let late = stage.cut(Cut { holds: true, only, ..Cut::one_way(&[away], &[first]) });
         stage.run_for(200 * MS);
