@@ -36,14 +36,15 @@ Three more ways of losing that last copy were then staged, and each did lose it.
 
 - **It came back after the others' logs had moved on,** and took a snapshot. Each replica now keeps the marks of the 16,384 entries that follow the last which an absent voter has acknowledged, when it drops the entries.
   A replica that pulls a snapshot shows its last mark to all the others, and gives up the pull if one of them has committed another.
+  Those marks were at first only in memory, so restarts lost them. Each checkpoint now saves them, between its books and its digest. A snapshot so brings them along, and its receiver compares them with its own log before it installs anything.
 - **Its seat had gone to another node,** so the leader had it erased, even if it had noted the fork. A leader now dismisses no replica whose hello shows a fork, and one that has noted a fork does not obey.
 - **A voter had gone back, and given one term two leaders.** The first was restarted, took the fork for its own doing, and dropped a commit. Each entry now names the node that proposed it. A leader that has been restarted gives way only
   when the other replica has said that its branch is not another leader's. One that has not been restarted knows what it has acknowledged, and drops only the rest.
 
 ## What is left
 
-The kept marks are in memory. **If all who had them have been restarted or replaced, a snapshot still replaces the old branch in silence.** So it does if every answer to the mark is lost, and plain appends do if the branch
-is all of a term of its own. By reading, the same holds if it is over 16,384 entries long. And the first of two leaders still gives way if the other replica has no entry of that term left to name its leader.
+**A branch that is all of a term of its own is still replaced in silence.** By reading, so is one that no kept mark overlaps. That happens if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
+or if later absences have pushed its marks out of the 65,536 that are kept. And the first of two leaders still gives way if the other replica has no entry of that term left to name its leader.
 
 **No cure is complete.**
 
@@ -55,17 +56,14 @@ is all of a term of its own. By reading, the same holds if it is over 16,384 ent
 - To refuse every snapshot that cannot be shown to be harmless would need an operator for each honest node that was long away. To set the old data aside instead would double the disk that each such node needs, and a bound on
   that would lose the branch at a later snapshot. These two were not built.
 
-**A narrowing was built, worked, and is not in this release.** Each checkpoint saved the kept marks between its books and its digest, with a checksum. A snapshot so brought them along, and its receiver compared them with its own log before it
-installed anything. That is about 80 lines. The first three expected failures below then passed, with all other scenarios. Of 3,500 seeds two failed for want of progress: one does so without it too, and in the other a lost `Hail` was sent again only after 1.2 s.
-
-It was left out because it changes what is stored, which [takes a new format](../../docs/upgrading.md#changing-a-format-or-the-wire), although by reading 06d371e would pass over the new bytes. No build has yet read two formats, and that was not attempted.
-
 ## What it cost
 
 - One xxh3 of each entry on each replica, and 24 bytes of memory for each entry in the log. That was not measured.
 - About 13 bytes in each append and each answer, and up to three times that in a heartbeat or a vote. Eight bytes at the end of a checkpoint's books. Older backups lack them, and a restore does not read them.
 - A leader saves its state once more when it is elected. A refuted one writes its log since the last checkpoint once more.
 - A fork between two followers needs an operator, even if neither branch had been acknowledged. No snapshot ends that any more.
+- Each checkpoint and snapshot has about 13 bytes for each kept mark: 200 KB after one long absence from a busy cell, and at most about 1 MB. That was not measured. The format keeps its number: a checkpoint without marks reads as having none,
+  and by reading 06d371e passes over them.
 - Up to 1.5 MB of kept marks in a replica. Two bytes and their framing in each entry, in a field that entries have always had, so the format is the same. Entries from before name no leader.
 - The wire is 8. Each request for a piece of a snapshot comes with a small packet to each other replica.
 - A replica that keeps a branch stays on its node until an operator empties the folder.
@@ -73,7 +71,8 @@ It was left out because it changes what is stored, which [takes a new format](..
 ## Tests
 
 - `a_forgotten_branch_is_kept_though_its_replica_returns_after_the_log_has_moved_on`, `..._is_no_longer_needed` and `neither_of_two_leaders_in_one_term_takes_the_fork_for_its_own_doing` failed before their fixes.
-- **Expected to fail:** `a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted`, `..._every_answer_to_its_mark_is_lost`, `..._none_of_the_cells_disks_has_seen_the_fork` and `..._it_is_all_of_a_term_of_its_own`.
+- So did `a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted`, `..._every_answer_to_its_mark_is_lost` and `..._none_of_the_cells_disks_has_seen_the_fork`.
+- **Expected to fail:** `a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own`.
 - `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones` was the expected failure, and passes unchanged.
 - `scenarios/forks.rs` has the other cases: restarted followers, with and without checkpoints, a later term, a muster, a follower that has only heard, and two followers on different branches. `planted.rs` demands that they fail with `trust-term-and-index`.
 - The seeds from 790,000,000,000 resume a process under load, and catch that planted bug. Every seed now checks, from the disks, that no two replicas apply different entries of one term and index.
@@ -87,6 +86,7 @@ Nothing stages this on real processes, since we cannot put one back.
 - The new seeds found [resumed-recording](resumed-recording.md).
 - 1,200 more seeds failed once, at 790000001811, and the check was wrong: it read a log that a snapshot had just replaced. It now starts afresh after each snapshot and each start.
 - We looked for an honest replica that drops an entry on which a commit has counted. It takes two leaders in one term, and so a voter that has gone back unwitnessed, after which commits are lost in any case.
+- With marks in checkpoints, two of 3,500 seeds failed, for want of progress. One did so without them too, and in the other a lost `Hail` was sent again only after 1.2 s.
 
 By somebody who did not write the fix:
 

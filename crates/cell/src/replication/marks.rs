@@ -6,11 +6,14 @@
 //! branch, so no append, acknowledgement, vote or commit crosses a fork.
 //!
 //! A digest is the sum of its entries' hashes. So one in each checkpoint gives all the others, in both directions.
+//!
+//! A replica that returns late can be compared only by marks of entries that the others have dropped. So they keep some, and
+//! save them in their checkpoints, which snapshots bring along.
 
 use std::collections::VecDeque;
 
 use raft::RaftLog;
-use raft::eraftpb::{Entry, Message, MessageType};
+use raft::eraftpb::{Entry, Message, MessageType, Snapshot};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -33,6 +36,10 @@ pub(crate) struct Mark {
 impl Mark {
     fn of(checkpoint: &Checkpoint) -> Mark {
         Mark { at: Position { term: checkpoint.term, index: checkpoint.index }, digest: checkpoint.digest() }
+    }
+
+    fn saved_in(checkpoint: &Checkpoint) -> VecDeque<Mark> {
+        checkpoint.marks().and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default()
     }
 
     fn then(self, entry: &Entry) -> Mark {
@@ -58,6 +65,8 @@ pub(super) struct Marks {
     log: VecDeque<Mark>,
     /// Some from before the base, in order. The log of a replica that returns late may end at one of them.
     kept: VecDeque<Mark>,
+    /// The index of the checkpoint from which this log was taken up. A voter that nobody has heard from since is looked for there.
+    inherited_at: u64,
     /// The latest commit that a leader has told of, whether or not this log has it.
     pub hearsay: Mark,
 }
@@ -113,11 +122,35 @@ impl Marks {
 
     /// The entries before `base` have committed, and are being dropped. The voters have `acknowledged` these indexes.
     pub fn keep(&mut self, base: u64, acknowledged: &[u64]) {
+        self.kept = self.worth_keeping(base, acknowledged);
+    }
+
+    fn worth_keeping(&self, before: u64, acknowledged: &[u64]) -> VecDeque<Mark> {
         let from = self.kept.back().map_or(0, |it| it.at.index + 1);
-        let dropped = self.log.iter().take_while(|it| it.at.index < base).filter(|it| it.at.index >= from);
-        let is_needed = |index| acknowledged.iter().any(|&it| (it..it + KEPT_FOR_EACH).contains(&index));
-        self.kept.extend(dropped.filter(|it| is_needed(it.at.index)));
-        self.kept.drain(..self.kept.len().saturating_sub(KEPT_IN_ALL));
+        let dropped = self.log.iter().take_while(|it| it.at.index < before).filter(|it| it.at.index >= from);
+        let starts = acknowledged.iter().map(|&it| if it == 0 { self.inherited_at } else { it });
+        let is_needed = |index| starts.clone().any(|it| (it..it + KEPT_FOR_EACH).contains(&index));
+        let mut kept = self.kept.clone();
+        kept.extend(dropped.filter(|it| is_needed(it.at.index)));
+        kept.drain(..kept.len().saturating_sub(KEPT_IN_ALL));
+        kept
+    }
+
+    /// What a checkpoint at `index` is to carry.
+    pub fn save(&self, index: u64, acknowledged: &[u64]) -> Vec<u8> {
+        let kept = self.worth_keeping(index, acknowledged);
+        if kept.is_empty() { Vec::new() } else { postcard::to_stdvec(&kept).expect("it is plain data") }
+    }
+
+    /// The log goes on from this checkpoint. Nothing else is kept, so all marks are of the log's own past.
+    pub fn inherit(&mut self, checkpoint: &Checkpoint) {
+        (self.kept, self.inherited_at) = (Mark::saved_in(checkpoint), checkpoint.index);
+    }
+
+    /// The last entry of a snapshot's past that is known to differ from this log's.
+    pub fn fork_in(&self, snapshot: &Snapshot) -> Option<Mark> {
+        let (checkpoint, _) = decode_snapshot(&snapshot.data).ok()?;
+        Mark::saved_in(&checkpoint).into_iter().rfind(|&mark| self.contradicts(mark))
     }
 
     /// Unlike [`Marks::at`], it also looks before the base.
@@ -191,5 +224,29 @@ impl Marks {
             _ => None,
         };
         fork.map_or(Verdict::Sound, Verdict::Forked)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn mark(index: u64) -> Mark {
+        Mark { at: Position { term: 1, index }, digest: index }
+    }
+
+    fn after_a_restart(marks: &Marks, index: u64, acknowledged: &[u64]) -> Marks {
+        let mut next = Marks { log: (index..index + 100_000).map(mark).collect(), ..Marks::default() };
+        next.inherit(&Checkpoint::new(index, 1, "books".into(), &marks.save(index, acknowledged), index));
+        next
+    }
+
+    #[test]
+    fn the_marks_that_an_absent_voter_may_need_outlast_restarts_that_forget_how_far_it_had_got() {
+        let first = Marks { log: (0..100_000).map(mark).collect(), ..Marks::default() };
+        let second = after_a_restart(&first, 50_000, &[50_000, 49_990]);
+        let third = after_a_restart(&second, 90_000, &[90_000, 0]);
+        let recalled = (0..90_000).filter_map(|index| third.recall(index));
+        assert!(recalled.eq((49_990..50_000 + KEPT_FOR_EACH).map(mark)));
     }
 }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 pub use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
+use xxhash_rust::xxh3::xxh3_64;
 
 pub use crate::state::delta::Delta;
 pub use crate::state::overlay::{Changes, CheckpointJob, Patched};
@@ -98,19 +99,33 @@ pub struct Append {
 pub struct Checkpoint {
     pub index: u64,
     pub term: u64,
-    /// They end with the digest of the log up to that entry.
+    /// They end with the digest of the log up to that entry. Before it may come marks of earlier entries, with their length
+    /// and their checksum. A reader that knows nothing of those passes over them.
     pub books: Bytes,
 }
 
 impl Checkpoint {
-    pub(crate) fn new(index: u64, term: u64, books: Bytes, digest: u64) -> Checkpoint {
+    pub(crate) fn new(index: u64, term: u64, books: Bytes, marks: &[u8], digest: u64) -> Checkpoint {
         let mut books = Vec::from(books);
+        if !marks.is_empty() {
+            books.extend(marks);
+            books.extend((marks.len() as u32).to_le_bytes());
+            books.extend(xxh3_64(marks).to_le_bytes());
+        }
         books.extend(digest.to_le_bytes());
         Checkpoint { index, term, books: books.into() }
     }
 
     pub(crate) fn digest(&self) -> u64 {
         self.books.last_chunk().copied().map_or(0, u64::from_le_bytes)
+    }
+
+    pub(crate) fn marks(&self) -> Option<&[u8]> {
+        let (rest, _digest) = self.books.split_last_chunk::<8>()?;
+        let (rest, checksum) = rest.split_last_chunk()?;
+        let (rest, length) = rest.split_last_chunk()?;
+        let marks = &rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..];
+        (xxh3_64(marks) == u64::from_le_bytes(*checksum)).then_some(marks)
     }
 }
 
@@ -150,3 +165,18 @@ pub struct Milestone {
 #[derive(Debug, thiserror::Error)]
 #[error("the replica's data is damaged: {0}")]
 pub struct Damaged(pub String);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::books::Books;
+
+    #[test]
+    fn marks_change_neither_the_books_nor_the_digest_and_none_are_found_where_there_are_none() {
+        let books = Books::default();
+        let [without, with] = [&b""[..], b"marks"].map(|it| Checkpoint::new(9, 1, books.encode(), it, 7));
+        assert_eq!(without.books, [&books.encode()[..], &7u64.to_le_bytes()].concat());
+        assert_eq!((without.marks(), with.marks()), (None, Some(&b"marks"[..])));
+        assert_eq!((Books::decode(&with.books).unwrap(), with.digest()), (books, 7));
+    }
+}

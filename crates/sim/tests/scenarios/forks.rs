@@ -288,9 +288,7 @@ fn a_forgotten_branch_is_kept_though_its_replica_returns_after_the_log_has_moved
     });
 }
 
-/// See journal/bugs/resumed-leader-forks-its-log.md.
 #[test]
-#[should_panic(expected = "the branch has been erased")]
 fn a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted() {
     return_after_the_log_has_moved_on(|stage, [leader, _, third]| {
         [leader, third].into_iter().for_each(|node| restart(stage, node));
@@ -298,7 +296,6 @@ fn a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarte
 }
 
 #[test]
-#[should_panic(expected = "the branch has been erased")]
 fn a_forgotten_branch_is_kept_though_every_answer_to_its_mark_is_lost() {
     return_after_the_log_has_moved_on(|stage, [leader, second, third]| {
         stage.cut(Cut { only: Some("Compare(".into()), ..Cut::one_way(&[leader, third], &[second]) });
@@ -307,7 +304,6 @@ fn a_forgotten_branch_is_kept_though_every_answer_to_its_mark_is_lost() {
 
 /// All three have joined by snapshot since.
 #[test]
-#[should_panic(expected = "the branch has been erased")]
 fn a_forgotten_branch_is_kept_though_none_of_the_cells_disks_has_seen_the_fork() {
     let checkpoints = Some((300, 2000));
     let plot = Plot { third_misses: Some("Raft"), checkpoints, no_heir: true, has_spare: true, ..LONGER };

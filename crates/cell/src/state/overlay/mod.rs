@@ -67,7 +67,7 @@ impl Overlay {
         let fresh = self.recent.successor();
         let objects = Arc::new(std::mem::replace(&mut self.recent, fresh));
         self.frozen = Some(objects.clone());
-        CheckpointJob { index, term, digest, books: Box::new(books), objects }
+        CheckpointJob { index, term, digest, marks: Vec::new(), books: Box::new(books), objects }
     }
 
     /// The checkpoint is in the store.
@@ -82,6 +82,7 @@ pub struct CheckpointJob {
     index: u64,
     term: u64,
     digest: u64,
+    marks: Vec<u8>,
     books: Box<Books>,
     objects: Arc<Layer>,
 }
@@ -107,6 +108,10 @@ impl CheckpointJob {
         overlay.freeze(index, term, 0, Books::default())
     }
 
+    pub(crate) fn with_marks(self, marks: Vec<u8>) -> CheckpointJob {
+        CheckpointJob { marks, ..self }
+    }
+
     /// The objects that changed since the last checkpoint, in no particular order.
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
         self.objects.keys()
@@ -120,7 +125,7 @@ impl CheckpointJob {
 
     /// Encodes the checkpoint.
     pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint::new(self.index, self.term, self.books.encode(), self.digest)
+        Checkpoint::new(self.index, self.term, self.books.encode(), &self.marks, self.digest)
     }
 }
 
