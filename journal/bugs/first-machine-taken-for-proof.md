@@ -41,5 +41,7 @@ go on by itself in the first two of those cases. They now allow `recover`, which
 ## Attempts to break it
 
 Only by its author. 3,000 random runs with three to five replicas had deaths, reboots, drains, cuts from etcd and musters whose outcome a node missed. Then came a wipe, emptied folders for replaced nodes, and one disk that was old, empty or
-on a node's first machine. No history was wrong, and 179 went on after `recover`. 67 had no map to put back or had retired the cell. Five stalled, which we put down to the simulator: it tells maps apart by their versions, and had given one out twice.
-That test was not kept. 1,200 seeds with rollbacks passed.
+on a node's first machine. No history was wrong, and 179 went on after `recover`. 67 had no map to put back or had retired the cell. Five stalled only because the simulator tells maps apart by their versions, and had given one out twice:
+they pass if it also compares the wishes. These runs say more about stalls than about losses, since 1,676 of them did not find this bug with the old check put back. That test was not kept.
+
+4,700 seeds with rollbacks passed. On real processes, `machine_with_etcd_lost --how dead,control` needed `recover`, and lost nothing.
