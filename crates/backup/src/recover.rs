@@ -191,7 +191,8 @@ fn judge(
     let survivors = Vec::from_iter(survivors.into_keys());
     let era = newest.next(reach.unix_s(), survivors.first().copied().unwrap_or(NodeId(0)));
     let after = wish.iter().flat_map(|it| it.past_eras.iter().copied().chain([it.era])).collect();
-    let origin = Origin { era, after, at: reach.uptime() };
+    let mut origin = Origin { era, after, at: reach.uptime() };
+    origin.give_up(lost.iter().chain(&survivors).copied());
     Ok(Some(Wreck { cell, survivors, is_whole, is_doubted: doubted.is_some(), origin }))
 }
 

@@ -51,7 +51,8 @@ impl Era {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
     pub era: Era,
-    /// The eras that the map or a survivor knew of.
+    /// The eras that the map or a survivor knew of. The format has no field for the nodes that were
+    /// [given up](Origin::give_up), so those are here too, as numbers that no era can have.
     pub after: BTreeSet<Era>,
     /// By the machine on which `recover` ran.
     pub at: Option<Uptime>,
@@ -65,11 +66,28 @@ pub struct Uptime {
 }
 
 impl Origin {
+    /// What these nodes have of earlier eras may be erased: the operator has named them, or this era began from their logs.
+    pub fn give_up(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.after.extend(nodes.into_iter().map(above_all_eras));
+    }
+
+    pub(crate) fn has_given_up(&self, node: NodeId) -> bool {
+        self.after.contains(&above_all_eras(node))
+    }
+
+    pub(crate) fn earlier_eras(&self) -> impl Iterator<Item = Era> {
+        self.after.range(..above_all_eras(NodeId(0))).copied()
+    }
+
     /// Whether it is certain that this era began after that one, so that an operator has given that one up.
     pub(crate) fn follows(&self, era: Era, at: Option<&Uptime>) -> bool {
         let is_later = |(ours, theirs): (&Uptime, &Uptime)| ours.boot == theirs.boot && ours.ms > theirs.ms;
-        self.after.contains(&era) || self.at.as_ref().zip(at).is_some_and(is_later)
+        era == Era(0) || self.after.contains(&era) || self.at.as_ref().zip(at).is_some_and(is_later)
     }
+}
+
+fn above_all_eras(node: NodeId) -> Era {
+    Era(Era::of(u64::MAX).0 + 1 + u64::from(node.0))
 }
 
 #[cfg(test)]

@@ -103,6 +103,13 @@ impl World {
         self.recovers(wrecks)
     }
 
+    /// `recover` dies as soon as this cell has been founded again.
+    pub fn leave_held(&mut self, cell: CellId, lost: Vec<NodeId>) {
+        let wrecks = self.surveys(lost).unwrap_or_else(|why| panic!("the survey failed: {why}"));
+        let _doomed = self.start_tool(async move |terminal| recover(&terminal, &wrecks, ENDLESS).await);
+        self.run_while(MS / 10, |world| world.cluster.leader(cell).is_none().then(|| "no leader".into()));
+    }
+
     pub(crate) fn recovers(&mut self, wrecks: Vec<Wreck>) -> bool {
         let run = self.start_tool(async move |terminal| recover(&terminal, &wrecks, ENDLESS).await);
         matches!(self.await_tool("recovery", run), Verdict::InPlace(_))

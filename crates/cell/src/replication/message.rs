@@ -72,7 +72,7 @@ pub(crate) enum Message {
     Compare(Sample),
     /// The sender's disk is often behind, so it is handed the lead only by a leader that must go.
     Lagging,
-    /// The sender has gone on from survivors too, and asks whether that was given up.
+    /// The sender is of this earlier era, and asks whether it was given up.
     Contest(Era, Option<Uptime>),
     /// It was.
     GivenUp(Era),

@@ -5,11 +5,13 @@
 //! ```
 //!
 //! A held cell has a leader in a new [`Era`], which commits notes and nothing else. The other cells must
-//! first be shown to have acted on nothing that it has lost. From the release on, a replica of an earlier era
-//! that turns up is told to erase itself. Its log may differ from ours in entries that both call committed.
+//! first be shown to have acted on nothing that it has lost. A replica of an earlier era that turns up stops,
+//! and asks. Its log may differ from ours in entries that both call committed. From the release on, it is told to erase
+//! itself if the era's [`Origin`](crate::Origin) has given up its node. Any other may have commits that the operator has
+//! never heard of, since `recover` may have gone by an old map. It stays as it is.
 //!
-//! A replica that has been through a recovery of its own may have the later work, whatever the eras' numbers say. So it
-//! only stops, and asks. Unless the other era's [`Origin`](crate::Origin) proves that it came after, that one stops too.
+//! A replica that has been through a recovery of its own may have the later work, whatever the eras' numbers say. Unless
+//! the other era's origin proves that it came after, that one stops too.
 
 use std::collections::BTreeSet;
 
@@ -64,7 +66,6 @@ impl Replication {
             return;
         }
         self.rival = Some(node);
-        self.handle_given_up(Era(0));
     }
 
     pub(super) fn handle_given_up(&mut self, era: Era) {
@@ -93,7 +94,8 @@ impl Replication {
     }
 
     pub(super) fn handle_rivalled(&mut self, era: Era, rival: NodeId) {
-        if Era::of(self.term()) == era {
+        // An empty disk is in the first era too, and may be wanted by the latest.
+        if Era::of(self.term()) == era && era > Era(0) {
             self.rival.get_or_insert(rival);
         }
     }
@@ -106,13 +108,13 @@ impl Replication {
     }
 
     pub(super) fn handle_contest(&mut self, setting: &Setting, from: NodeId, era: Era, at: Option<Uptime>) {
-        let origin = &self.group.membership().origin;
-        if era >= origin.era {
-            return;
-        }
-        if !origin.follows(era, at.as_ref()) {
+        let membership = self.group.membership();
+        let origin = &membership.origin;
+        // Its terms have only run over into the next era. A newcomer may have yet to learn the latest origin.
+        let is_ours = era == origin.era && setting.released > era && membership.contains(self.group.id);
+        if era < origin.era && !origin.follows(era, at.as_ref()) {
             self.rival.get_or_insert(from);
-        } else if setting.released >= origin.era {
+        } else if is_ours || era < origin.era && setting.released >= origin.era && origin.has_given_up(from) {
             self.group.outbox.push((from, Message::GivenUp(era)));
         }
     }
@@ -120,9 +122,9 @@ impl Replication {
     pub(super) fn rivalry(&self) -> Option<String> {
         let rival = self.rival.filter(|_| !self.dismissed)?;
         Some(format!(
-            "`recover` has gone on both from this replica and from that of the node with id {rival}, and nothing shows \
-             which was the later. Each may have tasks that the other lacks, so it has stopped, and keeps its data. Stop \
-             all nodes, move the folders of one side away, and start them again"
+            "`recover` has parted this replica from that of the node with id {rival}, and nothing shows which was the \
+             later, or else the earlier was not named in --lost. Each may have tasks that the other lacks, so it has \
+             stopped, and keeps its data. Stop all nodes, move the folders of one side away, and start them again"
         ))
     }
 

@@ -49,7 +49,7 @@ impl Recover {
                 ensure!(!cells.is_empty(), "every cell has a leader, so there is nothing to recover");
                 println!("The survivors agree with the rest of the world, and {} cells go on.", cells.len());
                 println!(
-                    "They are short of replicas: start new nodes now. A lost node that returns is erased."
+                    "They are short of replicas: start new nodes now. A node in --lost that returns is erased."
                 );
                 Ok(())
             }

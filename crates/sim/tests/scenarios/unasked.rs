@@ -1,0 +1,73 @@
+//! `recover` goes on from an old disk and its map, and has not asked the nodes that have the last commit.
+//!
+//! See unasked-node-erased.md in journal/bugs. The simulator never joins two maps, so these are the cases in which no
+//! map stops those nodes.
+
+use unzoned_cell::NodeId;
+use unzoned_sim::{Cut, Damage, ETCD, Fault, SECOND, Setup};
+
+use crate::one_death::{N1, N2, N3, N4, all, must_go_on, status, with_a_spare};
+use crate::stage::{A, Stage};
+
+const N5: NodeId = NodeId(5);
+
+/// Two seats move to newcomers, which commit and go down. The first node gets its old disk, and etcd its old map.
+fn forget_the_newcomers(mut stage: Stage) -> Stage {
+    let (old, x) = (stage.cluster.map().clone(), &stage.list_in(A, "x"));
+    all(&mut stage, [Fault::BackUp(N1), Fault::Start(N4), Fault::Start(N5)]);
+    for node in [N2, N3] {
+        stage.apply(Fault::Crash(node));
+        stage.until("a move", |world| !world.cluster.map().cells.values().any(|it| it.needs(node)));
+    }
+    let player = stage.add_player(Some(N1));
+    stage.commit(player, &[], &[x]);
+    stage.lose_players();
+    all(&mut stage, [Fault::Crash(N4), Fault::Crash(N5), Fault::Damage(N1, Damage::OldCopy)]);
+    stage.cluster.restore_etcd(old);
+    stage.apply(Fault::Start(N1));
+    stage
+}
+
+fn five_nodes() -> Stage {
+    Stage::new(Setup { nodes: 5, ..with_a_spare(0) })
+}
+
+/// The fourth node comes back, and hears of the new era before it hears of any map.
+fn must_keep_its_data(stage: &mut Stage) {
+    stage.cut(Cut::between(&[N4], &[ETCD]));
+    stage.apply(Fault::Start(N4));
+    stage.run_for(10 * SECOND);
+    assert!(stage.cluster.has_data(N4, A), "the last copy of a commit is erased");
+    let trouble = status(stage, N4, A).and_then(|it| it.trouble).unwrap_or_default();
+    assert!(trouble.contains("keeps its data"), "{trouble}");
+}
+
+#[test]
+fn a_replica_that_no_operator_has_given_up_keeps_its_data() {
+    let stage = &mut forget_the_newcomers(five_nodes());
+    assert!(stage.recovers_in_place(vec![N2, N3]));
+    must_keep_its_data(stage);
+    must_go_on(stage, A, N1);
+}
+
+#[test]
+fn so_it_does_while_the_cell_is_held() {
+    let stage = &mut forget_the_newcomers(five_nodes());
+    stage.leave_held(A, vec![N2, N3]);
+    // It has lost its map, and takes one that has no use for it.
+    stage.apply(Fault::Start(N4));
+    stage.run_for(10 * SECOND);
+    assert!(stage.cluster.has_data(N4, A), "the last copy of a commit is erased");
+}
+
+#[test]
+fn so_it_does_though_an_earlier_recovery_is_known_to_have_come_first() {
+    let mut stage = five_nodes();
+    all(&mut stage, [N2, N3].map(|it| Fault::Damage(it, Damage::Empty)));
+    assert!(stage.recovers_in_place(vec![N2, N3]));
+    all(&mut stage, [N2, N3].map(Fault::Start));
+    stage.settle();
+    let stage = &mut forget_the_newcomers(stage);
+    assert!(stage.recovers_in_place(vec![N2, N3]));
+    must_keep_its_data(stage);
+}
