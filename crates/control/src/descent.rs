@@ -27,6 +27,9 @@ pub struct Ancestry {
     foundings: BTreeMap<CellId, u32>,
     /// The cells that were given up while they were being founded. In another history they may have lived.
     pub(crate) abandoned: BTreeSet<CellId>,
+    /// The last era of each cell that has been recovered. It outlasts the cell, which cannot then say whom it has given up.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    eras: BTreeMap<CellId, Era>,
     #[serde(flatten)]
     unknown: Unknown,
 }
@@ -60,12 +63,13 @@ enum Age {
 impl ClusterMap {
     /// Marks a map that is about to be written. The cells from number `first_new` on are born by that write.
     pub fn mark(&mut self, first_new: u32, mark: u32) {
-        let Ancestry { writes, births, foundings, .. } = &mut self.ancestry;
+        let Ancestry { writes, births, foundings, eras, .. } = &mut self.ancestry;
         writes.insert((self.version, mark));
         births.extend((first_new < self.births).then_some((first_new, mark)));
         for (&cell, wish) in self.cells.iter().filter(|(_, it)| self.opened && it.stage > Stage::Founding) {
             foundings.entry(cell).or_insert(wish.granted.unwrap_or(0) as u32);
         }
+        eras.extend(self.cells.iter().map(|(&cell, it)| (cell, it.era)).filter(|&(_, era)| era > Era(0)));
         while writes.len() > KEPT {
             writes.pop_first();
         }
@@ -79,6 +83,10 @@ impl ClusterMap {
 
     pub fn abandoned(&self) -> impl Iterator<Item = CellId> {
         self.ancestry.abandoned.iter().copied()
+    }
+
+    pub fn recovered(&self) -> impl Iterator<Item = (CellId, Era)> {
+        self.ancestry.eras.iter().map(|(&cell, &era)| (cell, era))
     }
 
     /// Whether this map was made from `other`, or is it. Of a map that is older than all the writes that it remembers,
@@ -104,8 +112,8 @@ impl ClusterMap {
     }
 
     /// What etcd should hold in place of `stored`, which is a map of the same cluster. Fails, in words for an operator,
-    /// if the two have given one number to two cells, or to two nodes that hold replicas, or if joining them would
-    /// erase a node that no operator has given up.
+    /// if the two have given one number to two cells, or to two nodes that hold replicas, or if `recover` has
+    /// overlooked a node.
     pub(crate) fn reconcile(&self, stored: &ClusterMap) -> Result<ClusterMap, String> {
         stored.check_recovery_knew_of(self)?;
         if stored.descends_from(self) {
@@ -124,12 +132,13 @@ impl ClusterMap {
             map.terms.format = map.terms.format.max(other.terms.format);
             map.ancestry.writes.extend(&other.ancestry.writes);
             map.ancestry.foundings.extend(&other.ancestry.foundings);
+            map.ancestry.eras.extend(&other.ancestry.eras);
         }
         Ok(map.put_back(Some(other)))
     }
 
-    /// A cell that `recover` has let go on erases the replicas of earlier eras. If that ran on a map that was put back,
-    /// the last commits may be on a node that the operator was never told of.
+    /// If `recover` ran on a map that was put back, the last commits may be on a node that the operator was never told of.
+    /// Its replicas would stop and keep them. But it may also have cells of its own, and would be given new seats.
     fn check_recovery_knew_of(&self, other: &ClusterMap) -> Result<(), String> {
         let is_unknown = |name: &&String| self.named(name).is_none() && !self.departed.contains(name);
         for (cell, theirs) in &other.cells {

@@ -590,6 +590,32 @@ async fn a_node_that_recover_could_not_ask_stops_and_keeps_its_data() {
 }
 
 #[tokio::test]
+async fn it_keeps_its_data_without_its_maps_too_even_that_of_a_cell_which_has_been_retired_since() {
+    let cluster = Cluster::new(crate::TESTBED);
+    let (_etcd, [_first, _second, mut third]) = forget_the_newcomers(&cluster).await;
+    cluster.command(&["recover", "--cluster", "DIR", "--accept-data-loss"]).succeeds().await;
+    third.kill().await.unwrap();
+    let mut command = cluster.node(2).command;
+    let share = command.iter().position(|it| it == "--cells-per-node").unwrap() + 1;
+    command[share] = "0".into();
+    let _spare = Program::new(command).start(&cluster.log("n3"));
+    until("a cell to be retired", async || cluster.saved_map(0)["cells"].as_object().unwrap().len() == 2).await;
+
+    for map in ["map.json", "map.copy"] {
+        fs::remove_file(cluster.dir().join("another-n4").join(map)).unwrap();
+    }
+    fs::remove_file(cluster.log("n4")).unwrap();
+    let _newcomer = another_node(&cluster, "n4").args(&["--cells-per-node", "0"]).start(&cluster.log("n4"));
+    until("the node to judge its replicas", async || {
+        let log = fs::read_to_string(cluster.log("n4")).unwrap();
+        assert!(!log.contains("is erased"), "it is erased, though nobody gave it up: {log}");
+        log.contains("its data here is kept") && log.matches("and keeps its data").count() >= 2
+    })
+    .await;
+    assert_eq!(entries(&cluster.client(0, 2).await, "l").await, [1]);
+}
+
+#[tokio::test]
 async fn a_node_that_has_had_etcd_all_along_goes_on_beside_a_dead_one_and_an_emptied_one() {
     let cluster = cluster(&[]).await;
     let log = || fs::read_to_string(cluster.log("n1")).unwrap();

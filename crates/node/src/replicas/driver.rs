@@ -64,13 +64,18 @@ impl Driver {
             self.drive(replica, &disk, label)
         });
         self.progress.rest();
+        let (is_gone, births) = (self.layout.is_gone(cell), &shared.router.links.births);
         match ending {
             // Unless the map is an old one, that is only a few entries.
-            Ok(()) if self.layout.is_gone(cell) && shared.router.links.births.was_abandoned(cell) => {
+            Ok(_) if is_gone && births.was_abandoned(cell) => {
                 info!("the map has given the cell up before it opened, and its data here is kept");
                 return Ok(());
             }
-            Ok(()) => info!("the cell has moved on without this node, so its data here is erased"),
+            Ok(last) if is_gone && last.has_data && births.has_parted_from(cell, last.term) => {
+                warn!("`recover` went on without this replica, and the cell is gone: its data here is kept");
+                return Ok(());
+            }
+            Ok(_) => info!("the cell has moved on without this node, so its data here is erased"),
             Err(damaged) => {
                 let copied = self.layout.replicas(cell).iter().any(|&node| node != id);
                 ensure!(copied, "cell {cell} has no other replica, and {damaged}. Restore the data folder");
@@ -82,7 +87,7 @@ impl Driver {
     }
 
     /// Returns when the replica is dismissed.
-    fn drive(&mut self, mut replica: Replica, disk: &Disk, mut label: Label) -> Result<(), Damaged> {
+    fn drive(&mut self, mut replica: Replica, disk: &Disk, mut label: Label) -> Result<Status, Damaged> {
         let (mut batch, mut output) = (Vec::new(), Output::default());
         let (mut congestion, mut tally) = (Congestion::default(), Tally::default());
         let mut complaint = Complaint::default();
@@ -168,7 +173,7 @@ impl Driver {
                 }
                 let status = replica.status();
                 if status.role == Role::Dismissed {
-                    return Ok(());
+                    return Ok(status);
                 }
                 complaint.observe(now.time, status.trouble.as_deref());
                 self.post(status);
