@@ -10,9 +10,9 @@ use anyhow::ensure;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use unzoned_cell::{CellId, Era};
 use unzoned_cell::disk::{Damaged, DiskRequest, Recovered};
 use unzoned_cell::packet::Packet;
+use unzoned_cell::{CellId, Era};
 use unzoned_control::{Birth, ClusterMap};
 use unzoned_store::Store;
 

@@ -599,7 +599,8 @@ async fn it_keeps_its_data_without_its_maps_too_even_that_of_a_cell_which_has_be
     let share = command.iter().position(|it| it == "--cells-per-node").unwrap() + 1;
     command[share] = "0".into();
     let _spare = Program::new(command).start(&cluster.log("n3"));
-    until("a cell to be retired", async || cluster.saved_map(0)["cells"].as_object().unwrap().len() == 2).await;
+    until("a cell to be retired", async || cluster.saved_map(0)["cells"].as_object().unwrap().len() == 2)
+        .await;
 
     for map in ["map.json", "map.copy"] {
         fs::remove_file(cluster.dir().join("another-n4").join(map)).unwrap();
