@@ -61,6 +61,15 @@ impl Replication {
         self.group.log().state.stranded.filter(|it| it.last == self.group.marks.last()).map(|it| it.theirs)
     }
 
+    /// Why this replica stays though its cell has been retired, if it does.
+    pub fn last_copy(&self) -> Option<String> {
+        let index = self.stranded_by()?.at.index;
+        Some(format!(
+            "its log and that of the retired cell differ at entry {index}. It may have the last copy of committed tasks, \
+             so it is kept: see \"Logs that have forked\" in docs/operations.md"
+        ))
+    }
+
     /// That node would have this replica's data replaced or erased.
     pub(super) fn keeps_its_branch(&mut self, setting: &Setting, from: NodeId) -> bool {
         self.stranded_by().inspect(|&theirs| self.handle_fork(setting, from, theirs)).is_some()

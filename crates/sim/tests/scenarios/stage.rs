@@ -86,6 +86,10 @@ impl Stage {
         self.cuts
     }
 
+    pub fn heal_all(&mut self) {
+        (1..=self.cuts).for_each(|cut| self.apply(Fault::Heal(cut)));
+    }
+
     pub fn isolate(&mut self, node: NodeId) -> u64 {
         self.cut(Cut::between(&[node], &self.others(node)))
     }

@@ -13,7 +13,7 @@ const N5: NodeId = NodeId(5);
 
 /// Two seats move to newcomers, which commit and go down. The first node gets its old disk, and etcd its old map.
 fn forget_the_newcomers(mut stage: Stage) -> Stage {
-    let (old, x) = (stage.cluster.map().clone(), &stage.list_in(A, "x"));
+    let (mut old, x) = (stage.cluster.map().clone(), &stage.list_in(A, "x"));
     all(&mut stage, [Fault::BackUp(N1), Fault::Start(N4), Fault::Start(N5)]);
     for node in [N2, N3] {
         stage.apply(Fault::Crash(node));
@@ -23,6 +23,8 @@ fn forget_the_newcomers(mut stage: Stage) -> Stage {
     stage.commit(player, &[], &[x]);
     stage.lose_players();
     all(&mut stage, [Fault::Crash(N4), Fault::Crash(N5), Fault::Damage(N1, Damage::OldCopy)]);
+    // So the newcomers take it when they reach etcd, as if they had lost their own.
+    old.version = stage.cluster.map().version + 1;
     stage.cluster.restore_etcd(old);
     stage.apply(Fault::Start(N1));
     stage
@@ -54,7 +56,6 @@ fn a_replica_that_no_operator_has_given_up_keeps_its_data() {
 fn so_it_does_while_the_cell_is_held() {
     let stage = &mut forget_the_newcomers(five_nodes());
     stage.leave_held(A, vec![N2, N3]);
-    // It has lost its map, and takes one that has no use for it.
     stage.apply(Fault::Start(N4));
     stage.run_for(10 * SECOND);
     assert!(stage.cluster.has_data(N4, A), "the last copy of a commit is erased");
