@@ -28,3 +28,13 @@ A node reads the map, and then the keys. If another both registers and reports b
 
 `a_node_is_not_refused_for_the_last_build_of_one_that_starts_beside_it`, on real processes, failed without the fix. So did the stage, which now passes with seeds 61001 and 61002. It waits for the old leases, and starts the old build's nodes in turn.
 There is also `a_node_that_has_yet_to_register_is_not_taken_for_its_last_process` (`control`).
+
+## Attempts to break it
+
+By a second person, who did not break it.
+
+- **Can two nodes that cannot work together now both be admitted?** Not in more cases than before. A small model, which was not kept, tried every order of the claims, reads, writes and reports of two and three nodes, with two wires.
+  Of its 80 cases, the same 40 let both in with and without the fix. A node whose build has not changed writes no map, so it can register between another's look at the keys and that one's write. With a write from every node, none did.
+  That was not seen on real processes. By reading, their links then refuse each other and say why, so it costs no data.
+- By reading, 06d371e's record does not deny unknown fields, so that build passes over the new one. A record without it, or with one that cannot be read, counts as registered, which is the stricter answer.
+- By reading, a node whose certificate changes between its claim and its first report is passed over until that report.

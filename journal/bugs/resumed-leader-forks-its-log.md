@@ -99,3 +99,5 @@ By somebody who did not write the fix:
 - It was read, and later staged, that two leaders in one term each take the fork for their own doing. That and two more are [above](#fix). The model `witnesses` does not have their fixes.
 - **Samples and kept marks stranded no honest replica,** in 150 runs by somebody else, with 3 and 5 replicas and hardly any log retained. Three times in each, a leader or a follower was cut off under load, and came back to a snapshot: as it was, after another's reboot, with an old disk, or after a `recover` that had given it up.
 - Entries now name their proposer. On real processes under load, this build went on from the folders of 06d371e, and that build from this one's (`stage.py older_wire`, seeds 61001 and 61002). That found [refused-for-a-past-build](refused-for-a-past-build.md).
+- **The last copy was erased when its cell was retired,** though its replica had noted the fork: the map's word was enough. It now stays, and says why. `a_forgotten_branch_is_kept_though_its_cell_is_retired` failed first.
+  By reading, a replica that is away until then has nobody left to compare with, and is still erased.

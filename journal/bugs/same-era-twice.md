@@ -22,7 +22,7 @@ That left a case. With etcd down during either recovery, and a second clock that
 
 - **An era has an origin,** which travels in the cell's membership: the eras that the map or a survivor knew of, and the boot id and uptime of the machine on which the command ran.
 - **A replica that has been through a recovery is erased only on proof.** When it hears of a higher era it stops, and asks. The other side says that it was given up only if its origin names that era, or has a later reading
-  of the same boot's uptime. Otherwise it stops too, and both tell the operator what to do. A replica that has been through none is erased as before, since every recovery gives it up.
+  of the same boot's uptime. Otherwise it stops too, and both tell the operator what to do. Since [unasked-node-erased](unasked-node-erased.md), one that has been through none asks too.
 - **The stop reaches both sides whole.** A replica that has been through a recovery names its era to the cell's other nodes once in each election timeout, and one that has stopped has the others of its era stop.
   A leader also stops for the hello of a replica of a higher era. See [below](#attempts-to-break-it).
 - **Two recoveries never choose one era.** It ends in the lowest survivor's id.

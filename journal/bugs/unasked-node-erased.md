@@ -9,30 +9,48 @@ For such a cell `recover` also said: "a majority is left. Nothing is lost, unles
 
 ## Cause
 
-A cell that `recover` has released tells every replica of the first era to erase itself. That is right for those that the operator gave up. n4 put its map back, the two maps were joined, and so the cell learnt where to tell it.
+A cell that `recover` had released told every replica of an earlier era to erase itself. That is right only for those that the operator gave up. n4 put its map back, the two maps were joined, and so the cell learnt where to tell it.
 
 ## Fix
 
-Two maps are not joined if one has recovered a cell, and the other has a holder of that cell whose name the first has never known (`check_recovery_knew_of` in `control/src/descent.rs`). The node stops with `parted ways`, and keeps its folder.
-The operator [chooses a side](../../docs/operations.md#when-etcd-has-lost-its-data).
+**An era's origin says whom it may erase** (`cell/src/era.rs`, `replication/survivors.rs`): the nodes named in `--lost`, and any log of the survivors' era that is no further on than theirs was. A replica of an earlier era stops, and asks.
+Unless it is one of those, it gets no answer, keeps its data, and says so in `status`. The cell goes on. No map has a part in this.
 
-On a doubted roll, `recover` now says that all tasks since a move are lost if the cell has moved to nodes that are switched off.
+- A leader no longer dismisses a replica of an earlier era merely because it has no seat.
+- A retired cell cannot be asked. So the map remembers the last era of each recovered cell, and a replica of another era is kept when its cell is gone (`node/src/replicas/driver.rs`).
+- Two maps are not joined if one has recovered a cell, and the other has a holder of that cell whose name the first has never known (`check_recovery_knew_of` in `control/src/descent.rs`). The node stops with `parted ways`, and keeps its folder.
+  That was the first fix.
+
+The operator [chooses a side](../../docs/operations.md#when-etcd-has-lost-its-data). On a doubted roll, `recover` now says that all tasks since a move are lost if the cell has moved to nodes that are switched off.
 
 ## What it cost
 
-Such a node needs an operator, even if it has nothing that the others lack. So does any node whose map names it. No encoding changed.
+- Such a replica needs an operator. So does a node that only an earlier `recover` named, or one of 06d371e's, and any node whose map names an unknown holder.
+- By reading, its node may be given a seat in that cell meanwhile, which stays empty, and which a muster waits for.
+- A replica that was given up is erased one tick and a round trip later, and only once it reaches a replica of the new era.
+- The question carries the end of the log, in wire 8. The origin's new facts are stored among its eras, as numbers that no era can have, so the format is the same. The map has one more field, once a cell has been recovered.
 
 ## What is left
 
 The cell still goes on without those commits, since the operator has said so. They can be had back only by giving up all that has happened since.
 
-By reading, the node is still erased in three cases: if its own map does not yet name it as a holder, or it has lost that map; if a new node has since been given its name; and if it returns in the seconds between `recover`'s survey and the new era's arrival in etcd.
-
 ## Tests
 
-- `a_node_that_recover_could_not_ask_stops_and_keeps_its_data`, on real processes, failed first with three erased replicas. It ends by choosing the newcomers' side, and reads their commit back.
+- `scenarios/unasked.rs`. Four of its five failed first.
+- On real processes, `a_node_that_recover_could_not_ask_stops_and_keeps_its_data` failed first with three erased replicas. It ends by choosing the newcomers' side, and reads their commit back.
+  `it_keeps_its_data_without_its_maps_too_even_that_of_a_cell_which_has_been_retired_since` failed first for the retired cell.
 - `a_map_is_not_joined_with_one_in_which_recover_has_never_heard_of_a_holder` (`control`) has both orders, a long absence, and three pairs of maps that must still be joined.
 
 ## Attempts to break it
 
-None yet by anybody else.
+**A second person broke the first fix,** which only compared maps. A replica with the last commit was still erased:
+
+- when it heard of the new era before any map stopped it, which is also how it goes if its map is lost or old, or its name has been given out again;
+- when etcd had been restored in silence, and also when the replica was of an earlier recovery's era;
+- while the cell was still held, as a replica without a seat;
+- when the cell had been retired since;
+- when it was the true disk of a node that had survived with an old copy. That broke a draft which gave up the survivors' nodes too.
+
+The rest of the fix is theirs, and nobody else has attacked it.
+
+By reading, `check_recovery_knew_of` stops an honest node only if its map names a holder that the other has forgotten. That takes 1,000 later drains, or a drain in a history that etcd has lost. The node keeps its folder.

@@ -192,7 +192,7 @@ fn judge(
     let era = newest.next(reach.unix_s(), survivors.first().copied().unwrap_or(NodeId(0)));
     let after = wish.iter().flat_map(|it| it.past_eras.iter().copied().chain([it.era])).collect();
     let mut origin = Origin { era, after, at: reach.uptime() };
-    origin.give_up(lost.iter().chain(&survivors).copied());
+    origin.give_up(lost);
     Ok(Some(Wreck { cell, survivors, is_whole, is_doubted: doubted.is_some(), origin }))
 }
 

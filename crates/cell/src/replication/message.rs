@@ -72,8 +72,8 @@ pub(crate) enum Message {
     Compare(Sample),
     /// The sender's disk is often behind, so it is handed the lead only by a leader that must go.
     Lagging,
-    /// The sender is of this earlier era, and asks whether it was given up.
-    Contest(Era, Option<Uptime>),
+    /// The sender is of this earlier era, and asks whether it was given up. Its log ends there, unless it has forked.
+    Contest(Era, Option<Uptime>, Option<Position>),
     /// It was.
     GivenUp(Era),
     /// The sender has stopped for this rival, and so must the other replicas of its era.

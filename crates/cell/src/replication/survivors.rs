@@ -7,8 +7,8 @@
 //! A held cell has a leader in a new [`Era`], which commits notes and nothing else. The other cells must
 //! first be shown to have acted on nothing that it has lost. A replica of an earlier era that turns up stops,
 //! and asks. Its log may differ from ours in entries that both call committed. From the release on, it is told to erase
-//! itself if the era's [`Origin`](crate::Origin) has given up its node. Any other may have commits that the operator has
-//! never heard of, since `recover` may have gone by an old map. It stays as it is.
+//! itself if the era's [`Origin`](crate::Origin) has given up its node, or has all its commits. Any other may have some
+//! that the operator has never heard of, since `recover` may have gone by an old map. It stays as it is.
 //!
 //! A replica that has been through a recovery of its own may have the later work, whatever the eras' numbers say. Unless
 //! the other era's origin proves that it came after, that one stops too.
@@ -104,17 +104,26 @@ impl Replication {
     pub(super) fn contest(&mut self, rival: NodeId) {
         let (era, origin) = (Era::of(self.term()), &self.group.membership().origin);
         let at = origin.at.clone().filter(|_| origin.era == era);
-        self.group.outbox.push((rival, Message::Contest(era, at)));
+        let last = self.stranded_by().is_none().then(|| self.group.log().last());
+        self.group.outbox.push((rival, Message::Contest(era, at, last)));
     }
 
-    pub(super) fn handle_contest(&mut self, setting: &Setting, from: NodeId, era: Era, at: Option<Uptime>) {
+    pub(super) fn handle_contest(
+        &mut self,
+        setting: &Setting,
+        from: NodeId,
+        era: Era,
+        at: Option<Uptime>,
+        last: Option<Position>,
+    ) {
         let membership = self.group.membership();
         let origin = &membership.origin;
         // Its terms have only run over into the next era. A newcomer may have yet to learn the latest origin.
         let is_ours = era == origin.era && setting.released > era && membership.contains(self.group.id);
+        let may_go = origin.has_given_up(from) || last.is_some_and(|it| origin.covers(it));
         if era < origin.era && !origin.follows(era, at.as_ref()) {
             self.rival.get_or_insert(from);
-        } else if is_ours || era < origin.era && setting.released >= origin.era && origin.has_given_up(from) {
+        } else if is_ours || era < origin.era && setting.released >= origin.era && may_go {
             self.group.outbox.push((from, Message::GivenUp(era)));
         }
     }

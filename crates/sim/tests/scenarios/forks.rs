@@ -404,27 +404,33 @@ fn a_forgotten_branch_is_kept_though_its_replica_is_no_longer_needed() {
 
 #[test]
 fn a_forgotten_branch_is_kept_though_its_cell_is_retired() {
-    fork(Plot { third_misses: Some("Raft"), no_heir: true, has_spare: true, ..LONGER }, |stage, nodes, cuts| {
-        let [leader, second, third] = nodes;
-        stage.cluster.expect_a_fork();
-        keep_other_cells_from_telling(stage, leader, &[second, third]);
-        keep_other_cells_from_telling(stage, second, &[third, N4]);
-        stage.lose_players();
-        all(stage, [Fault::Crash(second), Fault::Heal(cuts[0]), Fault::Heal(cuts[1])]);
-        let (player, list) = (stage.add_player(Some(leader)), stage.list_in(A, "later"));
-        stage.commit(player, &[], &[&list]);
-        restart(stage, second);
-        stage.run_for(SECOND);
-        assert!(is_forked(stage, second));
-        all(stage, [Fault::Crash(second), Fault::Start(N4)]);
-        stage.heal_all();
-        stage.await_new_layout(second);
-        all(stage, [leader, second].map(|it| Fault::Resize(it, 0)));
-        stage.until("the cell's end", |world| world.cluster.layout().is_gone(A));
-        stage.apply(Fault::Start(second));
-        stage.run_for(10 * SECOND);
-        assert!(stage.cluster.has_data(second, A) && is_forked(stage, second), "the branch has been erased");
-    });
+    fork(
+        Plot { third_misses: Some("Raft"), no_heir: true, has_spare: true, ..LONGER },
+        |stage, nodes, cuts| {
+            let [leader, second, third] = nodes;
+            stage.cluster.expect_a_fork();
+            keep_other_cells_from_telling(stage, leader, &[second, third]);
+            keep_other_cells_from_telling(stage, second, &[third, N4]);
+            stage.lose_players();
+            all(stage, [Fault::Crash(second), Fault::Heal(cuts[0]), Fault::Heal(cuts[1])]);
+            let (player, list) = (stage.add_player(Some(leader)), stage.list_in(A, "later"));
+            stage.commit(player, &[], &[&list]);
+            restart(stage, second);
+            stage.run_for(SECOND);
+            assert!(is_forked(stage, second));
+            all(stage, [Fault::Crash(second), Fault::Start(N4)]);
+            stage.heal_all();
+            stage.await_new_layout(second);
+            all(stage, [leader, second].map(|it| Fault::Resize(it, 0)));
+            stage.until("the cell's end", |world| world.cluster.layout().is_gone(A));
+            stage.apply(Fault::Start(second));
+            stage.run_for(10 * SECOND);
+            assert!(
+                stage.cluster.has_data(second, A) && is_forked(stage, second),
+                "the branch has been erased"
+            );
+        },
+    );
 }
 
 /// A voter goes back unwitnessed, and votes twice in one term. The first of its two leaders has the only copy of a commit.

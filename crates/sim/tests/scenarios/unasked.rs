@@ -72,3 +72,36 @@ fn so_it_does_though_an_earlier_recovery_is_known_to_have_come_first() {
     assert!(stage.recovers_in_place(vec![N2, N3]));
     must_keep_its_data(stage);
 }
+
+#[test]
+fn so_does_the_true_disk_of_a_node_that_has_survived_with_an_old_copy() {
+    let stage = &mut Stage::new(Setup::quiet(0, 5, 5));
+    let (player, x) = (stage.add_player(Some(N1)), &stage.list_in(A, "x"));
+    let old = [N1, N2, N4].map(|it| (it, stage.cluster.copy_machine(it)));
+    stage.commit(player, &[], &[x]);
+    stage.run_for(SECOND);
+    stage.lose_players();
+    let true_disk = stage.cluster.copy_machine(N4);
+    all(stage, [N3, N5].map(|it| Fault::Damage(it, Damage::Empty)));
+    old.into_iter().for_each(|(node, copy)| stage.cluster.go_back_to(node, copy));
+    all(stage, [N1, N2, N4].map(|it| [Fault::PowerCut(it), Fault::Start(it)]).concat());
+    assert!(stage.recovers_in_place(vec![N3, N5]));
+    stage.cluster.go_back_to(N4, true_disk);
+    let end = stage.cluster.log_end(N4, A);
+    must_keep_its_data(stage);
+    assert_eq!(stage.cluster.log_end(N4, A), end);
+}
+
+#[test]
+fn a_disk_that_has_nothing_which_the_survivors_lacked_joins_by_itself() {
+    let stage = &mut Stage::new(Setup::quiet(0, 5, 5));
+    let (player, x) = (stage.add_player(Some(N1)), &stage.list_in(A, "x"));
+    stage.apply(Fault::BackUp(N4));
+    stage.commit(player, &[], &[x]);
+    all(stage, [N3, N5].map(|it| Fault::Damage(it, Damage::Empty)));
+    all(stage, [N1, N2, N4].map(|it| [Fault::PowerCut(it), Fault::Start(it)]).concat());
+    assert!(stage.recovers_in_place(vec![N3, N5]));
+    stage.apply(Fault::Damage(N4, Damage::OldCopy));
+    all(stage, [N3, N4, N5].map(Fault::Start));
+    stage.finish();
+}
