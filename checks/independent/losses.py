@@ -86,19 +86,19 @@ class Losses(Strains):
             shutil.rmtree(folder)
         self.cluster.etcd.start()
 
-    async def bring_back(self, dead, any_disk=True, blank=None):
+    async def bring_back(self, dead, any_disk=True, blank=None, were_struck=False):
         """`blank` is a node whose disk was emptied beside a wiped etcd, and the time at which that fault began."""
         any_disk = any_disk and await self.settle()
         self.cluster.etcd.start()
         for node in dead:
             self.spoil(node, self.rng.choice(["", "reboot"] + ["old", "empty"] * any_disk))
             node.start()
-        if blank and any(node.rebooted_at > blank[1] for node in self.nodes if node is not blank[0]):
+        if blank and (were_struck or any(node.rebooted_at > blank[1] for node in self.nodes if node is not blank[0])):
             await self.recover_if_asked()
         await self.settle()
 
     async def recover_if_asked(self):
-        """With a wiped etcd, an empty disk and another's reboot, a cell cannot tell that its replicas have not moved, and waits for an operator.
+        """With a wiped etcd, an empty disk and another's reboot or strike, a cell cannot tell that its replicas have not moved, and waits for an operator.
         It must say so. Since a majority has its disks, the judge still allows nothing to be lost."""
         asked = 0
         for _ in range(30):
@@ -172,7 +172,7 @@ class Losses(Strains):
                 if not may_wait:
                     await self.goes_on(f"a death, later {how}, etcd {etcd}, and no cell has both")
                 await asyncio.sleep(OFF_THE_ROLL)
-                await self.bring_back(dead, any_disk=False, blank=may_wait and (etcd, how) == ("wiped", "empty") and (second, began))
+                await self.bring_back(dead, any_disk=False, blank=may_wait and (etcd, how) == ("wiped", "empty") and (second, began), were_struck=True)
                 return await self.goes_on(f"a death, later {how}, etcd {etcd}, and the dead are back")
             await self.goes_on(f"a death, later {how}, etcd {etcd}")
             if not await self.settle():

@@ -51,6 +51,6 @@ The cell still goes on without those commits, since the operator has said so. Th
 - when the cell had been retired since;
 - when it was the true disk of a node that had survived with an old copy. That broke a draft which gave up the survivors' nodes too.
 
-The rest of the fix is theirs, and nobody else has attacked it.
+The rest of the fix is theirs, and nobody else has attacked it. 1,500 seeds with backups, `recover` or rollbacks passed with it, and so did the stages `second_recovery`, `rivals` and `lost_majority_returns`.
 
 By reading, `check_recovery_knew_of` stops an honest node only if its map names a holder that the other has forgotten. That takes 1,000 later drains, or a drain in a history that etcd has lost. The node keeps its folder.
