@@ -7,11 +7,17 @@
 //! Nobody else drops anything, because either branch may have committed. Two such replicas neither vote for nor follow each
 //! other, and join no muster, until an operator has chosen. If the cell goes on without one of them, that one takes no snapshot,
 //! and is not erased.
+//!
+//! Branches of different terms look like any tail that Raft replaces. They are a fork only where this replica
+//! [knows](Group::known_commit) that its own has committed.
 
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
+use super::group::Group;
 use super::marks::Mark;
+use super::recovery::is_leaderless;
+use super::report::Report;
 use super::{Message, ReplicaId, Replication, Setting};
 use crate::{NodeId, Time};
 
@@ -26,6 +32,12 @@ pub(super) struct Fork {
 }
 
 impl Fork {
+    /// After a restart, a request for a vote names too old a commit to show a fork across terms.
+    pub fn bars(&self, message: &eraftpb::Message) -> bool {
+        matches!(message.get_msg_type(), MessageType::MsgRequestVote | MessageType::MsgRequestPreVote)
+            && ReplicaId(message.from).node() == self.with
+    }
+
     pub fn trouble(&self) -> String {
         let Fork { with, index, .. } = self;
         format!(
@@ -51,19 +63,23 @@ pub(crate) struct Sample {
     /// Who led that term, as far as the sender's log says.
     leader: Option<NodeId>,
     committed: u64,
+    /// The last entry up to `mark` that the sender knows to have committed, and the sender's term.
+    commit: Option<(Mark, u64)>,
     /// It gets none in its turn.
     is_answer: bool,
 }
 
-impl Replication {
+impl Group {
     /// The commit of another branch that keeps this replica from taking a snapshot, if there is one.
     pub(super) fn stranded_by(&self) -> Option<Mark> {
-        self.group.log().state.stranded.filter(|it| it.last == self.group.marks.last()).map(|it| it.theirs)
+        self.log().state.stranded.filter(|it| it.last == self.marks.last()).map(|it| it.theirs)
     }
+}
 
+impl Replication {
     /// That node would have this replica's data replaced or erased.
     pub(super) fn keeps_its_branch(&mut self, setting: &Setting, from: NodeId) -> bool {
-        self.stranded_by().inspect(|&theirs| self.handle_fork(setting, from, theirs)).is_some()
+        self.group.stranded_by().inspect(|&theirs| self.handle_fork(setting, from, theirs)).is_some()
     }
 
     /// Any of the others may be the only one that still has the mark.
@@ -86,9 +102,34 @@ impl Replication {
         }
     }
 
+    /// Says whether its sender is on another branch.
+    pub(super) fn compare_hello(&mut self, setting: &Setting, report: &Report) -> bool {
+        let from = report.id.node();
+        if self.group.marks.contradicts(report.mark) {
+            self.handle_fork(setting, from, report.mark);
+            return true;
+        }
+        let theirs = report.commit.filter(self.group.undoes_commit(report.term));
+        theirs.inspect(|&theirs| self.handle_other_commit(setting, from, theirs, false)).is_some()
+    }
+
+    /// Both branches have committed. A replica that is being led hears from its leader's appends whether it is left behind.
+    fn handle_other_commit(&mut self, setting: &Setting, from: NodeId, theirs: Mark, is_answer: bool) {
+        self.note_fork(setting, from, theirs);
+        if is_leaderless(setting, &self.group) || self.download.is_active() {
+            self.note_commit_of(theirs);
+        }
+        if !is_answer {
+            self.send_sample(from, theirs.at.index, true);
+        }
+    }
+
     pub(super) fn handle_sample(&mut self, setting: &Setting, from: NodeId, sample: Sample) {
-        let Sample { mark, leader, committed, is_answer } = sample;
+        let Sample { mark, leader, committed, commit, is_answer } = sample;
         if !self.group.marks.contradicts(mark) {
+            if let Some((theirs, _)) = commit.filter(|(it, term)| self.group.undoes_commit(*term)(it)) {
+                self.handle_other_commit(setting, from, theirs, is_answer);
+            }
             return;
         }
         if self.group.drop_own_branch(mark.at, leader.is_none_or(|it| it == self.group.id.node())) {
@@ -117,7 +158,7 @@ impl Replication {
     }
 
     fn note_commit_of(&mut self, theirs: Mark) {
-        if self.group.marks.contradicts(theirs) && self.stranded_by().is_none() {
+        if self.group.marks.differs_from(theirs) && self.group.stranded_by().is_none() {
             tracing::error!(index = theirs.at.index, "the cell has gone on from another branch of its log");
             self.group.log_mut().state.stranded = Some(Stranded { theirs, last: self.group.marks.last() });
             self.group.save_state();
@@ -128,6 +169,10 @@ impl Replication {
     fn send_sample(&mut self, to: NodeId, index: u64, is_answer: bool) {
         let Some(mark) = self.group.marks.recall(index) else { return };
         let (leader, committed) = (self.group.log().leader_in(mark.at.term), self.group.committed());
-        self.group.outbox.push((to, Message::Compare(Sample { mark, leader, committed, is_answer })));
+        let commit = self
+            .group
+            .known_commit()
+            .map(|it| (if it.at.index < index { it } else { mark }, self.group.term()));
+        self.group.outbox.push((to, Message::Compare(Sample { mark, leader, committed, commit, is_answer })));
     }
 }

@@ -40,6 +40,16 @@ impl Mark {
         let hash = xxh3_64_with_seed(&entry.data, xxh3_64_with_seed(&entry.context, place));
         Mark { at: Position::of(entry), digest: self.digest.wrapping_add(hash) }
     }
+
+    pub(super) fn followed_by<'a>(
+        self,
+        entries: impl Iterator<Item = &'a Entry>,
+    ) -> impl Iterator<Item = Mark> {
+        entries.scan(self, |mark, entry| {
+            *mark = mark.then(entry);
+            Some(*mark)
+        })
+    }
 }
 
 /// What the marks of a message show.
@@ -126,6 +136,11 @@ impl Marks {
         self.at(index).or_else(kept)
     }
 
+    /// So does an honest tail that has not committed.
+    pub fn differs_from(&self, mark: Mark) -> bool {
+        self.recall(mark.at.index).is_some_and(|own| own != mark)
+    }
+
     pub fn contradicts(&self, mark: Mark) -> bool {
         self.recall(mark.at.index).is_some_and(|own| own.at == mark.at && own != mark)
             && !planted::is(Bug::TrustTermAndIndex)
@@ -171,13 +186,9 @@ impl Marks {
                 None
             }
             (MessageType::MsgAppend, None) => return Verdict::Unmarked,
-            (MessageType::MsgAppend, Some(mut mark)) => {
+            (MessageType::MsgAppend, Some(mark)) => {
                 let shared = message.entries.iter().take_while(|it| it.index <= self.last().at.index);
-                let mut marks = shared.map(|entry| {
-                    mark = mark.then(entry);
-                    mark
-                });
-                marks.find(|&mark| self.contradicts(mark))
+                mark.followed_by(shared).find(|&mark| self.contradicts(mark))
             }
             // Raft counts this without a look at its log, though a follower acknowledges its own commit, whatever it was sent.
             (MessageType::MsgAppendResponse, _) if !message.reject && leads_in == Some(message.term) => {

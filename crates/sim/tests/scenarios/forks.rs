@@ -95,7 +95,7 @@ fn fork(plot: Plot, then: impl Fn(&mut Stage, [NodeId; 3], [u64; 2])) {
     }
 }
 
-fn restart(stage: &mut Stage, node: NodeId) {
+pub fn restart(stage: &mut Stage, node: NodeId) {
     all(stage, [Fault::Crash(node), Fault::Start(node)]);
 }
 
@@ -246,7 +246,7 @@ fn the_last_copy_of_a_forgotten_branch_is_not_replaced_by_a_snapshot() {
     });
 }
 
-fn is_forked(stage: &Stage, node: NodeId) -> bool {
+pub fn is_forked(stage: &Stage, node: NodeId) -> bool {
     status(stage, node, A).and_then(|it| it.trouble).is_some_and(|it| it.contains("differ at entry"))
 }
 

@@ -1,0 +1,101 @@
+//! A follower's machine goes back unwitnessed, and the cell goes on in a later term without commits that its leader had made.
+
+use unzoned_cell::NodeId;
+use unzoned_sim::{Cut, Fault, MS, SECOND, Setup};
+
+use crate::forks::{is_forked, restart};
+use crate::one_death::{all, reboot};
+use crate::restarts::seats;
+use crate::stage::{A, Stage};
+
+#[derive(Clone, Copy)]
+struct Plot {
+    /// How many tasks commit on each branch.
+    old: usize,
+    new: usize,
+    /// The leader dies as soon as the last is acknowledged. Otherwise it is cut off.
+    dies: bool,
+    /// The others drop their logs, so that it is offered a snapshot.
+    log_moves_on: bool,
+}
+
+const CUT_OFF: Plot = Plot { old: 10, new: 20, dies: false, log_moves_on: false };
+const DEAD: Plot = Plot { dies: true, ..CUT_OFF };
+
+/// `meanwhile` comes before the branches meet. It gets the cell's seats, of which the first has the old branch.
+fn branch(plot: Plot, meanwhile: impl Fn(&mut Stage, [NodeId; 3])) {
+    for seed in 0..2 {
+        let mut setup = Setup::quiet(seed, 3, 3);
+        if plot.log_moves_on {
+            (setup.cell.checkpoint_bytes, setup.cell.retained_log_bytes) = (20_000, 0);
+        }
+        let stage = &mut Stage::new(setup);
+        let nodes @ [keeper, second, behind] = seats(stage, A);
+        let (player, x, y) = (stage.player_in(A), &stage.list_in(A, "x"), &stage.list_in(A, "y"));
+        stage.run_for(SECOND);
+        stage.cluster.expect_a_fork();
+        stage.apply(Fault::EtcdDown(true));
+        let blind = stage.cut(Cut::between(&[behind], &[keeper, second]));
+        stage.run_for(60 * MS);
+        let copy = stage.cluster.copy_machine(second);
+        (0..plot.old).for_each(|_| stage.commit(player, &[], &[x]));
+        stage.lose_players();
+        if plot.dies {
+            stage.apply(Fault::PowerCut(keeper));
+        }
+        let old_branch = stage.cluster.log_on_disk(keeper, A);
+        let apart = stage.cut(Cut::between(&[keeper], &[second, behind]));
+        stage.cluster.go_back_to(second, copy);
+        all(stage, [Fault::Heal(blind), Fault::Start(second)]);
+        stage.run_for(2 * SECOND);
+        let player = stage.add_player(Some(second));
+        (0..plot.new).for_each(|_| stage.commit(player, &[], &[y]));
+        stage.lose_players();
+        let [old_term, new_term] = [keeper, second].map(|it| stage.cluster.log_end(it, A).unwrap().0);
+        assert!(old_term < new_term);
+
+        meanwhile(stage, nodes);
+        all(stage, [Fault::Heal(apart), Fault::EtcdDown(false), Fault::Start(keeper)]);
+        for _ in 0..2 {
+            stage.run_for(5 * SECOND);
+            let has_it = stage.cluster.log_on_disk(keeper, A).starts_with(&old_branch);
+            assert!(has_it, "the branch has been erased");
+            assert!(is_forked(stage, keeper), "no fork is reported");
+            all(stage, nodes.map(Fault::PowerCut));
+            all(stage, nodes.map(Fault::Start));
+        }
+    }
+}
+
+#[test]
+fn commits_of_an_earlier_term_are_kept_through_a_reboot_of_all() {
+    branch(CUT_OFF, |_, _| {});
+    branch(Plot { old: 1, ..CUT_OFF }, |_, _| {});
+    branch(Plot { old: 30, new: 1, ..CUT_OFF }, |_, _| {});
+}
+
+#[test]
+fn commits_of_an_earlier_term_are_kept_by_a_replica_that_has_rebooted_since() {
+    branch(DEAD, |_, _| {});
+    branch(Plot { old: 30, new: 1, ..DEAD }, |_, _| {});
+    branch(CUT_OFF, |stage, [keeper, ..]| restart(stage, keeper));
+}
+
+#[test]
+fn commits_of_an_earlier_term_are_kept_if_the_branches_first_meet_in_a_muster() {
+    branch(DEAD, |stage, [_, others @ ..]| others.into_iter().for_each(|node| reboot(stage, node)));
+}
+
+#[test]
+fn commits_of_an_earlier_term_are_not_replaced_by_a_snapshot() {
+    for plot in [CUT_OFF, DEAD] {
+        branch(Plot { new: 300, log_moves_on: true, ..plot }, |_, _| {});
+    }
+}
+
+/// Nothing on its disk says that the entry has committed. See journal/bugs/fork-across-terms.md.
+#[test]
+#[should_panic(expected = "the branch has been erased")]
+fn a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed() {
+    branch(Plot { old: 1, ..DEAD }, |_, _| {});
+}
