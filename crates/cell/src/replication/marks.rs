@@ -158,9 +158,9 @@ impl Marks {
     }
 
     /// The last entry of a snapshot's past that is known to differ from this log's.
-    pub fn fork_in(&self, snapshot: &Snapshot) -> Option<Mark> {
+    pub fn fork_in(&self, snapshot: &Snapshot, undoes_commit: impl Fn(&Mark) -> bool) -> Option<Mark> {
         let (checkpoint, _) = decode_snapshot(&snapshot.data).ok()?;
-        Mark::saved_in(&checkpoint).into_iter().rfind(|&mark| self.contradicts(mark))
+        Mark::saved_in(&checkpoint).into_iter().rfind(|mark| self.contradicts(*mark) || undoes_commit(mark))
     }
 
     /// Unlike [`Marks::at`], it also looks before the base.
