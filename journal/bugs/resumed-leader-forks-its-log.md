@@ -43,14 +43,12 @@ Three more ways of losing that last copy were then staged, and each did lose it.
 
 ## What is left
 
-**A branch that is all of a term of its own is still replaced in silence.** By reading, so is one that no kept mark overlaps. That happens if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
+**A branch of an earlier term is still replaced in silence if its replica [does not know that it committed](fork-across-terms.md#what-is-left).** By reading, so is one that no kept mark overlaps. That happens if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
 or if later absences have pushed its marks out of the 65,536 that are kept. And the first of two leaders still gives way if the other replica has no entry of that term left to name its leader.
 
 **No cure is complete.**
 
-- *A branch that is all of a term of its own.* A node is elected by a voter, commits with it, and crashes. The voter goes back, and on with the third in a later term. In a second run the voter never got those entries, and nothing went back.
-  The disks are the same in both, since a commit is not written down. In the second Raft must replace the entries, as after any failover, so it does in the first. Writing each commit down before it is answered would add a sync to every task,
-  and still not help if only a follower has the branch.
+- *A branch of an earlier term* looks like any tail that a deposed leader has left, [unless something says that it committed](fork-across-terms.md).
 - *A fork can begin at any entry that the others did not see acknowledged,* and the resumed process does not know that it has begun one. So a record of terms, proposers or processes is the same on both branches.
   It takes a digest for each such entry, and any bound on those leaves a branch that is not recognised.
 - To refuse every snapshot that cannot be shown to be harmless would need an operator for each honest node that was long away. To set the old data aside instead would double the disk that each such node needs, and a bound on
@@ -72,7 +70,7 @@ or if later absences have pushed its marks out of the 65,536 that are kept. And 
 
 - `a_forgotten_branch_is_kept_though_its_replica_returns_after_the_log_has_moved_on`, `..._is_no_longer_needed` and `neither_of_two_leaders_in_one_term_takes_the_fork_for_its_own_doing` failed before their fixes.
 - So did `a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted`, `..._every_answer_to_its_mark_is_lost` and `..._none_of_the_cells_disks_has_seen_the_fork`.
-- **Expected to fail:** `a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own`.
+- `a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own` failed until [fork-across-terms](fork-across-terms.md) was fixed. **Expected to fail:** `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`.
 - `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones` was the expected failure, and passes unchanged.
 - `scenarios/forks.rs` has the other cases: restarted followers, with and without checkpoints, a later term, a muster, a follower that has only heard, and two followers on different branches. `planted.rs` demands that they fail with `trust-term-and-index`.
 - The seeds from 790,000,000,000 resume a process under load, and catch that planted bug. Every seed now checks, from the disks, that no two replicas apply different entries of one term and index.

@@ -68,26 +68,26 @@ fn branch(plot: Plot, meanwhile: impl Fn(&mut Stage, [NodeId; 3])) {
 }
 
 #[test]
-fn commits_of_an_earlier_term_are_kept_through_a_reboot_of_all() {
+pub fn commits_of_an_earlier_term_are_kept_through_a_reboot_of_all() {
     branch(CUT_OFF, |_, _| {});
     branch(Plot { old: 1, ..CUT_OFF }, |_, _| {});
     branch(Plot { old: 30, new: 1, ..CUT_OFF }, |_, _| {});
 }
 
 #[test]
-fn commits_of_an_earlier_term_are_kept_by_a_replica_that_has_rebooted_since() {
+pub fn commits_of_an_earlier_term_are_kept_by_a_replica_that_has_rebooted_since() {
     branch(DEAD, |_, _| {});
     branch(Plot { old: 30, new: 1, ..DEAD }, |_, _| {});
     branch(CUT_OFF, |stage, [keeper, ..]| restart(stage, keeper));
 }
 
 #[test]
-fn commits_of_an_earlier_term_are_kept_if_the_branches_first_meet_in_a_muster() {
+pub fn commits_of_an_earlier_term_are_kept_if_the_branches_first_meet_in_a_muster() {
     branch(DEAD, |stage, [_, others @ ..]| others.into_iter().for_each(|node| reboot(stage, node)));
 }
 
 #[test]
-fn commits_of_an_earlier_term_are_not_replaced_by_a_snapshot() {
+pub fn commits_of_an_earlier_term_are_not_replaced_by_a_snapshot() {
     for plot in [CUT_OFF, DEAD] {
         branch(Plot { new: 300, log_moves_on: true, ..plot }, |_, _| {});
     }

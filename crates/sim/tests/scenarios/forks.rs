@@ -331,10 +331,8 @@ fn a_forgotten_branch_is_kept_though_none_of_the_cells_disks_has_seen_the_fork()
 }
 
 /// The second replica is elected by the first, and commits with it. The first then goes back, and on with the third. Their
-/// entries are of a later term, so Raft replaces the old ones, as it does any that a deposed leader has left.
-/// See journal/bugs/resumed-leader-forks-its-log.md.
+/// entries are of a later term, so Raft would replace the old ones, as it does any that a deposed leader has left.
 #[test]
-#[should_panic(expected = "the branch has been erased")]
 fn a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own() {
     let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
     stage.run_for(SECOND);

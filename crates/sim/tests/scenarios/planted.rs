@@ -89,6 +89,10 @@ const GUARDS: &[(Bug, fn(), Words)] = &[
     (Bug::TrustTermAndIndex, crate::forks::a_follower_that_has_only_heard_of_a_later_term_does_not_elect_a_leader_that_has_forgotten_it, &["a log that lacks a commit was elected"]),
     (Bug::TrustTermAndIndex, crate::forks::a_resumed_leader_answers_no_read_with_an_entry_that_its_followers_already_have, &["without seeing"]),
     (Bug::TrustTermAndIndex, crate::forks::two_followers_on_different_branches_stop_and_say_so_until_one_is_emptied, &["has forked", "only posted letters", "found it gone"]),
+    (Bug::TrustTermAndIndex, crate::branches::commits_of_an_earlier_term_are_kept_through_a_reboot_of_all, &["the branch has been erased", "no fork is reported"]),
+    (Bug::TrustTermAndIndex, crate::branches::commits_of_an_earlier_term_are_kept_by_a_replica_that_has_rebooted_since, &["the branch has been erased", "no fork is reported"]),
+    (Bug::TrustTermAndIndex, crate::branches::commits_of_an_earlier_term_are_kept_if_the_branches_first_meet_in_a_muster, &["the branch has been erased", "no fork is reported"]),
+    (Bug::TrustTermAndIndex, crate::branches::commits_of_an_earlier_term_are_not_replaced_by_a_snapshot, &["the branch has been erased", "no fork is reported"]),
     (
         Bug::ForgetVote,
         restarts::a_replica_that_restarts_does_not_vote_twice_in_one_term,

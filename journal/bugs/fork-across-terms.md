@@ -1,0 +1,50 @@
+# fork-across-terms: the last copy of lost commits was overwritten by a later term
+
+Fixed, if the replica knows that they committed. [The rest](#what-is-left) is open.
+
+## How it showed
+
+The independent check's stage `forked_logs` found it on real processes (seeds 72004 and 72006). A node [goes back with its memory](memory-goes-back.md), unwitnessed, and goes on with one that has seen nothing.
+The third has commits of term 2, and the other two write in term 3. The third reported no fork. After a reboot of all, its branch was replaced, by appends in four cells and by a snapshot in one.
+The operator chose the old branch [as the manual says](../../docs/operations.md#logs-that-have-forked), `recover` succeeded, and the world was that of the new branch.
+
+## Cause
+
+[Marks](resumed-leader-forks-its-log.md#fix) showed a fork only between entries of one term and index. Entries of different terms were left to Raft, which replaces a tail that has not committed.
+Raft does not replace what it knows to have committed, but a snapshot did, and a restart made it forget all commits since the last checkpoint.
+
+## Fix
+
+- **Each entry says how far its leader had committed,** beside the name of its proposer. So a log still knows after a reboot, with no further write. Raft is not told, and applies entries when it always did.
+  A cell that may yet be founded again from nothing says nothing.
+- **No known commit is replaced** (`Group::undoes_commit`). An append, a heartbeat or a snapshot that names another entry at or before it is a fork, whatever the terms. Raft never sees the message. Beyond it, Raft truncates as ever.
+- Hellos and samples carry the sender's known commit, so the fork is seen before a muster, and before a snapshot has been pulled. The two then join no muster, and do not vote for each other.
+- A replica notes on its disk that it is stranded as soon as it sees the other commit, unless it is being led and is pulling no snapshot. That note also counts as knowledge of its own commit.
+- Only commits of one era are compared, since `recover` gives up those of earlier ones. An old copy of a disk needs no rule: its commits are the start of everybody's.
+
+## What is left
+
+**A replica that does not know that any entry of its branch committed still gives it up in silence.** A follower learns of a commit with the next entry or heartbeat. A disk learns with the next entry or checkpoint.
+So this is a branch that was all in flight at once, whose replica then lost its leader, or was restarted before it met the others.
+
+No cure is complete. A follower takes an entry, acknowledges it, and is cut off. In one run the leader commits, answers, and goes back. In another the acknowledgement is lost, and nothing goes back.
+The follower has seen the same in both, and the others can have too. In the second Raft must replace the entry, as after any failover, so it does in the first.
+To write each commit down before it is answered would close this for a leader only, and add a sync to every task. That was not built.
+
+A branch that [no kept mark overlaps](resumed-leader-forks-its-log.md#what-is-left) is not recognised either.
+
+## What it cost
+
+- A byte in each entry, or two if over 127 are in flight. The format is the same: older entries tell of no commit. A mark more in each hello and sample.
+- Such a fork now needs an operator. If all reboot before one has come, the cell may wait, where the later term used to win.
+- By reading: a replica of the branch that is chosen may have noted that it is stranded too. That lapses with its next entry, but if it needs a snapshot first, its folder must be emptied.
+
+## Tests
+
+- `scenarios/branches.rs`: the replica is cut off, dies or restarts, and meets the others in appends, in a muster or by a snapshot. Then all reboot. `planted.rs` demands that each fails with `trust-term-and-index`, which takes this rule out too.
+- `a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own` was an expected failure, and passes unchanged.
+- **Expected to fail:** `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`.
+
+## Wrong guesses
+
+- At first the note of being stranded kept out only snapshots. A replica that had known of its one commit only in memory saw the fork, rebooted, and lost it to an append.
