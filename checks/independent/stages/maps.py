@@ -65,7 +65,7 @@ class Maps(Stage):
 
     async def machine_with_etcd_lost(self, how):
         """A power cut destroys the machine that has both etcd and a node. The others reboot, and then may need `recover`, which must lose
-        nothing. In the control only their processes end, and the world must go on by itself. With `dead`, one has been away for a while."""
+        nothing. In the control only their processes end, and the world must go on by itself. With `dead`, one has left the roll, which is as bad as a reboot."""
         [late], lost, _ = self.cast()
         if "dead" in how:
             await self.kill_these([late])
@@ -75,7 +75,7 @@ class Maps(Stage):
         for node in self.nodes:
             self.spoil(node, "reboot, empty" if node is lost else "reboot" * ("control" not in how))
             node.start()
-        if "control" not in how:
+        if "control" not in how or "dead" in how:
             await self.recover_if_asked()
         await self.must_go_on("a machine was replaced")
 
