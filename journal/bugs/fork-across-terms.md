@@ -48,3 +48,8 @@ A branch that [no kept mark overlaps](resumed-leader-forks-its-log.md#what-is-le
 ## Wrong guesses
 
 - At first the note of being stranded kept out only snapshots. A replica that had known of its one commit only in memory saw the fork, rebooted, and lost it to an append.
+
+## Attempts to break it
+
+- `forked_logs` passed on real processes, once with each `--how`: the fork was reported, also after a reboot of all, and `recover` gave back the old branch whole.
+- 2,800 seeds passed, 700 from each of four ranges, and none reported a fork that was not there.
