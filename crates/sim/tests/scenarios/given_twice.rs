@@ -118,3 +118,34 @@ fn a_leader_that_has_gone_back_advances_no_old_value() {
     stage.apply(Fault::Heal(cut));
     stage.finish();
 }
+
+/// The borrower gets an advance and a letter of one number, for two objects. See journal/bugs/advance-numbered-twice.md.
+#[test]
+#[should_panic(expected = "a leader in office got mail that its books cannot explain")]
+fn a_leader_that_has_gone_back_gives_no_advance_the_number_of_a_loan_that_it_has_forgotten() {
+    let setup = Setup { cell: Config { advances: true, ..Config::default() }, ..Setup::quiet(0, 4, 3) };
+    let (mut stage, mut twin, [first, second]) = twins(setup, |stage| {
+        let (owner, borrowers) = (stage.player_in(A), [B, B].map(|cell| stage.player_in(cell)));
+        stage.commit(owner, &[], &[&stage.list_in(A, "x"), &stage.list_in(A, "y")]);
+        for family in ["hails", "opens the line", "is advanced"] {
+            stage.commit(borrowers[0], &[], &[&stage.list_in(A, family)]);
+            stage.run_for(100 * MS);
+        }
+        borrowers
+    });
+    let (leader, x, y) = (stage.leader(A), stage.list_in(A, "x"), stage.list_in(A, "y"));
+    pause(&mut twin, leader);
+    let others = stage.others(leader);
+    let mail = stage.cut(Cut { only: Some("Mail".into()), ..Cut::one_way(&[leader], &others) });
+    stage.send(first, &[], &[&x], None);
+    stage.run_for(20 * MS);
+    go_back(&mut stage, &mut twin, leader);
+    stage.apply(Fault::Heal(mail));
+    let wants = stage.cut(Cut { only: Some(format!("list/{x}")), ..Cut::one_way(&others, &[leader]) });
+    let cut = stage.cut(Cut { only: Some("Replication".into()), ..Cut::between(&[leader], &others) });
+    stage.send(second, &[], &[&y], None);
+    stage.run_for(50 * MS);
+    [cut, wants].into_iter().for_each(|it| stage.apply(Fault::Heal(it)));
+    stage.run_for(2 * SECOND);
+    stage.finish();
+}
