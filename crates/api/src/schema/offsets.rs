@@ -17,38 +17,53 @@ use super::writer::NOTE;
 /// Stands for a key, where a plain value is an item of a list.
 const ITEM: u64 = 0;
 
-/// The digests of the ways that lead to tuples. Unlike a list's items, theirs keep their places.
-pub(super) struct Tuples(BTreeSet<u64>);
+/// Unlike a collection's items, those of a tuple keep their places.
+#[derive(Default)]
+pub(super) struct Tuples {
+    /// The digests of the ways that lead to tuples, and to no collection.
+    ways: BTreeSet<u64>,
+    /// Whether some way leads to both, as two variants of an enum may.
+    has_mixed_way: bool,
+}
 
 impl Tuples {
     /// Of a whole value with [the writer's notes](super::writer).
     pub fn of(noted: &Value) -> Tuples {
-        let mut tuples = Tuples(BTreeSet::new());
-        tuples.add(noted, 0);
+        let mut tuples = Tuples::default();
+        tuples.add(&[noted], 0);
         tuples
     }
 
-    fn add(&mut self, noted: &Value, way: u64) {
-        match noted {
-            Value::Array(items) => {
-                self.0.extend((items.last().and_then(Value::as_str) != Some(NOTE)).then_some(way));
-                (0..).zip(items).for_each(|(at, item)| self.add(item, join((way, self.turn(way, at)))));
+    /// Takes all the parts that one way leads to.
+    fn add(&mut self, noted: &[&Value], way: u64) {
+        let has = |kind| noted.iter().any(|it| it.is_array() && is_collection(it) == kind);
+        let (has_tuples, has_collections) = (has(false), has(true));
+        self.ways.extend((has_tuples && !has_collections).then_some(way));
+        self.has_mixed_way |= has_tuples && has_collections;
+        let mut further = BTreeMap::<u64, Vec<&Value>>::new();
+        for part in noted {
+            let items = (0..).zip(part.as_array().into_iter().flatten());
+            let entries = part.as_map().into_iter().flatten().filter(|(key, _)| key.as_str() != Some(NOTE));
+            let items = items.map(|(at, item)| (self.turn(way, at), item));
+            let entries = entries.flat_map(|(key, value)| [key, value].map(|part| (turn(key), part)));
+            for (turn, part) in items.chain(entries).filter(|(_, part)| !is_plain(part)) {
+                further.entry(turn).or_default().push(part);
             }
-            Value::Map(entries) => {
-                for (key, value) in entries.iter().filter(|(key, _)| key.as_str() != Some(NOTE)) {
-                    [key, value].into_iter().for_each(|part| self.add(part, join((way, turn(key)))));
-                }
-            }
-            _ => {}
         }
+        further.into_iter().for_each(|(turn, parts)| self.add(&parts, join((way, turn))));
     }
 
-    pub fn has(&self, way: u64) -> bool {
-        self.0.contains(&way)
+    fn turn(&self, way: u64, at: u64) -> u64 {
+        if self.ways.contains(&way) { at } else { 0 }
     }
+}
 
-    pub fn turn(&self, way: u64, at: u64) -> u64 {
-        if self.has(way) { at } else { 0 }
+/// Whether the writer has noted that this list or map is no tuple or struct.
+pub(super) fn is_collection(noted: &Value) -> bool {
+    match noted {
+        Value::Array(items) => items.last().and_then(Value::as_str) == Some(NOTE),
+        Value::Map(entries) => entries.last().is_some_and(|it| it.0.as_str() == Some(NOTE) && it.1.is_nil()),
+        _ => false,
     }
 }
 
@@ -62,6 +77,7 @@ pub(super) fn offset_loss<'a, 's: 'a>(
     field: Option<&Value>,
     [stored, understood]: [&'a Value; 2],
     balance: &Balance<'_>,
+    tuples: &Tuples,
     sieve: &Sieve<'s>,
 ) -> Option<&'a str> {
     let mut entries = Entries::default();
@@ -70,7 +86,7 @@ pub(super) fn offset_loss<'a, 's: 'a>(
     entries.0.retain(|_, surplus| *surplus != 0);
     let way = field.map_or(0, |field| join((0, turn(field))));
     let [had, has] = [stored, understood].map(|value| {
-        let mut names = Names { entries: &entries, balance, tuples: &sieve.tuples, found: Vec::new() };
+        let mut names = Names { entries: &entries, balance, tuples, found: Vec::new() };
         names.list(value, way, ITEM);
         names.found.sort_unstable_by_key(|name| name.place);
         names.found
@@ -83,9 +99,12 @@ pub(super) fn offset_loss<'a, 's: 'a>(
     // An item that has lost one name is unlike itself, so its other names seem lost too.
     let likeliest =
         lost.max_by_key(|it| (is_plain(&it.entry.1), is_plain(&it.entry.1) && entries.surplus(it.entry) > 0));
-    (likeliest.and_then(|name| name.entry.0.as_str()))
-        .or_else(|| entries.dropped_in_place(stored, understood))
-        .or_else(|| entries.has_converted(stored, ITEM).then(|| sieve.loss(field))?)
+    likeliest.and_then(|name| name.entry.0.as_str()).or_else(|| {
+        let is_in_doubt = tuples.has_mixed_way
+            || entries.has_converted(stored, ITEM)
+            || entries.dropped_in_place(stored, understood).is_some();
+        is_in_doubt.then(|| sieve.loss(field))?
+    })
 }
 
 struct Names<'a, 'b> {
@@ -171,7 +190,7 @@ impl Entries {
     }
 
     /// For maps that are alike in all else. In a set that is only in another order, a place has other names too. But
-    /// their values have all turned up elsewhere.
+    /// their values have all turned up elsewhere, unless something in them was converted or filled in.
     fn dropped_in_place<'a>(&self, stored: &'a Value, understood: &'a Value) -> Option<&'a str> {
         match (stored, understood) {
             (Value::Array(stored), Value::Array(read)) => {

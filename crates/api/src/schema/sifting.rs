@@ -1,169 +1,222 @@
 //! Finds a dropped field where [`offsets`](super::offsets) cannot: in a set whose items only a converted value tells apart,
 //! such as a tag that is read through an alias. An item that has lost a field then looks just like one that has gained it.
 //!
-//! So the type is given the value again without the items that lack the field. None is left to gain it.
+//! So the structs in each place of the type are sorted into *groups* by their stored names and tags, and the type is
+//! given one group at a time. Each struct that comes back must have all those names.
 
-use std::cell::LazyCell;
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
+use std::ops::Range;
 
 use rmpv::Value;
 
-use super::excerpt::MAX_KEPT_ITEMS;
-use super::offsets::{Tuples, digest, is_plain, join, turn};
+use super::offsets::{digest, is_collection, is_plain, turn};
 use super::trials::Reread;
 use super::unknown::parse;
-use super::writer::NOTE;
-
-/// A struct that flattens a map has any number of names, and each takes a walk.
-const MAX_NAMES: usize = 128;
-/// Items may hold several structs with a field of one name. Only so many different numbers of those are tried.
-const MAX_COUNTS: usize = 4;
 
 pub(super) struct Sieve<'a> {
-    pub stored: &'a Value,
+    stored: &'a Value,
     /// What the type has made of it, with the writer's notes.
-    pub noted: &'a Value,
-    pub tuples: Tuples,
-    pub reread: Reread<'a>,
+    noted: &'a Value,
+    reread: Reread<'a>,
+    survey: OnceCell<Survey<'a>>,
 }
 
-/// For each way, how often a name is at its end or further in.
-type Tally = BTreeMap<u64, usize>;
+/// Every stored part, of which the first is the whole. The others are known by their numbers here.
+struct Survey<'a> {
+    parts: Vec<Part<'a>>,
+    groups: Vec<Group<'a>>,
+}
 
-/// Lets through the items in which `name` is at `least` so often.
-#[derive(Clone, Copy)]
-struct Mesh<'a> {
-    name: &'a str,
-    least: usize,
-    /// Of what the type has made of the whole. A collection on any other way gains no such field.
-    written: &'a Tally,
-    /// Whether to empty those too. That is quicker, but they may decide on an untagged variant.
-    is_hasty: bool,
+struct Part<'a> {
+    value: &'a Value,
+    /// The part that it is in, and the step from that.
+    from: Option<(usize, Step)>,
+    /// Its items, or its keys and values in turn.
+    inside: Range<usize>,
+    is_collection: bool,
+}
+
+/// Parts that the same steps lead to are in the same place of the type.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    Item,
+    Key,
+    Value,
+    OfTuple(usize),
+    Field(u64),
+}
+
+struct Group<'a> {
+    structs: Vec<usize>,
+    /// Those of their names that another struct in that place lacks, and so may have gained.
+    names: Vec<&'a str>,
+}
+
+/// What becomes of the stored value, besides the chosen parts and those that they are in.
+#[derive(Clone, Copy, PartialEq)]
+enum Mesh {
+    /// No collection has any other item. That is quick, but those items may decide on an untagged variant.
+    Fine,
+    /// Only the collections around the chosen parts have none.
+    Coarse,
+    /// All is left, and the chosen parts are replaced by nonsense.
+    Spoiling,
 }
 
 impl<'a> Sieve<'a> {
+    pub fn new(stored: &'a Value, noted: &'a Value, reread: Reread<'a>) -> Sieve<'a> {
+        Sieve { stored, noted, reread, survey: OnceCell::new() }
+    }
+
     /// In a `field` of the outermost struct, or else in the whole value.
     pub fn loss(&self, field: Option<&Value>) -> Option<&'a str> {
-        let (stored, mut names) = (part(self.stored, field)?, BTreeSet::new());
-        list_fields(part(self.noted, field)?, &mut names);
-        names.into_iter().take(MAX_NAMES).find(|name| {
-            let mut counts = BTreeSet::new();
-            list_counts(stored, name, &mut counts);
-            let written = LazyCell::new(|| self.tally(self.noted, field, name));
-            counts.into_iter().take(MAX_COUNTS).any(|least| {
-                let drops = |is_hasty| self.drops(field, Mesh { name, least, written: &written, is_hasty });
-                drops(true) != Some(false) && drops(false) == Some(true)
-            })
+        let survey = self.survey.get_or_init(|| Survey::of(self.stored, self.noted));
+        survey.groups.iter().find_map(|group| {
+            let steps = survey.steps_to(group.structs[0]);
+            field.is_none_or(|field| steps.first() == Some(&Step::Field(turn(field)))).then_some(())?;
+            let loss = |mesh| self.read(survey, &group.structs, mesh).map(|read| group.loss(&read, &steps));
+            match loss(Mesh::Fine) {
+                Some(None) => None,
+                _ => loss(Mesh::Coarse).unwrap_or_else(|| self.ignored(survey, group)),
+            }
+        })
+    }
+
+    /// For a type that cannot do without the other items: a name whose values make no difference to it.
+    fn ignored(&self, survey: &Survey, group: &Group<'a>) -> Option<&'a str> {
+        group.names.iter().copied().find(|name| {
+            let is_name = |key: &usize| survey.parts[*key].value.as_str() == Some(name);
+            let keys = group.structs.iter().flat_map(|it| survey.parts[*it].inside.clone().step_by(2));
+            let values = Vec::from_iter(keys.filter(is_name).map(|key| key + 1));
+            let read = self.read(survey, &values, Mesh::Spoiling);
+            read.is_some_and(|read| digest(&read, &mut drop) == digest(self.noted, &mut drop))
         })
     }
 
     /// `None` if the type cannot read what is left.
-    fn drops(&self, field: Option<&Value>, mesh: Mesh) -> Option<bool> {
-        let (sifted, mut bytes) = (self.sift(self.stored, 0, mesh), Vec::new());
-        rmpv::encode::write_value(&mut bytes, &sifted).expect("a vector takes any write");
-        let read = parse(&(self.reread)(&bytes)?).ok()?;
-        let [had, has] = [&sifted, &read].map(|whole| self.tally(whole, field, mesh.name));
-        Some(had.iter().any(|(way, count)| has.get(way) < Some(count)))
+    fn read(&self, survey: &Survey, chosen: &[usize], mesh: Mesh) -> Option<Value> {
+        let (mut kept, mut bytes) = (BTreeSet::new(), Vec::new());
+        for part in chosen {
+            survey.around(*part).take_while(|part| kept.insert(*part)).for_each(drop);
+        }
+        rmpv::encode::write_value(&mut bytes, &survey.sift(0, &kept, mesh))
+            .expect("a vector takes any write");
+        parse(&(self.reread)(&bytes)?).ok()
+    }
+}
+
+impl<'a> Group<'a> {
+    /// A set may merge items that have become equal, and a list may be padded with others.
+    fn loss(&self, read: &Value, steps: &[Step]) -> Option<&'a str> {
+        let parts = steps.iter().fold(vec![read], |parts, step| {
+            let is_collection = matches!(step, Step::Item | Step::Key | Step::Value);
+            let inside = parts.into_iter().flat_map(|part| inside(part, is_collection));
+            inside.filter(|it| it.0 == *step).map(|it| it.1).collect()
+        });
+        let structs = Vec::from_iter(parts.into_iter().filter_map(Value::as_map));
+        let mut counts = BTreeMap::<&str, usize>::new();
+        for name in structs.iter().copied().flatten().filter_map(|(key, _)| key.as_str()) {
+            *counts.entry(name).or_default() += 1;
+        }
+        let least = structs.len().min(self.structs.len());
+        self.names.iter().copied().find(|name| counts.get(name).unwrap_or(&0) < &least)
+    }
+}
+
+impl<'a> Survey<'a> {
+    fn of(stored: &'a Value, noted: &Value) -> Survey<'a> {
+        let whole = Part { value: stored, from: None, inside: 0..0, is_collection: false };
+        let mut survey = Survey { parts: vec![whole], groups: Vec::new() };
+        survey.add(&[0], &[noted]);
+        survey
     }
 
-    fn sift(&self, value: &Value, way: u64, mesh: Mesh) -> Value {
-        let count = |part| list_counts(part, mesh.name, &mut BTreeSet::new());
-        let sift = |part, turn, mesh| self.sift(part, join((way, turn)), mesh);
-        let (is_beside, within_item) = (!mesh.written.contains_key(&way), Mesh { is_hasty: false, ..mesh });
-        // Items that have become equal would be one in a set.
-        let mut seen = BTreeSet::new();
-        let mut is_new = |item: &Value| seen.insert(digest(item, &mut drop));
+    /// Takes all the `stored` parts in one place, and all that the type has written there.
+    fn add(&mut self, stored: &[usize], noted: &[&Value]) {
+        let has_lists = noted.iter().any(|it| it.is_array() && is_collection(it));
+        let has_structs = noted.iter().any(|it| it.is_map() && !is_collection(it));
+        let has_items = |part: &Value| match part {
+            Value::Map(entries) => !has_structs || entries.iter().any(|(key, _)| !is_plain(key)),
+            _ => has_lists,
+        };
+        let mut further = BTreeMap::<Step, (Vec<usize>, Vec<&Value>)>::new();
+        let tags = BTreeSet::from_iter(noted.iter().filter_map(|it| name_of_tag(it)));
+        let mut groups = BTreeMap::<(BTreeSet<&str>, Option<&str>), Vec<usize>>::new();
+        for &number in stored {
+            let (first, value) = (self.parts.len(), self.parts[number].value);
+            let is_collection = has_items(value);
+            for (step, value) in inside(value, is_collection) {
+                if !is_plain(value) {
+                    further.entry(step).or_default().0.push(self.parts.len());
+                }
+                self.parts.push(Part { value, from: Some((number, step)), inside: 0..0, is_collection });
+            }
+            self.parts[number] =
+                Part { inside: first..self.parts.len(), is_collection, ..self.parts[number] };
+            if let Some(fields) = value.as_map().filter(|_| !is_collection) {
+                let names = fields.iter().filter_map(|it| it.0.as_str()).collect();
+                let tag = fields.iter().find(|it| it.0.as_str().is_some_and(|name| tags.contains(name)));
+                groups.entry((names, tag.and_then(|it| it.1.as_str()))).or_default().push(number);
+            }
+        }
+        let common =
+            groups.keys().map(|it| it.0.clone()).reduce(|one, other| &one & &other).unwrap_or_default();
+        for ((names, _), structs) in groups.into_iter().filter(|((names, _), _)| *names != common) {
+            self.groups.push(Group { structs, names: Vec::from_iter(&names - &common) });
+        }
+        for (step, part) in noted.iter().flat_map(|it| inside(it, has_items(it))) {
+            further.entry(step).and_modify(|(_, noted)| noted.push(part));
+        }
+        further.into_values().for_each(|(stored, noted)| self.add(&stored, &noted));
+    }
+
+    /// This part, and each that it is in.
+    fn around(&self, part: usize) -> impl Iterator<Item = usize> {
+        successors(Some(part), |part| Some(self.parts[*part].from?.0))
+    }
+
+    fn steps_to(&self, part: usize) -> Vec<Step> {
+        let mut steps = Vec::from_iter(self.around(part).filter_map(|part| Some(self.parts[part].from?.1)));
+        steps.reverse();
+        steps
+    }
+
+    fn sift(&self, number: usize, kept: &BTreeSet<usize>, mesh: Mesh) -> Value {
+        let Part { value, ref inside, is_collection, .. } = self.parts[number];
+        let places = |width: usize| match is_collection && mesh != Mesh::Spoiling {
+            true => Vec::from_iter(kept.range(inside.clone()).map(|it| it - (it - inside.start) % width)),
+            false => inside.clone().step_by(width).collect(),
+        };
+        let sift = |part| self.sift(part, kept, mesh);
         match value {
-            _ if is_beside && !mesh.is_hasty => value.clone(),
-            Value::Array(items) if self.tuples.has(way) => {
-                Value::Array((0..).zip(items).map(|(at, item)| sift(item, at, mesh)).collect())
+            _ if mesh != Mesh::Fine && !kept.contains(&number) => value.clone(),
+            _ if mesh == Mesh::Spoiling && kept.range(inside.clone()).next().is_none() => {
+                Value::Ext(0, vec![0])
             }
-            Value::Array(items) => {
-                let kept = items.iter().filter(|item| !is_beside && count(item) >= mesh.least);
-                Value::Array(kept.map(|item| sift(item, 0, within_item)).filter(is_new).collect())
-            }
-            Value::Map(entries) if is_beside && entries.len() > MAX_KEPT_ITEMS => Value::Map(Vec::new()),
-            Value::Map(entries) => {
-                let kept =
-                    entries.iter().filter(|(key, it)| is_plain(key) || count(key) + count(it) >= mesh.least);
-                let kept = kept.map(|(key, it)| {
-                    let mesh = if is_plain(key) { mesh } else { within_item };
-                    (sift(key, turn(key), mesh), sift(it, turn(key), mesh))
-                });
-                Value::Map(kept.filter(|(key, _)| is_plain(key) || is_new(key)).collect())
-            }
+            Value::Array(_) => Value::Array(places(1).into_iter().map(sift).collect()),
+            Value::Map(_) => Value::Map(places(2).into_iter().map(|at| (sift(at), sift(at + 1))).collect()),
             plain => plain.clone(),
         }
     }
-
-    /// Of the `field`, and of the empty way that leads to the whole.
-    fn tally(&self, whole: &Value, field: Option<&Value>, name: &str) -> Tally {
-        let (way, mut tally) = (field.map_or(0, |field| join((0, turn(field)))), Tally::new());
-        let count = part(whole, field).map_or(0, |part| self.add_up(part, way, name, &mut tally));
-        tally.insert(0, count);
-        tally
-    }
-
-    fn add_up(&self, value: &Value, way: u64, name: &str, tally: &mut Tally) -> usize {
-        let mut add_up = |part, turn| self.add_up(part, join((way, turn)), name, tally);
-        let count = match value {
-            Value::Array(items) => {
-                (0..).zip(items).map(|(at, it)| add_up(it, self.tuples.turn(way, at))).sum()
-            }
-            Value::Map(entries) => (entries.iter())
-                .map(|(key, it)| {
-                    usize::from(key.as_str() == Some(name)) + add_up(key, turn(key)) + add_up(it, turn(key))
-                })
-                .sum(),
-            _ => 0,
-        };
-        if count > 0 {
-            *tally.entry(way).or_default() += count;
-        }
-        count
-    }
 }
 
-/// How often `name` is in `value`. Lists the same for each item in it that has the name more often than some neighbour.
-fn list_counts(value: &Value, name: &str, counts: &mut BTreeSet<usize>) -> usize {
-    let (mut sum, mut of_items) = (0, BTreeSet::new());
-    let mut add = |count, is_item: bool| {
-        sum += count;
-        of_items.extend(is_item.then_some(count));
-    };
-    match value {
+/// The items of a part, or its keys and values in turn, and the step to each.
+fn inside(part: &Value, is_collection: bool) -> Vec<(Step, &Value)> {
+    let step = |of_collection, otherwise| if is_collection { of_collection } else { otherwise };
+    match part {
         Value::Array(items) => {
-            items.iter().for_each(|item| add(list_counts(item, name, counts), !is_plain(item)))
+            items.iter().enumerate().map(|(at, item)| (step(Step::Item, Step::OfTuple(at)), item)).collect()
         }
-        Value::Map(entries) => {
-            for (key, it) in entries {
-                let within = list_counts(key, name, counts) + list_counts(it, name, counts);
-                add(within + usize::from(key.as_str() == Some(name)), !is_plain(key));
-            }
-        }
-        _ => return 0,
-    }
-    counts.extend(of_items.into_iter().skip(1));
-    sum
-}
-
-/// The names of the structs' fields, of which a type has only so many, unlike the keys of its collections.
-fn list_fields<'a>(noted: &'a Value, names: &mut BTreeSet<&'a str>) {
-    match noted {
-        Value::Array(items) => items.iter().for_each(|item| list_fields(item, names)),
-        Value::Map(entries) => {
-            if let Some(((last, Value::Array(_)), fields)) = entries.split_last()
-                && last.as_str() == Some(NOTE)
-            {
-                names.extend(fields.iter().filter_map(|(name, _)| name.as_str()));
-            }
-            entries.iter().flat_map(|(key, it)| [key, it]).for_each(|part| list_fields(part, names));
-        }
-        _ => {}
+        Value::Map(entries) => (entries.iter())
+            .flat_map(|(key, it)| [(Step::Key, key), (step(Step::Value, Step::Field(turn(key))), it)])
+            .collect(),
+        _ => Vec::new(),
     }
 }
 
-fn part<'a>(whole: &'a Value, field: Option<&Value>) -> Option<&'a Value> {
-    let Some(field) = field else { return Some(whole) };
-    whole.as_map()?.iter().find(|(name, _)| name == field).map(|(_, part)| part)
+fn name_of_tag(noted: &Value) -> Option<&str> {
+    let [(name, _), .., (_, note)] = &noted.as_map()?[..] else { return None };
+    name.as_str().filter(|_| note[1].as_bool() == Some(true))
 }

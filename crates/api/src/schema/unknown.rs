@@ -49,11 +49,12 @@ impl Unknown {
         let balance = Balance::of(&stored, &understood);
         misread::check(body, noted, &notes, &balance, reread).map_err(|why| reject!("{why}"))?;
         let noted = parse(noted)?;
-        let sieve = &Sieve { stored: &stored, noted: &noted, tuples: Tuples::of(&noted), reread };
-        let unknown = Unknown::by_field(&stored, &understood, notes, sieve).unwrap_or_else(|| Unknown {
-            fields: Vec::new(),
-            frozen: Frozen::if_lossy(None, &stored, &understood, sieve).into_iter().collect(),
-        });
+        let (tuples, sieve) = (&Tuples::of(&noted), &Sieve::new(&stored, &noted, reread));
+        let unknown =
+            Unknown::by_field(&stored, &understood, notes, tuples, sieve).unwrap_or_else(|| Unknown {
+                fields: Vec::new(),
+                frozen: Frozen::if_lossy(None, &stored, &understood, tuples, sieve).into_iter().collect(),
+            });
         Ok((!unknown.fields.is_empty() || !unknown.frozen.is_empty()).then_some(unknown))
     }
 
@@ -68,7 +69,13 @@ impl Unknown {
     }
 
     /// `None` unless both are structs whose fields can be matched up.
-    fn by_field(stored: &Value, understood: &Value, notes: Notes, sieve: &Sieve) -> Option<Unknown> {
+    fn by_field(
+        stored: &Value,
+        understood: &Value,
+        notes: Notes,
+        tuples: &Tuples,
+        sieve: &Sieve,
+    ) -> Option<Unknown> {
         let (stored, understood) = (stored.as_map()?, understood.as_map()?);
         let mut unknown = Unknown { fields: Vec::new(), frozen: Vec::new() };
         for part in notes.suspects.into_inner() {
@@ -78,7 +85,7 @@ impl Unknown {
                 unknown.fields.push((name.clone(), value.clone()));
             } else {
                 let (_, known) = understood.iter().find(|(known, _)| known == name)?;
-                unknown.frozen.extend(Frozen::if_lossy(Some(name), value, known, sieve));
+                unknown.frozen.extend(Frozen::if_lossy(Some(name), value, known, tuples, sieve));
             }
         }
         Some(unknown)
@@ -131,13 +138,15 @@ impl Frozen {
         field: Option<&Value>,
         stored: &Value,
         understood: &Value,
+        tuples: &Tuples,
         sieve: &Sieve<'_>,
     ) -> Option<Frozen> {
         if stored == understood {
             return None;
         }
         let balance = Balance::of(stored, understood);
-        let loss = balance.loss().or_else(|| offset_loss(field, [stored, understood], &balance, sieve))?;
+        let loss =
+            balance.loss().or_else(|| offset_loss(field, [stored, understood], &balance, tuples, sieve))?;
         let (field, loss) = (field.cloned(), loss.to_owned());
         Some(Frozen { field, stored: stored.clone(), understood: understood.clone(), loss })
     }

@@ -856,6 +856,96 @@ fn an_unknown_field_is_kept_in_a_set_whose_items_only_a_converted_value_tells_ap
     }
 }
 
+parts! {
+    #[serde(tag = "is")]
+    enum Worn {
+        #[serde(alias = "Ring")] Band { gems: Vec<Cut> },
+        #[serde(alias = "Belt")] Sash { gems: Vec<Cut>, #[serde(default)] level: u8 },
+    }
+    struct Cut { level: u8 }
+    /// Cannot be read with one item alone.
+    #[serde(try_from = "BTreeSet<Worn>")]
+    struct Outfit(BTreeSet<Worn>);
+}
+
+impl TryFrom<BTreeSet<Worn>> for Outfit {
+    type Error = &'static str;
+
+    fn try_from(parts: BTreeSet<Worn>) -> Result<Outfit, &'static str> {
+        if parts.len() < 2 { Err("too few") } else { Ok(Outfit(parts)) }
+    }
+}
+
+/// Whether a change to the object's gold keeps this gear as it is stored, and a change to the gear is refused.
+macro_rules! is_frozen {
+    ($gear:ty: $($stored:tt)*) => {{
+        heroes! { struct Bag { gold: u8, gear: Option<$gear> } }
+        let mut world = world_with(json!({"gold": 5, "gear": $($stored)*}));
+        change::<Bag>(&mut world, |bag| bag.gold += 1).unwrap();
+        stored(&world)["gear"] == json!($($stored)*) && change::<Bag>(&mut world, |bag| bag.gear = None).is_err()
+    }};
+}
+
+#[test]
+fn an_unknown_field_is_kept_among_converted_items_whatever_is_around_them() {
+    parts! {
+        #[serde(tag = "of")] enum Rack { Pair { on: (u8, u8) }, Heap { on: BTreeSet<Worn> } }
+        struct Shelf { on: BTreeSet<Worn>, #[serde(flatten)] labels: BTreeMap<String, u8> }
+    }
+    let gems = |count| Json::from_iter((0..count).map(|it| json!({"level": 20 + it})));
+    let belt = |count| json!({"is": "Belt", "gems": gems(count)});
+    let ring = json!({"is": "Ring", "gems": gems(1), "level": 9});
+    let mut shelf = Json::from_iter((0..200).map(|n| (format!("a{n}"), 1)));
+    shelf["on"] = json!([belt(1), ring]);
+    let outcomes = [
+        is_frozen!(BTreeSet<Worn>: [belt(1), belt(3), ring]),
+        is_frozen!(Shelf: shelf),
+        is_frozen!(Outfit: [belt(1), ring]),
+        is_frozen!(Vec<Rack>: [{"of": "Pair", "on": [1, 2]}, {"of": "Heap", "on": [belt(1), ring]}]),
+    ];
+    assert_eq!(outcomes, [true; 4]);
+}
+
+#[test]
+fn a_list_that_is_skipped_when_empty_or_padded_or_of_a_least_length_has_lost_nothing() {
+    fn pad<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Worn>, D::Error> {
+        let mut slots = Vec::deserialize(from)?;
+        slots.resize(2, Worn::Band { gems: vec![] });
+        Ok(slots)
+    }
+    parts! {
+        #[serde(tag = "is")]
+        enum Tree {
+            #[serde(alias = "Old")]
+            Skill { #[serde(default, skip_serializing_if = "Vec::is_empty")] next: Vec<Tree> },
+        }
+        struct Slots(#[serde(deserialize_with = "pad")] Vec<Worn>);
+    }
+    let (leaf, fork) = (json!({"is": "Old"}), |next: &Json| json!({"is": "Old", "next": [next]}));
+    let worn = json!([{"is": "Belt", "gems": [], "level": 1}, {"is": "Ring", "gems": []}]);
+    let outcomes = [
+        is_frozen!(Vec<Tree>: [fork(&leaf), fork(&fork(&leaf)), leaf]),
+        is_frozen!(Slots: worn),
+        is_frozen!(Outfit: worn),
+    ];
+    assert_eq!(outcomes, [false; 3]);
+}
+
+#[test]
+fn a_set_is_told_from_a_tuple_that_another_variant_has_under_the_same_name() {
+    parts! {
+        #[serde(tag = "is")] enum Perk { Speed { knots: u8 }, Luck { odds: u8 } }
+        struct Ring { worth: u8 }
+        struct Belt { worth: u8, #[serde(default)] level: u8 }
+        #[serde(tag = "of")] enum Rack { Pair { on: (Ring, Belt) }, Heap { on: BTreeSet<Perk> } }
+    }
+    let heap = json!({"of": "Heap", "on": [{"is": "Luck", "odds": 1}, {"is": "Speed", "knots": 2}]});
+    let pair = |ring, belt| json!({"of": "Pair", "on": [ring, belt]});
+    let (plain, with_level) = (json!({"worth": 1}), json!({"level": 0, "worth": 1}));
+    assert!(!is_frozen!(Vec<Rack>: [pair(&plain, &with_level), heap]), "only the set's order differs");
+    assert!(is_frozen!(Vec<Rack>: [pair(&with_level, &plain), heap]), "the ring loses its level");
+}
+
 #[test]
 fn converted_items_that_have_lost_nothing_can_be_changed() {
     parts! {
@@ -991,6 +1081,21 @@ fn small_hash_sets_of_different_variants_take_no_careful_pass() {
     let perks = (0..200).map(|n| [Perk::Luck { odds: n }, Perk::Speed { knots: n }].into());
     written(Crew(Counted(1), perks.collect()));
     assert!(DECODINGS.take() == 1, "a build's own object is compared name by name");
+}
+
+#[test]
+fn converted_items_are_not_decoded_again_for_each_of_their_names() {
+    heroes! {
+        #[serde(tag = "is")]
+        enum Perk {
+            #[serde(alias = "Old")] Luck { a: Counted, b: u8, c: u8, d: u8, e: u8, f: u8 },
+            Speed,
+        }
+        struct Crew(Vec<Perk>);
+    }
+    let luck = json!({"is": "Old", "a": 1, "b": 1, "c": 1, "d": 1, "e": 1, "f": 1});
+    read::<Crew>(&mut world_with(json!([luck, {"is": "Speed"}]))).unwrap();
+    assert_eq!(DECODINGS.take(), 4, "at first, with care, in its group, and to be dropped");
 }
 
 /// A known bug: `journal/bugs/comparison-runs-away.md`.
