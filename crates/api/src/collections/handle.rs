@@ -75,8 +75,10 @@ impl Handle {
         unknown: Option<&Unknown>,
         before: Option<&Bytes>,
     ) -> Result<Bytes> {
-        let bytes = schema::write(value, unknown, self, before.map(|bytes| &bytes[..]), MAX_VALUE_BYTES)?;
-        panics::discard(schema::read_back::<V>(&bytes, self)?);
+        let before = before.map(|bytes| &bytes[..]);
+        let bytes = schema::write(value, unknown, self, before, MAX_VALUE_BYTES)?;
+        let (bytes, read) = schema::settle::<V>(bytes, before, self, MAX_VALUE_BYTES)?;
+        panics::discard(read);
         Ok(bytes)
     }
 

@@ -901,9 +901,10 @@ fn an_unknown_field_is_kept_among_converted_items_whatever_is_around_them() {
         is_frozen!(BTreeSet<Worn>: [belt(1), belt(3), ring]),
         is_frozen!(Shelf: shelf),
         is_frozen!(Outfit: [belt(1), ring]),
+        is_frozen!(Outfit: [belt(1), {"is": "Belt", "gems": gems(2), "level": 1}, ring]),
         is_frozen!(Vec<Rack>: [{"of": "Pair", "on": [1, 2]}, {"of": "Heap", "on": [belt(1), ring]}]),
     ];
-    assert_eq!(outcomes, [true; 4]);
+    assert_eq!(outcomes, [true; 5]);
 }
 
 #[test]
@@ -925,10 +926,11 @@ fn a_list_that_is_skipped_when_empty_or_padded_or_of_a_least_length_has_lost_not
     let worn = json!([{"is": "Belt", "gems": [], "level": 1}, {"is": "Ring", "gems": []}]);
     let outcomes = [
         is_frozen!(Vec<Tree>: [fork(&leaf), fork(&fork(&leaf)), leaf]),
+        is_frozen!(BTreeSet<Tree>: [fork(&leaf), leaf]),
         is_frozen!(Slots: worn),
         is_frozen!(Outfit: worn),
     ];
-    assert_eq!(outcomes, [false; 3]);
+    assert_eq!(outcomes, [false; 4]);
 }
 
 #[test]
@@ -1002,21 +1004,17 @@ impl From<Might> for BTreeMap<String, u8> {
     }
 }
 
-/// A known bug: `journal/bugs/converted-by-hand.md`.
 #[test]
-#[should_panic(expected = "a key that the game's own conversion ignores is lost")]
 fn an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map() {
     heroes! {
         struct Bag { gold: u8, stats: Might }
     }
     let mut world = world_with(json!({"gold": 5, "stats": {"might": 1, "luck": 9}}));
-    let _ = change::<Bag>(&mut world, |bag| bag.gold += 1);
+    change::<Bag>(&mut world, |bag| bag.gold += 1).unwrap();
     assert!(stored(&world)["stats"]["luck"] == 9, "a key that the game's own conversion ignores is lost");
 }
 
-/// A known bug: `journal/bugs/converted-by-hand.md`.
 #[test]
-#[should_panic(expected = "a field of JSON in a string is lost")]
 fn an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string() {
     fn parse<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Sword, D::Error> {
         serde_json::from_str(&String::deserialize(from)?).map_err(serde::de::Error::custom)
@@ -1029,8 +1027,107 @@ fn an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string() {
     }
     let sword = r#"{"edge":1,"level":9}"#;
     let mut world = world_with(json!({"gold": 5, "sword": sword}));
-    let _ = change::<Bag>(&mut world, |bag| bag.gold += 1);
+    change::<Bag>(&mut world, |bag| bag.gold += 1).unwrap();
     assert!(stored(&world)["sword"] == sword, "a field of JSON in a string is lost");
+}
+
+/// A known bug: `journal/bugs/converted-by-hand.md`.
+#[test]
+#[should_panic(expected = "a key that the game's own conversion ignores is lost")]
+fn an_unknown_key_is_kept_though_the_map_that_it_is_in_changes() {
+    heroes! {
+        struct Bag { stats: Might }
+    }
+    let mut world = world_with(json!({"stats": {"might": 1, "luck": 9}}));
+    let _ = change::<Bag>(&mut world, |bag| bag.stats.0 += 1);
+    assert!(stored(&world)["stats"]["luck"] == 9, "a key that the game's own conversion ignores is lost");
+}
+
+/// Leaves out those that have run down to zero.
+#[derive(Serialize, Deserialize, Clone, Debug, PartialEq)]
+#[serde(from = "HashMap<String, u8>")]
+struct Spells(HashMap<String, u8>);
+
+impl From<HashMap<String, u8>> for Spells {
+    fn from(spells: HashMap<String, u8>) -> Spells {
+        Spells(spells.into_iter().filter(|(_, turns)| *turns > 0).collect())
+    }
+}
+
+/// A known bug: `journal/bugs/converted-by-hand.md`.
+#[test]
+#[should_panic(expected = "a build's own object is frozen")]
+fn a_map_inside_a_tagged_enum_may_drop_keys_on_purpose() {
+    heroes! {
+        #[serde(tag = "is")]
+        enum Bag { Open { spells: Spells } }
+    }
+    let mut world = written(Bag::Open { spells: Spells([("poison".into(), 0)].into()) });
+    let cast = change(&mut world, |Bag::Open { spells }| spells.0.extend([("haste".into(), 1)]));
+    assert!(cast.is_ok(), "a build's own object is frozen");
+}
+
+#[test]
+fn what_a_conversion_ignores_is_kept_in_a_field_that_is_left_alone_and_refuses_no_task() {
+    heroes! {
+        struct Bag { gold: u8, spells: Option<Spells>, crew: Vec<Might> }
+    }
+    let (spells, crew) =
+        (Json::from_iter((0..20).map(|n| (format!("no. {n}"), n))), json!([{"power": 7}, {"might": 1}]));
+    let mut world = world_with(json!({"gold": 5, "spells": spells, "crew": crew}));
+    for gold in [6, 7] {
+        change::<Bag>(&mut world, |bag| bag.gold += 1).unwrap();
+        assert_eq!(stored(&world), json!({"gold": gold, "spells": spells, "crew": crew}));
+    }
+    change::<Bag>(&mut world, |bag| bag.crew.reverse()).unwrap();
+    assert_eq!(stored(&world), json!({"gold": 7, "spells": spells, "crew": [{"might": 1}, {"might": 0}]}));
+    change::<Bag>(&mut world, |bag| bag.spells = None).unwrap();
+    assert_eq!(read::<Bag>(&mut world).unwrap().spells, None);
+}
+
+#[test]
+fn what_a_conversion_ignores_is_kept_in_a_collection_but_does_not_outlive_its_object() {
+    heroes! {
+        struct Bag { gold: u8, stats: Might }
+        struct Newer { gold: u8, stats: BTreeMap<String, u8> }
+    }
+    let stats = || BTreeMap::from([("might".into(), 1), ("luck".into(), 9)]);
+    let mut world = written(Newer { gold: 5, stats: stats() });
+    world.eval(move |tx| Map::named("it").insert(tx, &1, Newer { gold: 5, stats: stats() })).unwrap();
+    world.eval(|tx| Map::named("it").insert(tx, &1, Bag { gold: 6, stats: Might(1) })).unwrap();
+    let found = world.eval(|tx| Map::named("it").get(tx, &1));
+    assert_eq!(found, Ok(Some(Newer { gold: 6, stats: stats() })));
+    let start_over = |tx: &Tx| {
+        tx.delete(Ref::<Bag>::singleton())?;
+        tx.create(Ref::singleton(), Bag { gold: 0, stats: Might(1) })
+    };
+    world.eval(start_over).unwrap();
+    assert_eq!(stored(&world), json!({"gold": 0, "stats": {"might": 1}}));
+}
+
+#[test]
+fn what_a_conversion_has_moved_or_an_alias_has_renamed_is_not_kept() {
+    parts! {
+        enum Metal { #[serde(alias = "Orichalcum")] Gold }
+        struct Coin { #[serde(alias = "material")] of: Metal, mint: Might }
+    }
+    heroes! {
+        struct Purse { coin: Coin }
+        struct Raw { gold: u8, gifts: Spells }
+        #[serde(from = "Raw")]
+        struct Bag { gold: u8, gifts: Spells }
+    }
+    impl From<Raw> for Bag {
+        fn from(Raw { gold, mut gifts }: Raw) -> Bag {
+            Bag { gold: gold + gifts.0.remove("gold").unwrap_or(0), gifts }
+        }
+    }
+    let mut world = world_with(json!({"gold": 5, "gifts": {"gold": 10}}));
+    change::<Bag>(&mut world, |bag| bag.gold += 1).unwrap();
+    assert_eq!(stored(&world), json!({"gold": 16, "gifts": {}}));
+    let mut world = world_with(json!({"coin": {"material": "Orichalcum", "mint": {"might": 1}}}));
+    change::<Purse>(&mut world, |purse| purse.coin.of = Metal::Gold).unwrap();
+    assert_eq!(stored(&world), json!({"coin": {"of": "Gold", "mint": {"might": 1}}}));
 }
 
 thread_local! {
