@@ -12,7 +12,8 @@ To see whether a part would lose anything, each name was counted in what is stor
 ## Fix
 
 If they are, names are counted again for each kind of map (`schema/offsets.rs`). A map is known by the keys and the places in tuples that lead to it, and by the names and plain values that the type has left alone in each item of a collection that it is in, such as a tag. That does not depend on the order of a set.
-Maps that are alike in all that are compared place by place, and one that has come back with fewer names freezes its field, unless their values have turned up elsewhere.
+Where that leaves a doubt, as when a value was converted, the type is asked (`schema/sifting.rs`). The structs in each place are grouped by their stored names and tag, and it reads one group at a time. Each must come back with all its names.
+If it cannot read a group alone, it is given the whole with nonsense under one of the group's names, and must mind that.
 
 ## What it cost
 
@@ -38,8 +39,28 @@ in a field beside the struct with the level, or in a part of a tuple. So a map i
 Then 40,000 random nested `HashSet`s of eight such variants were changed. Each of the 9,351 changes that would have lost a level was refused, about 3,000 of them already at the read, and no other was.
 
 **A fourth attempt broke it again,** with two items that only a converted value tells apart: tags that are both read through an alias, or a whole number that is read as a float. In a reordered set, the ring without its level looked just like the belt as it was stored.
-No comparison can tell, so the type is now asked (`schema/sifting.rs`). Where some value was converted, it reads the object again for each name that only some items have, with just those items. None is left to gain the name, so a loss shows.
+No comparison can tell, so the type was asked. Where some value was converted, it read the object again for each name that only some items have, with just those items. None was left to gain the name, so a loss showed.
 `an_unknown_field_is_kept_in_a_set_whose_items_only_a_converted_value_tells_apart` failed before, and `converted_items_that_have_lost_nothing_can_be_changed` guards against freezing too much.
 
 Of 20,000 random objects with such sets, alone, in sets and in tuples, 9,657 had a level to lose. Before, 2,402 changes lost one. The fix as first built still let 56 through, where a neighbouring set had no level and gained one. Now none is lost, and no other change is refused.
-To change 89 KB of tagged variants whose floats had been widened took 100 ms in a debug build, against 60. Only 128 names in a field are tried, and four different numbers of one name in an item.
+To change 89 KB of tagged variants whose floats had been widened took 100 ms in a debug build, against 60.
+
+**A fifth attempt broke that in both directions,** so the type is now asked by groups, and not by names.
+
+- The level was lost beside a struct with 130 names, since only 128 were tried; where the items held other structs with a `level`; in a set that must have two items; and where another variant had a tuple under the set's name.
+  `an_unknown_field_is_kept_among_converted_items_whatever_is_around_them` failed before.
+- That tuple also made the set pass for one, and froze **a build's own** `HashSet` for good: `a_set_is_told_from_a_tuple_that_another_variant_has_under_the_same_name`.
+- A tree whose empty lists are skipped was frozen once a tag had an alias. So was a reordered set whose items held converted values further in, by a comparison of places that now only raises a doubt:
+  `a_list_that_is_skipped_when_empty_or_padded_or_of_a_least_length_has_lost_nothing`.
+- Each name took its own walks. To change 104 KB of thirty variants with aliases took 161 ms in a debug build, and now 42: `converted_items_are_not_decoded_again_for_each_of_their_names`. A tree that is 200 deep took 431 ms, and now 136.
+
+Then 40,000 random trees of sets, tuples and maps were changed, of tagged variants and again of untagged ones.
+
+| | had a level to lose | lost it before | and now | frozen for nothing before | and now |
+|---|---|---|---|---|---|
+| tagged, with aliases | 8,626 | 9 | 0 | 5,174 | 0 |
+| untagged, with whole numbers read as floats | 7,902 | 23 | 0 | 390 | 0 |
+
+Of the untagged ones, 2,170 that had nothing to lose were `wrong_type`, before and after. Such a change to an untagged enum needs a new version.
+
+By reading, one case is left: a collection that cannot be read in part, with two untagged variants that are stored with the same names, of which only one reads the field. Nobody else has tried the groups.

@@ -23,4 +23,8 @@ A game's own table of references gets no protection from names that collide, as 
 
 ## Attempts to break it
 
-Nobody else has tried yet. By a search, no table of the runtime has a `Ref` for its key.
+By a search, no table of the runtime has a `Ref` for its key.
+
+A second person hashed a reference in two processes with different secrets: alone, inside a tuple, an `Option` and a list, and as its key's text. Each hash was the same in both. No other public type that holds a key can be hashed, by a search.
+
+**The hash of `reference.key()` itself differs,** since that is the runtime's `Key`. It has to: equal keys must hash alike, and the tables need the secret. `unzoned` does not export that type and the guides never use the method, whose own page now says to hash the reference.

@@ -121,4 +121,5 @@ A second person then tried some twenty cases by hand, and got two kinds of wrong
   A type that is made from a typed map, or from JSON in a string, is [still not looked into](converted-by-hand.md).
 
 Nested untagged enums whose outer variant fails first, and a widened number in the flattened struct itself, were refused or read rightly. The proof for readers holds. The one for writers claimed too much, so their cure was built.
-The property test and that of `renames.rs` passed 8,000 cases each, and later RUNS runs each on random seeds.
+The property test and that of `renames.rs` passed 8,000 cases each, and later 300 runs each on random seeds: 76,800 and 14,400 cases. The three in `models.rs` passed 300 runs too, and the store's twelve passed 256,000 cases each.
+So no seed is fixed. One that fails prints its least input, and a line that replays it from the file that it names.

@@ -121,8 +121,10 @@ fn keep_ignored<T: Storable>(
     let is_alike = |one: &[u8], other: &[u8]| one.len() == other.len() && noted::is_reordering(one, other);
     // If a drop panicked here, that of `value` could be a second panic, which is an abort.
     let consume = |copy: T| (encode(&copy), panics::discard(copy)).0;
-    let (copy, notes) = (version == T::STORED_VERSION).then(|| decode_carefully(stored))?.ok()?;
+    let copy = (version == T::STORED_VERSION).then(|| decode_unchecked(stored))??;
     let understood = consume(copy).filter(|understood| !is_alike(stored, understood))?;
+    let (copy, notes) = decode_carefully::<T>(stored).ok()?;
+    panics::discard(copy);
     let kept = ignored::restore([stored, &understood, body], notes.given.take())?;
     // A function that makes the whole may have moved into another field what this one seems to have lost.
     is_alike(&consume(decode_unchecked(&kept)?)?, &encode(value)?)

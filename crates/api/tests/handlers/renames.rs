@@ -217,7 +217,7 @@ fn may_refuse(writer: &str, reader: &str, shape: usize, field: u8, items: &[Mean
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 48, failure_persistence: None, ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig::with_cases(48))]
 
     #[test]
     fn no_build_misreads_what_another_has_written(

@@ -257,7 +257,7 @@ fn may_be_refused(&(variant, [level, ..]): &Seed) -> bool {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 256, failure_persistence: None, ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig::with_cases(256))]
 
     #[test]
     fn an_older_build_neither_misreads_nor_spoils_an_untagged_enum_that_has_changed(

@@ -369,3 +369,34 @@ fn a_gateway_that_has_gone_back_takes_no_verdict_on_a_forgotten_ask_for_one_on_a
     scene.settle();
     assert_eq!(scene.feeds[&0].subscriptions.len(), 1, "the vault is watched without leave");
 }
+
+#[test]
+fn watchers_of_the_same_objects_who_stall_at_different_times_are_each_shown_them_in_turn() {
+    for (first, second) in (1..=4).flat_map(|first| (1..=7).map(move |second| (first, second))) {
+        let mut scene = far_behind();
+        scene.join(2);
+        (2..=5).for_each(|boss| scene.say(2, ClientMessage::Watch { key: format!("boss/~0.{boss}") }));
+        scene.gateway.set_stalled(at_ms(scene.now_ms), ConnectionId(2), true);
+        let mut shown = BTreeMap::<u64, Vec<_>>::new();
+        for edition in 1..=70 {
+            assert_eq!(scene.wait(50) + &scene.show_large(edition), "");
+            let (now, mut output) = (at_ms(scene.now_ms), Output::default());
+            for (id, _) in [(1, first), (2, second)].into_iter().filter(|(_, every)| edition % every == 0) {
+                scene.gateway.set_stalled(now, ConnectionId(id), false);
+            }
+            scene.gateway.poll(now, &mut output);
+            (1..=2).for_each(|id| scene.gateway.set_stalled(now, ConnectionId(id), true));
+            for (ConnectionId(id), said) in output.clients {
+                if let ToClient::Message(ServerMessage::Changed { key, value }) = said {
+                    assert_eq!(value.unwrap()[0], edition);
+                    shown.entry(id).or_default().push(key);
+                }
+            }
+        }
+        for (id, watched) in [(1, 10), (2, 5)] {
+            let has_all = |keys: &[_]| BTreeSet::from_iter(keys).len() == watched;
+            assert!(shown[&id].len() >= 20);
+            assert!(shown[&id].windows(4 * watched).all(has_all), "{first} and {second}: {shown:?}");
+        }
+    }
+}
