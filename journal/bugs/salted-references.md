@@ -27,4 +27,9 @@ By a search, no table of the runtime has a `Ref` for its key.
 
 A second person hashed a reference in two processes with different secrets: alone, inside a tuple, an `Option` and a list, and as its key's text. Each hash was the same in both. No other public type that holds a key can be hashed, by a search.
 
-**The hash of `reference.key()` itself differs,** since that is the runtime's `Key`. It has to: equal keys must hash alike, and the tables need the secret. `unzoned` does not export that type and the guides never use the method, whose own page now says to hash the reference.
+## What is left
+
+**The hash of a `Key` itself differed,** and a game can get one from `reference.key()`, though no guide does. Hash the reference instead, or the key's `as_str()`.
+`the_key_of_a_reference_has_the_same_hash_as_the_reference`, in `crates/api/tests/salted.rs`, is expected to fail.
+
+One `Hash` cannot serve both, since the tables need the secret. A cure takes a second type of key, either for games or for every table of the runtime. That was not built.
