@@ -104,7 +104,7 @@ impl Replication {
     pub(super) fn contest(&mut self, rival: NodeId) {
         let (era, origin) = (Era::of(self.term()), &self.group.membership().origin);
         let at = origin.at.clone().filter(|_| origin.era == era);
-        let last = self.stranded_by().is_none().then(|| self.group.log().last());
+        let last = self.group.stranded_by().is_none().then(|| self.group.log().last());
         self.group.outbox.push((rival, Message::Contest(era, at, last)));
     }
 

@@ -95,7 +95,7 @@ fn fork(plot: Plot, then: impl Fn(&mut Stage, [NodeId; 3], [u64; 2])) {
     }
 }
 
-fn restart(stage: &mut Stage, node: NodeId) {
+pub fn restart(stage: &mut Stage, node: NodeId) {
     all(stage, [Fault::Crash(node), Fault::Start(node)]);
 }
 
@@ -246,7 +246,7 @@ fn the_last_copy_of_a_forgotten_branch_is_not_replaced_by_a_snapshot() {
     });
 }
 
-fn is_forked(stage: &Stage, node: NodeId) -> bool {
+pub fn is_forked(stage: &Stage, node: NodeId) -> bool {
     status(stage, node, A).and_then(|it| it.trouble).is_some_and(|it| it.contains("differ at entry"))
 }
 
@@ -331,10 +331,8 @@ fn a_forgotten_branch_is_kept_though_none_of_the_cells_disks_has_seen_the_fork()
 }
 
 /// The second replica is elected by the first, and commits with it. The first then goes back, and on with the third. Their
-/// entries are of a later term, so Raft replaces the old ones, as it does any that a deposed leader has left.
-/// See journal/bugs/resumed-leader-forks-its-log.md.
+/// entries are of a later term, so Raft would replace the old ones, as it does any that a deposed leader has left.
 #[test]
-#[should_panic(expected = "the branch has been erased")]
 fn a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own() {
     let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
     stage.run_for(SECOND);
