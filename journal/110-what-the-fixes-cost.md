@@ -58,7 +58,7 @@ Measured once each, on a crowded machine:
 - With one node of three dead and a second one's disk lost, the cell [waits](bugs/etcd-goes-back-unnoticed.md) if the third has restarted or lost touch with etcd too.
 - [A drain ends](bugs/released-on-an-old-map.md) only while every cell has a leader, which has confirmed its roll.
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up. If a muster gives it one, nothing commits with its help until etcd has heard that it has data.
-- A node that `recover` [had never heard of](bugs/unasked-node-erased.md) stops when it returns, and needs an operator.
+- A node that `recover` [had never heard of](bugs/unasked-node-erased.md) stops when it returns, and needs an operator. So does any replica that the last `recover` did not name in `--lost`, unless the survivors had all its commits.
 - After etcd has lost its data, a learner gets its vote only [a round trip after the doubt has ended](bugs/erased-holder-taken-for-a-lost-disk.md#what-it-cost).
 - A node whose map cannot be joined with etcd's [stops](bugs/forked-map.md), and needs an operator. So does a lone node with [a damaged log](bugs/damage-cuts-the-log.md).
 - A node that is damaged again before it has caught up [keeps every damaged copy](bugs/second-damage-deletes-the-first.md), which may fill its disk.
@@ -76,6 +76,7 @@ Measured once each, on a crowded machine:
 - A lead [does not go back to its place](bugs/handover-restarts-snapshot.md) while a snapshot is pulled from it.
 - A node is [not ready](bugs/ready-too-early.md) while it takes on a replica, so a load balancer must not go by `/readyz`.
 - A node that returns from off the roll, or a spare in its place, [gets its vote](bugs/death-and-reboot.md#what-it-cost) about 0.4 s later.
+- Logs that have [forked across terms](bugs/fork-across-terms.md) now wait for an operator too, where the later term used to win. Each entry is a byte or two longer, and a hello has one more mark.
 - A replica with the last copy of [a forked log](bugs/resumed-leader-forks-its-log.md) is not erased when it loses its seat. Each entry is a few bytes longer, and a replica keeps up to 1.5 MB of marks for absent voters, which also go into each checkpoint and snapshot.
 
 ## Compatibility
@@ -95,6 +96,7 @@ Measured once each, on a crowded machine:
 - A timer's arguments are [written and read as strictly as an object](bugs/timer-misreads-arguments.md), at the price of one more encoding and decoding when it is set.
 - An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one. So does any build for an unknown field in [most flattened structs](bugs/renamed-out-of-sight.md), or one that [may belong to an earlier untagged variant](bugs/untagged-falls-through.md#what-it-cost). An alias in untagged variants that only a value tells apart is good for about 4,000 different items in one object.
 - An object that is not cached yet is [decoded twice](bugs/two-panics-in-drop.md#what-it-cost), unless it has nothing to drop. So a task that reads many starts again for each 2 MiB of them.
-- A tagged, untagged or flattened part whose values are converted as they are read takes [about 1.7 times as long](bugs/loss-offset-by-a-gain.md#attempts-to-break-it), until it is written again. A large `HashSet` of different variants takes [twice as long](bugs/comparison-runs-away.md#what-it-cost).
+- A tagged, untagged or flattened part whose values are converted as they are read takes [about 0.4 ms a KB](bugs/loss-offset-by-a-gain.md#attempts-to-break-it) in a debug build, until it is written again. A large `HashSet` of different variants takes [twice as long](bugs/comparison-runs-away.md#what-it-cost).
+- A change to an object in which a map or a string is made into another type, if only a newtype, takes [two to five times as long](bugs/converted-by-hand.md#what-it-cost) to encode and check.
 - An older build refuses a field that was added to a struct which is [made from JSON](bugs/untagged-falls-through.md#attempts-to-break-it).
 - A game with an allocator of its own [must wrap it](bugs/runaway-holds-allocator.md), or its nodes do not start.
