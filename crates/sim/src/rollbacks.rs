@@ -91,9 +91,9 @@ pub struct MachineCopy(Disk, u64);
 
 impl Cluster {
     /// Whether the cell has a right to wait, by the disks and by what has been done to the machines. Its blank disks, with
-    /// a minority of those that have rebooted or are off the roll, must be a majority. One that never had data, or that is a
-    /// voter to no disk, counts only beside a voter that is off the roll or gone, whose vote a muster might have given it. A
-    /// voter that the newest disk lacks counts as blank.
+    /// a minority of those that have rebooted, must be a majority. One that never had data, or that is a voter to no disk,
+    /// counts only beside a voter that is off the roll or gone, whose vote a muster might have given it. A voter that the
+    /// newest disk lacks counts as blank. One that is off the roll counts as rebooted, but only beside a blank voter.
     fn may_hide_a_move(&self, cell: CellId) -> bool {
         let Some(wish) = self.map().cells.get(&cell).filter(|it| it.doubted) else { return false };
         let statuses = Vec::from_iter(self.statuses().map(|(_, it)| it).filter(|it| it.cell == cell));
@@ -105,10 +105,11 @@ impl Cluster {
             |&id: &NodeId| self.node(id).machine.disk.volumes.get(&cell).is_none_or(|it| it.is_blank());
         let (blank, others): (Vec<NodeId>, Vec<NodeId>) = wish.roll.nodes.iter().copied().partition(is_blank);
         let erased = blank.iter().filter(|&&id| lacks_a_voter || has_voted(id)).count();
+        let has_a_blank_voter = blank.iter().any(|&id| has_voted(id));
         let is_unproved = |id: &&NodeId| {
             self.node(**id).rebooted
                 || self.node(**id).forgetful
-                || statuses.iter().any(|it| it.vacant.contains(id))
+                || has_a_blank_voter && statuses.iter().any(|it| it.vacant.contains(id))
         };
         let replicas = wish.seats.len();
         let newest = statuses.iter().filter(|it| it.has_data).max_by_key(|it| it.applied);

@@ -1444,6 +1444,31 @@ fn an_integer_in_a_tagged_enum_is_not_rounded_to_fit_a_float() {
     assert_eq!(with(-3), Ok(Tagged::Purse { gold: -3.0 }));
 }
 
+#[test]
+fn nor_is_one_that_is_read_there_through_an_alias() {
+    heroes! {
+        #[serde(tag = "is")] enum Tagged { Purse { #[serde(alias = "coins")] gold: f32 } }
+    }
+    let with = |coins: i64| read::<Tagged>(&mut world_with(json!({"is": "Purse", "coins": coins})));
+    assert!(with(1_000_000_031).is_err());
+    assert_eq!(with(-3), Ok(Tagged::Purse { gold: -3.0 }));
+}
+
+/// A known bug: `journal/bugs/narrowed-float.md`.
+#[test]
+#[should_panic(expected = "an integer is rounded to fit a float")]
+fn an_integer_that_is_all_there_is_of_an_untagged_enum_is_not_rounded_to_fit_a_float() {
+    heroes! {
+        #[serde(untagged)] enum Price { Gold(f32) }
+        struct Trader { price: Price, sales: u8 }
+    }
+    let with = |price: Json| world_with(json!({"price": price, "sales": 0}));
+    assert!(read::<Trader>(&mut with(json!(1_000_000_031.0))).is_err());
+    let world = &mut with(json!(1_000_000_031));
+    let outcome = change::<Trader>(world, |it| it.sales = 1);
+    assert!(outcome.is_err(), "an integer is rounded to fit a float: {}", stored(world));
+}
+
 heroes! {
     struct Signed(Vec<i128>);
     struct Unsigned(Vec<u128>);

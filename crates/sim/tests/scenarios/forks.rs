@@ -3,6 +3,7 @@
 use unzoned_cell::NodeId;
 use unzoned_sim::{Cut, Damage, Fault, MS, SECOND, Setup, World};
 
+use crate::catching_up::cramped;
 use crate::one_death::{N4, all, must_go_on, reboot, status, with_a_spare};
 use crate::restarts::seats;
 use crate::rollbacks::must_wait;
@@ -396,8 +397,7 @@ fn a_forgotten_branch_is_kept_though_its_replica_is_no_longer_needed() {
     }
 }
 
-#[test]
-fn a_forgotten_branch_is_kept_though_its_cell_is_retired() {
+fn retire_the_cell(has_seen_the_fork: bool) {
     fork(
         Plot { third_misses: Some("Raft"), no_heir: true, has_spare: true, ..LONGER },
         |stage, nodes, cuts| {
@@ -409,14 +409,19 @@ fn a_forgotten_branch_is_kept_though_its_cell_is_retired() {
             all(stage, [Fault::Crash(second), Fault::Heal(cuts[0]), Fault::Heal(cuts[1])]);
             let (player, list) = (stage.add_player(Some(leader)), stage.list_in(A, "later"));
             stage.commit(player, &[], &[&list]);
-            restart(stage, second);
-            stage.run_for(SECOND);
-            assert!(is_forked(stage, second));
+            if has_seen_the_fork {
+                restart(stage, second);
+                stage.run_for(SECOND);
+                assert!(is_forked(stage, second));
+            }
             all(stage, [Fault::Crash(second), Fault::Start(N4)]);
             stage.heal_all();
             stage.await_new_layout(second);
             all(stage, [leader, second].map(|it| Fault::Resize(it, 0)));
             stage.until("the cell's end", |world| world.cluster.layout().is_gone(A));
+            let is_erased =
+                |world: &World| [leader, third, N4].iter().all(|&it| !world.cluster.has_data(it, A));
+            stage.until("the others' erasure", is_erased);
             stage.apply(Fault::Start(second));
             stage.run_for(10 * SECOND);
             assert!(
@@ -427,10 +432,26 @@ fn a_forgotten_branch_is_kept_though_its_cell_is_retired() {
     );
 }
 
+#[test]
+fn a_forgotten_branch_is_kept_though_its_cell_is_retired() {
+    retire_the_cell(true);
+}
+
+/// See journal/bugs/resumed-leader-forks-its-log.md.
+#[test]
+#[should_panic(expected = "the branch has been erased")]
+fn a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_has_been_retired() {
+    retire_the_cell(false);
+}
+
 /// A voter goes back unwitnessed, and votes twice in one term. The first of its two leaders has the only copy of a commit.
 fn two_leaders_in_one_term(before_they_meet: impl Fn(&mut Stage, [NodeId; 3])) {
+    two_leaders_on(|seed| Setup::quiet(seed, 3, 3), before_they_meet);
+}
+
+fn two_leaders_on(setup: fn(u64) -> Setup, before_they_meet: impl Fn(&mut Stage, [NodeId; 3])) {
     for seed in 0..3 {
-        let stage = &mut Stage::new(Setup::quiet(seed, 3, 3));
+        let stage = &mut Stage::new(setup(seed));
         let (nodes @ [voter, first, second], x) = (seats(stage, A), &stage.list_in(A, "x"));
         stage.cluster.expect_two_leaders_in_a_term();
         let only = |text: &str| {
@@ -494,6 +515,19 @@ fn neither_of_two_leaders_in_one_term_takes_the_fork_for_its_own_doing() {
     two_leaders_in_one_term(|stage, [voter, _, second]| {
         [voter, second].into_iter().for_each(|node| restart(stage, node));
         stage.run_for(5 * SECOND);
+    });
+}
+
+/// The first gives way, which refutes its own node. See journal/bugs/resumed-leader-forks-its-log.md.
+#[test]
+#[should_panic(expected = "a true proof was refuted")]
+fn the_first_of_two_leaders_keeps_its_commit_though_the_others_have_no_entry_of_that_term_left() {
+    let setup = |seed| Setup { cell: cramped(), ..Setup::quiet(seed, 3, 3) };
+    two_leaders_on(setup, |stage, [voter, _, second]| {
+        [voter, second].into_iter().for_each(|node| restart(stage, node));
+        stage.run_for(5 * SECOND);
+        let (player, z) = (stage.player_in(A), &stage.list_in(A, "z"));
+        (0..200).for_each(|_| stage.commit(player, &[], &[z]));
     });
 }
 

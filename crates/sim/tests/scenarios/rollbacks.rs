@@ -601,6 +601,21 @@ fn a_wipe_and_a_reboot_lose_nothing_beside_a_node_that_was_struck_off_and_its_bl
     });
 }
 
+#[test]
+fn without_the_reboot_they_need_no_operator() {
+    play_on(with_a_spare, |stage| {
+        let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+        let blank = begin_a_rebuild(stage);
+        stage.commit(player, &[], &[x]);
+        stage.run_for(SECOND);
+        all(stage, [N1, N2].map(Fault::Crash));
+        all(stage, [N1, N2, N3].map(Fault::Start));
+        stage.cluster.wipe_etcd();
+        stage.apply(Fault::Heal(blank));
+        must_go_on(stage, A, N2);
+    });
+}
+
 /// The map that is put back has never heard of the seat that holds the last commit.
 #[test]
 fn a_muster_on_a_map_that_was_put_back_hears_the_voters_that_the_logs_name() {
