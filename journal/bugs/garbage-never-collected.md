@@ -59,7 +59,7 @@ Later runs did worse. Thirty players wrote at random through all three nodes, in
 
 In the third run the last level alone held one and a half times the world. We think that objects which move between cells leave their old copies there, but did not check it. Those folders stopped growing in the third round, and ended at 4,931 MiB or less.
 Their peak came with a [storm of drifting objects](drift-storm.md). In the fourth run two folders ended under 3,000 MiB, but the third ended at 6,372, and had grown in every round.
-That led to the [second cause](#deletions-weighed-nothing). Those runs were not made again, so the sizing still says three times what a node holds.
+That led to the [second cause](#deletions-weighed-nothing). [A like run with its fix](#with-all-fixes) took under twice the world. The sizing still says three times what a node holds.
 
 Dropping an erased replica's tables was part of the [runs against a model](store-halts-at-2gb.md#attempts-to-break-it).
 
@@ -76,7 +76,7 @@ Compaction goes by the tables' sizes, and a deletion is tiny. If little else was
 | moved six times | 6.7 | 1.2 |
 | 50,000 objects of 450 bytes, all deleted, as a multiple of what they had been | 1.1 | 0.15 |
 
-Now a record that is deleted, or loses more than half of its bytes, gets *ballast* (`Batch::free`, in `objects/tree.rs`): deletions of keys beside it that never were, half as many bytes of them as it frees. They sink with it, and vanish in the last level.
+Now a record that is deleted, or loses more than half of its bytes, gets *ballast* (`Batch::free`, in `objects/tree.rs`): deletions of keys beside it that never were, half as many bytes of them as it frees. They sink with it, and vanish when they are merged into the last level. [Some were only moved there](stranded-deletions.md).
 So the last level's garbage is at most about twice the levels above it, and those follow its size. By arithmetic, a tree of some gigabytes or more then takes under three times its objects, and a smaller one up to some hundred MiB more than that. No format has changed.
 
 We would have chosen the tables to merge by their deletions, but the engine's types for a strategy are private. Merging the whole tree would stall checkpoints for a time that grows with the world.
@@ -92,3 +92,23 @@ We would have chosen the tables to merge by their deletions, but the engine's ty
 `an_erased_replica_gives_back_its_room_though_nothing_else_is_written` failed once on a crowded machine, with 3.8 MB left where it allows 3.1. The test was right. A fresh flush spans all keys, so it cannot be dropped with one replica.
 Up to ten were merged only after the drop, and then stayed. So a replica's keys are now swept once more, when compaction has next caught up. A restart in between forgets that.
 `a_cell_that_is_erased_while_compaction_is_behind_gives_back_its_room`, in `objects/mod.rs`, kept all of its bytes without the fix. The older test is unchanged.
+
+## With all fixes
+
+Three real nodes ran a release build of b2f7ee92, with `--memory 1GiB`, six cells and their files on one disk. There were no faults. Twenty-four players called `temper`, in `games/independent`, through all nodes,
+on all objects in a new random order each round. It checks an object's bytes and its round before it writes. The machine's load average was 50 to 160. Folders and memory were looked at about once a second, and the figures are those of the worst node.
+
+| | 50,000 objects of 50,000 bytes | ten million of 100 bytes |
+|---|--:|--:|
+| the world, without keys and headers | 2,384 MiB | 954 MiB |
+| objects in a task | 4 | 100 |
+| written over | five times, and then read | four times, and stopped for want of time |
+| seconds for each round, from the one that made them | 74, 105, 158, 157, 132, 125 | 249, 478, 544, 575, 454 |
+| the largest folder in each, in MiB | 2,780, 4,003, 4,429, 4,487, 4,322, 4,374 | 1,614, 1,978, 1,986, 1,984, 2,002 |
+| the most memory | 1,321 MiB | 1,232 MiB |
+| the longest time in which no task was answered | 6.0 s | 0.4 s |
+| answers of `unavailable`, whose tasks were sent again | 1,899, beside 87,500 commits | none |
+| objects that were torn, stale or missing | none | none |
+
+Memory stayed within the budget and the [420 MiB on top](../../docs/configuration.md#memory). Folders took at most 1.9 and 2.1 times the world, where the sizing allows three nodes 4.5.
+The large objects were offered faster than the nodes could take them: players got `busy` too, and leads were handed over 19 times. No node stopped, and none needed a snapshot in that run. Its folders ended at 3,072 MiB or less.
