@@ -63,13 +63,11 @@ pub(crate) fn finish(mut buffer: Vec<u8>, what: &dyn Display, max_bytes: usize) 
 
 /// An [`Object`] of any type.
 pub(crate) trait AnyObject: Any + Send + Sync {
-    /// An object that `is_new` takes nothing over from the one that was there `before`.
     fn into_value(
         self: Arc<Self>,
         key: &Key,
         unknown: Option<Arc<Unknown>>,
         before: Option<&[u8]>,
-        is_new: bool,
     ) -> Result<Value>;
 }
 
@@ -89,13 +87,11 @@ impl<T: Object> AnyObject for T {
         key: &Key,
         unknown: Option<Arc<Unknown>>,
         before: Option<&[u8]>,
-        is_new: bool,
     ) -> Result<Value> {
         let bytes = schema::write(&*self, unknown.as_deref(), key, before, MAX_OBJECT_BYTES)?;
         let as_written = CACHING_AS_WRITTEN.get().then(|| to_cache(self, unknown));
         // Cache what any other replica would see, so that a failover changes no answer.
-        let (bytes, (decoded, unknown)) =
-            schema::settle::<T>(bytes, before.filter(|_| !is_new), key, MAX_OBJECT_BYTES)?;
+        let (decoded, unknown) = schema::read_back::<T>(&bytes, key)?;
         let decoded = to_cache(Arc::new(decoded), unknown.map(Arc::from));
         Ok(Value::with_decoded(bytes, as_written.unwrap_or(decoded)))
     }

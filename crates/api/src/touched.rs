@@ -44,8 +44,6 @@ pub(crate) struct Entry {
     before: Option<Value>,
     /// Set if the attempt has decoded `before`, and its type does not know all of it.
     unknown: OnceCell<Arc<Unknown>>,
-    /// Whether the attempt has created the object, maybe after it has deleted `before`.
-    is_new: bool,
     state: State,
 }
 
@@ -84,14 +82,7 @@ impl Touched {
         if place.0 >= FEW {
             self.overflow.insert(key.clone(), place);
         }
-        self.entries.push(Entry {
-            key,
-            access,
-            before,
-            unknown: OnceCell::new(),
-            is_new: false,
-            state: State::Unchanged,
-        });
+        self.entries.push(Entry { key, access, before, unknown: OnceCell::new(), state: State::Unchanged });
         place
     }
 
@@ -99,7 +90,7 @@ impl Touched {
     pub fn take_effects(&mut self) -> Result<Effects> {
         let mut effects = Effects::default();
         let mut written_bytes = 0;
-        for Entry { key, before, unknown, is_new, state, .. } in &mut self.entries {
+        for Entry { key, before, unknown, state, .. } in &mut self.entries {
             let after = match std::mem::replace(state, State::Unchanged) {
                 State::Unchanged => continue,
                 State::Deleted if before.is_none() => continue,
@@ -107,7 +98,7 @@ impl Touched {
                 State::Held => return Err(in_use(key)),
                 State::Written(object) => {
                     let before = before.as_ref().map(|value| &value.bytes()[..]);
-                    Some(object.into_value(key, unknown.take(), before, *is_new)?)
+                    Some(object.into_value(key, unknown.take(), before)?)
                 }
                 State::Scheduled { timer, due_ms } => {
                     effects.alarms.push((key.clone(), due_ms));
@@ -207,7 +198,7 @@ impl Entry {
         if self.exists() {
             return Err(reject!(code = code::ALREADY_EXISTS, "{} already exists", self.key));
         }
-        (self.state, self.is_new) = (State::Written(Arc::new(object)), true);
+        self.state = State::Written(Arc::new(object));
         Ok(())
     }
 

@@ -75,10 +75,8 @@ impl Handle {
         unknown: Option<&Unknown>,
         before: Option<&Bytes>,
     ) -> Result<Bytes> {
-        let before = before.map(|bytes| &bytes[..]);
-        let bytes = schema::write(value, unknown, self, before, MAX_VALUE_BYTES)?;
-        let (bytes, read) = schema::settle::<V>(bytes, before, self, MAX_VALUE_BYTES)?;
-        panics::discard(read);
+        let bytes = schema::write(value, unknown, self, before.map(|bytes| &bytes[..]), MAX_VALUE_BYTES)?;
+        panics::discard(schema::read_back::<V>(&bytes, self)?);
         Ok(bytes)
     }
 

@@ -6,7 +6,6 @@
 //! | just that, but in another order | one more walk | `glance` |
 //! | fewer fields | they are filled in | `fields`, `variants`, `zero` |
 //! | more fields | they are kept, or the write is refused | `unknown`, `offsets`, `sifting` |
-//! | more than a game's own function takes | kept, unless the task changes that field | `ignored` |
 //! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread`, `doubts`, `trials` |
 //! | an untagged variant that has changed, and fits a later one | `wrong_type` | `complaints`, `trials` |
 //! | a number that does not fit | `wrong_type` | `numbers`, `misread` |
@@ -18,7 +17,6 @@ mod doubts;
 mod excerpt;
 mod fields;
 mod glance;
-mod ignored;
 mod misread;
 mod noted;
 mod numbers;
@@ -43,7 +41,7 @@ use self::reader::{Notes, Reader};
 pub use self::storable::Storable;
 pub(crate) use self::unknown::Unknown;
 use self::writer::Writer;
-use crate::{Error, Result, code, encoding, nesting, panics, reject};
+use crate::{Error, Result, code, encoding, nesting, reject};
 
 /// Version 1 is stored bare. A later one is an array of two: the version, as the MessagePack extension `v`,
 /// and the value. Serde writes no extensions, so nothing that a player can put in an object looks like this.
@@ -85,55 +83,9 @@ pub(crate) fn read_again<T: Storable>(bytes: &[u8], what: &dyn Display) -> Optio
 
 /// Decodes what this build has just written. A field that is missing from that is lost, and not new.
 pub(crate) fn read_back<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result<Read<T>> {
-    read_back_with(bytes, &Notes::default(), what)
-}
-
-/// The same for a change of what was stored `before`. Also gives what to store, which may keep more of that.
-#[inline]
-pub(crate) fn settle<T: Storable>(
-    bytes: Bytes,
-    before: Option<&[u8]>,
-    what: &dyn Display,
-    max_bytes: usize,
-) -> Result<(Bytes, Read<T>)> {
     let notes = Notes::default();
-    let read = read_back_with(&bytes, &notes, what)?;
-    let before = before.filter(|_| notes.has_converted.get());
-    let Some(kept) = before.and_then(|before| keep_ignored(before, &bytes, &read.0, what)) else {
-        return Ok((bytes, read));
-    };
-    panics::discard(read);
-    let kept = encoding::finish(kept, what, max_bytes)?;
-    read_back(&kept, what).map(|read| (kept, read))
-}
-
-/// What has been `written`, and what the game's own functions have [`ignored`] in the fields that are as `before`.
-/// The type must read that as the same `value`.
-#[cold]
-fn keep_ignored<T: Storable>(
-    before: &[u8],
-    written: &[u8],
-    value: &T,
-    what: &dyn Display,
-) -> Option<Vec<u8>> {
-    let ((version, stored), body) = (unstamp(before), unstamp(written).1);
-    let encode = |value: &T| rewrite::<T, false>(value, body, what).ok();
-    let is_alike = |one: &[u8], other: &[u8]| one.len() == other.len() && noted::is_reordering(one, other);
-    // If a drop panicked here, that of `value` could be a second panic, which is an abort.
-    let consume = |copy: T| (encode(&copy), panics::discard(copy)).0;
-    let copy = (version == T::STORED_VERSION).then(|| decode_unchecked(stored))??;
-    let understood = consume(copy).filter(|understood| !is_alike(stored, understood))?;
-    let (copy, notes) = decode_carefully::<T>(stored).ok()?;
-    panics::discard(copy);
-    let kept = ignored::restore([stored, &understood, body], notes.given.take())?;
-    // A function that makes the whole may have moved into another field what this one seems to have lost.
-    is_alike(&consume(decode_unchecked(&kept)?)?, &encode(value)?)
-        .then(|| [&written[..written.len() - body.len()], &kept].concat())
-}
-
-fn read_back_with<T: Storable>(bytes: &[u8], notes: &Notes, what: &dyn Display) -> Result<Read<T>> {
     let body = unstamp(bytes).1;
-    let outcome = match decode::<T, false>(body, notes) {
+    let outcome = match decode::<T, false>(body, &notes) {
         Ok(value) if notes.has_doubts() => read_carefully(body, Some(value), what),
         Ok(value) => Ok((value, None)),
         // A variant's unknown fields, which have been put back, take a careful pass.

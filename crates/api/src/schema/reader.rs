@@ -3,7 +3,6 @@
 //! The first pass only raises a flag. If that is raised, or the pass fails, `CAREFUL` passes follow, which
 //! fill in missing fields and note where the doubts are. None of their code is in the first.
 
-use std::any::type_name;
 use std::cell::{Cell, RefCell};
 use std::fmt;
 
@@ -31,12 +30,6 @@ pub(super) struct Notes {
     pub strangers: RefCell<Vec<usize>>,
     /// The addresses of the stored strings that the type has taken out of our sight, in order.
     pub hidden: RefCell<Vec<usize>>,
-    /// The addresses of the other stored strings, but for the names of fields and variants.
-    pub given: RefCell<Vec<usize>>,
-    /// The type of the map or the string that has just been read.
-    made: Cell<Option<&'static str>>,
-    /// Whether one of those has been made into something else, as a game's own function may do.
-    pub has_converted: Cell<bool>,
     /// Whether the pass is at a key of a map that is being taken out of our sight.
     is_at_hidden_key: Cell<bool>,
     /// Whether an untagged enum has passed over a variant.
@@ -76,19 +69,6 @@ impl Notes {
             if suspects.last() != Some(&part) {
                 suspects.push(part);
             }
-        }
-    }
-
-    #[inline]
-    fn note_made<T>(&self) {
-        self.made.set(Some(type_name::<T>()));
-    }
-
-    /// Notes that a part is a `T` in the end. That may also be an `Option` or a `Box` of what was made.
-    #[inline]
-    fn note_wanted<T>(&self) {
-        if self.made.take().is_some_and(|made| made != type_name::<T>() && !type_name::<T>().contains(made)) {
-            self.has_converted.set(true);
         }
     }
 
@@ -162,19 +142,6 @@ impl Shape for Struct {
     }
 }
 
-/// Methods for what a game's own function may pick from.
-macro_rules! noting {
-    ($($method:ident())*) => {$(
-        #[inline]
-        fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Self::Error> {
-            let visitor = self.wrap(visitor);
-            let made = self.inner.$method(visitor).map_err(Overheard);
-            self.notes.note_made::<V::Value>();
-            made
-        }
-    )*};
-}
-
 impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reader<'_, D, CAREFUL> {
     type Error = Overheard<D::Error>;
 
@@ -182,15 +149,13 @@ impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reade
         deserialize_bool() deserialize_char()
         deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64()
         deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64()
-        deserialize_bytes() deserialize_byte_buf()
-        deserialize_option() deserialize_unit() deserialize_seq()
+        deserialize_str() deserialize_string() deserialize_bytes() deserialize_byte_buf()
+        deserialize_option() deserialize_unit() deserialize_seq() deserialize_map()
         deserialize_tuple(length: usize)
         deserialize_newtype_struct(name: &'static str)
         deserialize_tuple_struct(name: &'static str, length: usize)
         deserialize_enum(name: &'static str, variants: &'static [&'static str])
     }
-
-    noting! { deserialize_str() deserialize_string() deserialize_map() }
 
     #[inline]
     fn deserialize_f32<V: Visitor<'de>>(self, inner: V) -> Result<V::Value, Self::Error> {
@@ -267,8 +232,6 @@ impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reade
     fn visit_borrowed_str<E: Error>(self, stored: &'de str) -> Result<V::Value, E> {
         if CAREFUL && (S::IS_ANYTHING || self.notes.is_at_hidden_key.get()) {
             self.notes.hidden.borrow_mut().push(stored.as_ptr().addr());
-        } else if CAREFUL {
-            self.notes.given.borrow_mut().push(stored.as_ptr().addr());
         }
         self.inner.visit_borrowed_str(stored)
     }
@@ -329,9 +292,7 @@ impl<'de, S: DeserializeSeed<'de>, const CAREFUL: bool> DeserializeSeed<'de> for
     #[inline]
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<S::Value, D::Error> {
         let deserializer = self.wrap(deserializer);
-        let part = self.inner.deserialize(deserializer).map_err(|error| error.0);
-        self.notes.note_wanted::<S::Value>();
-        part
+        self.inner.deserialize(deserializer).map_err(|error| error.0)
     }
 }
 

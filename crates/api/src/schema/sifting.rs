@@ -14,6 +14,7 @@ use rmpv::Value;
 use super::offsets::{digest, is_collection, is_plain, turn};
 use super::trials::Reread;
 use super::unknown::parse;
+use crate::panics;
 
 pub(super) struct Sieve<'a> {
     stored: &'a Value,
@@ -103,7 +104,8 @@ impl<'a> Sieve<'a> {
         }
         rmpv::encode::write_value(&mut bytes, &survey.sift(0, &kept, mesh))
             .expect("a vector takes any write");
-        parse(&(self.reread)(&bytes)?).ok()
+        // The game has never stored this, so its own conversion may well panic at it.
+        parse(&panics::contain("sift", || Ok((self.reread)(&bytes))).ok()??).ok()
     }
 }
 
