@@ -82,7 +82,7 @@ class Disks(Stage):
         await self.isolate([behind])
         await asyncio.sleep(3)
         await self.take_snapshot(second)
-        if how == "term":
+        if "term" in how:
             await self.kill_these([keeper, second])
             keeper.start()
             second.start()
@@ -92,7 +92,12 @@ class Disks(Stage):
         swap(second.memory, second.memory + ".old")
         await self.cut(self.across([keeper]))
         second.start()
-        await within(write([second, behind], 4, 40), 60)
+        await within(write([second, behind], 4, 1000 if "late" in how else 40), 120)
+        if "restart" in how or "reboot" in how:
+            await self.kill_these([keeper])
+            self.spoil(keeper, how)
+            keeper.start()
+            await asyncio.sleep(1)
         await self.cut([])
         self.cluster.etcd.start()
         await asyncio.sleep(10)
@@ -121,7 +126,8 @@ class Disks(Stage):
 
     async def forked_logs(self, how):
         """As in `resumed_snapshot --how unwitnessed`, two nodes go on without commits that the third has. With `term`, both branches are of one term.
-        The third must say so, and keep them though all reboot. The operator then chooses its branch, which must be whole."""
+        Before the third meets them it may `restart` or `reboot`, and if it is `late` their logs have moved on.
+        It must say so, and keep them though all reboot. The operator then chooses its branch, which must be whole."""
         await self.must_go_on("the old branch was chosen")
 
     async def moved_and_back(self, how):
