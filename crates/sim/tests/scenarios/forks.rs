@@ -95,7 +95,7 @@ fn fork(plot: Plot, then: impl Fn(&mut Stage, [NodeId; 3], [u64; 2])) {
     }
 }
 
-fn restart(stage: &mut Stage, node: NodeId) {
+pub fn restart(stage: &mut Stage, node: NodeId) {
     all(stage, [Fault::Crash(node), Fault::Start(node)]);
 }
 
@@ -246,7 +246,7 @@ fn the_last_copy_of_a_forgotten_branch_is_not_replaced_by_a_snapshot() {
     });
 }
 
-fn is_forked(stage: &Stage, node: NodeId) -> bool {
+pub fn is_forked(stage: &Stage, node: NodeId) -> bool {
     status(stage, node, A).and_then(|it| it.trouble).is_some_and(|it| it.contains("differ at entry"))
 }
 
@@ -288,9 +288,7 @@ fn a_forgotten_branch_is_kept_though_its_replica_returns_after_the_log_has_moved
     });
 }
 
-/// See journal/bugs/resumed-leader-forks-its-log.md.
 #[test]
-#[should_panic(expected = "the branch has been erased")]
 fn a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted() {
     return_after_the_log_has_moved_on(|stage, [leader, _, third]| {
         [leader, third].into_iter().for_each(|node| restart(stage, node));
@@ -298,7 +296,6 @@ fn a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarte
 }
 
 #[test]
-#[should_panic(expected = "the branch has been erased")]
 fn a_forgotten_branch_is_kept_though_every_answer_to_its_mark_is_lost() {
     return_after_the_log_has_moved_on(|stage, [leader, second, third]| {
         stage.cut(Cut { only: Some("Compare(".into()), ..Cut::one_way(&[leader, third], &[second]) });
@@ -307,7 +304,6 @@ fn a_forgotten_branch_is_kept_though_every_answer_to_its_mark_is_lost() {
 
 /// All three have joined by snapshot since.
 #[test]
-#[should_panic(expected = "the branch has been erased")]
 fn a_forgotten_branch_is_kept_though_none_of_the_cells_disks_has_seen_the_fork() {
     let checkpoints = Some((300, 2000));
     let plot = Plot { third_misses: Some("Raft"), checkpoints, no_heir: true, has_spare: true, ..LONGER };
@@ -335,10 +331,8 @@ fn a_forgotten_branch_is_kept_though_none_of_the_cells_disks_has_seen_the_fork()
 }
 
 /// The second replica is elected by the first, and commits with it. The first then goes back, and on with the third. Their
-/// entries are of a later term, so Raft replaces the old ones, as it does any that a deposed leader has left.
-/// See journal/bugs/resumed-leader-forks-its-log.md.
+/// entries are of a later term, so Raft would replace the old ones, as it does any that a deposed leader has left.
 #[test]
-#[should_panic(expected = "the branch has been erased")]
 fn a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own() {
     let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
     stage.run_for(SECOND);
@@ -400,6 +394,37 @@ fn a_forgotten_branch_is_kept_though_its_replica_is_no_longer_needed() {
             all(stage, [leader, third, N4].map(Fault::Crash));
         });
     }
+}
+
+#[test]
+fn a_forgotten_branch_is_kept_though_its_cell_is_retired() {
+    fork(
+        Plot { third_misses: Some("Raft"), no_heir: true, has_spare: true, ..LONGER },
+        |stage, nodes, cuts| {
+            let [leader, second, third] = nodes;
+            stage.cluster.expect_a_fork();
+            keep_other_cells_from_telling(stage, leader, &[second, third]);
+            keep_other_cells_from_telling(stage, second, &[third, N4]);
+            stage.lose_players();
+            all(stage, [Fault::Crash(second), Fault::Heal(cuts[0]), Fault::Heal(cuts[1])]);
+            let (player, list) = (stage.add_player(Some(leader)), stage.list_in(A, "later"));
+            stage.commit(player, &[], &[&list]);
+            restart(stage, second);
+            stage.run_for(SECOND);
+            assert!(is_forked(stage, second));
+            all(stage, [Fault::Crash(second), Fault::Start(N4)]);
+            stage.heal_all();
+            stage.await_new_layout(second);
+            all(stage, [leader, second].map(|it| Fault::Resize(it, 0)));
+            stage.until("the cell's end", |world| world.cluster.layout().is_gone(A));
+            stage.apply(Fault::Start(second));
+            stage.run_for(10 * SECOND);
+            assert!(
+                stage.cluster.has_data(second, A) && is_forked(stage, second),
+                "the branch has been erased"
+            );
+        },
+    );
 }
 
 /// A voter goes back unwitnessed, and votes twice in one term. The first of its two leaders has the only copy of a commit.
