@@ -53,13 +53,15 @@ impl World {
     /// For when all faults have ended. After etcd has lost data, a cell may be unable to rule out that a seat has moved,
     /// or that a dead node has held a muster. Only then does an operator help, and the history must show no loss for it.
     pub(crate) fn recover_if_asked(&mut self) {
-        let says = |world: &World, cell, words| {
+        let says = |world: &World, cell, words: &str| {
             let mut replicas = world.cluster.statuses().filter(|(_, it)| it.cell == cell);
             replicas.any(|(_, it)| it.trouble.is_some_and(|it| it.contains(words)))
         };
         let has_cause = |world: &World, cell| {
-            says(world, cell, "may have been moved") && world.cluster.may_hide_a_move(cell)
-                || says(world, cell, "has lost its majority") && world.cluster.may_hide_a_muster(cell)
+            let cluster = &world.cluster;
+            let awaits = |dead| format!("has lost its majority, and waits for the nodes with ids {dead:?}");
+            says(world, cell, "may have been moved") && cluster.may_hide_a_move(cell)
+                || cluster.may_hide_a_muster(cell).is_some_and(|dead| says(world, cell, &awaits(dead)))
         };
         let doubted = |world: &World| {
             let cells = world.cluster.map().cells.iter().filter(|(_, wish)| wish.doubted);
@@ -109,20 +111,20 @@ impl Cluster {
         erased + rebooted.min((replicas - 1) / 2) > replicas / 2
     }
 
-    /// Whether the cell has a right to wait for a node that is dead for good: it has a majority only with a voter that
+    /// The nodes that are dead for good, if the cell has a right to wait for them: it has no majority without a voter that
     /// had been struck off. See journal/bugs/forgotten-muster.md.
-    fn may_hide_a_muster(&self, cell: CellId) -> bool {
-        let Some(wish) = self.map().cells.get(&cell).filter(|it| it.doubted) else { return false };
+    fn may_hide_a_muster(&self, cell: CellId) -> Option<Vec<u16>> {
+        let wish = self.map().cells.get(&cell).filter(|it| it.doubted)?;
         let statuses = self.statuses().map(|(_, it)| it).filter(|it| it.cell == cell);
-        let Some(best) = statuses.max_by_key(|it| it.applied) else { return false };
+        let best = statuses.max_by_key(|it| it.applied)?;
         let has_vote = |&&id: &&NodeId| {
             let node = self.node(id);
             !(node.retired || node.rebooted || node.forgetful)
         };
         let sound = Vec::from_iter(best.voters.iter().filter(has_vote));
         let counted = sound.iter().filter(|id| !best.vacant.contains(id)).count();
-        let awaits_the_dead = wish.roll.nodes.iter().any(|&id| self.node(id).retired);
-        awaits_the_dead && counted < sound.len() && 2 * counted <= best.voters.len()
+        let dead = Vec::from_iter(wish.roll.nodes.iter().filter(|&&id| self.node(id).retired).map(|id| id.0));
+        (!dead.is_empty() && counted < sound.len() && 2 * counted <= best.voters.len()).then_some(dead)
     }
 
     pub fn copy_machine(&mut self, id: NodeId) -> MachineCopy {

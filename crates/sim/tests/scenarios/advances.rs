@@ -128,16 +128,15 @@ fn a_cell_that_elects_a_leader_just_as_its_borrower_is_lost_goes_on_when_that_is
     });
 }
 
-/// Other cells reject what needs a frozen one, so it must not wait long to ask again.
-#[test]
-fn a_leader_whose_hails_were_lost_for_seconds_goes_on_as_soon_as_one_could_get_through() {
+/// Other cells reject what needs a frozen one, so nobody must wait long to send this letter again.
+fn lose_for_seconds(letter: &str) {
     for lost_ms in [3000, 3400, 3800] {
         play(|stage| {
             let (_, borrower, x) = cast(stage);
             lend(stage, borrower, 3);
             let (leader, nodes) = (stage.leader(A), stage.cluster.node_ids());
             let links = nodes.iter().flat_map(|&from| nodes.iter().map(move |&to| (from, to))).collect();
-            let hails = stage.cut(Cut { links, holds: false, only: Some("Hail {".into()) });
+            let hails = stage.cut(Cut { links, holds: false, only: Some(letter.into()) });
             stage.apply(Fault::Crash(leader));
             stage.send(borrower, &[], &[&x], None);
             stage.run_for(lost_ms * MS);
@@ -147,4 +146,14 @@ fn a_leader_whose_hails_were_lost_for_seconds_goes_on_as_soon_as_one_could_get_t
             stage.commit(borrower, &[], &[&x]);
         });
     }
+}
+
+#[test]
+fn a_leader_whose_hails_were_lost_for_seconds_goes_on_as_soon_as_one_could_get_through() {
+    lose_for_seconds("Hail {");
+}
+
+#[test]
+fn so_does_one_whose_hails_were_taken_and_whose_answers_were_lost() {
+    lose_for_seconds("Hailed {");
 }
