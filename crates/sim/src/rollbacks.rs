@@ -99,8 +99,10 @@ impl Cluster {
     fn may_hide_a_move(&self, cell: CellId) -> bool {
         let Some(wish) = self.map().cells.get(&cell).filter(|it| it.doubted) else { return false };
         let statuses = Vec::from_iter(self.statuses().map(|(_, it)| it).filter(|it| it.cell == cell));
-        let is_short = |voters: usize| (1..wish.seats.len()).contains(&voters);
-        let lacks_a_voter = statuses.iter().any(|it| !it.vacant.is_empty() || is_short(it.voters.len()));
+        let replicas = wish.seats.len();
+        let newest = statuses.iter().filter(|it| it.has_data).max_by_key(|it| it.applied);
+        let lacking = newest.map_or(0, |it| replicas.saturating_sub(it.voters.len()));
+        let lacks_a_voter = lacking > 0 || statuses.iter().any(|it| !it.vacant.is_empty());
         let has_voted =
             |id| self.have_had.contains(&(cell, id)) && statuses.iter().any(|it| it.voters.contains(&id));
         let is_blank =
@@ -112,9 +114,6 @@ impl Cluster {
                 || self.node(**id).forgetful
                 || statuses.iter().any(|it| it.vacant.contains(id))
         };
-        let replicas = wish.seats.len();
-        let newest = statuses.iter().filter(|it| it.has_data).max_by_key(|it| it.applied);
-        let lacking = newest.map_or(0, |it| replicas.saturating_sub(it.voters.len()));
         erased.max(lacking) + others.iter().filter(is_unproved).count().min((replicas - 1) / 2) > replicas / 2
     }
 
