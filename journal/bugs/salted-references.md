@@ -23,4 +23,13 @@ A game's own table of references gets no protection from names that collide, as 
 
 ## Attempts to break it
 
-Nobody else has tried yet. By a search, no table of the runtime has a `Ref` for its key.
+By a search, no table of the runtime has a `Ref` for its key.
+
+A second person hashed a reference in two processes with different secrets: alone, inside a tuple, an `Option` and a list, and as its key's text. Each hash was the same in both. No other public type that holds a key can be hashed, by a search.
+
+## What is left
+
+**The hash of a `Key` itself differed,** and a game can get one from `reference.key()`, though no guide does. Hash the reference instead, or the key's `as_str()`.
+`the_key_of_a_reference_has_the_same_hash_as_the_reference`, in `crates/api/tests/salted.rs`, is expected to fail.
+
+One `Hash` cannot serve both, since the tables need the secret. A cure takes a second type of key, either for games or for every table of the runtime. That was not built.
