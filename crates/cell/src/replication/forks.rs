@@ -77,6 +77,15 @@ impl Group {
 }
 
 impl Replication {
+    /// Why this replica stays though its cell has been retired, if it does.
+    pub fn last_copy(&self) -> Option<String> {
+        let index = self.group.stranded_by()?.at.index;
+        Some(format!(
+            "its log and that of the retired cell differ at entry {index}. It may have the last copy of committed tasks, \
+             so it is kept: see \"Logs that have forked\" in docs/operations.md"
+        ))
+    }
+
     /// That node would have this replica's data replaced or erased.
     pub(super) fn keeps_its_branch(&mut self, setting: &Setting, from: NodeId) -> bool {
         self.group.stranded_by().inspect(|&theirs| self.handle_fork(setting, from, theirs)).is_some()
