@@ -216,6 +216,8 @@ write the change checks it. These verdicts come from reading the changes to test
 | `5b6a1f56`, `forget_a_muster` | The expected failure must pass, and a twin with a silent restore is expected to fail. | **Stricter.** The faults, their order and the 20 s are the same, and the cell must now also go on when the first node is back. |
 | `5b6a1f56` to `97cbd9e8`, the model | Two pinned counts rose by 1%, since its musters left out a check. A doubted roll bars a returning voter. | **As strict:** the sizes and properties were the same, and it took more steps than before. The bar withholds only what the runtime does. But no size had both a second machine and erasures, so it could not see that [leaving out the check was unsafe](bugs/first-machine-taken-for-proof.md). |
 | [first-machine-taken-for-proof](bugs/first-machine-taken-for-proof.md) | `a_cell_elects_or_musters_...` after a wipe, and the scenario of a struck node and its blank heir, demand the wait and then `recover`. `machine_with_etcd_lost --how dead,control` and `blackout` allow it. `may_hide_a_move` counts a voter that is off the roll as rebooted, and one that is lacking as blank. | **The old demand was unsafe, and the new one is gentler** in those states only. The faults are the same, the cell must say why it waits, and nothing may be lost. A new scenario demands the muster where no disk is blank. In the model five counts fell by up to 4%, and three losses that it must find now use an old disk, not an empty one. This verdict is the author's own. |
+| `466c0503`, `may_hide_a_move` | A blank disk that is a voter to no other also counts beside a membership that is short of voters. | **The old judge was wrong.** In all five seeds the cell was a voter short, with a blank node on its roll, which a forgotten muster could have given a vote. The rule must wait there. The new one took the word of any disk, even a stale one, and **was tightened** to the newest. It is still a little gentler than a right one, since it cannot see who is a learner. Of the five only 714643428601 still ends in the wait. |
+| `466c0503`, `may_hide_a_muster` | A doubted cell may wait for a dead node, if it has no majority without a voter that was struck off. `recover` must then lose nothing. | **The old judge was wrong:** that wait is the [recorded cost](bugs/forgotten-muster.md#what-it-cost) of a rule without which commits are lost. **The new one was too gentle, and was tightened:** it excused a wait for anybody, even a node that runs. The cell must now name exactly the dead. It still takes the replica's word for who was struck off, and denies a rebooted node its vote until all its cells are whole. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.

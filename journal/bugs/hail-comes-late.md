@@ -12,17 +12,21 @@ Its hail was lost in the split, and was sent again ever more rarely, as any lett
 
 ## Fix
 
-A frozen leader sends its last letter again every 150 ms (`Peers::resend_from`).
+A frozen leader sends its last letter again every 150 ms (`Peers::resend_from`). So does a cell whose answer to a hail has not been acknowledged.
 
 ## What it cost
 
-Up to seven letters a second to each cell that does not answer, while a leader is frozen. That happens only with `--advances true`.
+Up to seven letters a second to each cell that does not answer, while a leader is frozen or an answer is owed. That happens only with `--advances true`. It is the last letter that is sent again,
+so by reading it may be a loan with an object of up to 1 MiB.
 
 ## Tests
 
 `a_leader_whose_hails_were_lost_for_seconds_goes_on_as_soon_as_one_could_get_through`, in the simulator, failed first. Its first form passed without the fix: the other cell had sent the frozen one nothing, so it did not doubt it, and the task waited.
-The seed passes, and is kept.
+The seed passes, and is kept. `so_does_one_whose_hails_were_taken_and_whose_answers_were_lost` is the second case.
 
 ## Attempts to break it
 
-None yet.
+**A second person broke it.** If the hail gets through and its answer is lost, the frozen leader has its receipt and sends nothing more. The answer came again only every 1.2 s, and a task was `unavailable`
+half a second after the split, in four of six timings. That is the second sentence of the fix, which only its author has tried.
+
+Losing the hail, both letters, or all mail, for 3 to 7 s, did not break it.

@@ -60,8 +60,9 @@ or if later absences have pushed its marks out of the 65,536 that are kept. And 
 - About 13 bytes in each append and each answer, and up to three times that in a heartbeat or a vote. Eight bytes at the end of a checkpoint's books. Older backups lack them, and a restore does not read them.
 - A leader saves its state once more when it is elected. A refuted one writes its log since the last checkpoint once more.
 - A fork between two followers needs an operator, even if neither branch had been acknowledged. No snapshot ends that any more.
-- Each checkpoint and snapshot has about 13 bytes for each kept mark: 200 KB after one long absence from a busy cell, and at most about 1 MB. That was not measured. The format keeps its number: a checkpoint without marks reads as having none,
-  and by reading 06d371e passes over them.
+- Each checkpoint and snapshot has 11 bytes for each kept mark, in a young world. On real processes, 40 s of one node's absence took the busiest cell's checkpoint from 5 KB to 150 KB, with 12,679 marks.
+  They stay when the voter is back, and with all present a checkpoint adds a few. So an old, busy cell will have all 65,536: by arithmetic 0.7 to 1.3 MB, as its indexes and terms grow.
+  The format keeps its number: a checkpoint without marks reads as having none, and 06d371e passes over them.
 - Up to 1.5 MB of kept marks in a replica. Two bytes and their framing in each entry, in a field that entries have always had, so the format is the same. Entries from before name no leader.
 - The wire is 8. Each request for a piece of a snapshot comes with a small packet to each other replica.
 - A replica that keeps a branch stays on its node until an operator empties the folder.
@@ -97,5 +98,10 @@ By somebody who did not write the fix:
 - It was read, and later staged, that two leaders in one term each take the fork for their own doing. That and two more are [above](#fix). The model `witnesses` does not have their fixes.
 - **Samples and kept marks stranded no honest replica,** in 150 runs by somebody else, with 3 and 5 replicas and hardly any log retained. Three times in each, a leader or a follower was cut off under load, and came back to a snapshot: as it was, after another's reboot, with an old disk, or after a `recover` that had given it up.
 - Entries now name their proposer. On real processes under load, this build went on from the folders of 06d371e, and that build from this one's (`stage.py older_wire`, seeds 61001 and 61002). That found [refused-for-a-past-build](refused-for-a-past-build.md).
+- **Marks in checkpoints were tried on real processes,** under the independent check's load and judge. Three nodes went from 06d371e to this build, back, and forward again, once by full stops and once by crashes. One node was away for 25 or 40 s
+  before the way back, and the old build then served checkpoints that had up to 2,410 marks. Each build's `restore --check` took the other's backups. `operate.py` passed twice with `recover` in place and a restore, one of them by 06d371e.
+  `backup --salvage` after a `recover` gave a backup that both builds found whole. It was not restored.
+- **Inherited marks stranded no honest replica,** in 400 simulated runs with 3 and 5 replicas and 7,000 snapshots, half of them with the fix of [forks across terms](fork-across-terms.md). Four times in each, a replica was cut off under load, and came back:
+  after the others' restart, after their reboot and muster, with an old disk or a short log, or after a `recover` that had given it up. These tests were not kept.
 - **The last copy was erased when its cell was retired,** though its replica had noted the fork: the map's word was enough. It now stays, and says why. `a_forgotten_branch_is_kept_though_its_cell_is_retired` failed first.
   By reading, a replica that is away until then has nobody left to compare with, and is still erased.
