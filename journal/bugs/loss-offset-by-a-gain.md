@@ -1,5 +1,7 @@
 # `loss-offset-by-a-gain`: a write dropped an unknown field, if a field of that name was filled in nearby
 
+**Narrowed.** [One rare shape](#what-is-left) still loses the field.
+
 ## How it showed
 
 While [`renamed-out-of-sight`](renamed-out-of-sight.md) was being fixed. A newer build moves `level` from the variant `Belt` to the variant `Ring`, and stores a list with one of each. The older build changed another field of
@@ -63,4 +65,17 @@ Then 40,000 random trees of sets, tuples and maps were changed, of tagged varian
 
 Of the untagged ones, 2,170 that had nothing to lose were `wrong_type`, before and after. Such a change to an untagged enum needs a new version.
 
-By reading, one case is left: a collection that cannot be read in part, with two untagged variants that are stored with the same names, of which only one reads the field. Nobody else has tried the groups.
+**A sixth attempt was aimed at games with one build.** 4,000 random objects were each changed three times and read back. They held enums of every tagging, `HashSet`s, `HashMap`s, tuples, skipped and flattened fields, `Ref`s, NaN, and ids that are made from strings. None was refused or misread.
+
+But a `deserialize_with` that took the second item of a list, and capped a number in it, panicked when it was given one group alone. A build's own task was refused as `panicked`.
+Such a panic now only means that the group cannot be read alone: `a_conversion_may_panic_at_a_list_that_the_game_never_stores`, whose case failed before. Nobody else has tried that change.
+By reading, the trials of [`renamed-out-of-sight`](renamed-out-of-sight.md) also shorten lists, and a panic there still refuses the task.
+
+## What is left
+
+A set must have three items, and its variants are untagged and told apart through aliases. It holds a belt with no level, a belt with one, and a ring with one, which this build does not know. A change to another field loses the ring's level.
+The last two are stored with the same names, so they are one group. That cannot be read alone, and the belt minds nonsense under `level`, which hides that the ring does not.
+`an_unknown_field_is_kept_among_untagged_variants_that_cannot_be_read_in_part` is expected to fail. A new version of the object avoids it.
+
+**To give the nonsense to one struct at a time was built,** and kept the level. But it reads the whole object again for each struct. To change a list of 500 items in 8.6 KB, which had lost nothing, took 384 ms in a debug build against 14.
+That is a runaway, and grows with the square of the size, so it was left out. A limit on those reads was not built. Beyond it, the field would still be lost, or one that has lost nothing be frozen for good.
