@@ -71,7 +71,9 @@ impl World {
             let cell = doubted(world).into_iter().find(|&cell| !has_cause(world, cell))?;
             Some(format!("the roll of cell {cell} stays doubted"))
         });
-        if doubted(self).is_empty() {
+        // A survey takes time. A late hello can meanwhile call a muster that comes to nothing, but silences the cell.
+        let asked = doubted(self);
+        if asked.is_empty() {
             return;
         }
         let dead = self.cluster.nodes.iter().filter(|node| node.retired).map(|node| node.machine.id);
@@ -79,7 +81,7 @@ impl World {
         for cell in wrecks.iter().map(|it| it.cell) {
             self.cluster.env.coverage.count("sim_doubts_ended_by_an_operator");
             assert!(
-                has_cause(self, cell),
+                asked.contains(&cell),
                 "cell {cell} needs `recover` for no good reason{}",
                 self.describe()
             );
