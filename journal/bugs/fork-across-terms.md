@@ -53,3 +53,19 @@ A branch that [no kept mark overlaps](resumed-leader-forks-its-log.md#what-is-le
 
 - `forked_logs` passed on real processes, once with each `--how`: the fork was reported, also after a reboot of all, and `recover` gave back the old branch whole.
 - 2,800 seeds passed, 700 from each of four ranges, and none reported a fork that was not there.
+
+**A second person broke it twice,** in the simulator. Both tests are in `branches.rs`. Without the repairs each ended in "the branch has been erased".
+
+- **The replica had lost its seat, and its branch was the longer.** The leader could not compare the commit in its hello, and had it erased. A leader now dismisses nobody who knows of a commit beyond its own. It sends a sample instead,
+  and the replica notes that it is stranded: `the_longer_branch_is_not_erased_for_having_lost_its_seat`.
+- **`recover` was run with a survivor of each branch.** It succeeded, and the later term won, since commits of an earlier era are not compared. A replica that sees a fork now joins a decree's muster only if the decree leaves the other out.
+  So `recover` gives up and points to `status`, and the operator must empty one side first: `recover_does_not_choose_between_survivors_of_two_branches`.
+  By reading, it still chooses the later term if the two see no fork, as when no survivor of that branch knows of a commit on it.
+
+No honest cell reported a fork in these runs, which were not kept:
+
+- 120 foundings of a world with 1 to 4 replicas, with crashes, power cuts and a minority of emptied disks. All settled.
+- 120 more, with any number of emptied disks. One did not settle. It had one replica, whose only disk could be emptied, and it was not looked into.
+- 24 runs with 2 to 4 replicas, each with two recoveries from a lone survivor, after which the lost nodes returned.
+
+Only read, with nothing found: entries of 06d371e, a pending snapshot, a restore, and the founding of a new cell in an open world.

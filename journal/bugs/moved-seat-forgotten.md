@@ -86,6 +86,9 @@ About 2,300 got that far, and in about 500 the cell went on before all nodes wer
 Three runs showed a stall, which is fixed with [erased-holder-taken-for-a-lost-disk](erased-holder-taken-for-a-lost-disk.md). Two more stalled only because the simulator tells maps apart by their versions, and had given one out twice.
 A test of `recover` beside a forgotten node found [unasked-node-erased](unasked-node-erased.md).
 
+**Another person** looked at the rule that nobody is promoted during a doubt. In 40 runs etcd was wiped at a random moment of a replacement, a drain or a reboot, and each time the doubt ended and the cell had three voters again. That test was not kept.
+By reading, a doubt ends with a new roll in the log, which needs the same majority as a promotion would. `recover` on a doubted cell that has all its nodes goes on from the best log of all, unless [the logs have forked](fork-across-terms.md#attempts-to-break-it). That it now refuses.
+
 ## In the model
 
 The two rules for learners are `count-the-learners` and `keep-stood-in`, with `--newcomers`. Each loss takes about 25 steps on five nodes, which is too deep for a search from the start. So its test gives the steps up to the

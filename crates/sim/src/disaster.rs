@@ -103,6 +103,13 @@ impl World {
         self.recovers(wrecks)
     }
 
+    /// `recover` gives up after ten seconds without progress.
+    pub fn tries_to_recover(&mut self, lost: Vec<NodeId>) -> Result<Verdict, String> {
+        let (wrecks, patience) = (self.surveys(lost)?, std::time::Duration::from_secs(10));
+        let run = self.start_tool(async move |terminal| recover(&terminal, &wrecks, patience).await);
+        self.outcome_of("recovery", run).map_err(|error| format!("{error:#}"))
+    }
+
     /// `recover` dies as soon as this cell has been founded again.
     pub fn leave_held(&mut self, cell: CellId, lost: Vec<NodeId>) {
         let wrecks = self.surveys(lost).unwrap_or_else(|why| panic!("the survey failed: {why}"));

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::group::Group;
 use super::marks::Mark;
+use super::muster::Caller;
 use super::recovery::is_leaderless;
 use super::report::Report;
 use super::{Message, ReplicaId, Replication, Setting};
@@ -36,6 +37,11 @@ impl Fork {
     pub fn bars(&self, message: &eraftpb::Message) -> bool {
         matches!(message.get_msg_type(), MessageType::MsgRequestVote | MessageType::MsgRequestPreVote)
             && ReplicaId(message.from).node() == self.with
+    }
+
+    /// A decree chooses a branch only if it leaves the other out. In its era their commits would not be compared.
+    pub fn is_settled_by(&self, caller: &Caller) -> bool {
+        caller.decree.as_ref().is_some_and(|(decree, _)| !decree.survivors.contains(&self.with))
     }
 
     pub fn trouble(&self) -> String {
@@ -175,7 +181,7 @@ impl Replication {
         }
     }
 
-    fn send_sample(&mut self, to: NodeId, index: u64, is_answer: bool) {
+    pub(super) fn send_sample(&mut self, to: NodeId, index: u64, is_answer: bool) {
         let Some(mark) = self.group.marks.recall(index) else { return };
         let (leader, committed) = (self.group.log().leader_in(mark.at.term), self.group.committed());
         let commit = self

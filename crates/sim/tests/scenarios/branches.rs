@@ -4,7 +4,7 @@ use unzoned_cell::NodeId;
 use unzoned_sim::{Cut, Fault, MS, SECOND, Setup};
 
 use crate::forks::{is_forked, restart};
-use crate::one_death::{all, reboot};
+use crate::one_death::{N4, all, reboot, with_a_spare};
 use crate::restarts::seats;
 use crate::stage::{A, Stage};
 
@@ -17,15 +17,16 @@ struct Plot {
     dies: bool,
     /// The others drop their logs, so that it is offered a snapshot.
     log_moves_on: bool,
+    has_spare: bool,
 }
 
-const CUT_OFF: Plot = Plot { old: 10, new: 20, dies: false, log_moves_on: false };
+const CUT_OFF: Plot = Plot { old: 10, new: 20, dies: false, log_moves_on: false, has_spare: false };
 const DEAD: Plot = Plot { dies: true, ..CUT_OFF };
 
 /// `meanwhile` comes before the branches meet. It gets the cell's seats, of which the first has the old branch.
 fn branch(plot: Plot, meanwhile: impl Fn(&mut Stage, [NodeId; 3])) {
     for seed in 0..2 {
-        let mut setup = Setup::quiet(seed, 3, 3);
+        let mut setup = if plot.has_spare { with_a_spare(seed) } else { Setup::quiet(seed, 3, 3) };
         if plot.log_moves_on {
             (setup.cell.checkpoint_bytes, setup.cell.retained_log_bytes) = (20_000, 0);
         }
@@ -91,6 +92,30 @@ pub fn commits_of_an_earlier_term_are_not_replaced_by_a_snapshot() {
     for plot in [CUT_OFF, DEAD] {
         branch(Plot { new: 300, log_moves_on: true, ..plot }, |_, _| {});
     }
+}
+
+/// The leader's log is too short to be compared with its hello.
+#[test]
+fn the_longer_branch_is_not_erased_for_having_lost_its_seat() {
+    branch(Plot { old: 30, new: 1, has_spare: true, ..DEAD }, |stage, [keeper, second, _]| {
+        all(stage, [Fault::EtcdDown(false), Fault::Start(N4)]);
+        stage.until("a replacement", |world| !world.cluster.map().cells[&A].needs(keeper));
+        stage.run_for(5 * SECOND);
+        assert!(stage.cluster.log_end(second, A).unwrap().1 < 30);
+    });
+}
+
+#[test]
+fn recover_does_not_choose_between_survivors_of_two_branches() {
+    branch(DEAD, |stage, [keeper, _, behind]| {
+        stage.apply(Fault::PowerCut(behind));
+        stage.heal_all();
+        all(stage, [Fault::EtcdDown(false), Fault::Start(keeper)]);
+        stage.run_for(5 * SECOND);
+        let outcome = stage.tries_to_recover(vec![behind]);
+        assert!(outcome.as_ref().is_err_and(|it| it.contains("see `status`")), "{outcome:?}");
+        stage.apply(Fault::Start(behind));
+    });
 }
 
 /// Nothing on its disk says that the entry has committed. See journal/bugs/fork-across-terms.md.
