@@ -43,14 +43,12 @@ Three more ways of losing that last copy were then staged, and each did lose it.
 
 ## What is left
 
-**A branch that is all of a term of its own is still replaced in silence.** By reading, so is one that no kept mark overlaps. That happens if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
+**A branch of an earlier term is still replaced in silence if its replica [does not know that it committed](fork-across-terms.md#what-is-left).** By reading, so is one that no kept mark overlaps. That happens if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
 or if later absences have pushed its marks out of the 65,536 that are kept. And the first of two leaders still gives way if the other replica has no entry of that term left to name its leader.
 
 **No cure is complete.**
 
-- *A branch that is all of a term of its own.* A node is elected by a voter, commits with it, and crashes. The voter goes back, and on with the third in a later term. In a second run the voter never got those entries, and nothing went back.
-  The disks are the same in both, since a commit is not written down. In the second Raft must replace the entries, as after any failover, so it does in the first. Writing each commit down before it is answered would add a sync to every task,
-  and still not help if only a follower has the branch.
+- *A branch of an earlier term* looks like any tail that a deposed leader has left, [unless something says that it committed](fork-across-terms.md).
 - *A fork can begin at any entry that the others did not see acknowledged,* and the resumed process does not know that it has begun one. So a record of terms, proposers or processes is the same on both branches.
   It takes a digest for each such entry, and any bound on those leaves a branch that is not recognised.
 - To refuse every snapshot that cannot be shown to be harmless would need an operator for each honest node that was long away. To set the old data aside instead would double the disk that each such node needs, and a bound on
@@ -62,8 +60,9 @@ or if later absences have pushed its marks out of the 65,536 that are kept. And 
 - About 13 bytes in each append and each answer, and up to three times that in a heartbeat or a vote. Eight bytes at the end of a checkpoint's books. Older backups lack them, and a restore does not read them.
 - A leader saves its state once more when it is elected. A refuted one writes its log since the last checkpoint once more.
 - A fork between two followers needs an operator, even if neither branch had been acknowledged. No snapshot ends that any more.
-- Each checkpoint and snapshot has about 13 bytes for each kept mark: 200 KB after one long absence from a busy cell, and at most about 1 MB. That was not measured. The format keeps its number: a checkpoint without marks reads as having none,
-  and by reading 06d371e passes over them.
+- Each checkpoint and snapshot has 11 bytes for each kept mark, in a young world. On real processes, 40 s of one node's absence took the busiest cell's checkpoint from 5 KB to 150 KB, with 12,679 marks.
+  They stay when the voter is back, and with all present a checkpoint adds a few. So an old, busy cell will have all 65,536: by arithmetic 0.7 to 1.3 MB, as its indexes and terms grow.
+  The format keeps its number: a checkpoint without marks reads as having none, and 06d371e passes over them.
 - Up to 1.5 MB of kept marks in a replica. Two bytes and their framing in each entry, in a field that entries have always had, so the format is the same. Entries from before name no leader.
 - The wire is 8. Each request for a piece of a snapshot comes with a small packet to each other replica.
 - A replica that keeps a branch stays on its node until an operator empties the folder.
@@ -72,7 +71,7 @@ or if later absences have pushed its marks out of the 65,536 that are kept. And 
 
 - `a_forgotten_branch_is_kept_though_its_replica_returns_after_the_log_has_moved_on`, `..._is_no_longer_needed` and `neither_of_two_leaders_in_one_term_takes_the_fork_for_its_own_doing` failed before their fixes.
 - So did `a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted`, `..._every_answer_to_its_mark_is_lost` and `..._none_of_the_cells_disks_has_seen_the_fork`.
-- **Expected to fail:** `a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own`.
+- `a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own` failed until [fork-across-terms](fork-across-terms.md) was fixed. **Expected to fail:** `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`.
 - `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones` was the expected failure, and passes unchanged.
 - `scenarios/forks.rs` has the other cases: restarted followers, with and without checkpoints, a later term, a muster, a follower that has only heard, and two followers on different branches. `planted.rs` demands that they fail with `trust-term-and-index`.
 - The seeds from 790,000,000,000 resume a process under load, and catch that planted bug. Every seed now checks, from the disks, that no two replicas apply different entries of one term and index.
@@ -99,3 +98,10 @@ By somebody who did not write the fix:
 - It was read, and later staged, that two leaders in one term each take the fork for their own doing. That and two more are [above](#fix). The model `witnesses` does not have their fixes.
 - **Samples and kept marks stranded no honest replica,** in 150 runs by somebody else, with 3 and 5 replicas and hardly any log retained. Three times in each, a leader or a follower was cut off under load, and came back to a snapshot: as it was, after another's reboot, with an old disk, or after a `recover` that had given it up.
 - Entries now name their proposer. On real processes under load, this build went on from the folders of 06d371e, and that build from this one's (`stage.py older_wire`, seeds 61001 and 61002). That found [refused-for-a-past-build](refused-for-a-past-build.md).
+- **Marks in checkpoints were tried on real processes,** under the independent check's load and judge. Three nodes went from 06d371e to this build, back, and forward again, once by full stops and once by crashes. One node was away for 25 or 40 s
+  before the way back, and the old build then served checkpoints that had up to 2,410 marks. Each build's `restore --check` took the other's backups. `operate.py` passed twice with `recover` in place and a restore, one of them by 06d371e.
+  `backup --salvage` after a `recover` gave a backup that both builds found whole. It was not restored.
+- **Inherited marks stranded no honest replica,** in 400 simulated runs with 3 and 5 replicas and 7,000 snapshots, half of them with the fix of [forks across terms](fork-across-terms.md). Four times in each, a replica was cut off under load, and came back:
+  after the others' restart, after their reboot and muster, with an old disk or a short log, or after a `recover` that had given it up. These tests were not kept.
+- **The last copy was erased when its cell was retired,** though its replica had noted the fork: the map's word was enough. It now stays, and says why. `a_forgotten_branch_is_kept_though_its_cell_is_retired` failed first.
+  By reading, a replica that is away until then has nobody left to compare with, and is still erased.

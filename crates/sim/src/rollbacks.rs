@@ -53,13 +53,15 @@ impl World {
     /// For when all faults have ended. After etcd has lost data, a cell may be unable to rule out that a seat has moved,
     /// or that a dead node has held a muster. Only then does an operator help, and the history must show no loss for it.
     pub(crate) fn recover_if_asked(&mut self) {
-        let says = |world: &World, cell, words| {
+        let says = |world: &World, cell, words: &str| {
             let mut replicas = world.cluster.statuses().filter(|(_, it)| it.cell == cell);
             replicas.any(|(_, it)| it.trouble.is_some_and(|it| it.contains(words)))
         };
         let has_cause = |world: &World, cell| {
-            says(world, cell, "may have been moved") && world.cluster.may_hide_a_move(cell)
-                || says(world, cell, "has lost its majority") && world.cluster.may_hide_a_muster(cell)
+            let cluster = &world.cluster;
+            let awaits = |dead| format!("has lost its majority, and waits for the nodes with ids {dead:?}");
+            says(world, cell, "may have been moved") && cluster.may_hide_a_move(cell)
+                || cluster.may_hide_a_muster(cell).is_some_and(|dead| says(world, cell, &awaits(dead)))
         };
         let doubted = |world: &World| {
             let cells = world.cluster.map().cells.iter().filter(|(_, wish)| wish.doubted);
@@ -69,7 +71,9 @@ impl World {
             let cell = doubted(world).into_iter().find(|&cell| !has_cause(world, cell))?;
             Some(format!("the roll of cell {cell} stays doubted"))
         });
-        if doubted(self).is_empty() {
+        // A survey takes time. A late hello can meanwhile call a muster that comes to nothing, but silences the cell.
+        let asked = doubted(self);
+        if asked.is_empty() {
             return;
         }
         let dead = self.cluster.nodes.iter().filter(|node| node.retired).map(|node| node.machine.id);
@@ -77,7 +81,7 @@ impl World {
         for cell in wrecks.iter().map(|it| it.cell) {
             self.cluster.env.coverage.count("sim_doubts_ended_by_an_operator");
             assert!(
-                has_cause(self, cell),
+                asked.contains(&cell),
                 "cell {cell} needs `recover` for no good reason{}",
                 self.describe()
             );
@@ -97,8 +101,10 @@ impl Cluster {
     fn may_hide_a_move(&self, cell: CellId) -> bool {
         let Some(wish) = self.map().cells.get(&cell).filter(|it| it.doubted) else { return false };
         let statuses = Vec::from_iter(self.statuses().map(|(_, it)| it).filter(|it| it.cell == cell));
-        let is_short = |voters: usize| (1..wish.seats.len()).contains(&voters);
-        let lacks_a_voter = statuses.iter().any(|it| !it.vacant.is_empty() || is_short(it.voters.len()));
+        let replicas = wish.seats.len();
+        let newest = statuses.iter().filter(|it| it.has_data).max_by_key(|it| it.applied);
+        let lacking = newest.map_or(0, |it| replicas.saturating_sub(it.voters.len()));
+        let lacks_a_voter = lacking > 0 || statuses.iter().any(|it| !it.vacant.is_empty());
         let has_voted =
             |id| self.have_had.contains(&(cell, id)) && statuses.iter().any(|it| it.voters.contains(&id));
         let is_blank =
@@ -110,26 +116,23 @@ impl Cluster {
                 || self.node(**id).forgetful
                 || statuses.iter().any(|it| it.vacant.contains(id))
         };
-        let replicas = wish.seats.len();
-        let newest = statuses.iter().filter(|it| it.has_data).max_by_key(|it| it.applied);
-        let lacking = newest.map_or(0, |it| replicas.saturating_sub(it.voters.len()));
         erased.max(lacking) + others.iter().filter(is_unproved).count().min((replicas - 1) / 2) > replicas / 2
     }
 
-    /// Whether the cell has a right to wait for a node that is dead for good: it has a majority only with a voter that
+    /// The nodes that are dead for good, if the cell has a right to wait for them: it has no majority without a voter that
     /// had been struck off. See journal/bugs/forgotten-muster.md.
-    fn may_hide_a_muster(&self, cell: CellId) -> bool {
-        let Some(wish) = self.map().cells.get(&cell).filter(|it| it.doubted) else { return false };
+    fn may_hide_a_muster(&self, cell: CellId) -> Option<Vec<u16>> {
+        let wish = self.map().cells.get(&cell).filter(|it| it.doubted)?;
         let statuses = self.statuses().map(|(_, it)| it).filter(|it| it.cell == cell);
-        let Some(best) = statuses.max_by_key(|it| it.applied) else { return false };
+        let best = statuses.max_by_key(|it| it.applied)?;
         let has_vote = |&&id: &&NodeId| {
             let node = self.node(id);
             !(node.retired || node.rebooted || node.forgetful)
         };
         let sound = Vec::from_iter(best.voters.iter().filter(has_vote));
         let counted = sound.iter().filter(|id| !best.vacant.contains(id)).count();
-        let awaits_the_dead = wish.roll.nodes.iter().any(|&id| self.node(id).retired);
-        awaits_the_dead && counted < sound.len() && 2 * counted <= best.voters.len()
+        let dead = Vec::from_iter(wish.roll.nodes.iter().filter(|&&id| self.node(id).retired).map(|id| id.0));
+        (!dead.is_empty() && counted < sound.len() && 2 * counted <= best.voters.len()).then_some(dead)
     }
 
     pub fn copy_machine(&mut self, id: NodeId) -> MachineCopy {
