@@ -36,7 +36,7 @@ So a task cost 7% more CPU, and the slowest 1% took about half as long again. **
 
 Measured once each, on a crowded machine:
 
-- The store writes about 1.5 times the bytes, since [large values stay in its tables](bugs/garbage-never-collected.md). To delete an object, or move it away, [writes half of its size](bugs/garbage-never-collected.md#deletions-weighed-nothing). The store also [scrubs](bugs/rot-goes-unnoticed.md) at up to 8 MiB a second.
+- The store writes about 1.5 times the bytes, since [large values stay in its tables](bugs/garbage-never-collected.md). To delete an object, or move it away, [writes half of its size](bugs/garbage-never-collected.md#deletions-weighed-nothing). Short-lived objects with rising names [write a quarter to a half more](bugs/stranded-deletions.md#what-it-cost) on top of that. The store also [scrubs](bugs/rot-goes-unnoticed.md) at up to 8 MiB a second.
 - Each update of a feed is [about two bytes longer](bugs/numbers-given-twice.md).
 - A node [hashes a key's text](bugs/colliding-names.md) at each lookup, and not once. That was not timed.
 - A `create` of a name that is not at hand [ends the attempt](bugs/zombie-create.md). A thousand of them take 6.6 s in a debug build, against 15 ms, unless they are prefetched.
@@ -76,7 +76,8 @@ Measured once each, on a crowded machine:
 - A lead [does not go back to its place](bugs/handover-restarts-snapshot.md) while a snapshot is pulled from it.
 - A node is [not ready](bugs/ready-too-early.md) while it takes on a replica, so a load balancer must not go by `/readyz`.
 - A node that returns from off the roll, or a spare in its place, [gets its vote](bugs/death-and-reboot.md#what-it-cost) about 0.4 s later.
-- Logs that have [forked across terms](bugs/fork-across-terms.md) now wait for an operator too, where the later term used to win. Each entry is a byte or two longer, and a hello has one more mark.
+- With advances, [a hail and its answer](bugs/hail-comes-late.md) are sent again every 150 ms until they get through.
+- Logs that have [forked across terms](bugs/fork-across-terms.md) now wait for an operator too, where the later term used to win. Each entry is a byte or two longer, and a hello has one more mark. `recover` fails while two survivors report a fork with each other.
 - A replica with the last copy of [a forked log](bugs/resumed-leader-forks-its-log.md) is not erased when it loses its seat. Each entry is a few bytes longer, and a replica keeps up to 1.5 MB of marks for absent voters, which also go into each checkpoint and snapshot.
 
 ## Compatibility
@@ -97,6 +98,5 @@ Measured once each, on a crowded machine:
 - An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one. So does any build for an unknown field in [most flattened structs](bugs/renamed-out-of-sight.md), or one that [may belong to an earlier untagged variant](bugs/untagged-falls-through.md#what-it-cost). An alias in untagged variants that only a value tells apart is good for about 4,000 different items in one object.
 - An object that is not cached yet is [decoded twice](bugs/two-panics-in-drop.md#what-it-cost), unless it has nothing to drop. So a task that reads many starts again for each 2 MiB of them.
 - A tagged, untagged or flattened part whose values are converted as they are read takes [about 0.4 ms a KB](bugs/loss-offset-by-a-gain.md#attempts-to-break-it) in a debug build, until it is written again. A large `HashSet` of different variants takes [twice as long](bugs/comparison-runs-away.md#what-it-cost).
-- A change to an object in which a map or a string is made into another type, if only a newtype, takes [two to five times as long](bugs/converted-by-hand.md#what-it-cost) to encode and check.
 - An older build refuses a field that was added to a struct which is [made from JSON](bugs/untagged-falls-through.md#attempts-to-break-it).
 - A game with an allocator of its own [must wrap it](bugs/runaway-holds-allocator.md), or its nodes do not start.
