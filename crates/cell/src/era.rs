@@ -93,7 +93,8 @@ impl Origin {
             (Era::of(last.term), self.after.last().and_then(|it| it.0.checked_sub(FLOOR_PLACE)));
         let floor =
             |it: u64| Position { term: era.first_term() + (it >> INDEX_BITS), index: it % (1 << INDEX_BITS) };
-        self.after.contains(&Era(FLOOR_ERA | era.0)) && place.is_some_and(|it| last <= floor(it))
+        let is_of_their_era = self.after.contains(&Era(FLOOR_ERA | era.0));
+        last.index == 0 || is_of_their_era && place.is_some_and(|it| last <= floor(it))
     }
 
     pub(crate) fn earlier_eras(&self) -> impl Iterator<Item = Era> {

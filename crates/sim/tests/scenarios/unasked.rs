@@ -6,7 +6,7 @@
 use unzoned_cell::NodeId;
 use unzoned_sim::{Cut, Damage, ETCD, Fault, SECOND, Setup};
 
-use crate::one_death::{N1, N2, N3, N4, all, must_go_on, status, with_a_spare};
+use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, status, with_a_spare};
 use crate::stage::{A, Stage};
 
 const N5: NodeId = NodeId(5);
@@ -32,6 +32,13 @@ fn forget_the_newcomers(mut stage: Stage) -> Stage {
 
 fn five_nodes() -> Stage {
     Stage::new(Setup { nodes: 5, ..with_a_spare(0) })
+}
+
+fn lose_two_disks(stage: &mut Stage) {
+    all(stage, [N2, N3].map(|it| Fault::Damage(it, Damage::Empty)));
+    assert!(stage.recovers_in_place(vec![N2, N3]));
+    all(stage, [N2, N3].map(Fault::Start));
+    stage.settle();
 }
 
 /// The fourth node comes back, and hears of the new era before it hears of any map.
@@ -64,10 +71,7 @@ fn so_it_does_while_the_cell_is_held() {
 #[test]
 fn so_it_does_though_an_earlier_recovery_is_known_to_have_come_first() {
     let mut stage = five_nodes();
-    all(&mut stage, [N2, N3].map(|it| Fault::Damage(it, Damage::Empty)));
-    assert!(stage.recovers_in_place(vec![N2, N3]));
-    all(&mut stage, [N2, N3].map(Fault::Start));
-    stage.settle();
+    lose_two_disks(&mut stage);
     let stage = &mut forget_the_newcomers(stage);
     assert!(stage.recovers_in_place(vec![N2, N3]));
     must_keep_its_data(stage);
@@ -103,5 +107,42 @@ fn a_disk_that_has_nothing_which_the_survivors_lacked_joins_by_itself() {
     assert!(stage.recovers_in_place(vec![N3, N5]));
     stage.apply(Fault::Damage(N4, Damage::OldCopy));
     all(stage, [N3, N4, N5].map(Fault::Start));
+    stage.finish();
+}
+
+/// It has a term of the first recovery's era, so a lost replica of that era tells it to stop.
+#[test]
+fn so_does_a_learner_that_was_still_blank_at_a_second_recovery() {
+    let stage = &mut Stage::new(with_a_spare(0));
+    lose_two_disks(stage);
+    keep_blank(stage, N4, A);
+    all(stage, [Fault::Start(N4), Fault::Resize(N4, 1), Fault::Drain(N3, true)]);
+    stage.until("a learner", |world| status(world, N4, A).is_some_and(|it| it.leader.is_some()));
+    all(stage, [N2, N3].map(Fault::Crash));
+    let only = Some(format!("cell: {A:?}, message: CellMessage(Replication"));
+    stage.cut(Cut { only, ..Cut::between(&[N1], &[N4]) });
+    assert!(stage.recovers_in_place(vec![N2, N3]));
+    stage.cut(Cut { only: Some("GivenUp".into()), ..Cut::between(&[N1], &[N2, N3]) });
+    all(stage, [N2, N3].map(Fault::Start));
+    stage.until("it to stop", |world| status(world, N4, A).is_none_or(|it| is_stopped(it.trouble)));
+    stage.heal_all();
+    stage.run_for(20 * SECOND);
+    assert!(stage.cluster.has_data(N4, A), "{:?}", status(stage, N4, A).map(|it| it.trouble));
+}
+
+fn is_stopped(trouble: Option<String>) -> bool {
+    trouble.is_some_and(|it| it.contains("keeps its data"))
+}
+
+/// An origin knows only where the log of the era before it ended.
+#[test]
+fn a_disk_from_before_two_recoveries_waits_for_an_operator_to_empty_it() {
+    let stage = &mut Stage::new(with_a_spare(0));
+    stage.apply(Fault::BackUp(N1));
+    (0..2).for_each(|_| lose_two_disks(stage));
+    all(stage, [Fault::Damage(N1, Damage::OldCopy), Fault::Start(N1)]);
+    must_go_on(stage, A, N2);
+    assert!(status(stage, N1, A).is_some_and(|it| is_stopped(it.trouble)));
+    all(stage, [Fault::Damage(N1, Damage::Empty), Fault::Start(N1)]);
     stage.finish();
 }
