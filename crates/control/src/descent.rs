@@ -132,7 +132,6 @@ impl ClusterMap {
             map.terms.format = map.terms.format.max(other.terms.format);
             map.ancestry.writes.extend(&other.ancestry.writes);
             map.ancestry.foundings.extend(&other.ancestry.foundings);
-            map.ancestry.eras.extend(&other.ancestry.eras);
         }
         Ok(map.put_back(Some(other)))
     }
@@ -222,6 +221,11 @@ impl ClusterMap {
             if is_behind {
                 self.ancestry.abandoned.remove(&cell);
                 self.ancestry.abandoned.extend(other.ancestry.abandoned.get(&cell));
+            }
+            // A cell that is retired in one history has handed over nothing of the other's era.
+            let [era, their_era] = [&*self, other].map(|map| map.ancestry.eras.get(&cell).copied());
+            if era != their_era {
+                self.ancestry.eras.insert(cell, if is_behind { their_era } else { era }.unwrap_or_default());
             }
             let Some(mut wish) = wish else { continue };
             if let Some(mut older) = older {
@@ -354,6 +358,19 @@ mod tests {
             let Wish { holders, roll, .. } = map.cells[&cell].clone();
             assert_eq!((holders, roll.nodes), (nodes(&[1]), nodes(&[1, 2, 3, 4, 5])));
         });
+    }
+
+    /// Its replicas are erased if they are of that era.
+    #[test]
+    fn a_retired_cell_keeps_the_era_in_which_it_was_retired() {
+        let (cell, saved) = (CellId(0), opened());
+        let recover = |era| write(&saved, |map| map.cells.get_mut(&cell).unwrap().era = Era(era));
+        for (retired_in, lives_in) in [(7, 6), (6, 7), (0, 6), (7, 0)] {
+            let retired = write(&recover(retired_in), |map| _ = map.cells.remove(&cell));
+            reconciled(&retired, &recover(lives_in), |map| {
+                assert_eq!(Vec::from_iter(map.recovered()), [(cell, Era(retired_in))]);
+            });
+        }
     }
 
     #[test]
