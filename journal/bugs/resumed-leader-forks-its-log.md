@@ -46,6 +46,8 @@ Three more ways of losing that last copy were then staged, and each did lose it.
 **A branch of an earlier term is still replaced in silence if its replica [does not know that it committed](fork-across-terms.md#what-is-left).** By reading, so is one that no kept mark overlaps. That happens if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
 or if later absences have pushed its marks out of the 65,536 that are kept. And the first of two leaders still gives way if the other replica has no entry of that term left to name its leader.
 
+**A replica that is away until its cell has been retired is erased,** since nobody is left to compare logs with. The expected failure is `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired`.
+
 **No cure is complete.**
 
 - *A branch of an earlier term* looks like any tail that a deposed leader has left, [unless something says that it committed](fork-across-terms.md).
@@ -104,4 +106,4 @@ By somebody who did not write the fix:
 - **Inherited marks stranded no honest replica,** in 400 simulated runs with 3 and 5 replicas and 7,000 snapshots, half of them with the fix of [forks across terms](fork-across-terms.md). Four times in each, a replica was cut off under load, and came back:
   after the others' restart, after their reboot and muster, with an old disk or a short log, or after a `recover` that had given it up. These tests were not kept.
 - **The last copy was erased when its cell was retired,** though its replica had noted the fork: the map's word was enough. It now stays, and says why. `a_forgotten_branch_is_kept_though_its_cell_is_retired` failed first.
-  By reading, a replica that is away until then has nobody left to compare with, and is still erased.
+  A replica that is away until then is [still erased](#what-is-left).

@@ -25,7 +25,7 @@ The operator [chooses a side](../../docs/operations.md#when-etcd-has-lost-its-da
 
 ## What it cost
 
-- Such a replica needs an operator. So does a node that only an earlier `recover` named, or one of 06d371e's, and any node whose map names an unknown holder.
+- Such a replica needs an operator. So does a disk from before the last two recoveries, however little it has, a node that only an earlier `recover` named, or one of 06d371e's, and any node whose map names an unknown holder.
 - By reading, its node may be given a seat in that cell meanwhile, which stays empty, and which a muster waits for.
 - A replica that was given up is erased one tick and a round trip later, and only once it reaches a replica of the new era.
 - The question carries the end of the log, in wire 8. The origin's new facts are stored among its eras, as numbers that no era can have, so the format is the same. The map has one more field, once a cell has been recovered.
@@ -36,7 +36,7 @@ The cell still goes on without those commits, since the operator has said so. Th
 
 ## Tests
 
-- `scenarios/unasked.rs`. Four of its five failed first.
+- `scenarios/unasked.rs`. Five of its seven failed first.
 - On real processes, `a_node_that_recover_could_not_ask_stops_and_keeps_its_data` failed first with three erased replicas. It ends by choosing the newcomers' side, and reads their commit back.
   `it_keeps_its_data_without_its_maps_too_even_that_of_a_cell_which_has_been_retired_since` failed first for the retired cell.
 - `a_map_is_not_joined_with_one_in_which_recover_has_never_heard_of_a_holder` (`control`) has both orders, a long absence, and three pairs of maps that must still be joined.
@@ -51,6 +51,22 @@ The cell still goes on without those commits, since the operator has said so. Th
 - when the cell had been retired since;
 - when it was the true disk of a node that had survived with an old copy. That broke a draft which gave up the survivors' nodes too.
 
-The rest of the fix is theirs, and nobody else has attacked it. 1,500 seeds with backups, `recover` or rollbacks passed with it, and so did the stages `second_recovery`, `rivals` and `lost_majority_returns`.
+The rest of the fix is theirs. 1,500 seeds with backups, `recover` or rollbacks passed with it, and so did the stages `second_recovery`, `rivals` and `lost_majority_returns`.
 
 By reading, `check_recovery_knew_of` stops an honest node only if its map names a holder that the other has forgotten. That takes 1,000 later drains, or a drain in a history that etcd has lost. The node keeps its folder.
+
+**A third person broke the rest twice.** Both are fixed, and each test failed first. Nobody else has attacked these two fixes.
+
+- **A blank learner stopped until it was restarted, and its cell stayed short.** It had a term of one recovery's era, and after a second a lost replica told it to stop. Its empty log was not of the survivors' era, so it got no answer.
+  An origin now covers an empty log (`so_does_a_learner_that_was_still_blank_at_a_second_recovery`).
+- **Joining two maps gave a retired cell the era of the history in which it still lived.** By reading, that history's replicas were then erased. It now keeps the era in which it was retired (`a_retired_cell_keeps_the_era_in_which_it_was_retired`).
+
+An honest disk from before two recoveries stops too, unless the second named its node. Its cell goes on, and is whole again once that folder is emptied (`a_disk_from_before_two_recoveries_waits_for_an_operator_to_empty_it`).
+
+The rest was only read:
+
+- The packed numbers reach neither `past_eras`, the map nor `Era::next`, which all go by terms. A second `recover` takes only the true eras of an origin, and a muster copies it whole. So an origin has one floor.
+  A `recover` by 06d371e would copy the numbers into its origin, where they still give up only what an operator has given up.
+- After terms have run over into the next era, a log that ends before that is not covered, and is kept.
+- The floor goes by Raft's rule. So if a majority of old disks had elected a leader before `recover` ran, a log with the commits which that had lost is covered, and erased.
+- `--lost` gives up an id. If a map that was put back has given that id out again, its first owner is given up too, unless a map stops it first.

@@ -396,8 +396,7 @@ fn a_forgotten_branch_is_kept_though_its_replica_is_no_longer_needed() {
     }
 }
 
-#[test]
-fn a_forgotten_branch_is_kept_though_its_cell_is_retired() {
+fn retire_a_forked_cell(has_seen_the_fork: bool) {
     fork(
         Plot { third_misses: Some("Raft"), no_heir: true, has_spare: true, ..LONGER },
         |stage, nodes, cuts| {
@@ -409,14 +408,18 @@ fn a_forgotten_branch_is_kept_though_its_cell_is_retired() {
             all(stage, [Fault::Crash(second), Fault::Heal(cuts[0]), Fault::Heal(cuts[1])]);
             let (player, list) = (stage.add_player(Some(leader)), stage.list_in(A, "later"));
             stage.commit(player, &[], &[&list]);
-            restart(stage, second);
-            stage.run_for(SECOND);
-            assert!(is_forked(stage, second));
+            if has_seen_the_fork {
+                restart(stage, second);
+                stage.run_for(SECOND);
+                assert!(is_forked(stage, second));
+            }
             all(stage, [Fault::Crash(second), Fault::Start(N4)]);
             stage.heal_all();
             stage.await_new_layout(second);
             all(stage, [leader, second].map(|it| Fault::Resize(it, 0)));
             stage.until("the cell's end", |world| world.cluster.layout().is_gone(A));
+            stage.run_for(if has_seen_the_fork { 0 } else { 5 * SECOND });
+            assert!(stage.cluster.has_data(second, A));
             stage.apply(Fault::Start(second));
             stage.run_for(10 * SECOND);
             assert!(
@@ -425,6 +428,18 @@ fn a_forgotten_branch_is_kept_though_its_cell_is_retired() {
             );
         },
     );
+}
+
+#[test]
+fn a_forgotten_branch_is_kept_though_its_cell_is_retired() {
+    retire_a_forked_cell(true);
+}
+
+/// Nobody is left to compare it with. See resumed-leader-forks-its-log.md in journal/bugs.
+#[test]
+#[should_panic(expected = "the branch has been erased")]
+fn a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired() {
+    retire_a_forked_cell(false);
 }
 
 /// A voter goes back unwitnessed, and votes twice in one term. The first of its two leaders has the only copy of a commit.
