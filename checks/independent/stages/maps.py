@@ -32,7 +32,10 @@ class Maps(Stage):
         """etcd loses its last changes, and so does one node's disk, while the node that has the last commits is paused.
 
         `how` is `restored` or `wiped` for etcd, and then `old` or `empty` for the disk. In the control etcd is unharmed.
-        A restored etcd may be `cleared` of the cluster's keys, as docs/operations.md says to."""
+        A restored etcd may be `cleared` of the cluster's keys, as docs/operations.md says to.
+
+        The third node leaves the roll just about when the pause begins. Beside an empty disk that decides what is safe, so there the pause
+        comes `soon`, and the world must go on by itself, or when that node has been `struck`, and it must wait for `recover` and lose nothing."""
         [keeper], second, [behind] = self.cast()
         etcd, folder = self.cluster.etcd, self.cluster.etcd.command[2]
         await self.kill_these([keeper])
@@ -45,7 +48,7 @@ class Maps(Stage):
         keeper.start()
         await self.must_go_on(f"{behind.name} crashed, and {keeper.name} came back")
         with self.watching(f"with {keeper.name} and {second.name} up"):
-            await asyncio.sleep(3)
+            await asyncio.sleep(1 if "soon" in how else OFF_THE_ROLL if "struck" in how else 3)
         keeper.send(signal.SIGSTOP)
         await self.kill_these([second])
         self.spoil(second, "empty, reboot" if "empty" in how else "old, reboot")
@@ -62,6 +65,10 @@ class Maps(Stage):
         with self.watching(f"with {keeper.name} paused"):
             await asyncio.sleep(15)
         keeper.send(signal.SIGCONT)
+        if "struck" in how:
+            await asyncio.sleep(5)
+            self.expect("nodes that wait", len(await self.cluster.ready(0)), len(self.nodes))
+            await self.recover_if_asked()
 
     async def machine_with_etcd_lost(self, how):
         """A power cut destroys the machine that has both etcd and a node. The others reboot, and then may need `recover`, which must lose
