@@ -397,7 +397,7 @@ fn a_forgotten_branch_is_kept_though_its_replica_is_no_longer_needed() {
     }
 }
 
-fn retire_the_cell(has_seen_the_fork: bool) {
+fn retire_a_forked_cell(has_seen_the_fork: bool) {
     fork(
         Plot { third_misses: Some("Raft"), no_heir: true, has_spare: true, ..LONGER },
         |stage, nodes, cuts| {
@@ -419,9 +419,8 @@ fn retire_the_cell(has_seen_the_fork: bool) {
             stage.await_new_layout(second);
             all(stage, [leader, second].map(|it| Fault::Resize(it, 0)));
             stage.until("the cell's end", |world| world.cluster.layout().is_gone(A));
-            let is_erased =
-                |world: &World| [leader, third, N4].iter().all(|&it| !world.cluster.has_data(it, A));
-            stage.until("the others' erasure", is_erased);
+            stage.run_for(if has_seen_the_fork { 0 } else { 5 * SECOND });
+            assert!(stage.cluster.has_data(second, A));
             stage.apply(Fault::Start(second));
             stage.run_for(10 * SECOND);
             assert!(
@@ -434,14 +433,14 @@ fn retire_the_cell(has_seen_the_fork: bool) {
 
 #[test]
 fn a_forgotten_branch_is_kept_though_its_cell_is_retired() {
-    retire_the_cell(true);
+    retire_a_forked_cell(true);
 }
 
-/// See journal/bugs/resumed-leader-forks-its-log.md.
+/// Nobody is left to compare it with. See resumed-leader-forks-its-log.md in journal/bugs.
 #[test]
 #[should_panic(expected = "the branch has been erased")]
-fn a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_has_been_retired() {
-    retire_the_cell(false);
+fn a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired() {
+    retire_a_forked_cell(false);
 }
 
 /// A voter goes back unwitnessed, and votes twice in one term. The first of its two leaders has the only copy of a commit.
