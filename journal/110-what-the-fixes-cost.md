@@ -47,7 +47,7 @@ Measured once each, on a crowded machine:
 
 - After etcd has lost its data, [a muster waits for dead nodes too](bugs/wiped-etcd-old-roll.md), until a leader has struck them off again.
 - After etcd has lost its data, a node that had been struck off [cannot take a dead one's place](bugs/forgotten-muster.md#what-it-cost): the cell waits for the dead node, or for `recover`.
-- If etcd has lost its data, one voter's disk is empty, and another voter has rebooted or [is off the roll](bugs/first-machine-taken-for-proof.md#what-it-cost), the cell [waits for `recover`](bugs/moved-seat-forgotten.md). One power cut that destroys a machine with both etcd and a node does that. So does one that costs only etcd's data, if a voter is off the roll and a newcomer is still blank, or if the cell has not grown again since an earlier `recover`, or [lacks a voter and has no learner](bugs/stranger-stands-in.md#what-it-cost). `recover` then wants every silent node of the map named in `--lost`.
+- If etcd has lost its data, one voter's disk is empty, and another voter has rebooted or [is off the roll](bugs/first-machine-taken-for-proof.md#what-it-cost), the cell [waits for `recover`](bugs/moved-seat-forgotten.md). By reading, so it does if that other has lost its identity in a muster that was cut short. One power cut that destroys a machine with both etcd and a node does that. So does one that costs only etcd's data, if a voter is off the roll and a newcomer is still blank, or if the cell has not grown again since an earlier `recover`, or [lacks a voter and has no learner](bugs/stranger-stands-in.md#what-it-cost). `recover` then wants every silent node of the map named in `--lost`.
 - If a second node of three dies while the first is being replaced, [the newcomer no longer stands in](bugs/stand-ins-forgotten.md) before the first has lost its vote.
 - Two replicas whose [logs have forked](bugs/resumed-leader-forks-its-log.md) wait for an operator, unless one of them made the fork. Each replica hashes each entry once, and a message has a mark of about 13 bytes, or up to three.
 - A new connection between nodes [waits for a read from etcd](bugs/memory-goes-back.md): 250 ms if etcd is silent, at most once in 10 s. So if it is cut before its first receipt, the search for a relay begins 300 ms later.
@@ -84,6 +84,8 @@ Measured once each, on a crowded machine:
 
 - The format is 6 and the wire 8. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
   Nor is there one from 06d371e, whose wire is 7. Its folders are read after [a full stop](../docs/upgrading.md#from-an-earlier-wire).
+- A node's first record in etcd is [a few bytes longer](bugs/refused-for-a-past-build.md#what-it-cost). After a full stop, nodes of 06d371e must be started one after another.
+- A game's own table of `Ref`s has [no protection from names that collide](bugs/salted-references.md#what-it-cost), as before.
 - `node` [founds a world](bugs/second-world.md) only by `found` or with `--initial-nodes`.
 - Each packet between nodes has up to 13 more bytes for each cell that it names, and the map [remembers every birth](bugs/forked-map.md), at about 20 bytes for each cell that there has ever been, or 10 when it is packed. So a world [may bear 60,000 cells](bugs/map-outgrows-etcd.md) in its life.
 - Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.

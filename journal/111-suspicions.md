@@ -29,7 +29,7 @@ The review of fc20509 left suspicions that nobody had reproduced, and a list of 
 
 | the suspicion | why not |
 |---|---|
-| If etcd goes back, a replica may expect a vote that it will never count, and call no muster | `a_cell_elects_or_musters_though_etcd_has_gone_back_behind_its_log` stages it with etcd wiped, and restored in silence. The cell goes on. |
+| If etcd goes back, a replica may expect a vote that it will never count, and call no muster | `a_cell_elects_or_musters_though_etcd_has_gone_back_behind_its_log` stages it with etcd wiped, and restored in silence. After the restore the cell goes on. After the wipe it did too, but that [was unsafe](bugs/first-machine-taken-for-proof.md), and it now asks for `recover`. |
 | The fence could stop a `recover` whose caller has an old map | `survivors_are_not_taken_for_a_group_that_a_muster_has_ended_though_the_callers_map_is_old`. |
 | Many cells' writes together could pass the 2 GB that the log's engine takes | The store stops adding to a group at 8 MiB, and each replica's own write is now bounded. |
 | A client that never reads was still connected after 6 s | The limits are 10 s of a full socket, or 16 MiB. That run was too short for the first, and nothing shows that it reached the second. |

@@ -7,7 +7,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | bug | its test |
 |---|---|
 | [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `a_leader_that_has_gone_back_advances_no_old_value` |
-| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left), and `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired` |
+| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left), `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired`, `the_first_of_two_leaders_keeps_its_commit_though_the_others_have_no_entry_of_that_term_left` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [forgotten-muster](bugs/forgotten-muster.md#what-is-left-and-why-it-stays) | `identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
@@ -23,12 +23,18 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
 | [converted-by-hand](bugs/converted-by-hand.md) | `an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map`, `an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string`, `an_unknown_key_is_kept_though_the_map_that_it_is_in_changes`, `a_map_inside_a_tagged_enum_may_drop_keys_on_purpose` |
 | [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `an_unknown_field_is_kept_among_untagged_variants_that_cannot_be_read_in_part` |
+| [narrowed-float](bugs/narrowed-float.md#what-is-left) | `an_integer_that_is_all_there_is_of_an_untagged_enum_is_not_rounded_to_fit_a_float` |
 | [salted-references](bugs/salted-references.md#what-is-left) | `the_key_of_a_reference_has_the_same_hash_as_the_reference` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
 | [comparison-runs-away](bugs/comparison-runs-away.md) | `a_hash_map_beside_a_default_takes_no_careful_pass` |
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
+- The last copy of a forked log is replaced if [no kept mark overlaps it](bugs/resumed-leader-forks-its-log.md#what-is-left).
+- After a machine is resumed from a snapshot, a task could [run after `busy`](bugs/numbers-given-twice.md#attempts-to-break-it). So could one [behind a late resume](bugs/late-resume.md#attempts-to-break-it) without a number, then or after etcd has gone back.
+- `recover` can [erase a replica with lost commits](bugs/unasked-node-erased.md#attempts-to-break-it) if a majority of old disks has elected a leader, or if an old map has given out an id in `--lost` twice.
+- A drained node that has joined again, and has lost both its maps, [believes an old map](bugs/released-on-an-old-map.md#attempts-to-break-it), and advises emptying its folder.
+- Just after an election, the list of stuck timers can be [short without saying so](bugs/stuck-list-forgotten.md#after-an-election).
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. Players who ignore `busy` stay late until their own backlog has been answered, which outlasted two runs of `overload cheap` ([111](111-suspicions.md#not-settled)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases. The planner would move their sound replicas only if that lasted a minute ([111](111-suspicions.md#not-settled)).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
@@ -216,7 +222,15 @@ write the change checks it. These verdicts come from reading the changes to test
 | `a28b9ad3`, `catching_up.rs` | `cramped` is public. | **The same test.** |
 | `5b6a1f56`, `forget_a_muster` | The expected failure must pass, and a twin with a silent restore is expected to fail. | **Stricter.** The faults, their order and the 20 s are the same, and the cell must now also go on when the first node is back. |
 | `5b6a1f56` to `97cbd9e8`, the model | Two pinned counts rose by 1%, since its musters left out a check. A doubted roll bars a returning voter. | **As strict:** the sizes and properties were the same, and it took more steps than before. The bar withholds only what the runtime does. But no size had both a second machine and erasures, so it could not see that [leaving out the check was unsafe](bugs/first-machine-taken-for-proof.md). |
-| [first-machine-taken-for-proof](bugs/first-machine-taken-for-proof.md) | `a_cell_elects_or_musters_...` after a wipe, and the scenario of a struck node and its blank heir, demand the wait and then `recover`. `machine_with_etcd_lost --how dead,control` and `blackout` allow it. `may_hide_a_move` counts a voter that is off the roll as rebooted, and one that is lacking as blank. | **The old demand was unsafe, and the new one is gentler** in those states only. The faults are the same, the cell must say why it waits, and nothing may be lost. A new scenario demands the muster where no disk is blank. In the model five counts fell by up to 4%, and three losses that it must find now use an old disk, not an empty one. This verdict is the author's own. |
+| [first-machine-taken-for-proof](bugs/first-machine-taken-for-proof.md) | `a_cell_elects_or_musters_...` after a wipe, and the scenario of a struck node and its blank heir, demand the wait and then `recover`. `machine_with_etcd_lost --how dead,control` and `blackout` allow it. `may_hide_a_move` counts a voter that is off the roll as rebooted, and one that is lacking as blank. | **The old demand was unsafe, and the new one is gentler** in those states only. The faults are the same, the cell must say why it waits, and nothing may be lost. A new scenario demands the muster where no disk is blank. In the model five counts fell by up to 4%, and three losses that it must find now use an old disk, not an empty one. A second reader's verdicts follow. |
+| `c7a0c0fe`, `a_cell_elects_or_musters_...` and the blank heir | After a wipe, both demand a wait, its reason, and a `recover` in place. | **The old tests demanded something unsafe, and the new ones are as strict as right ones can be.** Each ends with the disks and identities of a scenario in `wipes.rs` that loses a commit if the cell goes on. The wait is demanded, not just allowed, and the history is still checked. The half with a silent restore is unchanged. Nothing demanded that the blank heir needs no operator *without* the reboot. `without_the_reboot_they_need_no_operator` now does. |
+| `c7a0c0fe`, `machine_with_etcd_lost --how dead,control`, `blackout` | They run `recover` if a cell asks, beside an empty disk and a node that was struck off, with no reboot. | **The old demand was unsafe,** for the same reason. Faults and limits are the same, nothing may be lost, and the plain control still gets no operator. **They are a little gentler than they have to be:** they take each cell's word, so with more than three nodes a cell that lacks one of those two nodes could ask too. |
+| `c7a0c0fe`, `may_hide_a_move` | A voter that is off the roll counts as rebooted, and one that is lacking as blank. | **The old judge demanded something unsafe, and the new one is gentler than it has to be** in two states: a struck voter and its blank heir with no reboot, and a lacking voter whose learner has data. The runtime waits in neither. The judge was left, since the last long runs had begun. `a_voter_that_is_lacking_or_off_the_roll_makes_a_cell_wait_only_beside_another_doubt` pins both. |
+| `c7a0c0fe`, `waits` in `founding.rs` | A reboot changes the identity, all voters are on the roll, and a cell with too few is of a later era. | **As strict.** No assertion changed, and those cases always said "just after `recover`". In the first era two voters must now [wait](bugs/stranger-stands-in.md), which the new unit test demands. |
+| `c7a0c0fe`, the model | Five counts fell by up to 4%. Three losses that it must find use an old disk, and one of those tests was given `old_disks`. | **As strict.** The properties are the same, and so are the sizes of the tests that must hold. The new rule withholds only musters that the runtime withholds. It also stops those three losses with an empty disk, so an old one is what still shows that their own rules are needed. |
+| `51cf2ba9`, `old_etcd` with an empty disk | The pause came 3 s after the cell had gone on. It now comes after 1 s, and the world must go on, or after the strike, and it must wait for `recover`. | **It changes a fault test's timing. The old test was wrong:** at 3 s the strike may or may not have happened, and after it to go on is unsafe. Each side now has its own strict demand. **But the race itself is no longer run** with an empty disk, and the reader did not see the 1 s form fail on fc20509. |
+| `55997966` | Two tests of [converted-by-hand](bugs/converted-by-hand.md) became expected failures, and two were removed. | **Gentler, and rightly:** their fix paid gold twice, and was undone. The two keep their assertion, and a refusal would now pass. The removed ones tested only that fix, and two new ones guard against its fault. |
+| `9fe1d701` to `9734efeb`, the rest | Scenarios, the store's `Growth` and `forget_the_newcomers` were split to be shared. `forked_logs` allows its second writer 120 s, not 60, and two property tests save their failures. | **The same tests,** with the same faults and assertions. The 120 s are for a form with 25 times the writes, but hold for the older forms too, which is a little gentler. |
 | `466c0503`, `may_hide_a_move` | A blank disk that is a voter to no other also counts beside a membership that is short of voters. | **The old judge was wrong.** In all five seeds the cell was a voter short, with a blank node on its roll, which a forgotten muster could have given a vote. The rule must wait there. The new one took the word of any disk, even a stale one, and **was tightened** to the newest. It is still a little gentler than a right one, since it cannot see who is a learner. Of the five only 714643428601 still ends in the wait. |
 | `466c0503`, `may_hide_a_muster` | A doubted cell may wait for a dead node, if it has no majority without a voter that was struck off. `recover` must then lose nothing. | **The old judge was wrong:** that wait is the [recorded cost](bugs/forgotten-muster.md#what-it-cost) of a rule without which commits are lost. **The new one was too gentle, and was tightened:** it excused a wait for anybody, even a node that runs. The cell must now name exactly the dead. It still takes the replica's word for who was struck off, and denies a rebooted node its vote until all its cells are whole. |
 | `3d4ab31` | `recover_if_asked` goes by the cause that a cell gave when the operator was called, and not by what it says after the survey (seed 719226991090). | **The old judge was wrong, and the new one is a little gentler than it has to be.** A second reader replayed the seed. The simulator's own record gave the cell a right to wait at both times, and the cell said why again 0.2 s after the survey. Every cell that is recovered must still have had a true cause, and have said so. But one whose cause ends during the survey, and which then waits without any, is no longer noticed. One that is doubted only after the call now fails. |

@@ -1,5 +1,7 @@
 # `narrowed-float`: an older build rounded a widened float, and stored it so
 
+**Fixed,** but for [one shape](#what-is-left).
+
 ## How it showed
 
 A newer build widened `gold` from `f32` to `f64`. The older build changed another field, and 1,000,000,031 became 1,000,000,000, and 1e39 infinity.
@@ -15,6 +17,11 @@ A float is read only if it holds the stored number exactly, and otherwise the re
 flattened structs, the rounding is found afterwards, by comparing what is stored with what was understood.
 
 A stored integer of 128 bits whose top bit is set now has a 17th byte, for its sign. One of the wrong sign is `wrong_type`.
+
+## What is left
+
+The comparison is not made for an integer that is all there is of an untagged enum. `Gold(f32)` reads a stored 1,000,000,031 as 1,000,000,000, and a change to another field stores that. A stored `f64` is refused there.
+`an_integer_that_is_all_there_is_of_an_untagged_enum_is_not_rounded_to_fit_a_float` is expected to fail. No cure has been tried. To change an integer to a float, or back, takes a new version in any case.
 
 ## What it cost
 
@@ -36,8 +43,7 @@ The first case, in the test kit, now passes.
 ## Attempts to break it
 
 In a tagged or untagged enum or a flattened struct, the stored integer 1,000,000,031 was still read as the `f32` 1,000,000,000. The comparison now catches integers too:
-`an_integer_in_a_tagged_enum_is_not_rounded_to_fit_a_float` failed before. From reading, it is not made for an integer that is all there is of an untagged enum, nor for a field that is read through an alias there. Changing
-an integer to a float takes a new version in any case.
+`an_integer_in_a_tagged_enum_is_not_rounded_to_fit_a_float` failed before. A field that is read there through an alias was suspected, and is refused: `nor_is_one_that_is_read_there_through_an_alias`.
 
 The 17th byte reaches no client, since views and replies are encoded afresh.
 

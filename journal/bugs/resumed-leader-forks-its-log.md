@@ -44,7 +44,10 @@ Three more ways of losing that last copy were then staged, and each did lose it.
 ## What is left
 
 **A branch of an earlier term is still replaced in silence if its replica [does not know that it committed](fork-across-terms.md#what-is-left).** By reading, so is one that no kept mark overlaps. That happens if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
-or if later absences have pushed its marks out of the 65,536 that are kept. And the first of two leaders still gives way if the other replica has no entry of that term left to name its leader.
+or if later absences have pushed its marks out of the 65,536 that are kept.
+
+**The first of two leaders in one term still gives way,** if it has been restarted, and the other replica has no entry of that term left to name its leader.
+`the_first_of_two_leaders_keeps_its_commit_though_the_others_have_no_entry_of_that_term_left` is expected to fail. No cure has been tried.
 
 **A replica that is away until its cell has been retired is erased,** since nobody is left to compare logs with. The expected failure is `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired`.
 
