@@ -36,7 +36,7 @@ So a task cost 7% more CPU, and the slowest 1% took about half as long again. **
 
 Measured once each, on a crowded machine:
 
-- The store writes about 1.5 times the bytes, since [large values stay in its tables](bugs/garbage-never-collected.md). To delete an object, or move it away, [writes half of its size](bugs/garbage-never-collected.md#deletions-weighed-nothing). Short-lived objects with rising names [write a quarter to a half more](bugs/stranded-deletions.md#what-it-cost) on top of that. The store also [scrubs](bugs/rot-goes-unnoticed.md) at up to 8 MiB a second.
+- The store writes about 1.5 times the bytes, since [large values stay in its tables](bugs/garbage-never-collected.md). To delete an object, or move it away, [writes half of its size](bugs/garbage-never-collected.md#deletions-weighed-nothing). Short-lived objects with rising names [write a quarter to a half more](bugs/stranded-deletions.md#what-it-cost) on top of that. To [close a gap between levels](bugs/empty-level-panics.md#what-it-cost) writes one more manifest. The store also [scrubs](bugs/rot-goes-unnoticed.md) at up to 8 MiB a second.
 - Each update of a feed is [about two bytes longer](bugs/numbers-given-twice.md).
 - A node [hashes a key's text](bugs/colliding-names.md) at each lookup, and not once. That was not timed.
 - A `create` of a name that is not at hand [ends the attempt](bugs/zombie-create.md). A thousand of them take 6.6 s in a debug build, against 15 ms, unless they are prefetched.

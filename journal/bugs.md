@@ -30,7 +30,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
-- The last copy of a forked log is replaced if [no kept mark overlaps it](bugs/resumed-leader-forks-its-log.md#what-is-left).
+- The last copy of a forked log is replaced if [no kept mark overlaps it](bugs/resumed-leader-forks-its-log.md#what-is-left), or if `recover` is run on survivors that [see no fork](bugs/fork-across-terms.md#attempts-to-break-it).
 - After a machine is resumed from a snapshot, a task could [run after `busy`](bugs/numbers-given-twice.md#attempts-to-break-it). So could one [behind a late resume](bugs/late-resume.md#attempts-to-break-it) without a number, then or after etcd has gone back.
 - `recover` can [erase a replica with lost commits](bugs/unasked-node-erased.md#attempts-to-break-it) if a majority of old disks has elected a leader, or if an old map has given out an id in `--lost` twice.
 - A drained node that has joined again, and has lost both its maps, [believes an old map](bugs/released-on-an-old-map.md#attempts-to-break-it), and advises emptying its folder.
@@ -223,7 +223,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `5b6a1f56`, `forget_a_muster` | The expected failure must pass, and a twin with a silent restore is expected to fail. | **Stricter.** The faults, their order and the 20 s are the same, and the cell must now also go on when the first node is back. |
 | `5b6a1f56` to `97cbd9e8`, the model | Two pinned counts rose by 1%, since its musters left out a check. A doubted roll bars a returning voter. | **As strict:** the sizes and properties were the same, and it took more steps than before. The bar withholds only what the runtime does. But no size had both a second machine and erasures, so it could not see that [leaving out the check was unsafe](bugs/first-machine-taken-for-proof.md). |
 | [first-machine-taken-for-proof](bugs/first-machine-taken-for-proof.md) | `a_cell_elects_or_musters_...` after a wipe, and the scenario of a struck node and its blank heir, demand the wait and then `recover`. `machine_with_etcd_lost --how dead,control` and `blackout` allow it. `may_hide_a_move` counts a voter that is off the roll as rebooted, and one that is lacking as blank. | **The old demand was unsafe, and the new one is gentler** in those states only. The faults are the same, the cell must say why it waits, and nothing may be lost. A new scenario demands the muster where no disk is blank. In the model five counts fell by up to 4%, and three losses that it must find now use an old disk, not an empty one. A second reader's verdicts follow. |
-| `c7a0c0fe`, `a_cell_elects_or_musters_...` and the blank heir | After a wipe, both demand a wait, its reason, and a `recover` in place. | **The old tests demanded something unsafe, and the new ones are as strict as right ones can be.** Each ends with the disks and identities of a scenario in `wipes.rs` that loses a commit if the cell goes on. The wait is demanded, not just allowed, and the history is still checked. The half with a silent restore is unchanged. Nothing demanded that the blank heir needs no operator *without* the reboot. `without_the_reboot_they_need_no_operator` now does. |
+| `c7a0c0fe`, `a_cell_elects_or_musters_...` and the blank heir | After a wipe, both demand a wait, its reason, and a `recover` in place. | **The old tests demanded something unsafe, and the new ones are as strict as right ones can be.** By reading, each ends with the disks and identities of a scenario in `wipes.rs` that loses a commit if the cell goes on. The wait is demanded, not just allowed, and the history is still checked. The half with a silent restore is unchanged. Nothing demanded that the blank heir needs no operator *without* the reboot. `without_the_reboot_they_need_no_operator` now does. |
 | `c7a0c0fe`, `machine_with_etcd_lost --how dead,control`, `blackout` | They run `recover` if a cell asks, beside an empty disk and a node that was struck off, with no reboot. | **The old demand was unsafe,** for the same reason. Faults and limits are the same, nothing may be lost, and the plain control still gets no operator. **They are a little gentler than they have to be:** they take each cell's word, so with more than three nodes a cell that lacks one of those two nodes could ask too. |
 | `c7a0c0fe`, `may_hide_a_move` | A voter that is off the roll counts as rebooted, and one that is lacking as blank. | **The old judge demanded something unsafe, and the new one is gentler than it has to be** in two states: a struck voter and its blank heir with no reboot, and a lacking voter whose learner has data. The runtime waits in neither. The judge was left, since the last long runs had begun. `a_voter_that_is_lacking_or_off_the_roll_makes_a_cell_wait_only_beside_another_doubt` pins both. |
 | `c7a0c0fe`, `waits` in `founding.rs` | A reboot changes the identity, all voters are on the roll, and a cell with too few is of a later era. | **As strict.** No assertion changed, and those cases always said "just after `recover`". In the first era two voters must now [wait](bugs/stranger-stands-in.md), which the new unit test demands. |
