@@ -85,6 +85,9 @@ impl World {
                 "cell {cell} needs `recover` for no good reason{}",
                 self.describe()
             );
+            self.run_while(10 * MS, |world| {
+                (!has_cause(world, cell)).then(|| format!("cell {cell} has lost its reason to wait"))
+            });
         }
         assert!(self.recovers(wrecks), "`recover` has found commits to be lost");
     }
