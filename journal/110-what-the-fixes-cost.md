@@ -34,6 +34,19 @@ The same was done again for 68a0bd0, which has nearly all the fixes. Both builds
 
 So a task cost 7% more CPU, and the slowest 1% took about half as long again. **At that rate the fixed build missed the tick, where fc20509 kept it.** Every run passed its check and its audit.
 
+And again for c1445e6, which has all the fixes.
+
+| | fc20509 | c1445e6 |
+|---|---|---|
+| tasks a second, of 50,000 offered | all | all |
+| CPU for each task, µs | 195, 187, 180 | 210, 214, 213 |
+| median, ms | 6.4, 6.0, 5.8 | 6.4, 6.5, 6.5 |
+| slowest 1%, ms | 21.5, 13.9, 12.8 | 16.6, 17.9, 17.2 |
+| log for each task, bytes | 1,868, 1,871, 1,888 | 1,889, 1,891, 1,896 |
+| within the tick | 3 of 3 | 3 of 3 |
+
+**So in the end a task costs 14% more CPU,** and the slowest 1% take about a quarter longer, by the medians. Every run passed its check and its audit.
+
 Measured once each, on a crowded machine:
 
 - The store writes about 1.5 times the bytes, since [large values stay in its tables](bugs/garbage-never-collected.md). To delete an object, or move it away, [writes half of its size](bugs/garbage-never-collected.md#deletions-weighed-nothing). Short-lived objects with rising names [write a quarter to a half more](bugs/stranded-deletions.md#what-it-cost) on top of that. To [close a gap between levels](bugs/empty-level-panics.md#what-it-cost) writes one more manifest. The store also [scrubs](bugs/rot-goes-unnoticed.md) at up to 8 MiB a second.
