@@ -402,3 +402,15 @@ fn two_voters_that_reboot_beside_a_wiped_etcd_can_be_recovered() {
     assert!(stage.recovers_in_place(Vec::new()));
     read_back(stage, &[N1], x);
 }
+
+/// See journal/bugs/waits-after-a-wipe.md.
+#[test]
+#[should_panic(expected = "its replica may have been moved")]
+fn a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe() {
+    let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
+    let (player, x) = (stage.add_player(Some(N2)), &stage.list_in(A, "x"));
+    stage.commit(player, &[], &[x]);
+    all(stage, [Fault::Damage(N1, Damage::Empty), Fault::PowerCut(N2), Fault::Start(N1), Fault::Start(N2)]);
+    stage.cluster.wipe_etcd();
+    must_go_on(stage, A, N2);
+}
