@@ -101,7 +101,9 @@ class Node(Process):
             disk = os.open(self.disk, os.O_RDONLY)
             fcntl.ioctl(disk, EXT4_SHUTDOWN, NO_FLUSH)
             os.close(disk)
-            subprocess.run(["umount", self.disk], check=True)
+            deadline = time.monotonic() + 5  # It can be busy just after its process has ended. Nothing reaches it meanwhile.
+            while subprocess.run(["umount", self.disk], check=time.monotonic() > deadline).returncode:
+                time.sleep(0.05)
             self.mount()
 
     def mount(self):
