@@ -70,7 +70,8 @@ async def supervise(cluster, record):
                 last_words = node.last_words()
                 rightly = node.full and node.process.returncode == 1 and "No space left" in last_words
                 rightly |= node.may_fail and node.process.returncode == 1 and "disk" in last_words
-                is_starved = node.may_starve and node.process.returncode == -signal.SIGABRT and "memory allocation of" in node.life()
+                is_refused = node.process.returncode == -signal.SIGABRT or node.process.returncode == 1 and "cannot start a thread" in last_words
+                is_starved = node.may_starve and is_refused and "memory allocation of" in node.life()
                 if node.may_be_killed and (node.process.returncode == -signal.SIGKILL or is_starved):
                     rightly, node.kills = True, node.kills + 1
                 record.add("rotten", node.name, node.rotten_files())
