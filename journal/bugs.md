@@ -229,7 +229,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `c7a0c0fe`, `may_hide_a_move` | A voter that is off the roll counts as rebooted, and one that is lacking as blank. | **The old judge demanded something unsafe, and the new one is gentler than it has to be** in two states: a struck voter and its blank heir with no reboot, and a lacking voter whose learner has data. The runtime waits in neither. The judge was left, since the last long runs had begun. `a_voter_that_is_lacking_or_off_the_roll_makes_a_cell_wait_only_beside_another_doubt` pins both. |
 | `c7a0c0fe`, `waits` in `founding.rs` | A reboot changes the identity, all voters are on the roll, and a cell with too few is of a later era. | **As strict.** No assertion changed, and those cases always said "just after `recover`". In the first era two voters must now [wait](bugs/stranger-stands-in.md), which the new unit test demands. |
 | `c7a0c0fe`, the model | Five counts fell by up to 4%. Three losses that it must find use an old disk, and one of those tests was given `old_disks`. | **As strict.** The properties are the same, and so are the sizes of the tests that must hold. The new rule withholds only musters that the runtime withholds. It also stops those three losses with an empty disk, so an old one is what still shows that their own rules are needed. |
-| `51cf2ba9`, `old_etcd` with an empty disk | The pause came 3 s after the cell had gone on. It now comes after 1 s, and the world must go on, or after the strike, and it must wait for `recover`. | **It changes a fault test's timing. The old test was wrong:** at 3 s the strike may or may not have happened, and after it to go on is unsafe. Each side now has its own strict demand. **But the race itself is no longer run** with an empty disk, and the reader did not see the 1 s form fail on fc20509. |
+| `51cf2ba9`, `old_etcd` with an empty disk | The pause came 3 s after the cell had gone on. It now comes after 1 s, and the world must go on, or after the strike, and it must wait for `recover`. | **It changes a fault test's timing. The old test was wrong:** at 3 s the strike may or may not have happened, and after it to go on is unsafe. Each side now has its own strict demand. **But the 1 s form still has the race,** since a strike that is only proposed is enough: seed 80115 [failed by it](bugs/waits-after-a-wipe.md). The reader did not try that form on fc20509. |
 | `55997966` | Two tests of [converted-by-hand](bugs/converted-by-hand.md) became expected failures, and two were removed. | **Gentler, and rightly:** their fix paid gold twice, and was undone. The two keep their assertion, and a refusal would now pass. The removed ones tested only that fix, and two new ones guard against its fault. |
 | `9fe1d701` to `9734efeb`, the rest | Scenarios, the store's `Growth` and `forget_the_newcomers` were split to be shared. `forked_logs` allows its second writer 120 s, not 60, and two property tests save their failures. | **The same tests,** with the same faults and assertions. The 120 s are for a form with 25 times the writes, but hold for the older forms too, which is a little gentler. |
 | `466c0503`, `may_hide_a_move` | A blank disk that is a voter to no other also counts beside a membership that is short of voters. | **The old judge was wrong.** In all five seeds the cell was a voter short, with a blank node on its roll, which a forgotten muster could have given a vote. The rule must wait there. The new one took the word of any disk, even a stale one, and **was tightened** to the newest. It is still a little gentler than a right one, since it cannot see who is a learner. Of the five only 714643428601 still ends in the wait. |
