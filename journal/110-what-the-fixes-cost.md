@@ -114,4 +114,5 @@ Measured once each, on a crowded machine:
 - An object that is not cached yet is [decoded twice](bugs/two-panics-in-drop.md#what-it-cost), unless it has nothing to drop. So a task that reads many starts again for each 2 MiB of them.
 - A tagged, untagged or flattened part whose values are converted as they are read takes [about 0.4 ms a KB](bugs/loss-offset-by-a-gain.md#attempts-to-break-it) in a debug build, until it is written again. A large `HashSet` of different variants takes [twice as long](bugs/comparison-runs-away.md#what-it-cost).
 - An older build refuses a field that was added to a struct which is [made from JSON](bugs/untagged-falls-through.md#attempts-to-break-it).
+- Errors in a node [carry no backtraces](bugs/runaway-holds-backtrace.md), even with `RUST_BACKTRACE=1`.
 - A game with an allocator of its own [must wrap it](bugs/runaway-holds-allocator.md), or its nodes do not start.

@@ -68,7 +68,12 @@ pub fn stop_on_panic() {
     let previous = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         runaway::Probe::excuse();
-        previous(panic);
+        // The usual hook takes the lock on backtraces, which a parked thread may have.
+        if runaway::any_parked() {
+            error!("{panic}")
+        } else {
+            previous(panic)
+        }
         if unzoned_store::contains_panic() {
             return;
         }

@@ -1,5 +1,6 @@
 //! A game that is full of bugs, and the node that runs it.
 
+use std::backtrace::Backtrace;
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::hint::black_box;
@@ -53,6 +54,11 @@ fn misbehave(tx: &mut Tx, how: String) -> Result<()> {
             black_box(Vec::<u8>::with_capacity(64 << 10));
         },
         "descend" => _ = descend(0),
+        // As a handler does that makes errors of `anyhow`'s. A capture is nearly all done under one lock.
+        "capture" => loop {
+            black_box(Backtrace::capture());
+        },
+        "capture once" => _ = black_box(Backtrace::capture()),
         "block" => loop {
             std::thread::park();
         },

@@ -1,0 +1,29 @@
+# runaway-holds-backtrace: a handler that ran out of memory hung every node
+
+## How it showed
+
+In the independent check on c1445e6: `glutton --how refused`, seed 80227, with `RUST_BACKTRACE=1` in the environment. A handler's allocation was refused, and it was convicted. Then the thread that supervises the replicas hung, on all three nodes.
+The world was down for three minutes. Nothing was lost. A second run showed the stacks in gdb.
+
+## Cause
+
+With that variable, the standard library prints a backtrace when an allocation fails, under a lock. It failed to allocate there too, and aborted, and we parked the thread with the lock. No new thread could be started for the cell, which
+should end the node. But that error captured a backtrace as it was made, and so waited for the lock.
+
+It is [runaway-holds-allocator](runaway-holds-allocator.md) with another lock. A handler that is stopped while it makes an error of its own does the same, with no lack of memory.
+
+## Fix
+
+A node sets `RUST_LIB_BACKTRACE=0` as it starts, so no error takes that lock. The usual hook for panics takes it too, so once a thread has been parked, a panic outside any handler is only logged.
+
+## What it cost
+
+Errors in a node carry no backtraces. Nor does a panic outside a handler, after a runaway.
+
+## Tests
+
+`a_runaway_keeps_no_lock_on_backtraces_though_the_environment_asks_for_them`, on a real node, failed first. The change to the hook has no test.
+
+## What is left
+
+By reading, a handler that calls `Backtrace::force_capture` can still be stopped with the lock. Only other such handlers then wait for it.
