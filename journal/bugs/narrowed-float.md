@@ -18,17 +18,30 @@ flattened structs, the rounding is found afterwards, by comparing what is stored
 
 A stored integer of 128 bits whose top bit is set now has a 17th byte, for its sign. One of the wrong sign is `wrong_type`.
 
+An integer that was all there was of an untagged enum called for no comparison. So `Gold(f32)` read a stored 1,000,000,031 as 1,000,000,000, and a change to another field stored that.
+Now an integer beyond 2^24 in such a place has the value written again (`schema/rounding.rs`). If a float has turned up that is its rounding, the type is offered some bytes in the integer's place, and each variant complains of what it
+would have taken. If one wants a float, and none could want an integer, the read is `wrong_type`. This check freezes nothing and changes no value.
+
 ## What is left
 
-The comparison is not made for an integer that is all there is of an untagged enum. `Gold(f32)` reads a stored 1,000,000,031 as 1,000,000,000, and a change to another field stores that. A stored `f64` is refused there.
-`an_integer_that_is_all_there_is_of_an_untagged_enum_is_not_rounded_to_fit_a_float` is expected to fail. No cure has been tried. To change an integer to a float, or back, takes a new version in any case.
+**An integer variant that comes after a float variant is still rounded.** With `#[serde(untagged)] enum N { F(f32), I(u64) }`, a task that writes `I(1_000_000_031)` commits, and the integer is stored. But serde gives any number to the first variant,
+so it is read as `F(1e9)`, and the next write stores that. This is the same before and after the fix, and takes only one build. `an_integer_variant_that_a_float_variant_hides_is_not_rounded` is expected to fail.
+Put the integer variant first: both are then read exactly.
+
+Without the trial, the check would refuse that too. But then a build could no longer read an object that it had stored itself, so it was not done.
+
+By reading, the check also lets a rounding pass if another variant takes bytes, or says what it wants in words that we do not know, and after eight suspects in one value have come to nothing.
+And where the comparison is made in any case, as beside a tagged enum or an `f64` variant's value, `I(1_000_000_031)` is `bad_value` when it is written, as it was before.
+To change an integer to a float, or back, takes a new version in any case.
 
 ## What it cost
 
 **The encoding of objects and of collections' values has changed,** for a negative `i128` and for a `u128` from 2^127 up. Those that fc20509 stored are read as before, as
 the type that is asked for. Replies, arguments and the keys of a `Map` are encoded as before.
 
-A game that has narrowed `f64` to `f32` without a new version used to get rounded values, and now gets `wrong_type` until it adds one.
+A game that has narrowed `f64` to `f32` without a new version used to get rounded values, and now gets `wrong_type` until it adds one. So does one that has changed an untagged variant from an integer to a float, for a number that the float cannot hold.
+
+A value with an integer beyond 2^24 in an untagged enum is encoded once more at each read and write, and decoded up to eight more times if it seems to be rounded. That was not timed.
 
 ## Tests
 
@@ -37,6 +50,9 @@ In `crates/api/tests/handlers/changing_types.rs`. The first two failed before th
 - `a_float_is_never_rounded_to_fit`
 - `the_widest_integers_keep_their_signs`
 - `the_widest_integers_that_were_stored_without_a_sign_are_read_as_before`
+- `an_integer_that_is_all_there_is_of_an_untagged_enum_is_not_rounded_to_fit_a_float`, which was an expected failure
+- `nor_is_one_in_a_list_a_map_an_option_or_another_untagged_enum`, which also has an `f64` above 2^53
+- `a_large_integer_that_a_build_has_written_itself_is_not_refused`
 
 The first case, in the test kit, now passes.
 

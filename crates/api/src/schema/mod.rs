@@ -8,7 +8,7 @@
 //! | more fields | they are kept, or the write is refused | `unknown`, `offsets`, `sifting` |
 //! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread`, `doubts`, `trials` |
 //! | an untagged variant that has changed, and fits a later one | `wrong_type` | `complaints`, `trials` |
-//! | a number that does not fit | `wrong_type` | `numbers`, `misread` |
+//! | a number that does not fit | `wrong_type` | `numbers`, `misread`, `rounding` |
 //! | an older version | the game's upgrade function runs | here |
 //! | a newer version | `outdated` | here |
 
@@ -22,6 +22,7 @@ mod noted;
 mod numbers;
 mod offsets;
 mod reader;
+mod rounding;
 mod sifting;
 mod storable;
 mod trials;
@@ -58,7 +59,7 @@ pub(crate) fn read<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result<Read
         Ordering::Equal => {
             let notes = Notes::default();
             match decode::<T, false>(body, &notes) {
-                Ok(value) if !notes.has_doubts() => Ok((value, None)),
+                Ok(value) if !notes.has_doubts() => unless_rounded(value, body, &notes, what),
                 first_try => read_carefully(body, first_try.ok(), what),
             }
         }
@@ -87,7 +88,7 @@ pub(crate) fn read_back<T: Storable>(bytes: &[u8], what: &dyn Display) -> Result
     let body = unstamp(bytes).1;
     let outcome = match decode::<T, false>(body, &notes) {
         Ok(value) if notes.has_doubts() => read_carefully(body, Some(value), what),
-        Ok(value) => Ok((value, None)),
+        Ok(value) => unless_rounded(value, body, &notes, what),
         // A variant's unknown fields, which have been put back, take a careful pass.
         Err(error) => match read_carefully(body, None, what) {
             Ok((value, Some(unknown))) => Ok((value, Some(unknown))),
@@ -114,6 +115,27 @@ fn decode<T: Storable, const CAREFUL: bool>(body: &[u8], notes: &Notes) -> Resul
         .map_err(|error| error.0)
 }
 
+fn wrong_type<T>(what: &dyn Display, error: &dyn Display) -> Error {
+    reject!(
+        code = code::WRONG_TYPE,
+        "{what} is not stored as a `{}`: {error}; if the type has changed, give it a new version and an \
+         upgrade function",
+        type_name::<T>()
+    )
+}
+
+/// Ends a pass that has left no doubts.
+#[inline]
+fn unless_rounded<T: Storable>(value: T, body: &[u8], notes: &Notes, what: &dyn Display) -> Result<Read<T>> {
+    if notes.may_have_rounded.get()
+        && let Ok(understood) = rewrite::<T, false>(&value, body, what)
+    {
+        rounding::check(body, &understood, &|trial| decode_carefully::<T>(trial).is_ok())
+            .map_err(|why| wrong_type::<T>(what, &why))?;
+    }
+    Ok((value, None))
+}
+
 #[cold]
 fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Display) -> Result<Read<T>> {
     let is_all_kept = |value: &T, understood: &[u8]| {
@@ -124,21 +146,14 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
         Some((understood, value)) => Some((understood?, value)),
         None => None,
     };
-    let misfit = |error: &dyn Display| {
-        reject!(
-            code = code::WRONG_TYPE,
-            "{what} is not stored as a `{}`: {error}; if the type has changed, give it a new version and an \
-             upgrade function",
-            type_name::<T>()
-        )
-    };
+    let misfit = |error: &dyn Display| wrong_type::<T>(what, error);
     let reread = |body: &[u8]| rewrite::<T, true>(&decode_unchecked(body)?, body, what).ok();
     let find = |value: &T, understood: &[u8], notes| {
         let noted = rewrite::<T, true>(value, body, what)?;
         Unknown::find(body, [understood, &noted], notes, &reread).map_err(|error| misfit(&error))
     };
     match (decode_carefully(body), first_try) {
-        (Ok((value, notes)), _) if !notes.has_doubts() => Ok((value, None)),
+        (Ok((value, notes)), _) if !notes.has_doubts() => unless_rounded(value, body, &notes, what),
         (Ok((value, notes)), _) => {
             let understood = rewrite::<T, false>(&value, body, what)?;
             if is_all_kept(&value, &understood) {

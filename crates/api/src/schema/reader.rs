@@ -22,6 +22,8 @@ use crate::depth::{pass_on, wrap_visitor};
 #[derive(Default)]
 pub(super) struct Notes {
     has_doubts: Cell<bool>,
+    /// Whether the type has taken out of our sight an integer that some float could not hold.
+    pub may_have_rounded: Cell<bool>,
     /// Where the pass is. `None` until it has entered anything.
     pub at: Cell<Option<Part>>,
     /// The parts that may hold something which the type has dropped.
@@ -219,6 +221,19 @@ impl<'de, D: Deserializer<'de>, const CAREFUL: bool> Deserializer<'de> for Reade
     }
 }
 
+/// Visits to the integers that may be too large for a float.
+macro_rules! large_integers {
+    ($($method:ident($type:ty))*) => {$(
+        #[inline]
+        fn $method<E: Error>(self, stored: $type) -> Result<V::Value, E> {
+            if S::IS_ANYTHING && i128::from(stored).abs() > 1 << f32::MANTISSA_DIGITS {
+                self.notes.may_have_rounded.set(true);
+            }
+            self.inner.$method(stored)
+        }
+    )*};
+}
+
 impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reader<'_, V, CAREFUL, S> {
     type Value = V::Value;
 
@@ -226,7 +241,15 @@ impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reade
         self.inner.expecting(f)
     }
 
-    pass_on!();
+    pass_on! {
+        visit_none() visit_unit() visit_bool(v: bool) visit_f32(v: f32) visit_char(v: char)
+        visit_i8(v: i8) visit_i16(v: i16) visit_i128(v: i128)
+        visit_u8(v: u8) visit_u16(v: u16) visit_u128(v: u128)
+        visit_str(v: &str) visit_string(v: String)
+        visit_bytes(v: &[u8]) visit_borrowed_bytes(v: &'de [u8]) visit_byte_buf(v: Vec<u8>)
+    }
+
+    large_integers! { visit_i32(i32) visit_i64(i64) visit_u32(u32) visit_u64(u64) }
 
     #[inline]
     fn visit_borrowed_str<E: Error>(self, stored: &'de str) -> Result<V::Value, E> {

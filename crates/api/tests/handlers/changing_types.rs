@@ -1505,9 +1505,7 @@ fn nor_is_one_that_is_read_there_through_an_alias() {
     assert_eq!(with(-3), Ok(Tagged::Purse { gold: -3.0 }));
 }
 
-/// A known bug: `journal/bugs/narrowed-float.md`.
 #[test]
-#[should_panic(expected = "an integer is rounded to fit a float")]
 fn an_integer_that_is_all_there_is_of_an_untagged_enum_is_not_rounded_to_fit_a_float() {
     heroes! {
         #[serde(untagged)] enum Price { Gold(f32) }
@@ -1518,6 +1516,86 @@ fn an_integer_that_is_all_there_is_of_an_untagged_enum_is_not_rounded_to_fit_a_f
     let world = &mut with(json!(1_000_000_031));
     let outcome = change::<Trader>(world, |it| it.sales = 1);
     assert!(outcome.is_err(), "an integer is rounded to fit a float: {}", stored(world));
+    assert_rejected(outcome, "wrong_type", "1000000031 would be rounded");
+}
+
+#[test]
+fn nor_is_one_in_a_list_a_map_an_option_or_another_untagged_enum() {
+    heroes! {
+        #[serde(untagged)] enum Price { Free, Named(String), Gold(f32), Barter { swords: u8 } }
+        #[serde(untagged)] enum Wide { Gold(f64) }
+        #[serde(untagged)] enum Nested { Flag(bool), One(Price), Many(Vec<Option<Price>>) }
+        struct List(Vec<Price>);
+        struct Named(HashMap<String, Price>);
+        struct Maybe(Option<Price>);
+        struct Grown { price: Price, added: u8 }
+        struct Twice { before: u64, price: Price, after: u64 }
+    }
+    #[track_caller]
+    fn check<T: Object + std::fmt::Debug>(exact: i64, with: fn(i64) -> Json) {
+        for sign in [1, -1] {
+            read::<T>(&mut world_with(with(sign * exact))).unwrap();
+            assert_rejected(read::<T>(&mut world_with(with(sign * (exact + 1)))), "wrong_type", "rounded");
+        }
+    }
+    check::<Price>(1 << 24, |gold| json!(gold));
+    check::<Price>(1 << 40, |gold| json!(gold));
+    check::<Wide>(1 << 53, |gold| json!(gold));
+    check::<Nested>(1 << 30, |gold| json!(gold));
+    check::<Nested>(1 << 30, |gold| json!([1, null, gold]));
+    check::<List>(1 << 30, |gold| json!([1, gold, "dear"]));
+    check::<Named>(1 << 30, |gold| json!({"axe": 1, "bow": gold, "cap": 2}));
+    check::<Maybe>(1 << 30, |gold| json!(gold));
+    check::<Grown>(1 << 30, |gold| json!({"price": gold}));
+    check::<Twice>(1 << 30, |gold| json!({"before": gold.abs(), "price": gold, "after": gold.abs()}));
+    assert_rejected(read::<Wide>(&mut world_with(json!(u64::MAX))), "wrong_type", "rounded");
+    assert_eq!(read(&mut world_with(json!(1_000_000_031))), Ok(Wide::Gold(1_000_000_031.0)));
+}
+
+#[test]
+fn a_large_integer_that_a_build_has_written_itself_is_not_refused() {
+    #[track_caller]
+    fn write_and_read<T: Object>(how: fn(&mut T)) -> T {
+        let mut world = world_with(json!([]));
+        change(&mut world, how).unwrap();
+        world.objects.insert("hero".into(), Value::new(bytes(&world)));
+        let hero = read(&mut world).unwrap();
+        change::<T>(&mut world, |_| ()).unwrap();
+        hero
+    }
+    heroes! {
+        struct Coins(u64);
+        #[serde(untagged)] enum Exact { Whole(u64), Part(f32) }
+        #[serde(untagged)] enum Hidden { Part(f32), Whole(u64) }
+        #[serde(untagged)] enum Wrapped { Part(f32), Named(String), Whole(Option<Coins>) }
+        #[serde(untagged)] enum Blob { Part(f32), Raw(Bytes), Whole(u64) }
+        #[serde(untagged)] enum Lists { Parts(Vec<f32>), Wholes(Vec<u64>) }
+        struct A(Vec<Exact>);
+        struct B(Vec<Hidden>);
+        struct C(Vec<Wrapped>);
+        struct D(Vec<Blob>);
+        struct E(Vec<Lists>);
+    }
+    const GOLD: u64 = 1_000_000_031;
+    let exact = write_and_read::<A>(|it| it.0 = vec![Exact::Whole(GOLD), Exact::Part(1e9)]);
+    assert_eq!(exact.0, [Exact::Whole(GOLD), Exact::Part(1e9)]);
+    write_and_read::<B>(|it| it.0.push(Hidden::Whole(GOLD)));
+    write_and_read::<C>(|it| it.0.push(Wrapped::Whole(Some(Coins(GOLD)))));
+    write_and_read::<D>(|it| it.0.push(Blob::Whole(GOLD)));
+    write_and_read::<E>(|it| it.0.push(Lists::Wholes(vec![GOLD])));
+}
+
+/// A known bug: `journal/bugs/narrowed-float.md`.
+#[test]
+#[should_panic(expected = "an integer is rounded to fit a float")]
+fn an_integer_variant_that_a_float_variant_hides_is_not_rounded() {
+    heroes! {
+        #[serde(untagged)] enum Price { Part(f32), Whole(u64) }
+    }
+    let world = &mut world_with(json!(0));
+    let outcome = change::<Price>(world, |it| *it = Price::Whole(1_000_000_031));
+    let price = outcome.and_then(|()| read::<Price>(world));
+    assert_ne!(price, Ok(Price::Part(1e9)), "an integer is rounded to fit a float");
 }
 
 heroes! {
