@@ -39,17 +39,19 @@ Three more ways of losing that last copy were then staged, and each did lose it.
   Those marks were at first only in memory, so restarts lost them. Each checkpoint now saves them, between its books and its digest. A snapshot so brings them along, and its receiver compares them with its own log before it installs anything.
 - **Its seat had gone to another node,** so the leader had it erased, even if it had noted the fork. A leader now dismisses no replica whose hello shows a fork, and one that has noted a fork does not obey.
 - **A voter had gone back, and given one term two leaders.** The first was restarted, took the fork for its own doing, and dropped a commit. Each entry now names the node that proposed it. A leader that has been restarted gives way only
-  when the other replica has said that its branch is not another leader's. One that has not been restarted knows what it has acknowledged, and drops only the rest.
+  when the other replica names it as the leader of the other branch. One that has not been restarted knows what it has acknowledged, and drops only the rest.
+  At first it also gave way if the other had no entry of that term left, and named nobody. That lost the commit again. It now stays, and replicas keep each term's leader with its marks, so that they can still say.
 
 ## What is left
 
 **A branch of an earlier term is still replaced in silence if its replica [does not know that it committed](fork-across-terms.md#what-is-left).** By reading, so is one that no kept mark overlaps. That happens if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
 or if later absences have pushed its marks out of the 65,536 that are kept.
 
-**The first of two leaders in one term still gives way,** if it has been restarted, and the other replica has no entry of that term left to name its leader.
-`the_first_of_two_leaders_keeps_its_commit_though_the_others_have_no_entry_of_that_term_left` is expected to fail. No cure has been tried.
-
 **A replica that is away until its cell has been retired is erased,** since nobody is left to compare logs with. The expected failure is `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired`.
+No cure was built. By reading, that replica cannot tell. Take two runs in which it has the same commits, and then goes down. In one the cell goes on from them. In the other its leader goes back, and goes on without them.
+The cell is then retired, and the others erase their logs and marks. The replica comes back to the same disk in both, and can find the same map, which has no marks. So it erases in both or in neither.
+To erase in neither leaves a cell's data for good on each honest node that was down at a retirement. To tell them apart, the marks would have to outlive the cell: up to 1.3 MB for each, where the map has 20 bytes.
+The last mark alone would not do, since an honest replica that was away does not have that entry either.
 
 **No cure is complete.**
 
@@ -70,12 +72,15 @@ or if later absences have pushed its marks out of the 65,536 that are kept.
   The format keeps its number: a checkpoint without marks reads as having none, and 06d371e passes over them.
 - Up to 1.5 MB of kept marks in a replica. Two bytes and their framing in each entry, in a field that entries have always had, so the format is the same. Entries from before name no leader.
 - The wire is 8. Each request for a piece of a snapshot comes with a small packet to each other replica.
+- A checkpoint with marks has a few more bytes for each term among them. By reading, a resumed leader that has been restarted needs an operator if no other replica can name it, as when their entries and checkpoints are of 06d371e.
 - A replica that keeps a branch stays on its node until an operator empties the folder.
 
 ## Tests
 
 - `a_forgotten_branch_is_kept_though_its_replica_returns_after_the_log_has_moved_on`, `..._is_no_longer_needed` and `neither_of_two_leaders_in_one_term_takes_the_fork_for_its_own_doing` failed before their fixes.
 - So did `a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted`, `..._every_answer_to_its_mark_is_lost` and `..._none_of_the_cells_disks_has_seen_the_fork`.
+- `the_first_of_two_leaders_keeps_its_commit_though_the_others_have_no_entry_of_that_term_left` was an expected failure. Its check now also accepts a branch that is all in the replica's checkpoint, as it is in one of its seeds.
+  `a_resumed_leader_that_has_been_restarted_gives_way_to_followers_that_have_only_a_checkpoint` shows the other side.
 - `a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own` failed until [fork-across-terms](fork-across-terms.md) was fixed. **Expected to fail:** `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`.
 - `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones` was the expected failure, and passes unchanged.
 - `scenarios/forks.rs` has the other cases: restarted followers, with and without checkpoints, a later term, a muster, a follower that has only heard, and two followers on different branches. `planted.rs` demands that they fail with `trust-term-and-index`.
@@ -90,6 +95,7 @@ Nothing stages this on real processes, since we cannot put one back.
 - The new seeds found [resumed-recording](resumed-recording.md).
 - 1,200 more seeds failed once, at 790000001811, and the check was wrong: it read a log that a snapshot had just replaced. It now starts afresh after each snapshot and each start.
 - We looked for an honest replica that drops an entry on which a commit has counted. It takes two leaders in one term, and so a voter that has gone back unwitnessed, after which commits are lost in any case.
+- To give way only when named was first tried without keeping the names. Seven of fewer than 600 seeds then failed, such as 790000004333. In that one, the only one read, the resumed replica stayed out for good.
 - With marks in checkpoints, two of 3,500 seeds failed, for want of progress. One did so without them too, and the other was [hail-comes-late](hail-comes-late.md).
 
 By somebody who did not write the fix:

@@ -2,7 +2,8 @@
 //!
 //! Only a term's leader can fork it, and what that leader has now is what it wrote after it had forgotten. So it gives way:
 //! it drops those entries, and its identity. If they have committed, another replica has them too. That is not so if a voter
-//! has gone back, and has given the term two leaders. So each entry says who proposed it.
+//! has gone back, and has given the term two leaders. So each entry says who proposed it, and a leader that has been restarted
+//! gives way only to a branch that names it.
 //!
 //! Nobody else drops anything, because either branch may have committed. Two such replicas neither vote for nor follow each
 //! other, and join no muster, until an operator has chosen. If the cell goes on without one of them, that one takes no snapshot,
@@ -66,7 +67,7 @@ pub(crate) struct Stranded {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Sample {
     mark: Mark,
-    /// Who led that term, as far as the sender's log says.
+    /// Who led that term, if the sender knows.
     leader: Option<NodeId>,
     committed: u64,
     /// The last entry up to `mark` that the sender knows to have committed, and the sender's term.
@@ -147,7 +148,7 @@ impl Replication {
             }
             return;
         }
-        if self.group.drop_own_branch(mark.at, leader.is_none_or(|it| it == self.group.id.node())) {
+        if self.group.drop_own_branch(mark.at, leader == Some(self.group.id.node())) {
             return self.refute();
         }
         self.note_fork(setting, from, mark);
@@ -183,7 +184,8 @@ impl Replication {
 
     pub(super) fn send_sample(&mut self, to: NodeId, index: u64, is_answer: bool) {
         let Some(mark) = self.group.marks.recall(index) else { return };
-        let (leader, committed) = (self.group.log().leader_in(mark.at.term), self.group.committed());
+        let (term, committed) = (mark.at.term, self.group.committed());
+        let leader = self.group.log().leader_in(term).or(self.group.marks.leader_in(term));
         let commit = self
             .group
             .known_commit()

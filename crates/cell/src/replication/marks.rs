@@ -10,14 +10,15 @@
 //! A replica that returns late can be compared only by marks of entries that the others have dropped. So they keep some, and
 //! save them in their checkpoints, which snapshots bring along.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use raft::RaftLog;
 use raft::eraftpb::{Entry, Message, MessageType, Snapshot};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::log::{Log, Position, decode_snapshot};
+use super::log::{Log, Position, decode_snapshot, proposer};
+use crate::NodeId;
 use crate::disk::Checkpoint;
 use crate::planted::{self, Bug};
 
@@ -38,8 +39,10 @@ impl Mark {
         Mark { at: Position { term: checkpoint.term, index: checkpoint.index }, digest: checkpoint.digest() }
     }
 
-    fn saved_in(checkpoint: &Checkpoint) -> VecDeque<Mark> {
-        checkpoint.marks().and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default()
+    fn saved_in(checkpoint: &Checkpoint) -> (VecDeque<Mark>, BTreeMap<u64, NodeId>) {
+        let (kept, rest) =
+            checkpoint.marks().and_then(|it| postcard::take_from_bytes(it).ok()).unwrap_or_default();
+        (kept, postcard::from_bytes(rest).unwrap_or_default())
     }
 
     fn then(self, entry: &Entry) -> Mark {
@@ -75,6 +78,8 @@ pub(super) struct Marks {
     log: VecDeque<Mark>,
     /// Some from before the base, in order. The log of a replica that returns late may end at one of them.
     kept: VecDeque<Mark>,
+    /// Who proposed the applied entries of each term that still has a mark.
+    leaders: BTreeMap<u64, NodeId>,
     /// The index of the checkpoint from which this log was taken up. A voter that nobody has heard from since is looked for there.
     inherited_at: u64,
     /// The latest commit that a leader has told of, whether or not this log has it.
@@ -133,6 +138,19 @@ impl Marks {
     /// The entries before `base` have committed, and are being dropped. The voters have `acknowledged` these indexes.
     pub fn keep(&mut self, base: u64, acknowledged: &[u64]) {
         self.kept = self.worth_keeping(base, acknowledged);
+        let first = self.at(base).map_or(0, |it| it.at.term);
+        self.leaders.retain(|term, _| {
+            *term >= first || self.kept.binary_search_by_key(term, |it| it.at.term).is_ok()
+        });
+    }
+
+    pub fn note_applied(&mut self, entry: &Entry) {
+        self.leaders.extend(proposer(entry).map(|node| (entry.term, node)));
+    }
+
+    /// Unlike [`Log::leader_in`], it outlasts the entries.
+    pub fn leader_in(&self, term: u64) -> Option<NodeId> {
+        self.leaders.get(&term).copied()
     }
 
     fn worth_keeping(&self, before: u64, acknowledged: &[u64]) -> VecDeque<Mark> {
@@ -149,18 +167,21 @@ impl Marks {
     /// What a checkpoint at `index` is to carry.
     pub fn save(&self, index: u64, acknowledged: &[u64]) -> Vec<u8> {
         let kept = self.worth_keeping(index, acknowledged);
-        if kept.is_empty() { Vec::new() } else { postcard::to_stdvec(&kept).expect("it is plain data") }
+        if kept.is_empty() {
+            return Vec::new();
+        }
+        postcard::to_stdvec(&(kept, &self.leaders)).expect("it is plain data")
     }
 
     /// The log goes on from this checkpoint. Nothing else is kept, so all marks are of the log's own past.
     pub fn inherit(&mut self, checkpoint: &Checkpoint) {
-        (self.kept, self.inherited_at) = (Mark::saved_in(checkpoint), checkpoint.index);
+        ((self.kept, self.leaders), self.inherited_at) = (Mark::saved_in(checkpoint), checkpoint.index);
     }
 
     /// The last entry of a snapshot's past that is known to differ from this log's.
     pub fn fork_in(&self, snapshot: &Snapshot, undoes_commit: impl Fn(&Mark) -> bool) -> Option<Mark> {
         let (checkpoint, _) = decode_snapshot(&snapshot.data).ok()?;
-        Mark::saved_in(&checkpoint).into_iter().rfind(|mark| self.contradicts(*mark) || undoes_commit(mark))
+        Mark::saved_in(&checkpoint).0.into_iter().rfind(|mark| self.contradicts(*mark) || undoes_commit(mark))
     }
 
     /// Unlike [`Marks::at`], it also looks before the base.
@@ -250,6 +271,22 @@ mod tests {
         let mut next = Marks { log: (index..index + 100_000).map(mark).collect(), ..Marks::default() };
         next.inherit(&Checkpoint::new(index, 1, "books".into(), &marks.save(index, acknowledged), index));
         next
+    }
+
+    #[test]
+    fn a_terms_leader_is_known_for_as_long_as_one_of_its_marks() {
+        let of_term = |term| Mark { at: Position { term, index: term }, digest: 0 };
+        let mut marks = Marks { log: (1..=4).map(of_term).collect(), ..Marks::default() };
+        for term in 1..=4 {
+            let context = crate::replication::log::signature(NodeId(term as u16), None).into();
+            marks.note_applied(&Entry { term, index: term, context, ..Entry::default() });
+        }
+        marks.keep(4, &[2]);
+        let next = after_a_restart(&marks, 4, &[2]);
+        assert_eq!(
+            [1, 2, 3, 4].map(|term| next.leader_in(term).map(|it| it.0)),
+            [None, Some(2), Some(3), Some(4)]
+        );
     }
 
     #[test]

@@ -131,6 +131,21 @@ pub fn a_resumed_leader_gives_way_to_followers_that_have_only_a_checkpoint_of_wh
     restart_the_followers(Plot { checkpoints: Some((300, 0)), ..LONGER });
 }
 
+/// It no longer knows what it has acknowledged, so their checkpoints must say who led.
+#[test]
+fn a_resumed_leader_that_has_been_restarted_gives_way_to_followers_that_have_only_a_checkpoint() {
+    fork(Plot { checkpoints: Some((300, 0)), ..LONGER }, |stage, nodes @ [leader, second, _], cuts| {
+        stage.apply(Fault::Crash(leader));
+        stage.run_for(5 * SECOND);
+        let (player, list) = (stage.add_player(Some(second)), stage.list_in(A, "later"));
+        (0..20).for_each(|_| stage.commit(player, &[], &[&list]));
+        nodes.into_iter().for_each(|node| restart(stage, node));
+        heal_and_go_on(stage, leader, cuts);
+        stage.run_for(5 * SECOND);
+        assert!(!is_forked(stage, leader), "it has not given way");
+    });
+}
+
 /// The others cannot reach each other, so only the resumed one could win.
 #[test]
 pub fn a_resumed_leader_is_not_elected_again_for_its_longer_log() {
@@ -499,7 +514,10 @@ fn two_leaders_on(setup: fn(u64) -> Setup, before_they_meet: impl Fn(&mut Stage,
         before_they_meet(stage, nodes);
         all(stage, [Fault::Heal(apart), Fault::Start(first)]);
         stage.run_for(10 * SECOND);
-        let has_it = stage.cluster.log_on_disk(first, A).starts_with(&old_branch);
+        // A checkpoint may have all of it. Any entry of the other branch would have taken it further.
+        let is_applied = status(stage, first, A).map(|it| it.applied) == old_branch.last().map(|it| it.0);
+        let log = stage.cluster.log_on_disk(first, A);
+        let has_it = log.starts_with(&old_branch) || log.is_empty() && is_applied;
         assert!(has_it && is_forked(stage, first), "the first leader has dropped a commit");
         assert!(stage.cluster.leader(A).is_some(), "the second has dropped its own");
     }
@@ -517,9 +535,7 @@ fn neither_of_two_leaders_in_one_term_takes_the_fork_for_its_own_doing() {
     });
 }
 
-/// The first gives way, which refutes its own node. See journal/bugs/resumed-leader-forks-its-log.md.
 #[test]
-#[should_panic(expected = "a true proof was refuted")]
 fn the_first_of_two_leaders_keeps_its_commit_though_the_others_have_no_entry_of_that_term_left() {
     let setup = |seed| Setup { cell: cramped(), ..Setup::quiet(seed, 3, 3) };
     two_leaders_on(setup, |stage, [voter, _, second]| {
