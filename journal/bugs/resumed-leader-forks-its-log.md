@@ -95,7 +95,7 @@ Nothing stages this on real processes, since we cannot put one back.
 - The new seeds found [resumed-recording](resumed-recording.md).
 - 1,200 more seeds failed once, at 790000001811, and the check was wrong: it read a log that a snapshot had just replaced. It now starts afresh after each snapshot and each start.
 - We looked for an honest replica that drops an entry on which a commit has counted. It takes two leaders in one term, and so a voter that has gone back unwitnessed, after which commits are lost in any case.
-- To give way only when named was first tried without keeping the names. Seven of fewer than 600 seeds then failed, such as 790000004333. In that one, the only one read, the resumed replica stayed out for good.
+- To give way only when named was first tried without keeping the names. Seven of fewer than 600 seeds then failed, such as 790000004333. In that one, the only one read, the resumed replica stayed out for good. With the names, the same seeds passed, among 1,500.
 - With marks in checkpoints, two of 3,500 seeds failed, for want of progress. One did so without them too, and the other was [hail-comes-late](hail-comes-late.md).
 
 By somebody who did not write the fix:
