@@ -65,3 +65,5 @@ The 17th byte reaches no client, since views and replies are encoded afresh.
 
 **A timer's arguments were still rounded, and lost their signs:** see [timer-misreads-arguments](timer-misreads-arguments.md). A float in an `Option`, a tuple or a map, and a sign in a map's key, were rightly refused.
 One refusal is needless: after `u64` has been widened to `u128`, the older build gives `wrong_type` even for a small number, since all are stored as 16 bytes. Nothing is lost.
+
+A second person only read the cure for untagged integers. It changes no value. It could refuse a build's own object that has a large integer, a float of nearly that value, and stored bytes in an untagged enum that also takes a float. That was not staged.

@@ -116,3 +116,5 @@ By somebody who did not write the fix:
   after the others' restart, after their reboot and muster, with an old disk or a short log, or after a `recover` that had given it up. These tests were not kept.
 - **The last copy was erased when its cell was retired,** though its replica had noted the fork: the map's word was enough. It now stays, and says why. `a_forgotten_branch_is_kept_though_its_cell_is_retired` failed first.
   A replica that is away until then is [still erased](#what-is-left).
+
+The rule that a restarted leader gives way only to a branch that names it was only read by a second person, who found nothing.
