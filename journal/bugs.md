@@ -235,6 +235,9 @@ write the change checks it. These verdicts come from reading the changes to test
 | `466c0503`, `may_hide_a_move` | A blank disk that is a voter to no other also counts beside a membership that is short of voters. | **The old judge was wrong.** In all five seeds the cell was a voter short, with a blank node on its roll, which a forgotten muster could have given a vote. The rule must wait there. The new one took the word of any disk, even a stale one, and **was tightened** to the newest. It is still a little gentler than a right one, since it cannot see who is a learner. Of the five only 714643428601 still ends in the wait. |
 | `466c0503`, `may_hide_a_muster` | A doubted cell may wait for a dead node, if it has no majority without a voter that was struck off. `recover` must then lose nothing. | **The old judge was wrong:** that wait is the [recorded cost](bugs/forgotten-muster.md#what-it-cost) of a rule without which commits are lost. **The new one was too gentle, and was tightened:** it excused a wait for anybody, even a node that runs. The cell must now name exactly the dead. It still takes the replica's word for who was struck off, and denies a rebooted node its vote until all its cells are whole. |
 | `3d4ab31` | `recover_if_asked` goes by the cause that a cell gave when the operator was called, and not by what it says after the survey (seed 719226991090). | **The old judge was wrong, and the new one is a little gentler than it has to be.** A second reader replayed the seed. The simulator's own record gave the cell a right to wait at both times, and the cell said why again 0.2 s after the survey. Every cell that is recovered must still have had a true cause, and have said so. But one whose cause ends during the survey, and which then waits without any, is no longer noticed. One that is doubted only after the call now fails. The reader then closed that gap in `fd7b178`: the cause must be there again after the survey. |
+| `03ab1e7` | `two_leaders_on` also accepts an empty log, if the replica has applied just the old branch. | **The old test was wrong, and the new one is as strict.** A checkpoint may hold the whole branch. The replica must still report the fork. |
+| `f99c59d` | The independent check's power cut tries for 5 s to unmount a disk that is busy (seed 80229). | **The old check was wrong, and the new one is as strict.** It ended with no verdict. The file system has been shut down by then, so nothing more is saved. |
+| `490bb42` | In `glutton --how refused`, a node that cannot start a thread has died for want of memory. | **It excuses one more way to die, and is as strict.** The log must still show a refused allocation, and the limit of two deaths is the same. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
