@@ -56,7 +56,7 @@ fn misbehave(tx: &mut Tx, how: String) -> Result<()> {
         "descend" => _ = descend(0),
         // As a handler does that makes errors of `anyhow`'s. A capture is nearly all done under one lock.
         "capture" => loop {
-            black_box(Backtrace::capture());
+            drop(black_box(Backtrace::capture()));
         },
         "capture once" => _ = black_box(Backtrace::capture()),
         "block" => loop {
