@@ -180,6 +180,7 @@ impl World {
         world.outlast_faults();
         world.cluster.mend(world.latest_wall_us());
         world.await_tool("restore", second);
+        world.await_return();
         world.settle();
         world
     }

@@ -185,7 +185,7 @@ impl World {
 
     /// Waits until every cell has been back for as long as a silence may outlast that. A cell is back once it has a
     /// leader, and a majority of voters who have all that this one had applied when it was first seen.
-    fn await_return(&mut self) {
+    pub(crate) fn await_return(&mut self) {
         let allowance = 2 * self.cluster.setup.cell.election_timeout.as_micros() as u64;
         let (mut last, mut since, mut first_seen) = (None, self.now(), BTreeMap::new());
         self.run_while(10 * MS, |world| {
