@@ -238,6 +238,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `03ab1e7` | `two_leaders_on` also accepts an empty log, if the replica has applied just the old branch. | **The old test was wrong, and the new one is as strict.** A checkpoint may hold the whole branch. The replica must still report the fork. |
 | `f99c59d` | The independent check's power cut tries for 5 s to unmount a disk that is busy (seed 80229). | **The old check was wrong, and the new one is as strict.** It ended with no verdict. The file system has been shut down by then, so nothing more is saved. |
 | `490bb42` | In `glutton --how refused`, a node that cannot start a thread has died for want of memory. | **It excuses one more way to die, and is as strict.** The log must still show a refused allocation, and the limit of two deaths is the same. |
+| `dc83c76` | A restored world gets the same 600 ms after its faults as any other (seed 4245208261). | **The old test was wrong, and the new one is as strict as the others.** It demanded commits 20 ms after a partial split had healed. The wait first began when the restore had ended, which was gentler than it had to be. At the reader's word it now begins when the faults end. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.

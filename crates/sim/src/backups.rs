@@ -179,8 +179,8 @@ impl World {
         world.run_for(SECOND);
         world.outlast_faults();
         world.cluster.mend(world.latest_wall_us());
-        world.await_tool("restore", second);
         world.await_return();
+        world.await_tool("restore", second);
         world.settle();
         world
     }
