@@ -50,6 +50,9 @@ then need etcd to be counted again. That trades a rare stop for a commoner one, 
 The cell also still waits if the third node has restarted, been paused for five seconds or lost touch with etcd since the cell last had a leader: a folder that has gone back, or a restored etcd, looks the same.
 And it waits if the stand-in reboots a second time before it has caught up, or if etcd has lost its data. With an even number of replicas the old voter cannot be removed first, so a stand-in does not count while it catches up.
 
+Seed 791079584967, at 848d000, found one more way, which has no fix and no test of its own. A muster had done without the dead node, and cuts then kept the two others from electing a leader for nine seconds. The stand-in called a second muster,
+for an identity that the other no longer had. That ended its own, and the cell waited for the dead node. Nothing was lost.
+
 ## What it cost
 
 A lineage for each replica in the map, and in each node's report. A reboot makes one more edition of each of the node's rolls. A returning node is enrolled a moment later. The muster waits for the dead node's lease to lapse, so such a cell stops for five seconds or more.

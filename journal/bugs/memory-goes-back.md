@@ -49,6 +49,8 @@ For a snapshot, nothing that we know of is left to try:
 With `--advances true`, which is not the default, less is needed, and a fourth replica does not help. A leader commits a write, goes back, and advances the object's old value before it is refuted. The borrower answers a player from that,
 though both followers have the write. It needs an etcd that cannot tell, as above, and a borrower that no new leader has hailed yet.
 
+**It can also spoil the object.** The borrower returns its change as a delta, which the next leader applies to the newer value. In seed 790706208620, at 848d000, a list could then no longer be read. That form has no test of its own.
+
 An advance is one machine's word that nothing else has committed, and the borrower has seen nothing of a commit that stayed in the lender's cell. To have a follower vouch for it takes the round trip that an advance exists to save.
 
 No cure is possible short of that. Take the leader's snapshot just before the borrower asks. In one run nothing fails. In the other the borrower's machine is paused with its clocks, while the leader commits a write and goes back with its own.
