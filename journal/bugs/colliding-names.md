@@ -17,12 +17,12 @@ A cell caches that an object is absent, so no quota held him back. The books use
 
 ## Fix
 
-A node draws a secret as it starts, and its tables hash a key's text with that (`salt_tables`, in `api/src/key.rs`). To mix the secret into the public hash would be cheaper, but names with the same 64 bits would still collide.
+A node draws a secret as it starts, and its tables hash a key's text with that (`salt_tables`, in `api/src/tables.rs`). To mix the secret into the public hash would be cheaper, but names with the same 64 bits would still collide.
 Slots are as they were. The tables in the books keep the order of insertion, so replicas still agree on it. The simulator sets no secret, so seeds replay as before.
 
 ## What it cost
 
-A key's text is hashed at each lookup, where it was hashed once. That was not timed. A game that puts a `Key` into a hash table before its node starts leaves the node without a secret, and the log says so.
+A key's text is hashed at each lookup, where it was hashed once. That was not timed.
 
 ## Tests
 

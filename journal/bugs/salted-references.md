@@ -11,25 +11,22 @@ Both hashed their `Key`, into which that fix had mixed the node's secret.
 
 ## Fix
 
-They hash as they did before that fix. Only a `Key`, which the runtime's tables use, has the secret.
+The first fix gave those two their old hash back, and left the secret in the hash of a `Key`. But a game can get one from `reference.key()`. We then guessed that a cure needed a second type of key, and that was wrong.
+
+The secret now belongs to the runtime's tables (`api/src/tables.rs`). They have a hasher of their own, and a `Key` uses the secret only for that one. Any other hasher gets what it got at fc20509, from all three types.
+`cell`, `gateway` and `node` no longer depend on the plain hasher, so a new table cannot use it by habit.
 
 ## What it cost
 
-A game's own table of references gets no protection from names that collide, as before. A `Map` needs none.
+A game's own table of references or keys gets no protection from names that collide, as before. A `Map` needs none.
 
 ## Tests
 
-`a_game_gets_the_same_hash_of_a_reference_or_a_handle_in_every_process`, in `crates/node/tests/process/hoarders.rs`, failed without the fix.
+`a_game_gets_the_same_hash_of_a_reference_or_a_handle_in_every_process`, in `crates/node/tests/process/hoarders.rs`, failed without the first fix, and now hashes a key too.
+`the_key_of_a_reference_has_the_same_hash_as_the_reference`, in `crates/api/tests/salted.rs`, was an expected failure until the second.
 
 ## Attempts to break it
 
 By a search, no table of the runtime has a `Ref` for its key.
 
 A second person hashed a reference in two processes with different secrets: alone, inside a tuple, an `Option` and a list, and as its key's text. Each hash was the same in both. No other public type that holds a key can be hashed, by a search.
-
-## What is left
-
-**The hash of a `Key` itself differed,** and a game can get one from `reference.key()`, though no guide does. Hash the reference instead, or the key's `as_str()`.
-`the_key_of_a_reference_has_the_same_hash_as_the_reference`, in `crates/api/tests/salted.rs`, is expected to fail.
-
-One `Hash` cannot serve both, since the tables need the secret. A cure takes a second type of key, either for games or for every table of the runtime. That was not built.

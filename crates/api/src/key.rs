@@ -3,10 +3,11 @@
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
-use std::sync::OnceLock;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smol_str::{SmolStr, format_smolstr};
+
+use crate::tables::salt_for;
 
 /// How many slots a world has. Each slot belongs to one cell, the home of its keys.
 pub const SLOTS: u32 = 1 << 14;
@@ -28,16 +29,6 @@ pub struct Key {
 
 /// The longest text that needs no allocation.
 const INLINE_BYTES: usize = 23;
-
-/// What this process mixes into the hashes of its tables. The first use settles it.
-static SALT: OnceLock<Option<u64>> = OnceLock::new();
-
-/// Players choose names, so a node must hash them in a way that they cannot foresee. Without this, as in the
-/// simulator, tables have the same order in every run. False if it is too late, since a key has been hashed.
-#[must_use]
-pub fn salt_tables(secret: u64) -> bool {
-    SALT.set(Some(secret)).is_ok()
-}
 
 impl Key {
     /// The key of the object of this kind with this name, which may be empty.
@@ -79,12 +70,6 @@ impl Key {
     #[inline]
     pub fn is_internal(&self) -> bool {
         self.text.starts_with('$')
-    }
-
-    /// For the types that a game sees. It may choose a shard by a hash, so that must be the same on every node.
-    #[inline]
-    pub(crate) fn hash_unsalted<H: Hasher>(&self, state: &mut H) {
-        state.write_u64(self.hash);
     }
 
     /// The slot that decides this key's home. Stored worlds depend on it, so it never changes.
@@ -136,7 +121,7 @@ impl PartialOrd for Key {
 impl Hash for Key {
     #[inline]
     fn hash<H: Hasher>(&self, state: &mut H) {
-        state.write_u64(match *SALT.get_or_init(|| None) {
+        state.write_u64(match salt_for::<H>() {
             Some(salt) => xxhash_rust::xxh3::xxh3_64_with_seed(self.text.as_bytes(), salt),
             None => self.hash,
         });

@@ -41,6 +41,7 @@ mod random;
 mod reference;
 mod schema;
 pub mod shape;
+mod tables;
 mod task;
 mod timers;
 mod touched;

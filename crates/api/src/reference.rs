@@ -268,7 +268,7 @@ impl<T> Ord for Ref<T> {
 
 impl<T> Hash for Ref<T> {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.key.hash_unsalted(state);
+        self.key.hash(state);
     }
 }
 

@@ -1,6 +1,5 @@
 //! Durable tasks: the timer objects that hold them, and the handles that cancel them.
 
-use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,14 +12,8 @@ use crate::{Error, Key, Result, Storable, Task, Tx, code, encoding, reject, sche
 /// Names a scheduled task. Store it in an object, to [`cancel`](crate::Tx::cancel) the task later.
 ///
 /// Dropping it cancels nothing. Handles can be guessed, so do not take one as an argument from players.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TimerHandle(pub(crate) Key);
-
-impl Hash for TimerHandle {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.0.hash_unsalted(state);
-    }
-}
 
 impl Serialize for TimerHandle {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

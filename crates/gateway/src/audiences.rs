@@ -5,9 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::{FxHashMap, FxHashSet};
 use smol_str::SmolStr;
-use unzoned_api::host::ViewId;
+use unzoned_api::host::{SaltedMap, SaltedSet, ViewId};
 use unzoned_api::{Bytes, Key};
 use unzoned_cell::Time;
 use unzoned_cell::feed::{Lens, Round, SubscriptionId, TICK};
@@ -23,12 +22,12 @@ const TURN_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct Audiences {
-    ids: FxHashMap<(Key, ViewId), SubscriptionId>,
-    all: FxHashMap<SubscriptionId, Audience>,
+    ids: SaltedMap<(Key, ViewId), SubscriptionId>,
+    all: SaltedMap<SubscriptionId, Audience>,
     /// At most one for each audience.
     alarms: BTreeSet<(Time, SubscriptionId)>,
     /// Connections whose clients are not taking what they have been sent, or have had more than their rate allows.
-    stalled: FxHashSet<ConnectionId>,
+    stalled: SaltedSet<ConnectionId>,
 }
 
 struct Audience {
@@ -146,7 +145,7 @@ impl Audiences {
 
     /// Sends the values that are due, and says when more are.
     pub fn poll(&mut self, now: Time, context: &mut Context) -> Option<Time> {
-        let (mut sent_bytes, mut later) = (FxHashMap::<ConnectionId, usize>::default(), Vec::new());
+        let (mut sent_bytes, mut later) = (SaltedMap::<ConnectionId, usize>::default(), Vec::new());
         while let Some(&(due_at, id)) = self.alarms.first().filter(|(at, _)| *at <= now) {
             self.alarms.pop_first();
             let Audience { text, value, edition, round, watchers, alarm, .. } =

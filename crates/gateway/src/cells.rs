@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use unzoned_api::Key;
+use unzoned_api::host::SaltedMap;
 use unzoned_cell::packet::{Body, CellMessage, LeaderNews, Packet};
 use unzoned_cell::request::{Request, Work};
 use unzoned_cell::{CellId, Layout, NodeId, Routes, Time};
@@ -26,7 +26,7 @@ pub(crate) struct Cells {
     node: NodeId,
     routes: Routes,
     unreachable_after: Duration,
-    health: FxHashMap<CellId, Health>,
+    health: SaltedMap<CellId, Health>,
     batches: BTreeMap<CellId, Vec<Request>>,
     /// The open cells that have a seat on this node, so that a login need not look through all.
     seated: Vec<CellId>,

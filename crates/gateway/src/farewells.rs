@@ -4,8 +4,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use unzoned_api::Key;
+use unzoned_api::host::SaltedMap;
 use unzoned_cell::request::{Connection, Outcome, Request, Work};
 use unzoned_cell::{CellId, Now, Time};
 
@@ -26,7 +26,7 @@ pub(crate) struct Farewell {
 #[derive(Default)]
 pub(crate) struct Farewells {
     /// Each with when it was born, and how many copies have been sent.
-    pending: FxHashMap<ConnectionId, (Farewell, u64, u32)>,
+    pending: SaltedMap<ConnectionId, (Farewell, u64, u32)>,
     resends: VecDeque<(Time, ConnectionId)>,
 }
 

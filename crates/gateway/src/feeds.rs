@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use unzoned_api::Key;
+use unzoned_api::host::SaltedMap;
 use unzoned_cell::feed::{
     Content, LEASE, Lens, NODE_WINDOW_BYTES, Order, Orders, Push, Round, SubscriptionId, Update,
 };
@@ -28,7 +28,7 @@ const MAX_SKIPPED_ROUNDS: u64 = 1 << 16;
 
 pub(crate) struct Feeds {
     gateway: GatewayId,
-    subscriptions: FxHashMap<SubscriptionId, Subscription>,
+    subscriptions: SaltedMap<SubscriptionId, Subscription>,
     feeds: BTreeMap<CellId, Feed>,
     last_id: u64,
     /// Starts at random, so that no feed is taken for one of an earlier run.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use rustc_hash::{FxHashMap, FxHashSet};
+use unzoned_api::host::{SaltedMap, SaltedSet};
 use unzoned_cell::packet::LeaderNews;
 use unzoned_cell::request::{self, Outcome, Response};
 use unzoned_cell::{CellId, GatewayId, Latencies, Layout, Now, Takeovers, Time};
@@ -35,13 +35,13 @@ pub struct Gateway {
     id: GatewayId,
     names: Names,
     context: Context,
-    connections: FxHashMap<ConnectionId, Scheduled>,
+    connections: SaltedMap<ConnectionId, Scheduled>,
     /// Connections that have something to do at the next poll.
     due: Vec<ConnectionId>,
     /// One alarm for each connection. An alarm may be early, so that a busy connection seldom moves its own.
     alarms: BTreeSet<(Time, ConnectionId)>,
     /// Connections with a request in flight.
-    flying: FxHashSet<ConnectionId>,
+    flying: SaltedSet<ConnectionId>,
     /// Cells that have had a new leader since the last poll.
     new_terms: Vec<CellId>,
     is_cut_off: bool,

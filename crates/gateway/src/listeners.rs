@@ -6,9 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
 use unzoned_api::channels::{Channel, Inbox};
+use unzoned_api::host::SaltedMap;
 use unzoned_api::{Key, Object};
 use unzoned_cell::Time;
 use unzoned_cell::feed::{Round, SubscriptionId, TICK, Update};
@@ -22,7 +22,7 @@ use crate::{ConnectionId, Event};
 
 #[derive(Default)]
 pub(crate) struct Listeners {
-    all: FxHashMap<ConnectionId, Seat>,
+    all: SaltedMap<ConnectionId, Seat>,
     sources: Sources,
     /// The turns that are due, at most one for each seat.
     turns: BTreeSet<(Time, ConnectionId)>,

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
+use unzoned_api::host::SaltedMap;
 use unzoned_cell::{CellId, NodeId, Time};
 use unzoned_protocol::ServerMessage;
 
@@ -52,8 +52,8 @@ pub(crate) struct Moves {
     node: NodeId,
     addresses: Addresses,
     /// The connections whose clients have asked for hints.
-    movers: FxHashMap<ConnectionId, Mover>,
-    elected_at: FxHashMap<CellId, Time>,
+    movers: SaltedMap<ConnectionId, Mover>,
+    elected_at: SaltedMap<CellId, Time>,
     pace: Pace,
 }
 

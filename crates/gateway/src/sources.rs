@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
 use unzoned_api::channels::{Channel, Inbox, Membership, Notice, Roster, Window};
+use unzoned_api::host::SaltedMap;
 use unzoned_api::{Bytes, Key, Object};
 use unzoned_cell::feed::{Content, Lens, Round, SubscriptionId, Update};
 
@@ -28,8 +28,8 @@ pub struct InboxView {
 
 #[derive(Default)]
 pub(crate) struct Sources {
-    ids: FxHashMap<Key, SubscriptionId>,
-    all: FxHashMap<SubscriptionId, Source>,
+    ids: SaltedMap<Key, SubscriptionId>,
+    all: SaltedMap<SubscriptionId, Source>,
 }
 
 struct Source {

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::ensure;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
+use unzoned_api::host::SaltedMap;
 use unzoned_cell::disk::{Damaged, DiskRequest, Recovered};
 use unzoned_cell::packet::Packet;
 use unzoned_cell::{CellId, Era};
@@ -19,7 +19,7 @@ use unzoned_store::Store;
 /// What this node's disk and maps have said of each cell.
 #[derive(Default)]
 pub struct Births {
-    known: RwLock<FxHashMap<CellId, Birth>>,
+    known: RwLock<SaltedMap<CellId, Birth>>,
     abandoned: Mutex<BTreeSet<CellId>>,
     eras: Mutex<BTreeMap<CellId, Era>>,
 }

@@ -39,8 +39,8 @@ pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
     process::start_logging(&config.log, config.log_format)?;
     if !unzoned_api::host::salt_tables(rand::random()) {
         tracing::warn!(
-            "players can slow this node with names that collide, since the game put a `Key` in a hash table before \
-             the node started: make that table later"
+            "players can slow this node with names that collide, since a cell or a gateway ran in this process \
+             before the node started: give the node a process of its own"
         );
     }
     let log_format = config.log_format;

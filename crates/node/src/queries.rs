@@ -7,9 +7,9 @@ use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
+use unzoned_api::host::SaltedMap;
 use unzoned_cell::query::{Query, Reply};
 use unzoned_cell::{CellId, NodeId, Now, Replica};
 use unzoned_control::{ClusterId, ClusterMap};
@@ -81,7 +81,7 @@ pub struct Asked(Query, oneshot::Sender<Reply>);
 #[derive(Default)]
 pub struct Askers {
     last_ticket: u64,
-    waiting: FxHashMap<u64, oneshot::Sender<Reply>>,
+    waiting: SaltedMap<u64, oneshot::Sender<Reply>>,
 }
 
 impl Askers {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
+use unzoned_api::host::SaltedMap;
 use unzoned_cell::packet::{Body, Packet};
 use unzoned_cell::{CellId, NodeId};
 
@@ -17,7 +17,7 @@ pub struct Router {
     pub id: NodeId,
     pub links: Links,
     pub gateways: Vec<Arc<Mailbox>>,
-    pub replicas: RwLock<FxHashMap<CellId, Arc<Inbox>>>,
+    pub replicas: RwLock<SaltedMap<CellId, Arc<Inbox>>>,
     pub board: Arc<Board>,
 }
 

@@ -4,10 +4,9 @@
 //! rest is read once a page from what placement keeps anyway. If nobody turns the page, nothing grows.
 
 use indexmap::IndexSet;
-use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
-use unzoned_api::host::Rejection;
+use unzoned_api::host::{Rejection, Salted, SaltedMap};
 use unzoned_api::{Key, code};
 
 use crate::page::{Gift, HotObject, MovedObject, Page, Tale, TaskCounts};
@@ -59,7 +58,7 @@ pub(crate) struct Diary {
     is_kept: bool,
     here: CellId,
     /// A name stays from page to page.
-    names: FxHashMap<SmolStr, Column>,
+    names: SaltedMap<SmolStr, Column>,
     other: Column,
     sampled: Vec<Key>,
     page: Page,
@@ -150,7 +149,7 @@ impl Diary {
     }
 
     /// How often each object has been lent since the last call.
-    pub fn note_loans(&mut self, loans: &FxHashMap<Key, u32>) {
+    pub fn note_loans(&mut self, loans: &SaltedMap<Key, u32>) {
         if self.is_kept {
             let most = greatest(loans.iter().map(|(key, &loans)| (key, loans as f32)));
             let moved = |(key, loans): (&Key, f32)| MovedObject { key: key.clone(), loans: loans as u64 };
@@ -161,11 +160,7 @@ impl Diary {
 
     /// Notes which of the leader's objects are the hottest now. `look` gives the uses a second and the copies of
     /// one that the cell owns.
-    pub fn note_heat(
-        &mut self,
-        heavy: &IndexSet<Key, FxBuildHasher>,
-        look: impl Fn(&Key) -> Option<(f32, usize)>,
-    ) {
+    pub fn note_heat(&mut self, heavy: &IndexSet<Key, Salted>, look: impl Fn(&Key) -> Option<(f32, usize)>) {
         if !self.is_kept {
             return;
         }

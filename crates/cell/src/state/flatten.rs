@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
 use unzoned_api::Key;
+use unzoned_api::host::Salted;
 
 use crate::disk::{Changes, Checkpoint, Damaged, Stored};
 use crate::planted::{self, Bug};
@@ -22,7 +22,7 @@ const OVERHEAD_BYTES: usize = 128;
 pub struct Rerun {
     books: Books,
     index: u64,
-    changes: IndexMap<Key, Changes, FxBuildHasher>,
+    changes: IndexMap<Key, Changes, Salted>,
     changed_bytes: usize,
 }
 

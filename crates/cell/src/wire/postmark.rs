@@ -3,8 +3,8 @@
 //! Running a task twice is its session's business to prevent. But `busy` tells a player that a copy will
 //! never run, and a refusal is not logged. So each packet is for one leader only, and it takes each once.
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use unzoned_api::host::SaltedMap;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Postmark {
@@ -21,7 +21,7 @@ pub struct Postmark {
 pub(crate) struct Seen {
     term: u64,
     /// For each sender: the highest serial, and a bit for that and each of those just before it.
-    senders: FxHashMap<u64, (u64, u128)>,
+    senders: SaltedMap<u64, (u64, u128)>,
 }
 
 impl Seen {

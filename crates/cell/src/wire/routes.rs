@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use unzoned_api::host::SaltedMap;
 
 use crate::packet::LeaderNews;
 use crate::{CellId, Layout, NodeId, Postmark, Time};
@@ -15,7 +15,7 @@ const DOUBT_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Debug)]
 pub struct Routes {
     layout: Arc<Layout>,
-    known: FxHashMap<CellId, Route>,
+    known: SaltedMap<CellId, Route>,
     sender: u64,
 }
 
@@ -38,7 +38,7 @@ impl Route {
 impl Routes {
     /// `sender` must differ from every other's, and at every start.
     pub fn new(layout: Arc<Layout>, sender: u64) -> Routes {
-        Routes { layout, known: FxHashMap::default(), sender }
+        Routes { layout, known: SaltedMap::default(), sender }
     }
 
     pub fn layout(&self) -> &Arc<Layout> {

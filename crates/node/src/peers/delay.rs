@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rustc_hash::FxHashMap;
+use unzoned_api::host::SaltedMap;
 use unzoned_cell::NodeId;
 
 pub struct DelayLine<T> {
@@ -68,12 +68,12 @@ struct Held<T> {
     /// By when they are due, and then by when they came.
     items: BTreeMap<(Instant, u64), (NodeId, T)>,
     pushed: u64,
-    last_due: FxHashMap<NodeId, Instant>,
+    last_due: SaltedMap<NodeId, Instant>,
 }
 
 impl<T> Held<T> {
     fn new() -> Held<T> {
-        Held { items: BTreeMap::new(), pushed: 0, last_due: FxHashMap::default() }
+        Held { items: BTreeMap::new(), pushed: 0, last_due: SaltedMap::default() }
     }
 
     /// True if it is the next to be due.

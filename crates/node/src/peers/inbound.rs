@@ -5,13 +5,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use rustc_hash::FxHashMap;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
+use unzoned_api::host::SaltedMap;
 use unzoned_cell::NodeId;
 use unzoned_control::Control;
 
@@ -62,7 +62,7 @@ pub async fn serve(
     let (id, inbound) = (router.id, Arc::<Inbound>::default());
     tokio::spawn(isolation::watch(router.clone(), inbound.heard.clone(), election_timeout));
     let (mut handshakes, mut lobby) = (JoinSet::new(), Lobby::new(max_handshakes));
-    let mut relayed: FxHashMap<Call, AbortHandle> = FxHashMap::default();
+    let mut relayed: SaltedMap<Call, AbortHandle> = SaltedMap::default();
     loop {
         tokio::select! {
             (socket, address) = process::accept(&listener), if handshakes.len() < 2 * max_handshakes => {

@@ -6,8 +6,8 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
+use unzoned_api::host::SaltedMap;
 use unzoned_cell::NodeId;
 use unzoned_cell::packet::{Body, Packet};
 
@@ -20,7 +20,7 @@ use crate::births::Births;
 use crate::board::Board;
 use crate::runaway::Offence;
 
-pub(super) type Outboxes = RwLock<FxHashMap<NodeId, Arc<Outbox>>>;
+pub(super) type Outboxes = RwLock<SaltedMap<NodeId, Arc<Outbox>>>;
 
 thread_local! {
     /// Each sender encodes on its own thread, outside any lock.

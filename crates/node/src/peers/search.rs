@@ -8,10 +8,10 @@ use anyhow::Context;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
-use rustc_hash::FxHashSet;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::debug;
+use unzoned_api::host::SaltedSet;
 use unzoned_cell::NodeId;
 
 use super::connection::Connection;
@@ -74,7 +74,7 @@ impl Search<'_> {
 
     /// Returns the first call to get through, and how long it took.
     async fn ask_relays(&self, mut is_wanted: watch::Receiver<bool>) -> (Connection, Duration) {
-        let (mut calls, mut busy, mut asked) = (FuturesUnordered::new(), Vec::new(), FxHashSet::default());
+        let (mut calls, mut busy, mut asked) = (FuturesUnordered::new(), Vec::new(), SaltedSet::default());
         let (mut pause, mut turn) = (MIN_PAUSE, 0u32);
         loop {
             let is_wanted = &mut is_wanted;
@@ -105,7 +105,7 @@ impl Search<'_> {
     }
 
     /// Each third node has its turn before any has a second. Those that this node reaches directly go first.
-    fn choose(&self, busy: &[NodeId], asked: &mut FxHashSet<NodeId>) -> Option<NodeId> {
+    fn choose(&self, busy: &[NodeId], asked: &mut SaltedSet<NodeId>) -> Option<NodeId> {
         let mut thirds = Vec::from_iter(self.caller.map().nodes.iter().map(|node| node.id));
         thirds.retain(|&id| ![Some(self.caller.id), Some(self.to), self.except].contains(&Some(id)));
         thirds.retain(|id| !busy.contains(id));

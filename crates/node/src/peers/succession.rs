@@ -4,8 +4,8 @@
 //! nothing. A connection takes over when frames have come on it, and then all that are older are closed.
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::task::{AbortHandle, Id};
+use unzoned_api::host::SaltedMap;
 use unzoned_cell::NodeId;
 
 /// The end of an unused connection may be lost on a link that is cut.
@@ -13,7 +13,7 @@ const MAX_CONNECTIONS: usize = 16;
 
 /// The tasks that read each sender's connections, the oldest first.
 #[derive(Default)]
-pub struct Succession(Mutex<FxHashMap<NodeId, Vec<AbortHandle>>>);
+pub struct Succession(Mutex<SaltedMap<NodeId, Vec<AbortHandle>>>);
 
 impl Succession {
     pub fn add(&self, from: NodeId, task: AbortHandle) {

@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use unzoned_api::host::SaltedMap;
 use unzoned_cell::Time;
 use unzoned_gateway::ConnectionId;
 
@@ -17,12 +17,12 @@ pub struct Buffers {
     limit_bytes: usize,
     total_bytes: usize,
     /// How much each holds, and since when it has held anything.
-    holders: FxHashMap<ConnectionId, (usize, Time)>,
+    holders: SaltedMap<ConnectionId, (usize, Time)>,
 }
 
 impl Buffers {
     pub fn new(limit_bytes: usize) -> Buffers {
-        Buffers { limit_bytes, total_bytes: 0, holders: FxHashMap::default() }
+        Buffers { limit_bytes, total_bytes: 0, holders: SaltedMap::default() }
     }
 
     pub fn note(&mut self, now: Time, id: ConnectionId, bytes: usize) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
-use rustc_hash::{FxHashMap, FxHashSet};
+use unzoned_api::host::{SaltedMap, SaltedSet};
 use unzoned_cell::{Now, Time};
 use unzoned_gateway::{ConnectionId, Gateway, Held, Output, Proof, ToClient};
 use unzoned_protocol::{Delivery, ServerMessage, code};
@@ -52,7 +52,7 @@ pub struct Shard {
     /// The least that a round lasts. What arrives meanwhile travels together, and shares every wake-up and
     /// system call from here to the disk.
     round: Duration,
-    connections: FxHashMap<ConnectionId, Connection>,
+    connections: SaltedMap<ConnectionId, Connection>,
     last_id: u64,
     /// All connections are read into this.
     buffer: Vec<u8>,
@@ -64,9 +64,9 @@ pub struct Shard {
     flooding: Vec<ConnectionId>,
     to_flush: Vec<ConnectionId>,
     /// The connections that may have a deadline.
-    lagging: FxHashSet<ConnectionId>,
+    lagging: SaltedSet<ConnectionId>,
     /// Those that have been pushed more than their rate allows. Only a flush finds that they may have more.
-    overdrawn: FxHashSet<ConnectionId>,
+    overdrawn: SaltedSet<ConnectionId>,
     /// Those that may not have logged in yet.
     strangers: Vec<ConnectionId>,
     /// Those that found the gateway full. Each has a stranger's place, so they are bounded.
@@ -102,7 +102,7 @@ impl Shard {
             flooding,
             to_flush,
             lagging,
-            overdrawn: FxHashSet::default(),
+            overdrawn: SaltedSet::default(),
             strangers: Vec::new(),
             waiting: VecDeque::new(),
             buffers: Buffers::new(buffer_bytes),

@@ -1,14 +1,14 @@
 //! Operators' questions about objects, while a replica has them.
 
-use rustc_hash::FxHashMap;
 use tokio::sync::oneshot::Sender;
 use unzoned_api::Key;
+use unzoned_api::host::SaltedMap;
 use unzoned_cell::Replica;
 use unzoned_cell::finding::Finding;
 
 #[derive(Default)]
 pub struct Questions {
-    askers: FxHashMap<u64, Sender<Finding>>,
+    askers: SaltedMap<u64, Sender<Finding>>,
     last_ticket: u64,
 }
 

@@ -7,8 +7,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use rustc_hash::FxHashMap;
 use tokio::task::AbortHandle;
+use unzoned_api::host::SaltedMap;
 
 /// Set once a caller has shown credentials.
 #[derive(Clone, Default)]
@@ -37,7 +37,7 @@ impl Lobby {
         self.guests.retain(|(.., task)| !task.is_finished());
         let is_full = self.guests.len() >= self.room;
         if is_full {
-            let mut crowds = FxHashMap::<IpAddr, usize>::default();
+            let mut crowds = SaltedMap::<IpAddr, usize>::default();
             self.guests.iter().for_each(|(address, ..)| *crowds.entry(*address).or_default() += 1);
             let worst = (0..self.guests.len()).rev().max_by_key(|&at| {
                 let (address, known, _) = &self.guests[at];

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
+use unzoned_api::host::Salted;
 use unzoned_api::prelude::*;
 use unzoned_api::{Handlers, Key};
 
@@ -177,7 +178,7 @@ fn echo(_tx: &mut Tx, text: String) -> Result<String> {
 
 /// Where a table of keys like a cell's would first look for this one, in groups of 16 buckets.
 pub fn group_of(key: &Key) -> u64 {
-    FxBuildHasher.hash_one(key) % 4096 / 16
+    Salted.hash_one(key) % 4096 / 16
 }
 
 #[task]
@@ -186,13 +187,14 @@ fn groups_of(_tx: &mut Tx, keys: Vec<String>) -> Result<BTreeSet<u64>> {
 }
 
 /// What a game might choose a shard by.
-pub fn hashes() -> [u64; 2] {
+pub fn hashes() -> [u64; 3] {
     let handle: TimerHandle = serde_json::from_str("\"~0.1\"").unwrap();
-    [FxBuildHasher.hash_one(Ref::<Tome>::named(7)), FxBuildHasher.hash_one(handle)]
+    let tome = Ref::<Tome>::named(7);
+    [FxBuildHasher.hash_one(tome.key()), FxBuildHasher.hash_one(&tome), FxBuildHasher.hash_one(handle)]
 }
 
 #[task]
-fn hash_things(_tx: &mut Tx) -> Result<[u64; 2]> {
+fn hash_things(_tx: &mut Tx) -> Result<[u64; 3]> {
     Ok(hashes())
 }
 

@@ -183,5 +183,5 @@ async fn names_that_a_player_has_chosen_to_collide_are_spread_over_a_nodes_table
 async fn a_game_gets_the_same_hash_of_a_reference_or_a_handle_in_every_process() {
     let world = World::start(1).await;
     let player = world.player().await;
-    assert_eq!(within(player.call::<[u64; 2], _>("hash_things", &json!({}))).await.unwrap(), hashes());
+    assert_eq!(within(player.call::<[u64; 3], _>("hash_things", &json!({}))).await.unwrap(), hashes());
 }

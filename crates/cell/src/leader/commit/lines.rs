@@ -10,8 +10,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use unzoned_api::Key;
+use unzoned_api::host::SaltedMap;
 
 use crate::planted::{self, Bug};
 use crate::state::books::LetterNo;
@@ -26,7 +26,7 @@ pub(super) struct Lines {
     /// How many of the inherited lines have not answered.
     awaited: usize,
     /// The last entry that has touched each object, as long as that may not have committed.
-    touched: FxHashMap<Key, u64>,
+    touched: SaltedMap<Key, u64>,
     committed: u64,
 }
 

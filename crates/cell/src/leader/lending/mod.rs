@@ -11,9 +11,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use unzoned_api::Key;
-use unzoned_api::host::Access;
+use unzoned_api::host::{Access, SaltedMap};
 
 pub(crate) use self::tending::Tending;
 pub(crate) use self::upkeep::Upkeep;
@@ -56,9 +55,9 @@ pub(crate) struct Demand {
 #[derive(Debug, Default)]
 pub(crate) struct Broker {
     /// Other cells' wants of our objects, oldest first, one for each cell.
-    wants: FxHashMap<Key, Vec<Queued>>,
+    wants: SaltedMap<Key, Vec<Queued>>,
     /// Our own wants and recalls that are under way.
-    asked: FxHashMap<Key, Asked>,
+    asked: SaltedMap<Key, Asked>,
     untended: Vec<Key>,
     /// Keys to tend at a later time, soonest first.
     later: BinaryHeap<Reverse<(Time, Key)>>,

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use unzoned_api::Key;
+use unzoned_api::host::SaltedMap;
 
 use crate::feed::{Lens, Round, SubscriptionId};
 use crate::state::books::LoanId;
@@ -12,7 +12,7 @@ use crate::{GatewayId, Time};
 
 #[derive(Debug, Default)]
 pub(crate) struct Subjects {
-    pub all: FxHashMap<Key, Subject>,
+    pub all: SaltedMap<Key, Subject>,
     /// Those that are `is_due`, each once.
     pub due: VecDeque<Key>,
 }

@@ -2,10 +2,9 @@
 //!
 //! The light side travels: a task runs in the cell that holds the most weight of what it needs.
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use unzoned_api::Key;
-use unzoned_api::host::Access;
+use unzoned_api::host::{Access, SaltedMap};
 
 use super::SETTLING;
 use crate::leader::objects::Objects;
@@ -21,8 +20,8 @@ pub(crate) const MARGIN: f32 = 0.5;
 
 #[derive(Debug, Default)]
 pub(crate) struct Locations {
-    newer: FxHashMap<Key, Location>,
-    older: FxHashMap<Key, Location>,
+    newer: SaltedMap<Key, Location>,
+    older: SaltedMap<Key, Location>,
 }
 
 /// Where a task's needs are.

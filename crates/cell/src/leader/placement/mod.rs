@@ -23,10 +23,9 @@ mod trail;
 use std::time::Duration;
 
 use rand::Rng;
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use unzoned_api::Key;
-use unzoned_api::host::Access;
+use unzoned_api::host::{Access, SaltedMap};
 
 use self::load::LoadMeter;
 use self::locations::Locations;
@@ -67,7 +66,7 @@ pub(crate) struct Placement {
     /// Objects that should go to another cell for good, until the broker takes them.
     gifts: Vec<(Key, CellId)>,
     /// How often each object has been lent since the last balancing.
-    loans: FxHashMap<Key, u32>,
+    loans: SaltedMap<Key, u32>,
     most_lent: Option<(Key, u32)>,
     balanced_at: Time,
     portable_bytes: usize,

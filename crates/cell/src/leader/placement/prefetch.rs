@@ -1,9 +1,8 @@
 //! What each kind of task has touched before, so that all of it can be fetched in one go the next time.
 
-use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Call};
+use unzoned_api::host::{Access, Call, SaltedMap};
 
 use crate::wire::errand::{Need, Needs};
 
@@ -17,12 +16,12 @@ const MAX_HABITS: usize = 16;
 #[derive(Debug, Default)]
 pub(crate) struct Prefetch {
     /// Only a task that exists can touch anything, so the game bounds its size.
-    by_task: FxHashMap<SmolStr, Vec<Habit>>,
+    by_task: SaltedMap<SmolStr, Vec<Habit>>,
     /// By task name, and then by order of use: the last key there, and how often in a row it was the same.
-    regulars: FxHashMap<SmolStr, Vec<(Key, Access, u32)>>,
+    regulars: SaltedMap<SmolStr, Vec<(Key, Access, u32)>>,
     guesses: u32,
     /// By task name: the share of its recent remote reads that were declined.
-    declined: FxHashMap<SmolStr, f32>,
+    declined: SaltedMap<SmolStr, f32>,
     /// The kinds of object that players have one of each, named after them.
     own_kinds: Vec<SmolStr>,
 }

@@ -5,9 +5,8 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use unzoned_api::Key;
-use unzoned_api::host::Access;
+use unzoned_api::host::{Access, SaltedMap};
 
 use super::locations::Locations;
 use crate::leader::objects::Objects;
@@ -20,7 +19,7 @@ const HEARSAY_LASTS: Duration = Duration::from_millis(100);
 
 /// The objects that other cells have lately said are out of their reach.
 #[derive(Debug, Default)]
-pub(crate) struct Hearsay(FxHashMap<Key, (Time, Access)>);
+pub(crate) struct Hearsay(SaltedMap<Key, (Time, Access)>);
 
 impl Hearsay {
     pub fn note(&mut self, now: Time, key: Key, access: Access) {

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use indexmap::IndexSet;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use rustc_hash::FxBuildHasher;
 use unzoned_api::Key;
+use unzoned_api::host::Salted;
 
 use super::SETTLING;
 use super::load::LoadMeter;
@@ -33,7 +33,7 @@ const HOUSEHOLDS: f32 = 100.0;
 #[derive(Debug, Default)]
 pub(crate) struct Shedding {
     /// Our own objects that have been heavy of late.
-    heavy: IndexSet<Key, FxBuildHasher>,
+    heavy: IndexSet<Key, Salted>,
     shed_at: Time,
     panel: Panel,
     exodus: Option<Exodus>,
@@ -55,7 +55,7 @@ impl Shedding {
         }
     }
 
-    pub fn heavy(&self) -> &IndexSet<Key, FxBuildHasher> {
+    pub fn heavy(&self) -> &IndexSet<Key, Salted> {
         &self.heavy
     }
 

@@ -9,9 +9,9 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use unzoned_api::Key;
+use unzoned_api::host::SaltedMap;
 
 use crate::Time;
 use crate::wire::errand::Need;
@@ -25,8 +25,8 @@ const WORTHWHILE: f32 = 0.4;
 
 #[derive(Debug, Default)]
 pub(crate) struct Trails {
-    trails: FxHashMap<Key, Trail>,
-    held: FxHashMap<Key, Hold>,
+    trails: SaltedMap<Key, Trail>,
+    held: SaltedMap<Key, Hold>,
     /// Keys that were in somebody's way, and are free now.
     pub released: Vec<Key>,
 }

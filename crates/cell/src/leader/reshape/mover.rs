@@ -13,8 +13,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use indexmap::IndexSet;
-use rustc_hash::FxBuildHasher;
 use unzoned_api::Key;
+use unzoned_api::host::Salted;
 
 use crate::disk::{DiskRequest, Garbage};
 use crate::leader::Context;
@@ -77,7 +77,7 @@ struct Listing {
 struct Batch {
     slots: Range<u32>,
     /// Those that have yet to be logged.
-    keys: IndexSet<Key, FxBuildHasher>,
+    keys: IndexSet<Key, Salted>,
     /// More of those, all from the store and in the last slot. They may be too many to look through at once.
     crowd: Vec<Key>,
     logged: Vec<Key>,

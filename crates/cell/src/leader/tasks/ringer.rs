@@ -8,8 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-use rustc_hash::FxBuildHasher;
-use unzoned_api::host::Value;
+use unzoned_api::host::{Salted, Value};
 
 use super::attempt::Mint;
 use crate::leader::Context;
@@ -102,7 +101,7 @@ fn put_off(cx: &mut Context, draft: &mut Draft, alarm: Alarm, extra_ms: u64) {
     cx.counters.count(Event::AlarmsPutOff);
     let pause_ms = (FIRST_PAUSE_MS << tries.min(16)).min(LONGEST_PAUSE_MS);
     // Alarms that a busy cell has refused together must not come back together.
-    let jitter_ms = FxBuildHasher.hash_one((&alarm, tries)) % (pause_ms / 4);
+    let jitter_ms = Salted.hash_one((&alarm, tries)) % (pause_ms / 4);
     let at_ms = cx.now.wall_ms().max(alarm.due_ms) + extra_ms + pause_ms + jitter_ms;
     draft.ring_at(Ring { at_ms, tries: tries.saturating_add(1) }, alarm);
 }

@@ -6,10 +6,9 @@
 
 use std::collections::VecDeque;
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use unzoned_api::Key;
-use unzoned_api::host::{Access, Value};
+use unzoned_api::host::{Access, SaltedMap, Value};
 
 use super::job::{Job, Phase, Turn};
 use crate::Time;
@@ -22,9 +21,9 @@ pub(super) struct JobId(u64);
 
 #[derive(Debug, Default)]
 pub(crate) struct Waiting {
-    jobs: FxHashMap<JobId, Parked>,
-    by_errand: FxHashMap<ErrandId, JobId>,
-    pins: FxHashMap<Key, Pins>,
+    jobs: SaltedMap<JobId, Parked>,
+    by_errand: SaltedMap<ErrandId, JobId>,
+    pins: SaltedMap<Key, Pins>,
     /// The jobs whose objects have changed hands, and since when.
     woken: VecDeque<(Time, JobId)>,
     next_id: u64,
@@ -235,7 +234,7 @@ impl Demands for Waiting {
     }
 }
 
-fn wake(jobs: &mut FxHashMap<JobId, Parked>, woken: &mut VecDeque<(Time, JobId)>, now: Time, id: JobId) {
+fn wake(jobs: &mut SaltedMap<JobId, Parked>, woken: &mut VecDeque<(Time, JobId)>, now: Time, id: JobId) {
     if !std::mem::replace(&mut jobs.get_mut(&id).expect("only a waiting job is woken").woken, true) {
         woken.push_back((now, id));
     }

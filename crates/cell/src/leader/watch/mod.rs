@@ -10,10 +10,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use unzoned_api::Key;
-use unzoned_api::host::{Logic, Value};
+use unzoned_api::host::{Logic, SaltedMap, Value};
 
 use self::window::Window;
 use super::Context;
@@ -64,7 +63,7 @@ struct Feed {
     taken: Round,
     renewed_at: Time,
     owes_push: bool,
-    keys: FxHashMap<SubscriptionId, Key>,
+    keys: SaltedMap<SubscriptionId, Key>,
     updates: Vec<Update>,
     window: Window,
     /// The subscribers that are `is_held`, the longest held first, and some that have been cancelled since.

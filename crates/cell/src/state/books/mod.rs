@@ -20,9 +20,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
+use unzoned_api::host::Salted;
 
 pub(crate) use self::channel::Channel;
 use self::claim::{Claim, Loan};
@@ -54,7 +54,7 @@ pub(crate) struct Books {
     directory: Directory,
     departure: Option<Departure>,
     /// Few enough to stay in the processor's cache.
-    claims: IndexMap<Key, Claim, FxBuildHasher>,
+    claims: IndexMap<Key, Claim, Salted>,
     channels: BTreeMap<CellId, Channel>,
     /// With the time at which each rings next.
     alarms: BTreeMap<Alarm, Ring>,

@@ -8,9 +8,9 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use hashbrown::HashTable;
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use unzoned_api::Key;
+use unzoned_api::host::Salted;
 
 /// One entry of the log may change thousands of records, and each may cause its piece to be copied.
 const RECORDS_PER_PIECE: usize = 128;
@@ -38,7 +38,7 @@ struct Hash(u32);
 impl Hash {
     fn of(key: &Key) -> Hash {
         // The keys of a slot have the same low bits.
-        let wide = FxBuildHasher.hash_one(key);
+        let wide = Salted.hash_one(key);
         Hash((wide ^ wide >> 32) as u32)
     }
 
@@ -50,7 +50,7 @@ impl Hash {
 
     /// Unlike the hash itself, this differs in its low bits within a shard.
     fn mixed(self) -> u64 {
-        FxBuildHasher.hash_one(self.0)
+        Salted.hash_one(self.0)
     }
 }
 

@@ -3,8 +3,8 @@
 //! Every replica files every change, and few are ever looked at before the checkpoint. So filing one is a
 //! copy to the end of a page, and allocates nothing. Each record points to the one before it for the same key.
 
-use rustc_hash::FxHashMap;
 use unzoned_api::Key;
+use unzoned_api::host::SaltedMap;
 
 use super::changes::{Change, Changes, Step};
 
@@ -26,7 +26,7 @@ const NONE: u32 = u32::MAX;
 
 #[derive(Debug, Default)]
 pub(super) struct Layer {
-    latest: FxHashMap<Key, u32>,
+    latest: SaltedMap<Key, u32>,
     records: Vec<Record>,
     /// The keys of the last records, until [`Layer::link`].
     unlinked: Vec<Key>,
@@ -37,7 +37,7 @@ pub(super) struct Layer {
 impl Layer {
     /// An empty layer whose table will not stall the cell by growing, if the load stays the same.
     pub fn successor(&self) -> Layer {
-        let latest = FxHashMap::with_capacity_and_hasher(self.latest.len(), Default::default());
+        let latest = SaltedMap::with_capacity_and_hasher(self.latest.len(), Default::default());
         Layer { latest, records: Vec::with_capacity(self.records.len()), ..Layer::default() }
     }
 
