@@ -76,7 +76,7 @@ impl<T> Ref<T> {
         Ref { key, object: PhantomData }
     }
 
-    /// The kind and the name together. Its hash differs between processes, so hash the reference itself.
+    /// The kind and the name together.
     pub fn key(&self) -> &Key {
         &self.key
     }
