@@ -3,7 +3,7 @@
 //! This only ever refuses. And it does so only if no variant has an integer in that place, since the type may
 //! otherwise have written the number itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rmpv::ValueRef as Value;
 
@@ -34,9 +34,13 @@ pub(super) fn check(stored: &[u8], understood: &[u8], fits: &dyn Fn(&[u8]) -> bo
         let casts = [number as f32 as i128, number as f64 as i128];
         casts.iter().any(|cast| *cast != number && floats.contains(cast)).then_some((at, number))
     };
-    for (at, number) in
-        leaves(&mut stored.clone()).into_iter().enumerate().filter_map(suspect).take(MAX_TRIALS)
-    {
+    let suspects =
+        |whole: &mut Value| Vec::from_iter(leaves(whole).into_iter().enumerate().filter_map(suspect));
+    let (had, mut lost) = (suspects(&mut stored.clone()), BTreeMap::<i128, i64>::new());
+    had.iter().for_each(|(_, number)| *lost.entry(*number).or_default() += 1);
+    suspects(&mut understood).iter().for_each(|(_, number)| *lost.entry(*number).or_default() -= 1);
+    // An integer that has come back as often as it is stored was not rounded.
+    for (at, number) in had.into_iter().filter(|(_, number)| lost[number] > 0).take(MAX_TRIALS) {
         let mut trial = stored.clone();
         *leaves(&mut trial)[at] = MISFIT;
         let (has_fitted, complaints) = listen(|| fits(&encode([&trial])));
@@ -55,11 +59,12 @@ fn is_float(expected: &str) -> bool {
     matches!(expected, "f32" | "f64")
 }
 
-/// By serde's own words. A game's visitor has others, and may stand for anything.
+/// By serde's own words. A `Ref` and a game's visitor have others, and may stand for anything.
 fn is_no_integer(expected: &str) -> bool {
+    let starts = ["struct ", "unit variant ", "tuple variant ", "a tuple of ", "an array of "];
     is_float(expected)
-        || matches!(expected, "a boolean" | "a sequence" | "a map")
-        || ["struct ", "unit variant ", "tuple variant "].iter().any(|start| expected.starts_with(start))
+        || matches!(expected, "a boolean" | "a character" | "unit" | "a sequence" | "a map" | "string or map")
+        || starts.iter().any(|start| expected.starts_with(start))
 }
 
 fn leaves<'v, 'a>(whole: &'v mut Value<'a>) -> Vec<&'v mut Value<'a>> {
