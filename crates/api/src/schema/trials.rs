@@ -12,6 +12,7 @@ use super::excerpt::{Collections, Cut, Field, encode};
 use super::noted::is_reordering;
 use super::unknown::Unknown;
 use crate::host::MAX_OBJECT_BYTES;
+use crate::panics;
 
 /// What the trials of one read may decode in all, so that it is not taken for a runaway.
 const MAX_TRIED_BYTES: usize = 4 * MAX_OBJECT_BYTES;
@@ -42,7 +43,7 @@ impl<'a> Trials<'a> {
         if self.tried_bytes.get() < MAX_TRIED_BYTES {
             for cut in [Cut::Most, Cut::Long, Cut::Nothing] {
                 let bytes = self.excerpt(path, cut, NO_MORE);
-                let (Some(written), complaints) = self.read(&bytes) else { continue };
+                let Some((written, complaints)) = self.read_shortened(&bytes) else { continue };
                 // What was left out may have been the reason to pass over a variant that has this name.
                 if !self.has_passed_over || cut == Cut::Nothing || Unknown::has_lost(&bytes, &written, name) {
                     return Ok(Trial { trials: self, path, name, cut, written, complaints });
@@ -54,11 +55,17 @@ impl<'a> Trials<'a> {
 
     /// What the type writes if the map at `path` is the only item of each collection on the way.
     pub fn alone(&self, path: &[usize]) -> Option<Vec<u8>> {
-        self.read(&self.excerpt(path, Cut::Around, NO_MORE)).0
+        Some(self.read_shortened(&self.excerpt(path, Cut::Around, NO_MORE))?.0)
     }
 
     fn excerpt(&self, path: &[usize], cut: Cut, more: [&[Field]; 2]) -> Vec<u8> {
         encode([&self.collections.excerpt(self.whole, Some(path), cut, more)])
+    }
+
+    /// The game has never stored such lists, so its own conversion may well panic at them.
+    fn read_shortened(&self, bytes: &[u8]) -> Option<(Vec<u8>, Vec<Complaint>)> {
+        let (written, complaints) = panics::contain("trial", || Ok(self.read(bytes))).ok()?;
+        Some((written?, complaints))
     }
 
     fn read(&self, bytes: &[u8]) -> (Option<Vec<u8>>, Vec<Complaint>) {
