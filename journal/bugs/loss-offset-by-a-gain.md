@@ -68,8 +68,11 @@ Of the untagged ones, 2,170 that had nothing to lose were `wrong_type`, before a
 **A sixth attempt was aimed at games with one build.** 4,000 random objects were each changed three times and read back. They held enums of every tagging, `HashSet`s, `HashMap`s, tuples, skipped and flattened fields, `Ref`s, NaN, and ids that are made from strings. None was refused or misread.
 
 But a `deserialize_with` that took the second item of a list, and capped a number in it, panicked when it was given one group alone. A build's own task was refused as `panicked`.
-Such a panic now only means that the group cannot be read alone: `a_conversion_may_panic_at_a_list_that_the_game_never_stores`, whose case failed before. Nobody else has tried that change.
-By reading, the trials of [`renamed-out-of-sight`](renamed-out-of-sight.md) also shorten lists, and a panic there still refuses the task.
+Such a panic now only means that the group cannot be read alone: `a_conversion_may_panic_at_a_list_that_the_game_never_stores`, whose case failed before.
+
+**A seventh attempt was aimed at that change.** Its test failed without it. With a conversion that panics unless it has three items, an unknown level was still kept. By reading, the panic leaves nothing behind in the thread.
+But the trials of [`renamed-out-of-sight`](renamed-out-of-sight.md) also shorten lists. With an added field or an alias in such a list, any task that read the object was refused as `panicked`.
+That panic now counts as an error would, and a longer list is tried: `such_a_conversion_reads_an_alias_and_loses_no_unknown_field`, whose cases failed before. Nobody else has tried that change.
 
 ## What is left
 

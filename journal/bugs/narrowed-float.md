@@ -1,6 +1,6 @@
 # `narrowed-float`: an older build rounded a widened float, and stored it so
 
-**Fixed,** but for [one shape](#what-is-left).
+**Fixed,** but for [two shapes](#what-is-left).
 
 ## How it showed
 
@@ -19,7 +19,7 @@ flattened structs, the rounding is found afterwards, by comparing what is stored
 A stored integer of 128 bits whose top bit is set now has a 17th byte, for its sign. One of the wrong sign is `wrong_type`.
 
 An integer that was all there was of an untagged enum called for no comparison. So `Gold(f32)` read a stored 1,000,000,031 as 1,000,000,000, and a change to another field stored that.
-Now an integer beyond 2^24 in such a place has the value written again (`schema/rounding.rs`). If a float has turned up that is its rounding, the type is offered some bytes in the integer's place, and each variant complains of what it
+Now an integer beyond 2^24 in such a place has the value written again (`schema/rounding.rs`). If the integer has not come back, and a float has turned up that is its rounding, the type is offered some bytes in the integer's place, and each variant complains of what it
 would have taken. If one wants a float, and none could want an integer, the read is `wrong_type`. This check freezes nothing and changes no value.
 
 ## What is left
@@ -30,7 +30,9 @@ Put the integer variant first: both are then read exactly.
 
 Without the trial, the check would refuse that too. But then a build could no longer read an object that it had stored itself, so it was not done.
 
-By reading, the check also lets a rounding pass if another variant takes bytes, or says what it wants in words that we do not know, and after eight suspects in one value have come to nothing.
+**An integer that has become a float is still rounded beside a variant that takes bytes,** since that takes the trial's bytes too. `an_integer_is_not_rounded_beside_a_variant_that_takes_bytes` is expected to fail.
+So it is beside a `Ref`, which may itself be stored as an integer, and in an adjacently tagged enum whose content is stored before its tag, which serde never writes.
+By reading, the check also lets a rounding pass if another variant says what it wants in words that we do not know, and after eight suspects in one value have come to nothing.
 And where the comparison is made in any case, as beside a tagged enum or an `f64` variant's value, `I(1_000_000_031)` is `bad_value` when it is written, as it was before.
 To change an integer to a float, or back, takes a new version in any case.
 
@@ -41,7 +43,8 @@ the type that is asked for. Replies, arguments and the keys of a `Map` are encod
 
 A game that has narrowed `f64` to `f32` without a new version used to get rounded values, and now gets `wrong_type` until it adds one. So does one that has changed an untagged variant from an integer to a float, for a number that the float cannot hold.
 
-A value with an integer beyond 2^24 in an untagged enum is encoded once more at each read and write, and decoded up to eight more times if it seems to be rounded. That was not timed.
+A value with an integer beyond 2^24 in an untagged enum, **or with a `Ref` whose name is such a number,** is encoded once more at each read and write, and decoded up to eight more times if it seems to be rounded.
+To change 500 KB of 50,000 such references took 16 ms in a debug build, against 13 with smaller names. In a `HashMap` it took 31 ms.
 
 ## Tests
 
@@ -66,4 +69,11 @@ The 17th byte reaches no client, since views and replies are encoded afresh.
 **A timer's arguments were still rounded, and lost their signs:** see [timer-misreads-arguments](timer-misreads-arguments.md). A float in an `Option`, a tuple or a map, and a sign in a map's key, were rightly refused.
 One refusal is needless: after `u64` has been widened to `u128`, the older build gives `wrong_type` even for a small number, since all are stored as 16 bytes. Nothing is lost.
 
-A second person only read the cure for untagged integers. It changes no value. It could refuse a build's own object that has a large integer, a float of nearly that value, and stored bytes in an untagged enum that also takes a float. That was not staged.
+**The cure for untagged integers refused a build's own objects.** An integer that had been read exactly was tried too, if some float had nearly its value and a `HashMap` had come back in another order. The write was `bad_value` if an untagged enum elsewhere held bytes,
+and `panicked` if the integer's own `deserialize_with` panicked at the trial. Nine such integers also used up the trials, and hid a real rounding. Now only an integer that has not come back is tried.
+It also missed a rounding beside a variant that is a tuple or an enum. Serde's words for those, and for an array, a `char` and `()`, are now known. These cases failed before, and nobody else has tried the changes:
+
+- `nor_is_one_that_is_read_exactly_beside_a_float_of_nearly_its_value`
+- `a_rounded_integer_is_found_among_its_neighbours_and_beside_any_variant_that_takes_no_number`
+
+The rounding was rightly refused beside an unknown field, through an alias, in an upgrade, in a tuple variant, in an externally tagged enum and in a flattened map. Without the check, the cure's two tests of a refusal failed.

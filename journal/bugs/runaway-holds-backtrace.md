@@ -24,6 +24,15 @@ Errors in a node carry no backtraces. Nor does a panic outside a handler, after 
 
 `a_runaway_keeps_no_lock_on_backtraces_though_the_environment_asks_for_them`, on a real node, failed first. The change to the hook has no test.
 
+## Attempts to break it
+
+Without the variable, the test failed again. The change to the hook was only read. By reading, `node` and `dev` make no error of their own before the variable is set. But a game can, and that broke the fix.
+
 ## What is left
+
+**The standard library reads the variable once,** at the first error. If the game's `main` makes one before it starts its node, as for an optional file, the node sets it too late.
+Staged on a real node with `RUST_BACKTRACE=1`: one runaway kept the lock, and the next handler that made an error waited for it, and was convicted too.
+`errors_take_no_lock_though_the_game_has_made_one_before_its_node_started` is expected to fail. Start such a game with `RUST_LIB_BACKTRACE=0`.
+Nothing makes the library read it again. The node could refuse to start, or set it before `main`, and neither was built.
 
 By reading, a handler that calls `Backtrace::force_capture` can still be stopped with the lock. Only other such handlers then wait for it.

@@ -978,6 +978,32 @@ fn a_conversion_may_panic_at_a_list_that_the_game_never_stores() {
 }
 
 #[test]
+fn such_a_conversion_reads_an_alias_and_loses_no_unknown_field() {
+    fn three<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Perk>, D::Error> {
+        Vec::deserialize(from).inspect(|slots| assert_eq!(slots.len(), 3))
+    }
+    heroes! {
+        #[serde(tag = "is")]
+        enum Perk {
+            #[serde(alias = "Fast")] Speed { #[serde(alias = "pace")] knots: u8 },
+            #[serde(alias = "Lucky")] Luck { #[serde(default)] level: u8 },
+        }
+        struct Bag { gold: u8, #[serde(deserialize_with = "three")] slots: Vec<Perk> }
+    }
+    let luck = json!({"is": "Luck", "level": 0});
+    for (first, second) in [
+        (json!({"is": "Fast", "knots": 1, "level": 9}), json!({"is": "Lucky"})),
+        (json!({"is": "Speed", "knots": 1, "new": 9}), luck.clone()),
+        (json!({"is": "Speed", "pace": 1}), luck),
+    ] {
+        let mut world = world_with(json!({"gold": 0, "slots": [first, second, {"is": "Speed", "knots": 2}]}));
+        assert_eq!(read::<Bag>(&mut world).unwrap().slots[0], Perk::Speed { knots: 1 });
+        change::<Bag>(&mut world, |bag| bag.gold += 1).unwrap();
+        assert_eq!(stored(&world)["slots"][0], first);
+    }
+}
+
+#[test]
 fn a_set_is_told_from_a_tuple_that_another_variant_has_under_the_same_name() {
     parts! {
         #[serde(tag = "is")] enum Perk { Speed { knots: u8 }, Luck { odds: u8 } }
@@ -1575,6 +1601,8 @@ fn a_large_integer_that_a_build_has_written_itself_is_not_refused() {
         struct C(Vec<Wrapped>);
         struct D(Vec<Blob>);
         struct E(Vec<Lists>);
+        #[serde(untagged)] enum Reward { Part(f32), Mate(Ref<Hero>) }
+        struct F(Vec<Reward>);
     }
     const GOLD: u64 = 1_000_000_031;
     let exact = write_and_read::<A>(|it| it.0 = vec![Exact::Whole(GOLD), Exact::Part(1e9)]);
@@ -1583,6 +1611,50 @@ fn a_large_integer_that_a_build_has_written_itself_is_not_refused() {
     write_and_read::<C>(|it| it.0.push(Wrapped::Whole(Some(Coins(GOLD)))));
     write_and_read::<D>(|it| it.0.push(Blob::Whole(GOLD)));
     write_and_read::<E>(|it| it.0.push(Lists::Wholes(vec![GOLD])));
+    write_and_read::<F>(|it| it.0.push(Reward::Mate(Ref::named(GOLD))));
+}
+
+#[test]
+fn nor_is_one_that_is_read_exactly_beside_a_float_of_nearly_its_value() {
+    fn sure<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+        Ok(u64::deserialize(from).expect("a score"))
+    }
+    heroes! {
+        #[serde(untagged)] enum Look { Shade(f32), Picture(Bytes) }
+        #[serde(untagged)] enum Id { Number(u64), Name(String) }
+        struct Plain { id: Id, look: Look, score: u64, shown: f32, items: HashMap<u8, u8> }
+        struct Sure { id: Id, #[serde(deserialize_with = "sure")] score: u64, shown: f32, items: HashMap<u8, u8> }
+    }
+    let (id, score, shown) = (Id::Number(1 << 40), 1_000_000_031, 1e9);
+    // These come back in another order, so what is understood differs from what is stored.
+    let items = HashMap::from_iter((0..30).map(|n| (n, n)));
+    written(Plain { id: id.clone(), look: Look::Picture("png".into()), score, shown, items: items.clone() });
+    written(Sure { id, score, shown, items });
+}
+
+#[test]
+fn a_rounded_integer_is_found_among_its_neighbours_and_beside_any_variant_that_takes_no_number() {
+    heroes! {
+        #[serde(untagged)]
+        enum Price { Gold(f32), Pair((u8, u8)), Row([u8; 3]), Order(Order), Rune(char), Free(()) }
+        #[serde(untagged)] enum Gold { Gold(f32) }
+        struct Crowd { before: Vec<u64>, price: Gold, rest: Vec<u64> }
+    }
+    let (gold, near) = (1_000_000_031, [1_000_000_030; 9]);
+    let crowd = json!({"before": near, "price": gold, "rest": near});
+    assert_rejected(read::<Crowd>(&mut world_with(crowd)), "wrong_type", "rounded");
+    assert_rejected(read::<Price>(&mut world_with(json!(gold))), "wrong_type", "rounded");
+}
+
+/// A known bug: `journal/bugs/narrowed-float.md`.
+#[test]
+#[should_panic(expected = "an integer is rounded to fit a float")]
+fn an_integer_is_not_rounded_beside_a_variant_that_takes_bytes() {
+    heroes! {
+        #[serde(untagged)] enum Price { Gold(f32), Voucher(Bytes) }
+    }
+    let price = read::<Price>(&mut world_with(json!(1_000_000_031)));
+    assert_ne!(price, Ok(Price::Gold(1e9)), "an integer is rounded to fit a float");
 }
 
 /// A known bug: `journal/bugs/narrowed-float.md`.

@@ -1,6 +1,6 @@
 //! A game that is full of bugs, and the node that runs it.
 
-use std::backtrace::Backtrace;
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::hint::black_box;
@@ -193,6 +193,14 @@ pub fn hashes() -> [u64; 3] {
     [FxBuildHasher.hash_one(tome.key()), FxBuildHasher.hash_one(&tome), FxBuildHasher.hash_one(handle)]
 }
 
+/// If this is set, the game makes an error before it starts its node.
+pub const EARLY_ERROR: &str = "GAME_EARLY_ERROR";
+
+#[task]
+fn captures_backtraces(_tx: &mut Tx) -> Result<bool> {
+    Ok(Backtrace::capture().status() == BacktraceStatus::Captured)
+}
+
 #[task]
 fn hash_things(_tx: &mut Tx) -> Result<[u64; 3]> {
     Ok(hashes())
@@ -315,9 +323,12 @@ fn node() {
     let game = game.task(count_later).scheduled(count_unless_cursed).task(grumble_later).scheduled(grumble);
     let game = game.task(strike_deal).task(read_deal).task(delete_deal);
     let game = game.task(write_tome).task(read_tomes).task(refuse_all).task(groups_of).scheduled(light);
-    let game = game.task(hash_things);
+    let game = game.task(hash_things).task(captures_backtraces);
     let game = game.watch(unzoned_api::watch::anyone, |tome: &Tome| tome.1[..200 << 10].to_owned());
     let game = if config.cluster_name == WITH_HOOKS { with_hooks(game) } else { game };
+    if std::env::var_os(EARLY_ERROR).is_some() {
+        drop(anyhow::anyhow!("an optional file of the game's is missing"));
+    }
     if let Err(error) = unzoned_node::run(config, Arc::new(game)) {
         eprintln!("{error:#}");
         std::process::exit(1);
