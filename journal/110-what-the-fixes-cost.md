@@ -115,5 +115,5 @@ Measured once each, on a crowded machine:
 - A tagged, untagged or flattened part whose values are converted as they are read takes [about 0.4 ms a KB](bugs/loss-offset-by-a-gain.md#attempts-to-break-it) in a debug build, until it is written again. A large `HashSet` of different variants takes [twice as long](bugs/comparison-runs-away.md#what-it-cost).
 - A value with an integer beyond 2^24 in an untagged enum, or as the name of a `Ref`, is [encoded once more](bugs/narrowed-float.md#what-it-cost) at each read and write, and is refused if only a float would take that, rounded.
 - An older build refuses a field that was added to a struct which is [made from JSON](bugs/untagged-falls-through.md#attempts-to-break-it).
-- Errors in a node [carry no backtraces](bugs/runaway-holds-backtrace.md), even with `RUST_BACKTRACE=1`.
+- Errors in a node [carry no backtraces](bugs/runaway-holds-backtrace.md), even with `RUST_BACKTRACE=1`. With that, a game that makes an `anyhow` error before it starts its node is refused until `RUST_LIB_BACKTRACE=0` is set too.
 - A game with an allocator of its own [must wrap it](bugs/runaway-holds-allocator.md), or its nodes do not start.

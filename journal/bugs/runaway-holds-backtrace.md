@@ -19,6 +19,7 @@ A node sets `RUST_LIB_BACKTRACE=0` as it starts, so no error takes that lock. Th
 ## What it cost
 
 Errors in a node carry no backtraces. Nor does a panic outside a handler, after a runaway.
+With `RUST_BACKTRACE=1`, a game that makes an `anyhow` error before it starts its node must also be given `RUST_LIB_BACKTRACE=0`.
 
 ## Tests
 
@@ -28,11 +29,11 @@ Errors in a node carry no backtraces. Nor does a panic outside a handler, after 
 
 Without the variable, the test failed again. The change to the hook was only read. By reading, `node` and `dev` make no error of their own before the variable is set. But a game can, and that broke the fix.
 
-## What is left
-
 **The standard library reads the variable once,** at the first error. If the game's `main` makes one before it starts its node, as for an optional file, the node sets it too late.
 Staged on a real node with `RUST_BACKTRACE=1`: one runaway kept the lock, and the next handler that made an error waited for it, and was convicted too.
-`errors_take_no_lock_though_the_game_has_made_one_before_its_node_started` is expected to fail. Start such a game with `RUST_LIB_BACKTRACE=0`.
-Nothing makes the library read it again. The node could refuse to start, or set it before `main`, and neither was built.
+`errors_take_no_lock_though_the_game_has_made_one_before_its_node_started` showed that.
+Nothing makes the library read it again. So the node now looks whether backtraces are still captured, and if so refuses to start. The test demands that refusal, and that its advice works.
+
+## What is left
 
 By reading, a handler that calls `Backtrace::force_capture` can still be stopped with the lock. Only other such handlers then wait for it.

@@ -34,7 +34,7 @@ use crate::{NodeConfig, leaving, replicas, stalls};
 /// Runs a node until SIGTERM or SIGINT, or until it cannot go on. It takes over the process's logging,
 /// signals and panics, and leaves its threads running: call it once, from a plain `main`, and then exit.
 pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
-    runaway::forgo_backtraces();
+    runaway::forgo_backtraces()?;
     config.validate()?;
     process::start_logging(&config.log, config.log_format)?;
     if !unzoned_api::host::salt_tables(rand::random()) {
