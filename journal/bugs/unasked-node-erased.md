@@ -55,7 +55,7 @@ The rest of the fix is theirs. 1,500 seeds with backups, `recover` or rollbacks 
 
 By reading, `check_recovery_knew_of` stops an honest node only if its map names a holder that the other has forgotten. That takes 1,000 later drains, or a drain in a history that etcd has lost. The node keeps its folder.
 
-**A third person broke the rest twice.** Both are fixed, and each test failed first. Nobody else has attacked these two fixes.
+**A third person broke the rest twice.** Both are fixed, and each test failed first.
 
 - **A blank learner stopped until it was restarted, and its cell stayed short.** It had a term of one recovery's era, and after a second a lost replica told it to stop. Its empty log was not of the survivors' era, so it got no answer.
   An origin now covers an empty log (`so_does_a_learner_that_was_still_blank_at_a_second_recovery`).
@@ -70,3 +70,8 @@ The rest was only read:
 - After terms have run over into the next era, a log that ends before that is not covered, and is kept.
 - The floor goes by Raft's rule. So if a majority of old disks had elected a leader before `recover` ran, a log with the commits which that had lost is covered, and erased.
 - `--lost` gives up an id. If a map that was put back has given that id out again, its first owner is given up too, unless a map stops it first.
+
+**A fourth person broke the second of those two fixes.** If the history that had retired the cell was over 256 writes ahead, its map was taken to descend from the other, so the two were never joined. If it had never recovered the cell, it had no era
+for it, and by reading the other history's replicas were erased. Such a map no longer descends from one that has an era for a cell which it has none for. The same test now has that case, which failed first. Nobody else has attacked this.
+
+The fix for blank learners was only read. It erases no commit, since a replica that has stopped takes no appends. But a blank one asks only the node that it was first told of. If that dies before it answers, the replica waits for a restart.

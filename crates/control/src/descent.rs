@@ -108,6 +108,7 @@ impl ClusterMap {
             })
         };
         self.opened >= other.opened
+            && other.ancestry.eras.keys().all(|cell| self.ancestry.eras.contains_key(cell))
             && (0..other.births).map(CellId).all(|cell| self.age(cell) >= other.age(cell) && has_roll(cell))
     }
 
@@ -367,9 +368,11 @@ mod tests {
         let recover = |era| write(&saved, |map| map.cells.get_mut(&cell).unwrap().era = Era(era));
         for (retired_in, lives_in) in [(7, 6), (6, 7), (0, 6), (7, 0)] {
             let retired = write(&recover(retired_in), |map| _ = map.cells.remove(&cell));
-            reconciled(&retired, &recover(lives_in), |map| {
-                assert_eq!(Vec::from_iter(map.recovered()), [(cell, Era(retired_in))]);
-            });
+            for later_writes in [0, 3 * KEPT] {
+                reconciled(&edit(&retired, later_writes), &recover(lives_in), |map| {
+                    assert_eq!(Vec::from_iter(map.recovered()), [(cell, Era(retired_in))]);
+                });
+            }
         }
     }
 
