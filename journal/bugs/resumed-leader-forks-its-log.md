@@ -117,4 +117,8 @@ By somebody who did not write the fix:
 - **The last copy was erased when its cell was retired,** though its replica had noted the fork: the map's word was enough. It now stays, and says why. `a_forgotten_branch_is_kept_though_its_cell_is_retired` failed first.
   A replica that is away until then is [still erased](#what-is-left).
 
-The rule that a restarted leader gives way only to a branch that names it was only read by a second person, who found nothing.
+A second person read the rule that a restarted leader gives way only to a branch that names it, and found nothing. A third broke it:
+
+- **A restarted leader dropped the last copy of ten commits.** It had made them after it was resumed, with a follower that then lost its disk. The old branch named it, and a restart had made Raft forget those commits, though its entries told of them.
+  It now drops nothing that they tell of: `a_restarted_leader_does_not_give_way_with_the_last_copy_of_what_its_log_says_has_committed` failed first. So it stays out, as it would have without the restart.
+  By reading, it can still drop the last few, which [no entry tells of](fork-across-terms.md#what-is-left). Nobody else has attacked this fix.

@@ -262,6 +262,28 @@ fn the_last_copy_of_a_forgotten_branch_is_not_replaced_by_a_snapshot() {
     });
 }
 
+/// The third replica has seen nothing, commits the new branch, and then loses its disk.
+#[test]
+fn a_restarted_leader_does_not_give_way_with_the_last_copy_of_what_its_log_says_has_committed() {
+    let plot = Plot { third_misses: Some("Raft"), no_heir: true, ..LONGER };
+    fork(plot, |stage, nodes @ [leader, second, third], cuts| {
+        stage.cluster.expect_a_fork();
+        keep_other_cells_from_telling(stage, leader, &[second, third]);
+        keep_other_cells_from_telling(stage, second, &[third]);
+        all(stage, [Fault::Crash(second), Fault::Heal(cuts[0]), Fault::Heal(cuts[1])]);
+        let (player, list) = (stage.add_player(Some(leader)), stage.list_in(A, "later"));
+        (0..10).for_each(|_| stage.commit(player, &[], &[&list]));
+        stage.lose_players();
+        all(stage, [Fault::Crash(leader), Fault::Damage(third, Damage::Empty)]);
+        let new_branch = stage.cluster.log_on_disk(leader, A);
+        all(stage, nodes.map(Fault::Start));
+        stage.run_for(10 * SECOND);
+        assert!(stage.cluster.log_on_disk(leader, A).starts_with(&new_branch), "the branch has been erased");
+        assert!(is_forked(stage, leader));
+        all(stage, nodes.map(Fault::Crash));
+    });
+}
+
 pub fn is_forked(stage: &Stage, node: NodeId) -> bool {
     status(stage, node, A).and_then(|it| it.trouble).is_some_and(|it| it.contains("differ at entry"))
 }
