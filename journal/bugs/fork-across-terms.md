@@ -69,3 +69,9 @@ No honest cell reported a fork in these runs, which were not kept:
 - 24 runs with 2 to 4 replicas, each with two recoveries from a lone survivor, after which the lost nodes returned.
 
 Only read, with nothing found: entries of 06d371e, a pending snapshot, a restore, and the founding of a new cell in an open world.
+
+**A third person broke both repairs,** in the simulator. Each test ended in "the branch has been erased" before its fix. Nobody else has attacked these fixes.
+
+- **A survivor was restarted while `recover` waited.** The other no longer heard it, forgot the fork, and joined the muster that had been called. The first joined as it came back, before any hello. A replica now remembers a fork for as long as a decree
+  names the other, unless that one is blank: `nor_does_it_choose_if_one_of_them_is_restarted_while_it_waits`. With either side emptied, a second `recover` founded the cell at once.
+  By reading, a fork that ends in another way counts until 6 s after `recover` has given up. And if both are restarted, or one twice, a muster can still come before the hello that shows the fork.

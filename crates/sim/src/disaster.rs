@@ -105,8 +105,17 @@ impl World {
 
     /// `recover` gives up after ten seconds without progress.
     pub fn tries_to_recover(&mut self, lost: Vec<NodeId>) -> Result<Verdict, String> {
+        self.tries_to_recover_while(lost, |_| {})
+    }
+
+    pub fn tries_to_recover_while(
+        &mut self,
+        lost: Vec<NodeId>,
+        meanwhile: impl FnOnce(&mut World),
+    ) -> Result<Verdict, String> {
         let (wrecks, patience) = (self.surveys(lost)?, std::time::Duration::from_secs(10));
         let run = self.start_tool(async move |terminal| recover(&terminal, &wrecks, patience).await);
+        meanwhile(self);
         self.outcome_of("recovery", run).map_err(|error| format!("{error:#}"))
     }
 

@@ -21,6 +21,7 @@ use super::muster::Caller;
 use super::recovery::is_leaderless;
 use super::report::Report;
 use super::{Message, ReplicaId, Replication, Setting};
+use crate::query::Decree;
 use crate::{NodeId, Time};
 
 /// In election timeouts: how long a fork counts after it was last seen. Hellos and heartbeats show it several times in each.
@@ -30,7 +31,7 @@ const LASTS: u32 = 2;
 pub(super) struct Fork {
     with: NodeId,
     index: u64,
-    pub until: Time,
+    until: Time,
 }
 
 impl Fork {
@@ -43,6 +44,13 @@ impl Fork {
     /// A decree chooses a branch only if it leaves the other out. In its era their commits would not be compared.
     pub fn is_settled_by(&self, caller: &Caller) -> bool {
         caller.decree.as_ref().is_some_and(|(decree, _)| !decree.survivors.contains(&self.with))
+    }
+
+    /// While a decree names both, silence does not end it: the other may be down, or have joined the muster.
+    pub fn has_lapsed(&self, now: Time, caller: &Caller) -> bool {
+        let is_awaited =
+            |(decree, until): &(Decree, Time)| now < *until && decree.survivors.contains(&self.with);
+        now >= self.until && !caller.decree.as_ref().is_some_and(is_awaited)
     }
 
     pub fn trouble(&self) -> String {
@@ -121,6 +129,7 @@ impl Replication {
     /// Says whether its sender is on another branch.
     pub(super) fn compare_hello(&mut self, setting: &Setting, report: &Report) -> bool {
         let from = report.id.node();
+        self.fork.take_if(|fork| fork.with == from && report.is_blank());
         if self.group.marks.contradicts(report.mark) {
             self.handle_fork(setting, from, report.mark);
             return true;

@@ -118,6 +118,27 @@ fn recover_does_not_choose_between_survivors_of_two_branches() {
     });
 }
 
+/// While one is down, the other sees no fork, and the muster that was called still stands.
+#[test]
+fn nor_does_it_choose_if_one_of_them_is_restarted_while_it_waits() {
+    for (old, new) in [(10, 20), (30, 1)] {
+        branch(Plot { old, new, ..DEAD }, |stage, [keeper, second, behind]| {
+            stage.apply(Fault::PowerCut(behind));
+            stage.heal_all();
+            all(stage, [Fault::EtcdDown(false), Fault::Start(keeper)]);
+            stage.run_for(5 * SECOND);
+            let outcome = stage.tries_to_recover_while(vec![behind], |world| {
+                for fault in [Fault::Crash(second), Fault::Start(second)] {
+                    world.run_for(SECOND);
+                    world.cluster.apply(fault);
+                }
+            });
+            assert!(outcome.as_ref().is_err_and(|it| it.contains("see `status`")), "{outcome:?}");
+            stage.apply(Fault::Start(behind));
+        });
+    }
+}
+
 /// Nothing on its disk says that the entry has committed. See journal/bugs/fork-across-terms.md.
 #[test]
 #[should_panic(expected = "the branch has been erased")]
