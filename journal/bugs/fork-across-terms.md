@@ -75,3 +75,6 @@ Only read, with nothing found: entries of 06d371e, a pending snapshot, a restore
 - **A survivor was restarted while `recover` waited.** The other no longer heard it, forgot the fork, and joined the muster that had been called. The first joined as it came back, before any hello. A replica now remembers a fork for as long as a decree
   names the other, unless that one is blank: `nor_does_it_choose_if_one_of_them_is_restarted_while_it_waits`. With either side emptied, a second `recover` founded the cell at once.
   By reading, a fork that ends in another way counts until 6 s after `recover` has given up. And if both are restarted, or one twice, a muster can still come before the hello that shows the fork.
+- **The replica had lost its seat before the others wrote a checkpoint.** They kept marks only for voters, so they had none for it, and had it erased. They now go on keeping them for a node that has lost its vote:
+  `a_branch_is_not_erased_though_the_log_moves_on_only_after_it_has_lost_its_seat`. So each seat that moves adds 16,384 marks to a cell's checkpoints, within the same bound of 65,536, where they push out older ones.
+  Who has lost a vote is only in memory. By reading, a replica that is restarted before it has saved those marks, or that joins later, does not keep them.

@@ -45,7 +45,7 @@ Three more ways of losing that last copy were then staged, and each did lose it.
 ## What is left
 
 **A branch of an earlier term is still replaced in silence if its replica [does not know that it committed](fork-across-terms.md#what-is-left).** By reading, so is one that no kept mark overlaps. That happens if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
-or if later absences have pushed its marks out of the 65,536 that are kept.
+or before they had saved any for a replica that had already lost its seat, or if later absences or moves have pushed its marks out of the 65,536 that are kept.
 
 **A replica that is away until its cell has been retired is erased,** since nobody is left to compare logs with. The expected failure is `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired`.
 No cure was built. By reading, that replica cannot tell. Take two runs in which it has the same commits, and then goes down. In one the cell goes on from them. In the other its leader goes back, and goes on without them.

@@ -16,12 +16,16 @@ use std::collections::BTreeMap;
 use raft::eraftpb::{Message, MessageType};
 use raft::{Raft, RaftLog};
 
+use super::ReplicaId;
 use super::log::Log;
+use crate::NodeId;
 
 #[derive(Debug, Default)]
 pub(super) struct Witness {
     /// By the voters' ids, from the heartbeats that it has sent or been sent.
     acknowledged: BTreeMap<u64, u64>,
+    /// The same for the nodes that have lost their votes. They may yet return with another branch.
+    unseated: BTreeMap<NodeId, u64>,
 }
 
 fn asks_for_vote(message: &Message) -> bool {
@@ -57,11 +61,17 @@ impl Witness {
 
     fn note(&mut self, progress: Vec<(u64, u64)>) {
         let known = |id| self.acknowledged.get(&id).copied().unwrap_or(0);
-        self.acknowledged = progress.into_iter().map(|(id, index)| (id, index.max(known(id)))).collect();
+        let latest = progress.into_iter().map(|(id, index)| (id, index.max(known(id)))).collect();
+        for (id, index) in std::mem::replace(&mut self.acknowledged, latest) {
+            if !self.acknowledged.contains_key(&id) {
+                self.unseated.insert(ReplicaId(id).node(), index);
+            }
+        }
+        self.acknowledged.keys().for_each(|&id| _ = self.unseated.remove(&ReplicaId(id).node()));
     }
 
     pub fn acknowledged(&self) -> Vec<u64> {
-        self.acknowledged.values().copied().collect()
+        self.acknowledged.values().chain(self.unseated.values()).copied().collect()
     }
 
     /// Whether this is from a candidate or a leader that has not come as far as it once had.

@@ -139,6 +139,24 @@ fn nor_does_it_choose_if_one_of_them_is_restarted_while_it_waits() {
     }
 }
 
+/// No checkpoint is written while it has a seat.
+#[test]
+fn a_branch_is_not_erased_though_the_log_moves_on_only_after_it_has_lost_its_seat() {
+    for old in [10, 30] {
+        branch(
+            Plot { old, new: 1, has_spare: true, log_moves_on: true, ..DEAD },
+            |stage, [keeper, second, _]| {
+                all(stage, [Fault::EtcdDown(false), Fault::Start(N4)]);
+                stage.until("a replacement", |world| !world.cluster.map().cells[&A].needs(keeper));
+                let (player, z) = (stage.player_in(A), &stage.list_in(A, "z"));
+                (0..600).for_each(|_| stage.commit(player, &[], &[z]));
+                stage.lose_players();
+                assert!(stage.cluster.log_on_disk(second, A)[0].0 > 100);
+            },
+        );
+    }
+}
+
 /// Nothing on its disk says that the entry has committed. See journal/bugs/fork-across-terms.md.
 #[test]
 #[should_panic(expected = "the branch has been erased")]
