@@ -33,7 +33,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 - The last copy of a forked log is replaced if [no kept mark overlaps it](bugs/resumed-leader-forks-its-log.md#what-is-left), or if `recover` is run on survivors that [see no fork](bugs/fork-across-terms.md#attempts-to-break-it), or are both restarted while it waits.
 - After a machine is resumed from a snapshot, a task could [run after `busy`](bugs/numbers-given-twice.md#attempts-to-break-it). So could one [behind a late resume](bugs/late-resume.md#attempts-to-break-it) without a number, then or after etcd has gone back.
 - `recover` can [erase a replica with lost commits](bugs/unasked-node-erased.md#attempts-to-break-it) if a majority of old disks has elected a leader, or if an old map has given out an id in `--lost` twice.
-- A drained node that has joined again, and has lost both its maps, [believes an old map](bugs/released-on-an-old-map.md#attempts-to-break-it), and advises emptying its folder.
 - Just after an election, the list of stuck timers can be [short without saying so](bugs/stuck-list-forgotten.md#after-an-election).
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. Players who ignore `busy` stay late until their own backlog has been answered, which outlasted two runs of `overload cheap` ([111](111-suspicions.md#not-settled)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases. The planner would move their sound replicas only if that lasted a minute ([111](111-suspicions.md#not-settled)).

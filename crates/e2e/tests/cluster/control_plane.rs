@@ -220,6 +220,22 @@ async fn a_node_that_has_lost_both_its_maps_keeps_a_cell_whose_number_was_given_
     .await;
 }
 
+/// etcd's map is as if the node had been drained, and had only later joined again.
+#[tokio::test]
+async fn a_node_that_has_lost_both_its_maps_is_not_told_to_empty_its_folder_by_an_old_map() {
+    survives_a_fork_without_either_map(
+        |old| (old["nodes"], old["departed"]) = (json!([]), json!(["n1"])),
+        async |cluster| {
+            let mut node = cluster.start_by_hand(0);
+            cluster.until_logged("n1", "has been drained").await;
+            node.kill().await.unwrap();
+            let log = fs::read_to_string(cluster.log("n1")).unwrap();
+            assert!(log.contains("Keep the folder") && !log.contains("empty that folder"), "{log}");
+        },
+    )
+    .await;
+}
+
 #[tokio::test]
 async fn a_node_that_has_lost_both_its_maps_keeps_a_cell_that_an_old_map_has_abandoned() {
     survives_a_fork_without_either_map(
