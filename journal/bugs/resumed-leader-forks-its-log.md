@@ -122,3 +122,5 @@ A second person read the rule that a restarted leader gives way only to a branch
 - **A restarted leader dropped the last copy of ten commits.** It had made them after it was resumed, with a follower that then lost its disk. The old branch named it, and a restart had made Raft forget those commits, though its entries told of them.
   It now drops nothing that they tell of: `a_restarted_leader_does_not_give_way_with_the_last_copy_of_what_its_log_says_has_committed` failed first. So it stays out, as it would have without the restart.
   By reading, it can still drop the last few, which [no entry tells of](fork-across-terms.md#what-is-left). Nobody else has attacked this fix.
+- **A restarted leader stayed out for good,** in seed 790000020143, one of 150 new ones. It saw its fork in a snapshot's marks. The others no longer had that mark in memory, so they answered no sample, and nobody named it.
+  It now reads the name from the snapshot. The seed failed without that, and is in `failed-seeds.txt`. It was not staged as a scenario, and nobody else has attacked this fix.

@@ -16,7 +16,7 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::group::Group;
-use super::marks::Mark;
+use super::marks::{Mark, Marks};
 use super::muster::Caller;
 use super::recovery::is_leaderless;
 use super::report::Report;
@@ -124,6 +124,20 @@ impl Replication {
         if has_committed {
             self.note_commit_of(theirs);
         }
+    }
+
+    /// Its sender may have that mark nowhere else, and then answers no sample.
+    pub(super) fn handle_forked_snapshot(
+        &mut self,
+        setting: &Setting,
+        offer: &eraftpb::Message,
+        theirs: Mark,
+    ) {
+        let leader = Marks::leader_named_in(offer.get_snapshot(), theirs.at.term);
+        if self.group.drop_own_branch(theirs.at, leader == Some(self.group.id.node())) {
+            return self.refute();
+        }
+        self.handle_forked_raft(setting, offer, theirs);
     }
 
     /// Says whether its sender is on another branch.

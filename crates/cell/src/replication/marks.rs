@@ -184,6 +184,12 @@ impl Marks {
         Mark::saved_in(&checkpoint).0.into_iter().rfind(|mark| self.contradicts(*mark) || undoes_commit(mark))
     }
 
+    /// Who led that term, if the snapshot says.
+    pub fn leader_named_in(snapshot: &Snapshot, term: u64) -> Option<NodeId> {
+        let (checkpoint, _) = decode_snapshot(&snapshot.data).ok()?;
+        Mark::saved_in(&checkpoint).1.get(&term).copied()
+    }
+
     /// Unlike [`Marks::at`], it also looks before the base.
     pub fn recall(&self, index: u64) -> Option<Mark> {
         let kept = || self.kept.binary_search_by_key(&index, |it| it.at.index).ok().map(|at| self.kept[at]);
