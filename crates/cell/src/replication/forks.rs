@@ -16,11 +16,12 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::group::Group;
-use super::marks::Mark;
+use super::marks::{Mark, Marks};
 use super::muster::Caller;
 use super::recovery::is_leaderless;
 use super::report::Report;
 use super::{Message, ReplicaId, Replication, Setting};
+use crate::query::Decree;
 use crate::{NodeId, Time};
 
 /// In election timeouts: how long a fork counts after it was last seen. Hellos and heartbeats show it several times in each.
@@ -30,7 +31,7 @@ const LASTS: u32 = 2;
 pub(super) struct Fork {
     with: NodeId,
     index: u64,
-    pub until: Time,
+    until: Time,
 }
 
 impl Fork {
@@ -43,6 +44,13 @@ impl Fork {
     /// A decree chooses a branch only if it leaves the other out. In its era their commits would not be compared.
     pub fn is_settled_by(&self, caller: &Caller) -> bool {
         caller.decree.as_ref().is_some_and(|(decree, _)| !decree.survivors.contains(&self.with))
+    }
+
+    /// While a decree names both, silence does not end it: the other may be down, or have joined the muster.
+    pub fn has_lapsed(&self, now: Time, caller: &Caller) -> bool {
+        let is_awaited =
+            |(decree, until): &(Decree, Time)| now < *until && decree.survivors.contains(&self.with);
+        now >= self.until && !caller.decree.as_ref().is_some_and(is_awaited)
     }
 
     pub fn trouble(&self) -> String {
@@ -118,9 +126,24 @@ impl Replication {
         }
     }
 
+    /// Its sender may have that mark nowhere else, and then answers no sample.
+    pub(super) fn handle_forked_snapshot(
+        &mut self,
+        setting: &Setting,
+        offer: &eraftpb::Message,
+        theirs: Mark,
+    ) {
+        let leader = Marks::leader_named_in(offer.get_snapshot(), theirs.at.term);
+        if self.group.drop_own_branch(theirs.at, leader == Some(self.group.id.node())) {
+            return self.refute();
+        }
+        self.handle_forked_raft(setting, offer, theirs);
+    }
+
     /// Says whether its sender is on another branch.
     pub(super) fn compare_hello(&mut self, setting: &Setting, report: &Report) -> bool {
         let from = report.id.node();
+        self.fork.take_if(|fork| fork.with == from && report.is_blank());
         if self.group.marks.contradicts(report.mark) {
             self.handle_fork(setting, from, report.mark);
             return true;

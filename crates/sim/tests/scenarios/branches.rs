@@ -118,6 +118,45 @@ fn recover_does_not_choose_between_survivors_of_two_branches() {
     });
 }
 
+/// While one is down, the other sees no fork, and the muster that was called still stands.
+#[test]
+fn nor_does_it_choose_if_one_of_them_is_restarted_while_it_waits() {
+    for (old, new) in [(10, 20), (30, 1)] {
+        branch(Plot { old, new, ..DEAD }, |stage, [keeper, second, behind]| {
+            stage.apply(Fault::PowerCut(behind));
+            stage.heal_all();
+            all(stage, [Fault::EtcdDown(false), Fault::Start(keeper)]);
+            stage.run_for(5 * SECOND);
+            let outcome = stage.tries_to_recover_while(vec![behind], |world| {
+                for fault in [Fault::Crash(second), Fault::Start(second)] {
+                    world.run_for(SECOND);
+                    world.cluster.apply(fault);
+                }
+            });
+            assert!(outcome.as_ref().is_err_and(|it| it.contains("see `status`")), "{outcome:?}");
+            stage.apply(Fault::Start(behind));
+        });
+    }
+}
+
+/// No checkpoint is written while it has a seat.
+#[test]
+fn a_branch_is_not_erased_though_the_log_moves_on_only_after_it_has_lost_its_seat() {
+    for old in [10, 30] {
+        branch(
+            Plot { old, new: 1, has_spare: true, log_moves_on: true, ..DEAD },
+            |stage, [keeper, second, _]| {
+                all(stage, [Fault::EtcdDown(false), Fault::Start(N4)]);
+                stage.until("a replacement", |world| !world.cluster.map().cells[&A].needs(keeper));
+                let (player, z) = (stage.player_in(A), &stage.list_in(A, "z"));
+                (0..600).for_each(|_| stage.commit(player, &[], &[z]));
+                stage.lose_players();
+                assert!(stage.cluster.log_on_disk(second, A)[0].0 > 100);
+            },
+        );
+    }
+}
+
 /// Nothing on its disk says that the entry has committed. See journal/bugs/fork-across-terms.md.
 #[test]
 #[should_panic(expected = "the branch has been erased")]
