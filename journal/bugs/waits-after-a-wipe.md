@@ -10,6 +10,7 @@ Those pages foresaw it. etcd has lost its data, and a replica has an empty disk 
 Some of the last runs, on c1445e6, showed that it is wider than they say. It is enough that a leader has *proposed* to strike a node off, though that never committed.
 
 - The independent check's `old_etcd --how restored,empty,soon`, seed 80115. Five cells went on, and the one that a paused node had led did not. Its cause is from reading.
+- Seed 80019 of the same run, which is `run.py` with `blackout churn hand_back` on four nodes. The reader who ran it put it down to this bug. Its logs were not kept.
 - The simulator's seed 710087413972, with five replicas. The leader's last entries had a roll of three, of which two then got old disks. The simulator's judge knows only of strikes that have been applied, and was left as it is. So this seed fails. Seed 726167014034 is like it.
 
 ## Cause
