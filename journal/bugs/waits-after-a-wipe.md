@@ -13,6 +13,8 @@ Some of the last runs, on c1445e6, showed that it is wider than they say. It is 
 - Seed 80019 of the same run, which is `run.py` with `blackout churn hand_back` on four nodes. The reader who ran it put it down to this bug. Its logs were not kept.
 - The simulator's seed 710087413972, with five replicas. The leader's last entries had a roll of three, of which two then got old disks. The simulator's judge knows only of strikes that have been applied, and was left as it is. So this seed fails. Seed 726167014034 is like it.
 
+The line of seed 80019 failed again on b4a63c8, with [seed 91019](../../docs/independent-check.md#on-b4a63c8). There an old disk was enough. It was from before two replicas had been rebuilt on its node, and so was empty for those cells.
+
 ## Cause
 
 A disk is also empty when its replica has been moved away, and only etcd knew where to. With one more replica that cannot prove that it is current, the cell may have gone on with nodes that the old map does not name.
