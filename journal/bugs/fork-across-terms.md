@@ -70,7 +70,7 @@ No honest cell reported a fork in these runs, which were not kept:
 
 Only read, with nothing found: entries of 06d371e, a pending snapshot, a restore, and the founding of a new cell in an open world.
 
-**A third person broke both repairs,** in the simulator. Each test ended in "the branch has been erased" before its fix. Nobody else has attacked these fixes.
+**A third person broke both repairs,** in the simulator. Each test ended in "the branch has been erased" before its fix.
 
 - **A survivor was restarted while `recover` waited.** The other no longer heard it, forgot the fork, and joined the muster that had been called. The first joined as it came back, before any hello. A replica now remembers a fork for as long as a decree
   names the other, unless that one is blank: `nor_does_it_choose_if_one_of_them_is_restarted_while_it_waits`. With either side emptied, a second `recover` founded the cell at once.
@@ -78,3 +78,8 @@ Only read, with nothing found: entries of 06d371e, a pending snapshot, a restore
 - **The replica had lost its seat before the others wrote a checkpoint.** They kept marks only for voters, so they had none for it, and had it erased. They now go on keeping them for a node that has lost its vote:
   `a_branch_is_not_erased_though_the_log_moves_on_only_after_it_has_lost_its_seat`. So each seat that moves adds 16,384 marks to a cell's checkpoints, within the same bound of 65,536, where they push out older ones.
   Who has lost a vote is only in memory. By reading, a replica that is restarted before it has saved those marks, or that joins later, does not keep them.
+
+**A fourth person only read the first of those fixes,** and found no new bug. The second was staged, with 17,000 commits after each move of a seat. The branch outlasted two more moves, and **was erased after three**:
+`a_branch_is_kept_though_three_more_seats_move_while_its_replica_is_away` is expected to fail. Without the fix it was erased even with no further move, so this was not shown to be a new bug.
+By reading, it is one where the leader had saved the marks while the replica had its seat, since a move used to add none. A cure, which was not built, is to let such marks take only the room that absent voters' leave.
+The sizes of checkpoints and snapshots were not measured. Their 1.5 MB of marks are far below a frame's 64 MiB.

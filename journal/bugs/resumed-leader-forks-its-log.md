@@ -45,7 +45,7 @@ Three more ways of losing that last copy were then staged, and each did lose it.
 ## What is left
 
 **A branch of an earlier term is still replaced in silence if its replica [does not know that it committed](fork-across-terms.md#what-is-left).** By reading, so is one that no kept mark overlaps. That happens if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
-or before they had saved any for a replica that had already lost its seat, or if later absences or moves have pushed its marks out of the 65,536 that are kept.
+or before they had saved any for a replica that had already lost its seat, or if later absences or moves have pushed its marks out of the 65,536 that are kept. Three later moves [were enough](fork-across-terms.md#attempts-to-break-it).
 
 **A replica that is away until its cell has been retired is erased,** since nobody is left to compare logs with. The expected failure is `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired`.
 No cure was built. By reading, that replica cannot tell. Take two runs in which it has the same commits, and then goes down. In one the cell goes on from them. In the other its leader goes back, and goes on without them.
@@ -121,6 +121,7 @@ A second person read the rule that a restarted leader gives way only to a branch
 
 - **A restarted leader dropped the last copy of ten commits.** It had made them after it was resumed, with a follower that then lost its disk. The old branch named it, and a restart had made Raft forget those commits, though its entries told of them.
   It now drops nothing that they tell of: `a_restarted_leader_does_not_give_way_with_the_last_copy_of_what_its_log_says_has_committed` failed first. So it stays out, as it would have without the restart.
-  By reading, it can still drop the last few, which [no entry tells of](fork-across-terms.md#what-is-left). Nobody else has attacked this fix.
+  By reading, it can still drop the last few, which [no entry tells of](fork-across-terms.md#what-is-left). A fourth person only read this fix, and found no new bug.
 - **A restarted leader stayed out for good,** in seed 790000020143, one of 150 new ones. It saw its fork in a snapshot's marks. The others no longer had that mark in memory, so they answered no sample, and nobody named it.
-  It now reads the name from the snapshot. The seed failed without that, and is in `failed-seeds.txt`. It was not staged as a scenario, and nobody else has attacked this fix.
+  It now reads the name from the snapshot. The seed failed without that, and is in `failed-seeds.txt`. It was not staged as a scenario.
+  A fourth person only read it. It drops what an answer to a sample would have made it drop, by the same rule. So those last few commits can now be dropped on a snapshot's word too.

@@ -18,15 +18,18 @@ struct Plot {
     /// The others drop their logs, so that it is offered a snapshot.
     log_moves_on: bool,
     has_spare: bool,
+    more_nodes: usize,
 }
 
-const CUT_OFF: Plot = Plot { old: 10, new: 20, dies: false, log_moves_on: false, has_spare: false };
+const CUT_OFF: Plot =
+    Plot { old: 10, new: 20, dies: false, log_moves_on: false, has_spare: false, more_nodes: 0 };
 const DEAD: Plot = Plot { dies: true, ..CUT_OFF };
 
 /// `meanwhile` comes before the branches meet. It gets the cell's seats, of which the first has the old branch.
 fn branch(plot: Plot, meanwhile: impl Fn(&mut Stage, [NodeId; 3])) {
     for seed in 0..2 {
         let mut setup = if plot.has_spare { with_a_spare(seed) } else { Setup::quiet(seed, 3, 3) };
+        setup.nodes += plot.more_nodes;
         if plot.log_moves_on {
             (setup.cell.checkpoint_bytes, setup.cell.retained_log_bytes) = (20_000, 0);
         }
@@ -155,6 +158,32 @@ fn a_branch_is_not_erased_though_the_log_moves_on_only_after_it_has_lost_its_sea
             },
         );
     }
+}
+
+/// The marks for the later moves push out those for the branch. See journal/bugs/fork-across-terms.md.
+#[test]
+#[should_panic(expected = "the branch has been erased")]
+fn a_branch_is_kept_though_three_more_seats_move_while_its_replica_is_away() {
+    let plot = Plot { new: 300, has_spare: true, more_nodes: 1, log_moves_on: true, ..DEAD };
+    branch(plot, |stage, [keeper, second, _]| {
+        all(stage, [Fault::EtcdDown(false), Fault::Start(N4), Fault::Start(NodeId(5))]);
+        let mut leaving = keeper;
+        for _ in 0..4 {
+            stage.apply(Fault::Crash(leaving));
+            stage.until("a replacement", |world| !world.cluster.map().cells[&A].needs(leaving));
+            if leaving != keeper {
+                stage.apply(Fault::Start(leaving));
+            }
+            stage.run_for(2 * SECOND);
+            let player = stage.player_in(A);
+            for round in 0..170 {
+                let list = stage.list_in(A, &format!("z{leaving}-{round}"));
+                (0..100).for_each(|_| stage.commit(player, &[], &[&list]));
+            }
+            stage.lose_players();
+            leaving = *stage.cluster.map().cells[&A].seats.iter().find(|&&it| it != second).unwrap();
+        }
+    });
 }
 
 /// Nothing on its disk says that the entry has committed. See journal/bugs/fork-across-terms.md.
