@@ -72,7 +72,9 @@ Such a panic now only means that the group cannot be read alone: `a_conversion_m
 
 **A seventh attempt was aimed at that change.** Its test failed without it. With a conversion that panics unless it has three items, an unknown level was still kept. By reading, the panic leaves nothing behind in the thread.
 But the trials of [`renamed-out-of-sight`](renamed-out-of-sight.md) also shorten lists. With an added field or an alias in such a list, any task that read the object was refused as `panicked`.
-That panic now counts as an error would, and a longer list is tried: `such_a_conversion_reads_an_alias_and_loses_no_unknown_field`, whose cases failed before. Nobody else has tried that change.
+That panic now counts as an error would, and a longer list is tried: `such_a_conversion_reads_an_alias_and_loses_no_unknown_field`, whose cases failed before.
+Somebody else tried that change with [the open case](#what-is-left), and a set that panics where it gave an error. The level is lost with and without the change, so that is no new bug.
+`an_unknown_field_is_kept_among_untagged_variants_whose_set_panics_when_read_in_part` is expected to fail.
 
 ## What is left
 

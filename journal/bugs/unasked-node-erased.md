@@ -72,6 +72,8 @@ The rest was only read:
 - `--lost` gives up an id. If a map that was put back has given that id out again, its first owner is given up too, unless a map stops it first.
 
 **A fourth person broke the second of those two fixes.** If the history that had retired the cell was over 256 writes ahead, its map was taken to descend from the other, so the two were never joined. If it had never recovered the cell, it had no era
-for it, and by reading the other history's replicas were erased. Such a map no longer descends from one that has an era for a cell which it has none for. The same test now has that case, which failed first. Nobody else has attacked this.
+for it, and by reading the other history's replicas were erased. Such a map no longer descends from one that has an era for a cell which it has none for. The same test now has that case, which failed first.
+A fifth person tried it on 144 pairs of maps, with the cell living or retired, in three eras, and up to 257 writes ahead. Each descended from its own past, and after one join neither side would write again:
+`one_join_settles_any_two_histories_of_recoveries_and_retirements`.
 
 The fix for blank learners was only read. It erases no commit, since a replica that has stopped takes no appends. But a blank one asks only the node that it was first told of. If that dies before it answers, the replica waits for a restart.

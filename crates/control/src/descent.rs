@@ -377,6 +377,27 @@ mod tests {
     }
 
     #[test]
+    fn one_join_settles_any_two_histories_of_recoveries_and_retirements() {
+        let live = |map: &ClusterMap, (era, retires): (u64, bool), writes| {
+            let recovered = write(map, |map| map.cells.get_mut(&CellId(0)).unwrap().era = Era(era));
+            let next = write(&recovered, |map| map.cells.retain(|cell, _| !retires || *cell != CellId(0)));
+            let next = edit(&next, writes);
+            assert!(next.descends_from(map) && next.descends_from(&recovered));
+            next
+        };
+        let (saved, fates) = (opened(), [0, 6, 7].map(|era| [(era, false), (era, true)]).concat());
+        let maps = Vec::from_iter(fates.iter().flat_map(|&it| [0, KEPT + 1].map(|n| live(&saved, it, n))));
+        for (one, other) in maps.iter().flat_map(|one| maps.iter().map(move |other| (one, other))) {
+            let joined = edit(&one.reconcile(other).unwrap(), 1);
+            for stored in [edit(&joined, KEPT + 1), joined.clone()] {
+                for ours in [one, other, &joined] {
+                    assert_eq!(ours.reconcile(&stored).as_ref(), Ok(&stored));
+                }
+            }
+        }
+    }
+
+    #[test]
     fn a_map_is_not_joined_with_one_in_which_recover_has_never_heard_of_a_holder() {
         let (cell, saved) = (CellId(0), opened());
         let moved = write(&join(&saved, "n4"), |map| {

@@ -931,6 +931,34 @@ fn an_unknown_field_is_kept_among_untagged_variants_that_cannot_be_read_in_part(
     assert!(is_frozen!(Suit: gear), "a field is lost where another variant reads one of its name");
 }
 
+/// A known bug: `journal/bugs/loss-offset-by-a-gain.md`.
+#[test]
+#[should_panic(expected = "a field is lost where another variant reads one of its name")]
+fn an_unknown_field_is_kept_among_untagged_variants_whose_set_panics_when_read_in_part() {
+    parts! {
+        enum Ring { #[serde(alias = "Ring")] Band }
+        enum Belt { #[serde(alias = "Belt")] Sash }
+        #[serde(untagged)]
+        enum Gear { Ring { is: Ring }, Belt { is: Belt, #[serde(default)] level: u8 } }
+        #[serde(from = "BTreeSet<Gear>")]
+        struct Suit(BTreeSet<Gear>);
+    }
+    impl From<BTreeSet<Gear>> for Suit {
+        fn from(parts: BTreeSet<Gear>) -> Suit {
+            assert!(parts.len() >= 3);
+            Suit(parts)
+        }
+    }
+    heroes! { struct Bag { gold: u8, gear: Suit } }
+    let gear = json!([{"is": "Belt"}, {"is": "Belt", "level": 1}, {"is": "Ring", "level": 9}]);
+    let mut world = world_with(json!({"gold": 5, "gear": gear}));
+    let outcome = change::<Bag>(&mut world, |bag| bag.gold += 1);
+    assert!(
+        stored(&world)["gear"] == gear,
+        "a field is lost where another variant reads one of its name: {outcome:?}"
+    );
+}
+
 #[test]
 fn a_list_that_is_skipped_when_empty_or_padded_or_of_a_least_length_has_lost_nothing() {
     fn pad<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Worn>, D::Error> {
@@ -1668,6 +1696,21 @@ fn an_integer_variant_that_a_float_variant_hides_is_not_rounded() {
     let outcome = change::<Price>(world, |it| *it = Price::Whole(1_000_000_031));
     let price = outcome.and_then(|()| read::<Price>(world));
     assert_ne!(price, Ok(Price::Part(1e9)), "an integer is rounded to fit a float");
+}
+
+/// A known bug: `journal/bugs/narrowed-float.md`.
+#[test]
+#[should_panic(expected = "an integer is rounded to fit a float")]
+fn an_integer_is_not_rounded_beside_a_default_of_the_same_value() {
+    fn most() -> u32 {
+        u32::MAX
+    }
+    heroes! {
+        #[serde(untagged)] enum Price { Gold(f32) }
+        struct Shop { price: Price, #[serde(default = "most")] limit: u32 }
+    }
+    let shop = read::<Shop>(&mut world_with(json!({"price": u32::MAX})));
+    assert!(shop.is_err(), "an integer is rounded to fit a float: {shop:?}");
 }
 
 heroes! {
