@@ -7,7 +7,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | bug | its test |
 |---|---|
 | [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `a_leader_that_has_gone_back_advances_no_old_value` |
-| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left), `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired` |
+| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left), `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired`, `a_branch_is_kept_though_three_more_seats_move_while_its_replica_is_away` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [forgotten-muster](bugs/forgotten-muster.md#what-is-left-and-why-it-stays) | `identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
@@ -23,8 +23,8 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
 | [converted-by-hand](bugs/converted-by-hand.md) | `an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map`, `an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string`, `an_unknown_key_is_kept_though_the_map_that_it_is_in_changes`, `a_map_inside_a_tagged_enum_may_drop_keys_on_purpose` |
-| [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `an_unknown_field_is_kept_among_untagged_variants_that_cannot_be_read_in_part` |
-| [narrowed-float](bugs/narrowed-float.md#what-is-left) | `an_integer_variant_that_a_float_variant_hides_is_not_rounded`, `an_integer_is_not_rounded_beside_a_variant_that_takes_bytes` |
+| [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `an_unknown_field_is_kept_among_untagged_variants_that_cannot_be_read_in_part`, `an_unknown_field_is_kept_among_untagged_variants_whose_set_panics_when_read_in_part` |
+| [narrowed-float](bugs/narrowed-float.md#what-is-left) | `an_integer_variant_that_a_float_variant_hides_is_not_rounded`, `an_integer_is_not_rounded_beside_a_variant_that_takes_bytes`, `an_integer_is_not_rounded_beside_a_default_of_the_same_value` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
 | [comparison-runs-away](bugs/comparison-runs-away.md) | `a_hash_map_beside_a_default_takes_no_careful_pass` |
 
