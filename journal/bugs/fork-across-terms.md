@@ -82,4 +82,5 @@ Only read, with nothing found: entries of 06d371e, a pending snapshot, a restore
 **A fourth person only read the first of those fixes,** and found no new bug. The second was staged, with 17,000 commits after each move of a seat. The branch outlasted two more moves, and **was erased after three**:
 `a_branch_is_kept_though_three_more_seats_move_while_its_replica_is_away` is expected to fail. Without the fix it was erased even with no further move, so this was not shown to be a new bug.
 By reading, it is one where the leader had saved the marks while the replica had its seat, since a move used to add none. A cure, which was not built, is to let such marks take only the room that absent voters' leave.
+It would keep that branch, and lose a newer one in any cell whose room is already full. [Any bound](resumed-leader-forks-its-log.md#what-is-left) loses some.
 The sizes of checkpoints and snapshots were not measured. Their 1.5 MB of marks are far below a frame's 64 MiB.

@@ -77,7 +77,8 @@ It also missed a rounding beside a variant that is a tuple or an enum. Serde's w
 - `a_rounded_integer_is_found_among_its_neighbours_and_beside_any_variant_that_takes_no_number`
 
 **Somebody else broke the first of those changes.** A rounded integer seems to have come back if a new field's default has the same value. A price of `u32::MAX` is read as an `f32`, rounded, beside a new limit that defaults to `u32::MAX`.
-Without the change that was refused, so the bug is new. `an_integer_is_not_rounded_beside_a_default_of_the_same_value` is expected to fail. A cure, which was not built, is to skip no integer if more values have come back than are stored.
+Without the change that was refused, so the bug was new. If more values have come back than are stored, such integers are now tried too, after the others: `an_integer_is_not_rounded_beside_a_default_of_the_same_value` failed first.
+That cure is the attacker's own, and nobody has attacked it. By reading, an unknown field in the same object can still even the count.
 Copies of the integer in other stored fields hid nothing, and an exact integer beside variants with serde's new words was not refused.
 
 The rounding was rightly refused beside an unknown field, through an alias, in an upgrade, in a tuple variant, in an externally tagged enum and in a flattened map. Without the check, the cure's two tests of a refusal failed.

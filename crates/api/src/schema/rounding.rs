@@ -39,8 +39,10 @@ pub(super) fn check(stored: &[u8], understood: &[u8], fits: &dyn Fn(&[u8]) -> bo
     let (had, mut lost) = (suspects(&mut stored.clone()), BTreeMap::<i128, i64>::new());
     had.iter().for_each(|(_, number)| *lost.entry(*number).or_default() += 1);
     suspects(&mut understood).iter().for_each(|(_, number)| *lost.entry(*number).or_default() -= 1);
-    // An integer that has come back as often as it is stored was not rounded.
-    for (at, number) in had.into_iter().filter(|(_, number)| lost[number] > 0).take(MAX_TRIALS) {
+    // An integer that has come back as often as it is stored was not rounded, unless a default has taken its place.
+    let has_grown = leaves(&mut understood).len() > leaves(&mut stored.clone()).len();
+    let (missing, back): (Vec<_>, Vec<_>) = had.into_iter().partition(|(_, number)| lost[number] > 0);
+    for (at, number) in missing.into_iter().chain(back.into_iter().filter(|_| has_grown)).take(MAX_TRIALS) {
         let mut trial = stored.clone();
         *leaves(&mut trial)[at] = MISFIT;
         let (has_fitted, complaints) = listen(|| fits(&encode([&trial])));

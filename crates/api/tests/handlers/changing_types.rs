@@ -1698,9 +1698,7 @@ fn an_integer_variant_that_a_float_variant_hides_is_not_rounded() {
     assert_ne!(price, Ok(Price::Part(1e9)), "an integer is rounded to fit a float");
 }
 
-/// A known bug: `journal/bugs/narrowed-float.md`.
 #[test]
-#[should_panic(expected = "an integer is rounded to fit a float")]
 fn an_integer_is_not_rounded_beside_a_default_of_the_same_value() {
     fn most() -> u32 {
         u32::MAX
