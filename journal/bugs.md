@@ -6,7 +6,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 
 | bug | its test |
 |---|---|
-| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `a_leader_that_has_gone_back_advances_no_old_value` |
+| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `a_leader_that_has_gone_back_advances_no_old_value`, `a_leader_that_has_gone_back_spoils_no_object_by_an_advance` |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left), `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [forgotten-muster](bugs/forgotten-muster.md#what-is-left-and-why-it-stays) | `identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence` |

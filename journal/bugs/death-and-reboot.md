@@ -53,6 +53,9 @@ And it waits if the stand-in reboots a second time before it has caught up, or i
 Seed 791079584967, at 848d000, found one more way, which has no fix and no test of its own. A muster had done without the dead node, and cuts then kept the two others from electing a leader for nine seconds. The stand-in called a second muster,
 for an identity that the other no longer had. That ended its own, and the cell waited for the dead node. Nothing was lost.
 
+Seed 791735125019, at 637fa11, is much the same. A muster had done without the dead node, and a cut held back its `Found` from the stand-in for 4.7 s. After three seconds the stand-in gave up the identity that the muster had made a voter.
+It could then not vouch for that voter, so no second muster could do without the dead node.
+
 ## What it cost
 
 A lineage for each replica in the map, and in each node's report. A reboot makes one more edition of each of the node's rolls. A returning node is enrolled a moment later. The muster waits for the dead node's lease to lapse, so such a cell stops for five seconds or more.

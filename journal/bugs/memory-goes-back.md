@@ -49,7 +49,7 @@ For a snapshot, nothing that we know of is left to try:
 With `--advances true`, which is not the default, less is needed, and a fourth replica does not help. A leader commits a write, goes back, and advances the object's old value before it is refuted. The borrower answers a player from that,
 though both followers have the write. It needs an etcd that cannot tell, as above, and a borrower that no new leader has hailed yet.
 
-**It can also spoil the object.** The borrower returns its change as a delta, which the next leader applies to the newer value. In seed 790706208620, at 848d000, a list could then no longer be read. That form has no test of its own.
+**It can also spoil the object.** The borrower returns its change as a delta, which the next leader applies to the newer value. In seed 790706208620, at 848d000, a list could then no longer be read. So it was in seed 790782405785, which `a_leader_that_has_gone_back_spoils_no_object_by_an_advance` replays. It is expected to fail.
 
 An advance is one machine's word that nothing else has committed, and the borrower has seen nothing of a commit that stayed in the lender's cell. To have a follower vouch for it takes the round trip that an advance exists to save.
 

@@ -33,6 +33,9 @@ pub struct Line {
     /// Nothing arrives before these instants.
     up_clear: Micros,
     down_clear: Micros,
+    /// How many signals the node has sent.
+    written: u64,
+    is_out_of_step: bool,
 }
 
 #[derive(Default)]
@@ -58,6 +61,8 @@ impl Lines {
             encoding,
             up_clear: 0,
             down_clear: 0,
+            written: 0,
+            is_out_of_step: false,
         });
         self.send_up(env, self.0.len() - 1, Up::Connect);
         self.0.len() - 1
@@ -82,7 +87,16 @@ impl Lines {
             *message = line.encoding.decode_server(&frame).expect("a frame decodes as it was encoded");
         }
         line.down_clear = line.down_clear.max(env.now + env.dice.within(50..=400));
-        env.at(line.down_clear, Happening::ToPlayer(id, signal));
+        line.written += 1;
+        if !line.is_out_of_step || matches!(signal, Down::Close) {
+            env.at(line.down_clear, Happening::ToPlayer(id, signal));
+        }
+    }
+
+    /// The node's end goes back to how it was `then`. If it has written since, the player's end is past that place in the
+    /// stream, and takes no second message for it.
+    pub fn go_back(&mut self, id: LineId, then: &Lines) {
+        self.0[id].is_out_of_step = self.0[id].written > then.0[id].written;
     }
 
     /// A spare connection may wait before it resumes, and what its resume must know of is counted from then.

@@ -116,6 +116,7 @@ impl Cluster {
         let lines = |cluster: &Cluster| {
             Vec::from_iter(cluster.node(id).vitals.process.iter().flat_map(Process::lines))
         };
+        lines(twin).into_iter().for_each(|line| self.lines.go_back(line, &twin.lines));
         for line in lines(self) {
             self.lines.send_down(&mut self.env, line, Down::Close);
         }

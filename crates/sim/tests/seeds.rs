@@ -126,6 +126,13 @@ fn the_first_seeds_in_which_a_process_is_resumed_pass() {
     );
 }
 
+/// See journal/bugs/memory-goes-back.md.
+#[test]
+#[should_panic(expected = "list/place-1 is not stored as a `unzoned_sim::game::List`")]
+fn a_leader_that_has_gone_back_spoils_no_object_by_an_advance() {
+    all_pass([790_782_405_785].into_iter());
+}
+
 #[test]
 fn the_first_seeds_with_a_death_beside_a_reboot_pass() {
     let mut coverage = unzoned_sim::Coverage::default();
