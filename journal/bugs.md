@@ -6,7 +6,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 
 | bug | its test |
 |---|---|
-| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `a_leader_that_has_gone_back_advances_no_old_value` |
+| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `a_leader_that_has_gone_back_advances_no_old_value`, `a_leader_that_has_gone_back_spoils_no_object_by_an_advance` |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left), `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired`, `a_branch_is_kept_though_three_more_seats_move_while_its_replica_is_away` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [forgotten-muster](bugs/forgotten-muster.md#what-is-left-and-why-it-stays) | `identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence` |
@@ -237,6 +237,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `f99c59d` | The independent check's power cut tries for 5 s to unmount a disk that is busy (seed 80229). | **The old check was wrong, and the new one is as strict.** It ended with no verdict. The file system has been shut down by then, so nothing more is saved. |
 | `490bb42` | In `glutton --how refused`, a node that cannot start a thread has died for want of memory. | **It excuses one more way to die, and is as strict.** The log must still show a refused allocation, and the limit of two deaths is the same. |
 | `dc83c76` | A restored world gets the same 600 ms after its faults as any other (seed 4245208261). | **The old test was wrong, and the new one is as strict as the others.** It demanded commits 20 ms after a partial split had healed. The wait first began when the restore had ended, which was gentler than it had to be. At the reader's word it now begins when the faults end. |
+| `17ac28a` | The simulator drops a resumed process's messages to a player, on a connection on which the forgotten process had written. | **The simulator was wrong, and is as strict.** Those bytes have places in the stream that the player has passed, so no real connection delivers them. The checkers and the draws are unchanged, the close still arrives, and a connection that was silent since the snapshot still carries everything. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
