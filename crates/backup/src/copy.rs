@@ -23,6 +23,8 @@ const SCANS_AT_ONCE: usize = 4;
 const AWAIT_SOURCE: Duration = Duration::from_secs(3);
 /// The log is read at up to this many times the rate of the scan, so that a busy cell can be caught up with.
 const TAIL_PACE: u64 = 2;
+/// What a replica counts for each entry, beside its bytes, when it fills an answer.
+const ENTRY_OVERHEAD_BYTES: u64 = 128;
 
 /// The files of a copy, which last until it is flattened.
 pub(crate) struct Files {
@@ -207,7 +209,9 @@ impl<'a, R: Reach> Copier<'a, R> {
                     let bytes = file.bytes - before;
                     // The more cells there are, the less often each is asked.
                     let poll = self.plan.poll * (1 + cluster.layout().cells.len() as u32 / 100);
-                    let is_behind = bytes >= self.plan.large_tail_bytes;
+                    // A full answer of small entries has few bytes.
+                    let counted = bytes + entries.len() as u64 * ENTRY_OVERHEAD_BYTES;
+                    let is_behind = counted >= self.plan.large_tail_bytes;
                     reach.sleep(if is_behind { self.plan.time_for(bytes / TAIL_PACE) } else { poll }).await;
                     served_at = reach.now();
                 }
@@ -230,5 +234,69 @@ impl<'a> Turn<'a> {
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         self.0.update(|count| count - 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use futures_util::FutureExt;
+    use unzoned_cell::{Config, Layout};
+
+    use super::*;
+    use crate::{InMemory, Origin};
+
+    const ENTRIES_PER_S: u64 = 60_000;
+    const LASTS: Duration = Duration::from_secs(3);
+
+    /// One replica, whose log grows steadily and is gone after `LASTS`. Time passes only in sleeps.
+    struct Busy {
+        entry: Bytes,
+        now: Cell<Duration>,
+    }
+
+    impl Reach for Busy {
+        async fn layout(&self) -> Option<Layout> {
+            Some(Layout::founded(vec![NodeId(1)], vec![vec![NodeId(1)]], true))
+        }
+
+        async fn ask(&self, _: NodeId, _: CellId, query: &Query) -> Option<Reply> {
+            let Query::Tail { after, .. } = query else { return None };
+            let committed = ENTRIES_PER_S * self.now().as_millis() as u64 / 1000;
+            let room = Config::default().snapshot_chunk_bytes as u64 / 2;
+            let fitting = room / (self.entry.len() as u64 + ENTRY_OVERHEAD_BYTES) + 1;
+            let entries = vec![self.entry.clone(); fitting.min(committed - after) as usize];
+            Some(if self.now() < LASTS { Reply::Entries(entries) } else { Reply::Gone })
+        }
+
+        async fn sleep(&self, time: Duration) {
+            self.now.update(|now| now + time);
+        }
+
+        fn now(&self) -> Duration {
+            self.now.get()
+        }
+
+        fn name(&self, node: NodeId) -> String {
+            node.to_string()
+        }
+
+        fn tell(&self, _: &str) {}
+    }
+
+    #[test]
+    fn a_copy_keeps_up_with_a_busy_log_however_small_its_entries_are() {
+        for size in [200, 30, 5, 0] {
+            let busy = Busy { entry: vec![0; size].into(), now: Cell::default() };
+            let (folder, plan) = (InMemory::default(), Plan::new(Origin::default()));
+            let progress = Cell::<Progress>::default();
+            let follow = async {
+                let copier = Copier::new(Cluster::find(&busy, plan.patience).await?, &folder, &plan);
+                copier.tail(CellId(0), &progress, Writer::create(&folder, "log".into())?).await
+            };
+            follow.now_or_never().expect("nothing waits").unwrap();
+            let behind = ENTRIES_PER_S * LASTS.as_secs() - progress.get().tailed;
+            assert!(behind <= ENTRIES_PER_S / 5, "it is {behind} entries of {size} bytes behind");
+        }
     }
 }

@@ -39,7 +39,8 @@ pub struct Plan {
     /// How long a cell may stay out of reach.
     pub patience: Duration,
     pub max_restarts: u32,
-    /// How often a log is asked for more, unless its last answer was as large as `large_tail_bytes`.
+    /// How often a log is asked for more, unless its last answer was as large as `large_tail_bytes`,
+    /// counted as the replica counts it.
     pub poll: Duration,
     pub large_tail_bytes: u64,
     /// The most of one cell's log that is in memory at a time.
