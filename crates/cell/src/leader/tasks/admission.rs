@@ -5,6 +5,9 @@
 //! here, holding nothing. Jobs that need no other cell never queue here, nor do visitors, but both take up
 //! places while they wait. Where that point lies depends on the game and the network, so the number of places
 //! follows the share of loans that somebody else is waiting for.
+//!
+//! A watch that needs no other cell takes no place. Renewals never end, and those that wait for the disk could
+//! keep the queue shut for good.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -99,7 +102,8 @@ impl Admission {
     }
 
     fn gathering(&self, waiting: &Waiting) -> usize {
-        waiting.len().saturating_sub(waiting.stalled() + waiting.behind() + waiting.woken() + self.overdue)
+        let placeless = waiting.stalled() + waiting.behind() + waiting.woken() + waiting.local_watches();
+        waiting.len().saturating_sub(placeless + self.overdue)
     }
 
     pub fn push(&mut self, job: Box<Job>) {

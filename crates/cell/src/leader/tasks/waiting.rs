@@ -30,12 +30,15 @@ pub(crate) struct Waiting {
     stalled: usize,
     behind: usize,
     reserving: usize,
+    local_watches: usize,
 }
 
 #[derive(Debug)]
 struct Parked {
     job: Box<Job>,
     woken: bool,
+    /// It is counted in [`Waiting::local_watches`].
+    is_local_watch: bool,
 }
 
 /// Those who wait for one key, oldest first. Nearly always there is one.
@@ -88,6 +91,11 @@ impl Waiting {
         self.behind
     }
 
+    /// How many watches have needed no other cell, and are not stalled or woken. Most wait for the disk.
+    pub fn local_watches(&self) -> usize {
+        self.local_watches
+    }
+
     pub(super) fn park(&mut self, job: Box<Job>) -> JobId {
         self.next_id += 1;
         let (id, reserving) = (JobId(self.next_id), job.turn.is_reserving());
@@ -100,13 +108,17 @@ impl Waiting {
         self.behind += usize::from(job.turn.phase == Phase::Behind);
         self.reserving += usize::from(reserving);
         self.by_errand.insert(job.errand.id(), id);
-        self.jobs.insert(id, Parked { job, woken: false });
+        let is_local_watch =
+            job.errand.is_watch() && !job.turn.waited && matches!(job.turn.phase, Phase::Gathering { .. });
+        self.local_watches += usize::from(is_local_watch);
+        self.jobs.insert(id, Parked { job, woken: false, is_local_watch });
         id
     }
 
     /// Takes a job out, and drops its pins. Those that its reservations held up are woken.
     pub(super) fn take(&mut self, now: Time, id: JobId) -> Box<Job> {
-        let job = self.jobs.remove(&id).expect("only a waiting job is taken").job;
+        let Parked { job, is_local_watch, .. } = self.jobs.remove(&id).expect("only a waiting job is taken");
+        self.local_watches -= usize::from(is_local_watch);
         let reserving = job.turn.is_reserving();
         for need in &job.needs {
             let pins = self.pins.get_mut(&need.key).expect("its pins are on record, each key once");
@@ -116,7 +128,7 @@ impl Waiting {
             } else if reserving {
                 // Only those, or two jobs that both reserve would wake each other for as long as they wait.
                 for pin in pins.queue.iter().filter(|pin| pin.age > job.age && pin.access == Access::Write) {
-                    wake(&mut self.jobs, &mut self.woken, now, pin.job);
+                    wake(&mut self.jobs, &mut self.woken, &mut self.local_watches, now, pin.job);
                 }
             }
         }
@@ -164,13 +176,13 @@ impl Waiting {
     }
 
     pub(super) fn wake(&mut self, now: Time, id: JobId) {
-        wake(&mut self.jobs, &mut self.woken, now, id);
+        wake(&mut self.jobs, &mut self.woken, &mut self.local_watches, now, id);
     }
 
     pub fn wake_all(&mut self, now: Time, key: &Key) {
         let Some(pins) = self.pins.get(key) else { return };
         for pin in &pins.queue {
-            wake(&mut self.jobs, &mut self.woken, now, pin.job);
+            wake(&mut self.jobs, &mut self.woken, &mut self.local_watches, now, pin.job);
         }
     }
 
@@ -190,7 +202,7 @@ impl Waiting {
     pub(super) fn wake_behind(&mut self, now: Time, session: &Key) {
         for pin in self.pins.get(session).into_iter().flat_map(|pins| &pins.queue) {
             if self.jobs[&pin.job].job.turn.phase == Phase::Behind {
-                wake(&mut self.jobs, &mut self.woken, now, pin.job);
+                wake(&mut self.jobs, &mut self.woken, &mut self.local_watches, now, pin.job);
             }
         }
     }
@@ -221,7 +233,7 @@ impl Demands for Waiting {
         let pins = self.pins.get(key)?;
         let Pin { age: oldest, job, follows, .. } = pins.queue[0];
         let access = if pins.writers == 0 { Access::Read } else { Access::Write };
-        let Parked { job, woken } = &self.jobs[&job];
+        let Parked { job, woken, .. } = &self.jobs[&job];
         Some(Demand { oldest, pull: job.pull, undecided: *woken, access, follows })
     }
 
@@ -234,8 +246,16 @@ impl Demands for Waiting {
     }
 }
 
-fn wake(jobs: &mut SaltedMap<JobId, Parked>, woken: &mut VecDeque<(Time, JobId)>, now: Time, id: JobId) {
-    if !std::mem::replace(&mut jobs.get_mut(&id).expect("only a waiting job is woken").woken, true) {
+fn wake(
+    jobs: &mut SaltedMap<JobId, Parked>,
+    woken: &mut VecDeque<(Time, JobId)>,
+    local_watches: &mut usize,
+    now: Time,
+    id: JobId,
+) {
+    let parked = jobs.get_mut(&id).expect("only a waiting job is woken");
+    *local_watches -= usize::from(std::mem::take(&mut parked.is_local_watch));
+    if !std::mem::replace(&mut parked.woken, true) {
         woken.push_back((now, id));
     }
 }
