@@ -24,7 +24,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
 | [converted-by-hand](bugs/converted-by-hand.md) | `an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map`, `an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string`, `an_unknown_key_is_kept_though_the_map_that_it_is_in_changes`, `a_map_inside_a_tagged_enum_may_drop_keys_on_purpose` |
 | [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `an_unknown_field_is_kept_among_untagged_variants_that_cannot_be_read_in_part`, `an_unknown_field_is_kept_among_untagged_variants_whose_set_panics_when_read_in_part` |
-| [narrowed-float](bugs/narrowed-float.md#what-is-left) | `an_integer_variant_that_a_float_variant_hides_is_not_rounded`, `an_integer_is_not_rounded_beside_a_variant_that_takes_bytes` |
+| [narrowed-float](bugs/narrowed-float.md#what-is-left) | `an_integer_variant_that_a_float_variant_hides_is_not_rounded`, `an_integer_is_not_rounded_beside_a_variant_that_takes_bytes`, `an_exact_integer_is_not_refused_once_a_field_has_been_added` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
 | [comparison-runs-away](bugs/comparison-runs-away.md) | `a_hash_map_beside_a_default_takes_no_careful_pass` |
 

@@ -1,6 +1,6 @@
 # `narrowed-float`: an older build rounded a widened float, and stored it so
 
-**Fixed,** but for [two shapes](#what-is-left).
+**Fixed,** but for [two shapes](#what-is-left). The fix causes [a rare false refusal](#attempts-to-break-it).
 
 ## How it showed
 
@@ -78,7 +78,15 @@ It also missed a rounding beside a variant that is a tuple or an enum. Serde's w
 
 **Somebody else broke the first of those changes.** A rounded integer seems to have come back if a new field's default has the same value. A price of `u32::MAX` is read as an `f32`, rounded, beside a new limit that defaults to `u32::MAX`.
 Without the change that was refused, so the bug was new. If more values have come back than are stored, such integers are now tried too, after the others: `an_integer_is_not_rounded_beside_a_default_of_the_same_value` failed first.
-That cure is the attacker's own, and nobody has attacked it. By reading, an unknown field in the same object can still even the count.
 Copies of the integer in other stored fields hid nothing, and an exact integer beside variants with serde's new words was not refused.
+
+**That cure brought the false refusals back,** wherever a default is filled in. A third person staged three cases, which all fail with 83ad7280 and pass without it.
+Each has an exact `u64`, a float that is its rounding, and a large integer in an untagged enum.
+
+- After a field has been added, the stored object is `wrong_type`, if another untagged enum with a float variant holds bytes. `an_exact_integer_is_not_refused_once_a_field_has_been_added` is expected to fail.
+- A build's own write of that shape is `bad_value`, if a field that `skip_serializing_if` left out has a default.
+- After a field has been added, the read is `panicked`, if the integer's `deserialize_with` panics at the trial.
+
+Nothing is lost in these, whereas without the cure a number is rounded. An unknown field that evens the count was staged too, and the object was rightly refused.
 
 The rounding was rightly refused beside an unknown field, through an alias, in an upgrade, in a tuple variant, in an externally tagged enum and in a flattened map. Without the check, the cure's two tests of a refusal failed.

@@ -1711,6 +1711,26 @@ fn an_integer_is_not_rounded_beside_a_default_of_the_same_value() {
     assert!(shop.is_err(), "an integer is rounded to fit a float: {shop:?}");
 }
 
+/// A known bug: `journal/bugs/narrowed-float.md`.
+#[test]
+#[should_panic(expected = "an exact integer is refused")]
+fn an_exact_integer_is_not_refused_once_a_field_has_been_added() {
+    heroes! {
+        #[serde(untagged)] enum Look { Shade(f32), Picture(Bytes) }
+        #[serde(untagged)] enum Id { Number(u64), Name(String) }
+        struct Old { id: Id, look: Look, score: u64, shown: f32 }
+        struct New { id: Id, look: Look, score: u64, shown: f32, #[serde(default)] added: u8 }
+    }
+    fn old() -> Old {
+        Old { id: Id::Number(1 << 40), look: Look::Picture("png".into()), score: 1_000_000_031, shown: 1e9 }
+    }
+    let mut world = World::default();
+    world.run(|tx| tx.create(Ref::singleton(), old())).unwrap();
+    world.objects.insert("hero".into(), Value::new(bytes(&world)));
+    read::<Old>(&mut world).unwrap();
+    read::<New>(&mut world).expect("an exact integer is refused");
+}
+
 heroes! {
     struct Signed(Vec<i128>);
     struct Unsigned(Vec<u128>);
