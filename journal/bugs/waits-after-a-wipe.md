@@ -14,6 +14,7 @@ Some of the last runs, on c1445e6, showed that it is wider than they say. It is 
 - The simulator's seed 710087413972, with five replicas. The leader's last entries had a roll of three, of which two then got old disks. The simulator's judge knows only of strikes that have been applied, and was left as it is. So this seed fails. Seed 726167014034 is like it.
 
 The line of seed 80019 failed again on b4a63c8, with [seed 91019](../../docs/independent-check.md#on-b4a63c8). There an old disk was enough. It was from before two replicas had been rebuilt on its node, and so was empty for those cells.
+[Seeds 92041 and 92052](../../docs/independent-check.md#on-b4e5069), on b4e5069, stalled in the same way, on six nodes and on five.
 
 ## Cause
 
