@@ -44,7 +44,7 @@ one() {
 export -f one has_panicked
 export here binary out
 
-numbered() { awk -v seed="$1" '/^[a-z]/ { print ++seed, $0 }' "$here/$2"; }
+numbered() { awk -v seed="$1" '/^[a-z]/ { printf "%.0f %s\n", ++seed, $0 }' "$here/$2"; }
 lines=$({ numbered $((seed + 100)) stages.txt && numbered "$seed" runs.txt; } | grep -E -- "${2:-.}") ||
     { echo "error: no line of stages.txt or runs.txt fits ${2:-}" >&2; exit 1; }
 xargs -d '\n' -n 1 -P "${JOBS:-3}" bash -c 'one "$1"' one <<<"$lines" || { echo "FAILED: see $out"; exit 1; }
