@@ -15,6 +15,7 @@ Some of the last runs, on c1445e6, showed that it is wider than they say. It is 
 
 The line of seed 80019 failed again on b4a63c8, with [seed 91019](../../docs/independent-check.md#on-b4a63c8). There an old disk was enough. It was from before two replicas had been rebuilt on its node, and so was empty for those cells.
 [Seeds 92041 and 92052](../../docs/independent-check.md#on-b4e5069), on b4e5069, stalled in the same way, on six nodes and on five.
+So did [seeds 93041 and 93052](../../docs/independent-check.md#on-517444c), on 517444c. There the line of seed 80115 stalled again too, with seed 93115, in three cells of six.
 
 ## Cause
 
