@@ -128,7 +128,7 @@ async fn try_cut<R: Reach>(
         return Ok(None);
     }
     let summaries = cluster.order_all(cells, Order::Cut(0)).await?;
-    check_fit(plan, &summaries)?;
+    check_fit(plan, cells, &summaries)?;
     let number = summaries.values().map(|summary| summary.cut).max().unwrap_or(0) + 1;
     let cut = cluster.order_all(cells, Order::Cut(number)).await?;
 
@@ -161,8 +161,10 @@ async fn try_cut<R: Reach>(
     Ok(is_unbroken.then(|| Cut { number, layout, cells: cells.to_vec(), tears }))
 }
 
-fn check_fit(plan: &Plan, summaries: &BTreeMap<CellId, Summary>) -> Result<()> {
-    let has_begun = summaries.is_empty() || summaries.values().any(|summary| summary.begun);
+fn check_fit(plan: &Plan, cells: &[CellId], summaries: &BTreeMap<CellId, Summary>) -> Result<()> {
+    // If cells have been retired meanwhile, only newborn ones may have answered. No cut is made of those alone.
+    let is_partial = summaries.is_empty() || summaries.len() < cells.len();
+    let has_begun = is_partial || summaries.values().any(|summary| summary.begun);
     ensure!(
         has_begun,
         "the world has not begun, so there is nothing to back up. Is it still being restored?"

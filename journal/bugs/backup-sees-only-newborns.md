@@ -1,0 +1,25 @@
+# backup-sees-only-newborns: a backup said that a running world had not begun
+
+## How it showed
+
+Seed 106315886988, in a sweep of new seeds at 517444c. While cells were being retired and born, a backup failed with "the world has not begun, so there is nothing to back up". Nothing was lost.
+
+## Cause
+
+Before a cut, a backup asks each cell that it has copied whether the world has begun. A cell that has been retired meanwhile gives no answer, and a newborn one says no until it has been given slots.
+The backup allowed for getting no answer at all, but not for getting only a newborn's. That is from reading, and from the fix curing the seed.
+
+## Fix
+
+It draws that conclusion only if every cell has answered. Otherwise it tries again with a newer layout, as it already did when an answer was missing.
+
+## What it cost
+
+Nothing. Only runs that used to end in that error take another course.
+
+## Tests
+
+The seed is in `failed-seeds.txt`. It fails without the fix, and passes with it.
+
+## Attempts to break it
+
