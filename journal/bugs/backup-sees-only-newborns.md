@@ -23,3 +23,5 @@ The seed is in `failed-seeds.txt`. It fails without the fix, and passes with it.
 
 ## Attempts to break it
 
+Somebody else read the fix, ran 100 neighbouring seeds, and found nothing. A cut with an answer missing is thrown away, and an answer is missing only if its cell has left the layout, so the tries end.
+A backup during a restore was not staged.
