@@ -9,6 +9,7 @@ mod network;
 mod process;
 mod reshaping;
 mod shim;
+mod subnet;
 
 use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -30,6 +31,7 @@ pub use self::network::{Link, Network, Trouble};
 use self::process::Fate;
 pub use self::process::Process;
 pub use self::shim::{Dial, Shim};
+use self::subnet::Subnet;
 use crate::{say, until};
 
 const PLAY_PORT: u16 = 9701;
@@ -93,7 +95,7 @@ pub struct Rig {
     processes: Vec<Mutex<Process>>,
     proxies: Mutex<JoinSet<()>>,
     program: PathBuf,
-    subnet: [u8; 2],
+    subnet: Subnet,
     etcd_proxy: String,
     names_used: AtomicUsize,
     admin: unzoned_node::AdminClient,
@@ -111,7 +113,7 @@ impl Rig {
             processes: Vec::new(),
             proxies: Mutex::default(),
             program: program.into(),
-            subnet: [rand::random_range(2..=254), rand::random()],
+            subnet: Subnet::claim((0..100).map(|_| [rand::random_range(2..=254), rand::random()]))?,
             etcd_proxy: String::new(),
             names_used: AtomicUsize::new(0),
             admin: unzoned_node::AdminClient::insecure(),
@@ -253,7 +255,7 @@ impl Rig {
     }
 
     fn address(&self, node: usize) -> Ipv4Addr {
-        Ipv4Addr::new(127, self.subnet[0], self.subnet[1], node as u8 + 1)
+        self.subnet.address(node as u8 + 1)
     }
 
     fn admins(&self) -> Vec<String> {
