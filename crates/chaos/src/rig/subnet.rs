@@ -29,7 +29,8 @@ impl Subnet {
     }
 }
 
-#[cfg(test)]
+// Other systems have only one loopback address.
+#[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
 
