@@ -1,7 +1,7 @@
 //! Sees at a glance that a type has lost nothing, in the usual cases. To compare a large object name by name takes so long
 //! that the task would be a runaway.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rmpv::ValueRef as Value;
 
@@ -29,7 +29,7 @@ pub(super) fn is_all_kept(stored: &[u8], understood: &[u8], noted: &dyn Fn() -> 
     digests(&one, 0, &is_tuple) == digests(&other, 0, &is_tuple)
 }
 
-/// Whether all that is stored is still in its place.
+/// Whether all that is stored is still in its place. In a map, that is under its key.
 fn is_within(stored: &Value, understood: &Value) -> bool {
     match (stored, understood) {
         (Value::Array(stored), Value::Array(read)) => {
@@ -37,10 +37,17 @@ fn is_within(stored: &Value, understood: &Value) -> bool {
                 && stored.iter().zip(read).all(|(stored, read)| is_within(stored, read))
         }
         (Value::Map(stored), Value::Map(read)) => {
-            let mut read = read.iter();
-            stored
-                .iter()
-                .all(|(key, value)| read.find(|it| it.0 == *key).is_some_and(|it| is_within(value, &it.1)))
+            let (mut rest, mut passed) = (read.iter(), BTreeMap::new());
+            stored.iter().all(|(key, value)| {
+                let earlier = if passed.is_empty() { None } else { passed.remove(&digest(key)) };
+                let partner = earlier.or_else(|| {
+                    rest.find(|it| {
+                        passed.extend((it.0 != *key).then(|| (digest(&it.0), *it)));
+                        it.0 == *key
+                    })
+                });
+                partner.is_some_and(|it| it.0 == *key && is_within(value, &it.1))
+            })
         }
         _ => stored == understood,
     }

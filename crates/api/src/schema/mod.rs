@@ -127,13 +127,23 @@ fn wrong_type<T>(what: &dyn Display, error: &dyn Display) -> Error {
 /// Ends a pass that has left no doubts.
 #[inline]
 fn unless_rounded<T: Storable>(value: T, body: &[u8], notes: &Notes, what: &dyn Display) -> Result<Read<T>> {
-    if notes.may_have_rounded.get()
+    if !notes.long_numbers.borrow().is_empty()
         && let Ok(understood) = rewrite::<T, false>(&value, body, what)
     {
-        rounding::check(body, &understood, &|trial| decode_carefully::<T>(trial).is_ok())
-            .map_err(|why| wrong_type::<T>(what, &why))?;
+        check_rounding::<T>(body, &understood, notes, what)?;
     }
     Ok((value, None))
+}
+
+fn check_rounding<T: Storable>(
+    body: &[u8],
+    understood: &[u8],
+    notes: &Notes,
+    what: &dyn Display,
+) -> Result<()> {
+    let reread = |body: &[u8]| rewrite::<T, false>(&decode_unchecked(body)?, body, what).ok();
+    rounding::check(body, understood, &notes.long_numbers.borrow(), &reread)
+        .map_err(|why| wrong_type::<T>(what, &why))
 }
 
 #[cold]
@@ -159,6 +169,7 @@ fn read_carefully<T: Storable>(body: &[u8], first_try: Option<T>, what: &dyn Dis
             if is_all_kept(&value, &understood) {
                 return Ok((value, None));
             }
+            check_rounding::<T>(body, &understood, &notes, what)?;
             let unknown = find(&value, &understood, notes)?;
             Ok((value, unknown.map(Box::new)))
         }

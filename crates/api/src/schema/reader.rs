@@ -15,6 +15,7 @@ use serde::de::{
 use super::complaints::Overheard;
 use super::fields::{self, Alias, Gap};
 use super::numbers::{Float, Wide};
+use super::rounding::Number;
 use super::variants;
 use crate::depth::{pass_on, wrap_visitor};
 
@@ -22,8 +23,8 @@ use crate::depth::{pass_on, wrap_visitor};
 #[derive(Default)]
 pub(super) struct Notes {
     has_doubts: Cell<bool>,
-    /// Whether the type has taken out of our sight an integer that some float could not hold.
-    pub may_have_rounded: Cell<bool>,
+    /// The numbers that the type has taken out of our sight, and that some float could not hold.
+    pub long_numbers: RefCell<Vec<Number>>,
     /// Where the pass is. `None` until it has entered anything.
     pub at: Cell<Option<Part>>,
     /// The parts that may hold something which the type has dropped.
@@ -72,6 +73,10 @@ impl Notes {
                 suspects.push(part);
             }
         }
+    }
+
+    fn hide(&self, number: Number) {
+        self.long_numbers.borrow_mut().extend(number.roundings().next().map(|_| number));
     }
 
     fn enter<const CAREFUL: bool>(&self) {
@@ -227,7 +232,7 @@ macro_rules! large_integers {
         #[inline]
         fn $method<E: Error>(self, stored: $type) -> Result<V::Value, E> {
             if S::IS_ANYTHING && i128::from(stored).abs() > 1 << f32::MANTISSA_DIGITS {
-                self.notes.may_have_rounded.set(true);
+                self.notes.hide(Number::Integer(stored.into()));
             }
             self.inner.$method(stored)
         }
@@ -262,6 +267,9 @@ impl<'de, V: Visitor<'de>, const CAREFUL: bool, S: Shape> Visitor<'de> for Reade
     fn visit_f64<E: Error>(self, stored: f64) -> Result<V::Value, E> {
         if S::IS_ANYTHING {
             self.notes.doubt::<CAREFUL>();
+            if CAREFUL {
+                self.notes.hide(Number::F64(stored.to_bits()));
+            }
         }
         self.inner.visit_f64(stored)
     }

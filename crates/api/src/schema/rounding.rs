@@ -1,72 +1,138 @@
-//! An integer that an untagged enum has cast to a float, where nothing else calls for a [comparison](super::misread).
+//! A number that serde has cast to a float out of our sight, as in an untagged enum.
 //!
-//! This only ever refuses. And it does so only if no variant has an integer in that place, since the type may
-//! otherwise have written the number itself.
+//! A stored number is a suspect if its rounding is among what the type has made of the value. That may be chance. So the
+//! type reads the value once more, with other numbers in the suspects' places. A float that goes with them was one of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rmpv::ValueRef as Value;
 
-use super::complaints::{Complaint, listen};
 use super::excerpt::encode;
-use super::noted::parse;
+use super::noted::{digest, parse};
 use super::numbers::would_be_rounded;
+use crate::panics;
 
-/// Each takes a pass over the whole value.
-const MAX_TRIALS: usize = 8;
-/// Neither a number nor a string. In its place, each variant says what it would have taken.
-const MISFIT: Value<'static> = Value::Binary(&[0xff]);
+/// Floats are known by their bits.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Number {
+    Integer(i128),
+    F32(u32),
+    F64(u64),
+}
 
-/// `fits` says whether the type can read some bytes.
-pub(super) fn check(stored: &[u8], understood: &[u8], fits: &dyn Fn(&[u8]) -> bool) -> Result<(), String> {
-    if stored == understood {
+/// `hidden` are the numbers that the type has taken out of our sight, and that some float could not hold.
+/// `reread` gives what the type writes of some bytes, if it can read them.
+pub(super) fn check(
+    stored: &[u8],
+    understood: &[u8],
+    hidden: &[Number],
+    reread: &dyn Fn(&[u8]) -> Option<Vec<u8>>,
+) -> Result<(), String> {
+    if hidden.is_empty() || stored == understood {
         return Ok(());
     }
-    let (Ok(stored), Ok(mut understood)) = (parse(stored), parse(understood)) else { return Ok(()) };
-    let floats = BTreeSet::from_iter(leaves(&mut understood).iter().filter_map(|leaf| match **leaf {
-        Value::F32(float) => Some(float as i128),
-        Value::F64(float) => Some(float as i128),
-        _ => None,
-    }));
-    let suspect = |(at, leaf): (usize, &mut Value)| {
-        let Value::Integer(number) = leaf else { return None };
-        let number = number.as_i64().map(i128::from).or(number.as_u64().map(i128::from))?;
-        let casts = [number as f32 as i128, number as f64 as i128];
-        casts.iter().any(|cast| *cast != number && floats.contains(cast)).then_some((at, number))
-    };
-    let suspects =
-        |whole: &mut Value| Vec::from_iter(leaves(whole).into_iter().enumerate().filter_map(suspect));
-    let (had, mut lost) = (suspects(&mut stored.clone()), BTreeMap::<i128, i64>::new());
-    had.iter().for_each(|(_, number)| *lost.entry(*number).or_default() += 1);
-    suspects(&mut understood).iter().for_each(|(_, number)| *lost.entry(*number).or_default() -= 1);
-    // An integer that has come back as often as it is stored was not rounded, unless a default has taken its place.
-    let has_grown = leaves(&mut understood).len() > leaves(&mut stored.clone()).len();
-    let (missing, back): (Vec<_>, Vec<_>) = had.into_iter().partition(|(_, number)| lost[number] > 0);
-    for (at, number) in missing.into_iter().chain(back.into_iter().filter(|_| has_grown)).take(MAX_TRIALS) {
-        let mut trial = stored.clone();
-        *leaves(&mut trial)[at] = MISFIT;
-        let (has_fitted, complaints) = listen(|| fits(&encode([&trial])));
-        let wanted = Vec::from_iter(complaints.iter().filter_map(|complaint| match complaint {
-            Complaint::WrongKind { found, expected } if found == "byte array" => Some(&expected[..]),
-            _ => None,
-        }));
-        if !has_fitted && wanted.iter().any(|it| is_float(it)) && wanted.iter().all(|it| is_no_integer(it)) {
-            return Err(would_be_rounded(number));
+    let (mut stored, mut understood) = (parse(stored)?, parse(understood)?);
+    let has = Counts::of(&mut understood);
+    let casts = hidden.iter().flat_map(|number| number.roundings().map(move |float| (*number, float)));
+    let suspects = BTreeSet::from_iter(casts.filter(|(_, float)| has.count(*float) > 0));
+    if suspects.is_empty() || digest(&stored) == digest(&understood) {
+        return Ok(());
+    }
+    let had = Counts::of(&mut stored);
+    let others = BTreeMap::from_iter(suspects.iter().map(|(number, _)| (*number, number.another())));
+    for leaf in leaves(&mut stored) {
+        if let Some(other) = Number::of(leaf).and_then(|number| others.get(&number)) {
+            *leaf = other.value();
         }
     }
-    Ok(())
+    // The game has never stored these numbers, so its own conversion may well refuse them, or panic.
+    let answer = panics::contain("trial", || Ok(reread(&encode([&stored])))).ok().flatten();
+    let answer = answer.as_deref().map(parse).transpose()?.map(|mut answer| Counts::of(&mut answer));
+    let given = Counts::of(&mut stored);
+    let is_rounded = |&(number, float): &(Number, Number)| match &answer {
+        // A number that comes back is not lost, though the game may work out a float from it.
+        Some(answer) => {
+            has.exceeds(answer, float)
+                && (had.exceeds(&has, number) || given.exceeds(answer, others[&number]))
+        }
+        None => has.exceeds(&had, float) && had.exceeds(&has, number),
+    };
+    suspects
+        .into_iter()
+        .find(is_rounded)
+        .map_or(Ok(()), |(number, _)| Err(would_be_rounded(format_args!("{}", number.value()))))
 }
 
-fn is_float(expected: &str) -> bool {
-    matches!(expected, "f32" | "f64")
+impl Number {
+    fn of(value: &Value) -> Option<Number> {
+        match *value {
+            Value::Integer(it) => {
+                it.as_i64().map(i128::from).or(it.as_u64().map(i128::from)).map(Number::Integer)
+            }
+            Value::F32(it) => Some(Number::F32(it.to_bits())),
+            Value::F64(it) => Some(Number::F64(it.to_bits())),
+            _ => None,
+        }
+    }
+
+    fn value(self) -> Value<'static> {
+        match self {
+            Number::Integer(it) if it < 0 => Value::from(it as i64),
+            Number::Integer(it) => Value::from(it as u64),
+            Number::F32(bits) => Value::F32(f32::from_bits(bits)),
+            Number::F64(bits) => Value::F64(f64::from_bits(bits)),
+        }
+    }
+
+    /// What becomes of it in each float that cannot hold it.
+    pub fn roundings(self) -> impl Iterator<Item = Number> {
+        let (narrow, wide) = match self {
+            Number::Integer(it) => (
+                Some(it as f32).filter(|cast| *cast as i128 != it),
+                Some(it as f64).filter(|cast| *cast as i128 != it),
+            ),
+            Number::F64(bits) => {
+                let it = f64::from_bits(bits);
+                (Some(it as f32).filter(|cast| f64::from(*cast) != it && !it.is_nan()), None)
+            }
+            Number::F32(_) => (None, None),
+        };
+        let narrow = narrow.map(|it| Number::F32(it.to_bits()));
+        narrow.into_iter().chain(wide.map(|it| Number::F64(it.to_bits())))
+    }
+
+    /// One with other roundings. It is a little nearer to zero, so that it fits the same types.
+    fn another(self) -> Number {
+        match self {
+            Number::Integer(it) => Number::Integer(it - (it.signum() << (it.abs().ilog2() - 3))),
+            Number::F64(bits) => {
+                let it = f64::from_bits(bits);
+                Number::F64(if (it as f32).is_normal() { it * 0.9 } else { 0.9 }.to_bits())
+            }
+            Number::F32(_) => self,
+        }
+    }
 }
 
-/// By serde's own words. A `Ref` and a game's visitor have others, and may stand for anything.
-fn is_no_integer(expected: &str) -> bool {
-    let starts = ["struct ", "unit variant ", "tuple variant ", "a tuple of ", "an array of "];
-    is_float(expected)
-        || matches!(expected, "a boolean" | "a character" | "unit" | "a sequence" | "a map" | "string or map")
-        || starts.iter().any(|start| expected.starts_with(start))
+/// How often each number is in a value.
+struct Counts(BTreeMap<Number, usize>);
+
+impl Counts {
+    fn of(whole: &mut Value) -> Counts {
+        let mut counts = BTreeMap::new();
+        for number in leaves(whole).into_iter().filter_map(|leaf| Number::of(leaf)) {
+            *counts.entry(number).or_default() += 1;
+        }
+        Counts(counts)
+    }
+
+    fn count(&self, number: Number) -> usize {
+        self.0.get(&number).copied().unwrap_or(0)
+    }
+
+    fn exceeds(&self, other: &Counts, number: Number) -> bool {
+        self.count(number) > other.count(number)
+    }
 }
 
 fn leaves<'v, 'a>(whole: &'v mut Value<'a>) -> Vec<&'v mut Value<'a>> {

@@ -4,21 +4,28 @@
 //! So the structs in each place of the type are sorted into *groups* by their stored names and tags, and the type is
 //! given one group at a time. Each struct that comes back must have all those names.
 
-use std::cell::OnceCell;
+use std::cell::{LazyCell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
+use std::mem::replace;
 use std::ops::Range;
 
 use rmpv::Value;
 
+use super::complaints::{Complaint, listen};
 use super::offsets::{digest, is_collection, is_plain, turn};
 use super::trials::Reread;
 use super::unknown::parse;
 use crate::panics;
 
+/// No tag is longer.
+const MAX_TAG_BYTES: usize = 128;
+
 pub(super) struct Sieve<'a> {
     stored: &'a Value,
-    /// What the type has made of it, with the writer's notes.
+    /// What the type has made of it.
+    understood: &'a Value,
+    /// The same, with the writer's notes.
     noted: &'a Value,
     reread: Reread<'a>,
     survey: OnceCell<Survey<'a>>,
@@ -53,6 +60,9 @@ struct Group<'a> {
     structs: Vec<usize>,
     /// Those of their names that another struct in that place lacks, and so may have gained.
     names: Vec<&'a str>,
+    /// Those names that some struct which the type has written in that place, under no other tag, has no field for.
+    /// Only these may be read by some of the group and ignored by others.
+    uneven: Vec<&'a str>,
 }
 
 /// What becomes of the stored value, besides the chosen parts and those that they are in.
@@ -67,8 +77,8 @@ enum Mesh {
 }
 
 impl<'a> Sieve<'a> {
-    pub fn new(stored: &'a Value, noted: &'a Value, reread: Reread<'a>) -> Sieve<'a> {
-        Sieve { stored, noted, reread, survey: OnceCell::new() }
+    pub fn new(stored: &'a Value, understood: &'a Value, noted: &'a Value, reread: Reread<'a>) -> Sieve<'a> {
+        Sieve { stored, understood, noted, reread, survey: OnceCell::new() }
     }
 
     /// In a `field` of the outermost struct, or else in the whole value.
@@ -88,24 +98,73 @@ impl<'a> Sieve<'a> {
     /// For a type that cannot do without the other items: a name whose values make no difference to it.
     fn ignored(&self, survey: &Survey, group: &Group<'a>) -> Option<&'a str> {
         group.names.iter().copied().find(|name| {
-            let is_name = |key: &usize| survey.parts[*key].value.as_str() == Some(name);
-            let keys = group.structs.iter().flat_map(|it| survey.parts[*it].inside.clone().step_by(2));
-            let values = Vec::from_iter(keys.filter(is_name).map(|key| key + 1));
-            let read = self.read(survey, &values, Mesh::Spoiling);
-            read.is_some_and(|read| digest(&read, &mut drop) == digest(self.noted, &mut drop))
+            let values = survey.values(group, name);
+            if self.ignores(survey, &values) {
+                return true;
+            }
+            let is_mixed = values.len() > 1 && group.uneven.contains(name);
+            let count = if is_mixed { self.count_ignored(survey, &values) } else { 0 };
+            count > 0 && count > self.count_ignored_of_its_own(&survey.steps_to(group.structs[0]), name)
         })
+    }
+
+    /// A type may write a field that it never reads. Those are ignored too, but not lost.
+    fn count_ignored_of_its_own(&self, steps: &[Step], name: &str) -> usize {
+        let Some(noted) = self.reread(self.understood).and_then(|noted| parse(&noted).ok()) else { return 0 };
+        let own = Sieve::new(self.understood, self.understood, &noted, self.reread);
+        let survey = Survey::of(self.understood, &noted);
+        let groups = survey
+            .groups
+            .iter()
+            .filter(|it| it.names.contains(&name) && survey.steps_to(it.structs[0]) == steps);
+        groups.map(|group| own.count_ignored(&survey, &survey.values(group, name))).sum()
+    }
+
+    /// Whether the type makes the same of the whole with nonsense for these `values`.
+    fn ignores(&self, survey: &Survey, values: &[usize]) -> bool {
+        let read = self.read(survey, values, Mesh::Spoiling);
+        read.is_some_and(|read| digest(&read, &mut drop) == digest(self.noted, &mut drop))
+    }
+
+    /// Structs with the same names may be different variants, and one that minds nonsense hides that another does not.
+    /// To read the whole for each would take too long. But a struct that is given alone is read before its collection is
+    /// found too short, so the complaints show which are read alike.
+    fn count_ignored(&self, survey: &Survey, values: &[usize]) -> usize {
+        let (mut alike, mut unheard) = (BTreeMap::<_, Vec<usize>>::new(), Vec::new());
+        for &value in values {
+            let [before, after] = [survey.parts[value].value.clone(), nonsense()]
+                .map(|it| self.complaints(&survey.alone(value, it)));
+            let in_common = before.iter().zip(&after).take_while(|(one, other)| one == other).count();
+            match before == after {
+                true => unheard.push(value),
+                false => alike.entry((before.len(), after.len(), in_common)).or_default().push(value),
+            }
+        }
+        let count =
+            |values: &[usize]| (!values.is_empty() && self.ignores(survey, values)).then_some(values.len());
+        // If one of those minds after all, their collection has been counted before any item was read.
+        let unheard = count(&unheard).unwrap_or_else(|| unheard.chunks(1).filter_map(count).sum());
+        unheard + alike.values().filter_map(|values| count(values)).sum::<usize>()
+    }
+
+    fn complaints(&self, trial: &Value) -> Vec<Complaint> {
+        listen(|| self.reread(trial)).1
     }
 
     /// `None` if the type cannot read what is left.
     fn read(&self, survey: &Survey, chosen: &[usize], mesh: Mesh) -> Option<Value> {
-        let (mut kept, mut bytes) = (BTreeSet::new(), Vec::new());
+        let mut kept = BTreeSet::new();
         for part in chosen {
             survey.around(*part).take_while(|part| kept.insert(*part)).for_each(drop);
         }
-        rmpv::encode::write_value(&mut bytes, &survey.sift(0, &kept, mesh))
-            .expect("a vector takes any write");
+        parse(&self.reread(&survey.sift(0, &kept, mesh))?).ok()
+    }
+
+    fn reread(&self, trial: &Value) -> Option<Vec<u8>> {
+        let mut bytes = Vec::new();
+        rmpv::encode::write_value(&mut bytes, trial).expect("a vector takes any write");
         // The game has never stored this, so its own conversion may well panic at it.
-        parse(&panics::contain("sift", || Ok((self.reread)(&bytes))).ok()??).ok()
+        panics::contain("sift", || Ok((self.reread)(&bytes))).ok()?
     }
 }
 
@@ -165,13 +224,26 @@ impl<'a> Survey<'a> {
         }
         let common =
             groups.keys().map(|it| it.0.clone()).reduce(|one, other| &one & &other).unwrap_or_default();
-        for ((names, _), structs) in groups.into_iter().filter(|((names, _), _)| *names != common) {
-            self.groups.push(Group { structs, names: Vec::from_iter(&names - &common) });
+        let kinds = LazyCell::new(|| BTreeSet::from_iter(noted.iter().filter_map(|it| kind(it))));
+        for ((names, tag), structs) in groups.into_iter().filter(|((names, _), _)| *names != common) {
+            // A tag that is not written again has been read through an alias, and may now be any.
+            let tag = tag.filter(|tag| kinds.iter().any(|it| it.0 == Some(tag)));
+            let kinds = kinds.iter().filter(|it| tag.is_none() || it.0.is_none() || it.0 == tag);
+            let names = Vec::from_iter(&names - &common);
+            let uneven =
+                names.iter().copied().filter(|name| kinds.clone().any(|it| !it.1.contains(name))).collect();
+            self.groups.push(Group { structs, names, uneven });
         }
         for (step, part) in noted.iter().flat_map(|it| inside(it, has_items(it))) {
             further.entry(step).and_modify(|(_, noted)| noted.push(part));
         }
         further.into_values().for_each(|(stored, noted)| self.add(&stored, &noted));
+    }
+
+    /// The parts that a group has under this name.
+    fn values(&self, group: &Group, name: &str) -> Vec<usize> {
+        let keys = group.structs.iter().flat_map(|it| self.parts[*it].inside.clone().step_by(2));
+        keys.filter(|key| self.parts[*key].value.as_str() == Some(name)).map(|key| key + 1).collect()
     }
 
     /// This part, and each that it is in.
@@ -185,6 +257,32 @@ impl<'a> Survey<'a> {
         steps
     }
 
+    /// The whole with a `value` for this part, which is in the only item of each collection. Outside the innermost
+    /// item, structs keep no other field but their tags.
+    fn alone(&self, part: usize, mut value: Value) -> Value {
+        let mut is_in_item = true;
+        for (part, outer) in self.around(part).zip(self.around(part).skip(1)) {
+            let Part { value: stored, ref inside, is_collection, .. } = self.parts[outer];
+            let width = if stored.is_map() { 2 } else { 1 };
+            let own = part - (part - inside.start) % width;
+            let may_be_tag =
+                |at: usize| self.parts[at + 1].value.as_str().is_some_and(|it| it.len() <= MAX_TAG_BYTES);
+            let places = if is_collection { own..own + 1 } else { inside.clone() }.step_by(width);
+            let mut copy = |at: usize| {
+                if at == part { replace(&mut value, Value::Nil) } else { self.parts[at].value.clone() }
+            };
+            value = match stored {
+                Value::Map(_) => {
+                    let places = places.filter(|at| is_in_item || *at == own || may_be_tag(*at));
+                    Value::Map(places.map(|at| (copy(at), copy(at + 1))).collect())
+                }
+                _ => Value::Array(places.map(copy).collect()),
+            };
+            is_in_item &= !is_collection;
+        }
+        value
+    }
+
     fn sift(&self, number: usize, kept: &BTreeSet<usize>, mesh: Mesh) -> Value {
         let Part { value, ref inside, is_collection, .. } = self.parts[number];
         let places = |width: usize| match is_collection && mesh != Mesh::Spoiling {
@@ -194,9 +292,7 @@ impl<'a> Survey<'a> {
         let sift = |part| self.sift(part, kept, mesh);
         match value {
             _ if mesh != Mesh::Fine && !kept.contains(&number) => value.clone(),
-            _ if mesh == Mesh::Spoiling && kept.range(inside.clone()).next().is_none() => {
-                Value::Ext(0, vec![0])
-            }
+            _ if mesh == Mesh::Spoiling && kept.range(inside.clone()).next().is_none() => nonsense(),
             Value::Array(_) => Value::Array(places(1).into_iter().map(sift).collect()),
             Value::Map(_) => Value::Map(places(2).into_iter().map(|at| (sift(at), sift(at + 1))).collect()),
             plain => plain.clone(),
@@ -216,6 +312,17 @@ fn inside(part: &Value, is_collection: bool) -> Vec<(Step, &Value)> {
             .collect(),
         _ => Vec::new(),
     }
+}
+
+fn nonsense() -> Value {
+    Value::Ext(0, vec![0])
+}
+
+/// Of a struct that the type has written: its tag, and the names that it has written or skipped.
+fn kind(noted: &Value) -> Option<(Option<&str>, BTreeSet<&str>)> {
+    let [fields @ .., (_, note)] = &noted.as_map()?[..] else { return None };
+    let names = fields.iter().map(|it| &it.0).chain(note[2].as_array().into_iter().flatten());
+    Some((name_of_tag(noted).and_then(|_| fields[0].1.as_str()), names.filter_map(Value::as_str).collect()))
 }
 
 fn name_of_tag(noted: &Value) -> Option<&str> {

@@ -49,7 +49,7 @@ impl Unknown {
         let balance = Balance::of(&stored, &understood);
         misread::check(body, noted, &notes, &balance, reread).map_err(|why| reject!("{why}"))?;
         let noted = parse(noted)?;
-        let (tuples, sieve) = (&Tuples::of(&noted), &Sieve::new(&stored, &noted, reread));
+        let (tuples, sieve) = (&Tuples::of(&noted), &Sieve::new(&stored, &understood, &noted, reread));
         let unknown =
             Unknown::by_field(&stored, &understood, notes, tuples, sieve).unwrap_or_else(|| Unknown {
                 fields: Vec::new(),

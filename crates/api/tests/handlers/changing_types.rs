@@ -907,9 +907,7 @@ fn an_unknown_field_is_kept_among_converted_items_whatever_is_around_them() {
     assert_eq!(outcomes, [true; 5]);
 }
 
-/// A known bug: `journal/bugs/loss-offset-by-a-gain.md`.
 #[test]
-#[should_panic(expected = "a field is lost where another variant reads one of its name")]
 fn an_unknown_field_is_kept_among_untagged_variants_that_cannot_be_read_in_part() {
     parts! {
         enum Ring { #[serde(alias = "Ring")] Band }
@@ -931,9 +929,7 @@ fn an_unknown_field_is_kept_among_untagged_variants_that_cannot_be_read_in_part(
     assert!(is_frozen!(Suit: gear), "a field is lost where another variant reads one of its name");
 }
 
-/// A known bug: `journal/bugs/loss-offset-by-a-gain.md`.
 #[test]
-#[should_panic(expected = "a field is lost where another variant reads one of its name")]
 fn an_unknown_field_is_kept_among_untagged_variants_whose_set_panics_when_read_in_part() {
     parts! {
         enum Ring { #[serde(alias = "Ring")] Band }
@@ -1300,9 +1296,7 @@ fn converted_items_are_not_decoded_again_for_each_of_their_names() {
     assert_eq!(DECODINGS.take(), 4, "at first, with care, in its group, and to be dropped");
 }
 
-/// A known bug: `journal/bugs/comparison-runs-away.md`.
 #[test]
-#[should_panic(expected = "an object that has lost nothing is compared name by name")]
 fn a_hash_map_beside_a_default_takes_no_careful_pass() {
     heroes! {
         #[serde(tag = "is")]
@@ -1310,6 +1304,19 @@ fn a_hash_map_beside_a_default_takes_no_careful_pass() {
     }
     let members = Json::from_iter((0..200).map(|n| (format!("no. {n}"), n)));
     read::<Guild>(&mut world_with(json!({"is": "Open", "members": members, "rank": 1}))).unwrap();
+    assert!(DECODINGS.take() == 2, "an object that has lost nothing is compared name by name");
+}
+
+/// A known bug: `journal/bugs/comparison-runs-away.md`.
+#[test]
+#[should_panic(expected = "an object that has lost nothing is compared name by name")]
+fn a_widened_float_in_a_tagged_enum_takes_no_careful_pass() {
+    heroes! {
+        #[serde(tag = "is")] enum Old { Open { dues: f32, rank: u8, motto: String } }
+        #[serde(tag = "is")] enum New { Open { dues: f64, rank: Counted, motto: String } }
+    }
+    let mut world = written(Old::Open { dues: 0.5, rank: 1, motto: "On".into() });
+    read::<New>(&mut world).unwrap();
     assert!(DECODINGS.take() == 2, "an object that has lost nothing is compared name by name");
 }
 
@@ -1607,7 +1614,11 @@ fn nor_is_one_in_a_list_a_map_an_option_or_another_untagged_enum() {
 }
 
 #[test]
-fn a_large_integer_that_a_build_has_written_itself_is_not_refused() {
+fn a_large_integer_is_read_as_it_was_written_or_is_not_stored() {
+    #[track_caller]
+    fn refused<T: Object>(how: fn(&mut T)) {
+        assert_rejected(change(&mut world_with(json!([])), how), "bad_value", "1000000031 would be rounded");
+    }
     #[track_caller]
     fn write_and_read<T: Object>(how: fn(&mut T)) -> T {
         let mut world = world_with(json!([]));
@@ -1635,11 +1646,11 @@ fn a_large_integer_that_a_build_has_written_itself_is_not_refused() {
     const GOLD: u64 = 1_000_000_031;
     let exact = write_and_read::<A>(|it| it.0 = vec![Exact::Whole(GOLD), Exact::Part(1e9)]);
     assert_eq!(exact.0, [Exact::Whole(GOLD), Exact::Part(1e9)]);
-    write_and_read::<B>(|it| it.0.push(Hidden::Whole(GOLD)));
-    write_and_read::<C>(|it| it.0.push(Wrapped::Whole(Some(Coins(GOLD)))));
-    write_and_read::<D>(|it| it.0.push(Blob::Whole(GOLD)));
-    write_and_read::<E>(|it| it.0.push(Lists::Wholes(vec![GOLD])));
-    write_and_read::<F>(|it| it.0.push(Reward::Mate(Ref::named(GOLD))));
+    refused::<B>(|it| it.0.push(Hidden::Whole(GOLD)));
+    refused::<C>(|it| it.0.push(Wrapped::Whole(Some(Coins(GOLD)))));
+    refused::<D>(|it| it.0.push(Blob::Whole(GOLD)));
+    refused::<E>(|it| it.0.push(Lists::Wholes(vec![GOLD])));
+    refused::<F>(|it| it.0.push(Reward::Mate(Ref::named(GOLD))));
 }
 
 #[test]
@@ -1674,9 +1685,7 @@ fn a_rounded_integer_is_found_among_its_neighbours_and_beside_any_variant_that_t
     assert_rejected(read::<Price>(&mut world_with(json!(gold))), "wrong_type", "rounded");
 }
 
-/// A known bug: `journal/bugs/narrowed-float.md`.
 #[test]
-#[should_panic(expected = "an integer is rounded to fit a float")]
 fn an_integer_is_not_rounded_beside_a_variant_that_takes_bytes() {
     heroes! {
         #[serde(untagged)] enum Price { Gold(f32), Voucher(Bytes) }
@@ -1685,9 +1694,7 @@ fn an_integer_is_not_rounded_beside_a_variant_that_takes_bytes() {
     assert_ne!(price, Ok(Price::Gold(1e9)), "an integer is rounded to fit a float");
 }
 
-/// A known bug: `journal/bugs/narrowed-float.md`.
 #[test]
-#[should_panic(expected = "an integer is rounded to fit a float")]
 fn an_integer_variant_that_a_float_variant_hides_is_not_rounded() {
     heroes! {
         #[serde(untagged)] enum Price { Part(f32), Whole(u64) }
@@ -1711,9 +1718,7 @@ fn an_integer_is_not_rounded_beside_a_default_of_the_same_value() {
     assert!(shop.is_err(), "an integer is rounded to fit a float: {shop:?}");
 }
 
-/// A known bug: `journal/bugs/narrowed-float.md`.
 #[test]
-#[should_panic(expected = "an exact integer is refused")]
 fn an_exact_integer_is_not_refused_once_a_field_has_been_added() {
     heroes! {
         #[serde(untagged)] enum Look { Shade(f32), Picture(Bytes) }

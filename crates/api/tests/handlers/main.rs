@@ -5,6 +5,7 @@ mod attempts;
 mod changing_types;
 mod channels;
 mod collections;
+mod exactness;
 mod limits;
 mod models;
 mod objects;

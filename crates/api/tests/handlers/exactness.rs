@@ -1,0 +1,384 @@
+//! Where serde reads out of our sight, a build refuses just what it would round, and freezes just what would lose a field.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use serde::de::{Error as _, SeqAccess, Visitor};
+use serde_json::{Value as Json, json};
+use unzoned_api::host::{Rejection, Value};
+use unzoned_api::prelude::*;
+
+use crate::world::{World, assert_rejected};
+
+macro_rules! heroes {
+    ($($item:item)*) => {$(
+        #[derive(Object, Serialize, Deserialize, Clone, Debug, PartialEq)]
+        #[object(kind = "hero")]
+        $item
+    )*};
+}
+
+macro_rules! parts {
+    ($($item:item)*) => {$(
+        #[derive(Serialize, Deserialize, Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        $item
+    )*};
+}
+
+fn world_with(hero: Json) -> World {
+    let mut world = World::default();
+    world.put("hero", hero);
+    world
+}
+
+/// Nothing is cached in it.
+fn written<T: Object>(hero: T) -> Result<World, Rejection> {
+    let mut world = World::default();
+    world.eval(move |tx| tx.create(Ref::singleton(), hero.clone()))?;
+    let bytes = world.objects[&"hero".into()].bytes().clone();
+    world.objects.insert("hero".into(), Value::new(bytes));
+    Ok(world)
+}
+
+fn read<T: Object>(world: &mut World) -> Result<T, Rejection> {
+    world.eval(|tx| Ok(T::clone(&*tx.read(Ref::<T>::singleton())?)))
+}
+
+fn change<T: Object>(world: &mut World, how: fn(&mut T)) -> Result<(), Rejection> {
+    world.eval(move |tx| tx.write(Ref::<T>::singleton()).map(|mut hero| how(&mut hero)))
+}
+
+const GOLD: u64 = 1_000_000_031;
+
+fn gold() -> u64 {
+    GOLD
+}
+
+fn billion() -> f32 {
+    1e9
+}
+
+fn is_billion(number: &f32) -> bool {
+    *number == 1e9
+}
+
+heroes! {
+    #[serde(untagged)] enum Exact { Whole(u64), Part(f32), Raw(Bytes) }
+    #[serde(untagged)] enum Hidden { Small(u16), Part(f32), Raw(Bytes), Whole(u64) }
+    #[serde(tag = "is")] enum Tally { Kept { score: u64, fine: f64, shown: f32 } }
+    struct Shop {
+        exact: HashMap<u8, Exact>,
+        hidden: Vec<Hidden>,
+        tallies: Vec<Tally>,
+        #[serde(default = "billion", skip_serializing_if = "is_billion")] most: f32,
+    }
+    struct Grown {
+        exact: HashMap<u8, Exact>,
+        hidden: Vec<Hidden>,
+        tallies: Vec<Tally>,
+        #[serde(default = "billion")] most: f32,
+        #[serde(default = "gold")] limit: u64,
+    }
+    /// Its integers have become floats.
+    #[serde(untagged)] enum Float { Part(f32), Raw(Bytes) }
+    struct Floats { exact: HashMap<u8, Float>, #[serde(default = "gold")] limit: u64 }
+}
+
+fn number() -> impl Strategy<Value = u64> {
+    let near = [5, 1 << 24, 1_000_000_000, GOLD, 1 << 32, 1 << 53, u64::MAX - 2];
+    (proptest::sample::select(near.to_vec()), prop_oneof![Just(0), 0..3u64])
+        .prop_map(|(near, more)| near + more)
+}
+
+fn is_held(number: u64) -> bool {
+    number as f32 as u128 == u128::from(number)
+}
+
+proptest! {
+    #[test]
+    fn a_number_is_refused_if_and_only_if_it_would_be_rounded(
+        exact in vec((0..3u8, number()), 0..24), hidden in vec(number(), 0..2), tallies in vec(number(), 0..2), most in number(),
+    ) {
+        let item = |&(kind, number): &(u8, u64)| match kind {
+            0 => Exact::Whole(number),
+            1 => Exact::Part(number as f32),
+            _ => Exact::Raw("png".into()),
+        };
+        let shop = Shop {
+            exact: (0..).zip(exact.iter().map(item)).collect(),
+            hidden: hidden.iter().copied().map(Hidden::Whole).collect(),
+            tallies: tallies.iter().map(|&score| Tally::Kept { score, fine: score as f64, shown: score as f32 }).collect(),
+            most: most as f32,
+        };
+        if !hidden.into_iter().all(is_held) {
+            assert_rejected(written(shop).map(drop), "bad_value", "rounded");
+            return Ok(());
+        }
+        let world = &mut written(shop.clone()).unwrap();
+        let (own, grown) = (read::<Shop>(world).unwrap(), read::<Grown>(world).unwrap());
+        assert_eq!((&own.exact, &own.tallies, own.most), (&shop.exact, &shop.tallies, shop.most));
+        assert_eq!((&grown.exact, &grown.tallies, grown.most), (&shop.exact, &shop.tallies, shop.most));
+
+        heroes! { struct Wholes { exact: HashMap<u8, Exact> } }
+        let floats = read::<Floats>(&mut written(Wholes { exact: shop.exact }).unwrap());
+        assert_eq!(floats.is_ok(), exact.iter().all(|&(kind, number)| kind != 0 || is_held(number)));
+    }
+}
+
+#[test]
+fn numbers_are_not_rounded_though_several_aliases_hide_which_is_which() {
+    heroes! {
+        #[serde(tag = "is")]
+        enum Purse { Full { #[serde(alias = "coins")] gold: f32, #[serde(alias = "stones")] gems: f32 } }
+    }
+    let with =
+        |coins: Json| read::<Purse>(&mut world_with(json!({"is": "Full", "coins": coins, "stones": 2})));
+    assert_eq!(with(json!(3)), Ok(Purse::Full { gold: 3.0, gems: 2.0 }));
+    for coins in [json!(GOLD), json!(-(GOLD as i64)), json!(0.1), json!(1e39), json!(1e-60)] {
+        assert_rejected(with(coins), "wrong_type", "rounded");
+    }
+}
+
+#[test]
+fn a_number_is_not_taken_for_rounded_because_the_game_checks_it_or_works_out_a_float_from_it() {
+    fn sure<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Exact, D::Error> {
+        Exact::deserialize(from).inspect(|it| assert_eq!(*it, Exact::Whole(GOLD)))
+    }
+    heroes! {
+        struct Sure { #[serde(deserialize_with = "sure")] score: Exact, #[serde(default = "billion")] shown: f32 }
+        #[serde(from = "Score")] struct Shown { score: Exact, shown: f32 }
+        struct Score { score: Exact }
+    }
+    impl From<Score> for Shown {
+        fn from(Score { score }: Score) -> Shown {
+            Shown { shown: if let Exact::Whole(it) = score { it as f32 } else { 0.0 }, score }
+        }
+    }
+    let world = &mut world_with(json!({"score": GOLD}));
+    assert_eq!(read(world), Ok(Sure { score: Exact::Whole(GOLD), shown: 1e9 }));
+    assert_eq!(read(world), Ok(Shown { score: Exact::Whole(GOLD), shown: 1e9 }));
+}
+
+#[test]
+fn an_integer_that_a_float_variant_hides_is_read_once_the_variants_have_changed_places() {
+    let world = &mut world_with(json!(GOLD));
+    assert_rejected(read::<Hidden>(world), "wrong_type", "rounded");
+    assert_eq!(read(world), Ok(Exact::Whole(GOLD)));
+}
+
+thread_local! {
+    /// How many items the game insists on.
+    static LEAST: Cell<usize> = const { Cell::new(0) };
+    static DECODINGS: Cell<usize> = const { Cell::new(0) };
+}
+
+parts! {
+    enum Ring { #[serde(alias = "Ring")] Band }
+    enum Belt { #[serde(alias = "Belt")] Sash }
+    enum Cape { #[serde(alias = "Cape")] Cloak }
+    struct Dull { id: Id }
+    struct Keen { id: Id, #[serde(default)] level: u8 }
+    #[serde(untagged)]
+    enum Gear {
+        Ring { is: Ring, id: Id },
+        Belt { is: Belt, id: Id, #[serde(default)] level: u8 },
+        Cape { is: Cape, id: Id, #[serde(skip_serializing_if = "Option::is_none")] level: Option<u8> },
+    }
+    /// The structs inside have no tags of their own.
+    #[serde(tag = "is")]
+    enum Nest { #[serde(alias = "Ring")] Band { inside: Dull }, #[serde(alias = "Belt")] Sash { inside: Keen } }
+    /// It is capped as it is read, so even a build's own objects differ from what it makes of them.
+    #[serde(from = "u16")]
+    struct Id(u16);
+}
+
+impl From<u16> for Id {
+    fn from(id: u16) -> Id {
+        DECODINGS.set(DECODINGS.get() + 1);
+        Id(id.min(1000))
+    }
+}
+
+fn fails<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Ord>(
+    from: D,
+) -> Result<BTreeSet<T>, D::Error> {
+    Some(BTreeSet::deserialize(from)?)
+        .filter(|it| it.len() >= LEAST.get())
+        .ok_or_else(|| D::Error::custom("too few"))
+}
+
+fn panics<'de, D: serde::Deserializer<'de>>(from: D) -> Result<BTreeSet<Gear>, D::Error> {
+    BTreeSet::deserialize(from).inspect(|it| assert!(it.len() >= LEAST.get()))
+}
+
+/// Looks at no item unless there are enough.
+fn counts_first<'de, D: serde::Deserializer<'de>>(from: D) -> Result<BTreeSet<Gear>, D::Error> {
+    struct Counting;
+    impl<'de> Visitor<'de> for Counting {
+        type Value = BTreeSet<Gear>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            f.write_str("enough gear")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<BTreeSet<Gear>, A::Error> {
+            if items.size_hint() < Some(LEAST.get()) {
+                return Err(A::Error::custom("too few"));
+            }
+            std::iter::from_fn(|| items.next_element().transpose()).collect()
+        }
+    }
+    from.deserialize_seq(Counting)
+}
+
+parts! {
+    struct Suit(#[serde(deserialize_with = "fails")] BTreeSet<Gear>);
+    #[serde(tag = "of")] enum Rack { Oak { pair: (Suit, Suit), marks: Vec<u8> } }
+}
+
+heroes! {
+    struct Fails { gear: Option<Suit> }
+    struct Panics { #[serde(deserialize_with = "panics")] gear: BTreeSet<Gear> }
+    struct CountsFirst { #[serde(deserialize_with = "counts_first")] gear: BTreeSet<Gear> }
+    struct Racks { gear: BTreeMap<String, Rack> }
+    struct Nests { #[serde(deserialize_with = "fails")] gear: BTreeSet<Nest> }
+}
+
+/// Whether a change to the gear is refused. So is the read, if the unknown name may be an earlier variant's.
+fn is_frozen<T: Object>(gear: Json, how: fn(&mut T)) -> bool {
+    let refusal = change(&mut world_with(json!({"gear": gear})), how).err();
+    refusal.inspect(|it| assert!(matches!(&*it.code, "outdated" | "wrong_type"), "{it:?}")).is_some()
+}
+
+/// One is converted, so that none tells which item is which.
+fn ids() -> impl Iterator<Item = u16> {
+    [2000].into_iter().chain(1..)
+}
+
+fn spare() -> Gear {
+    Gear::Ring { is: Ring::Band, id: Id(999) }
+}
+
+proptest! {
+    /// Only a ring has no field for a level.
+    #[test]
+    fn a_set_that_cannot_be_read_in_part_is_frozen_if_and_only_if_it_would_lose_a_field(
+        items in vec((0..3usize, proptest::option::of(0..2u8)), 2..7),
+    ) {
+        let with_level = |mut item: Json, level: Option<u8>| {
+            item.as_object_mut().unwrap().extend(level.map(|it| ("level".into(), it.into())));
+            item
+        };
+        let (names, items) = (["Ring", "Belt", "Cape"], Vec::from_iter(ids().zip(items)));
+        let gear = Json::from_iter(items.iter().map(|&(id, (is, level))| with_level(json!({"is": names[is], "id": id}), level)));
+        let nest = |&(id, (is, level)): &(u16, (usize, _))| json!({"is": names[is.min(1)], "inside": with_level(json!({"id": id}), level)});
+        let belts = Json::from_iter((0..items.len()).map(|id| json!({"is": "Sash", "id": id, "level": 1})));
+        let racks = json!({"left": {"of": "Oak", "pair": [belts, gear], "marks": [1]}});
+        LEAST.set(items.len());
+        let outcomes = [
+            is_frozen::<Fails>(gear.clone(), |it| it.gear = None),
+            is_frozen::<Panics>(gear.clone(), |it| it.gear.extend([spare()])),
+            is_frozen::<CountsFirst>(gear, |it| it.gear.extend([spare()])),
+            is_frozen::<Racks>(racks, |it| it.gear.clear()),
+            is_frozen::<Nests>(items.iter().map(nest).collect(), |it| it.gear.extend([Nest::Band { inside: Dull { id: Id(999) } }])),
+        ];
+        assert_eq!(outcomes, [items.iter().any(|(_, (is, level))| *is == 0 && level.is_some()); 5]);
+    }
+
+    #[test]
+    fn such_a_set_that_a_build_has_written_itself_is_never_frozen(
+        items in vec((0..3u8, proptest::option::of(0..2u8)), 2..7),
+    ) {
+        LEAST.set(items.len());
+        let gear = ids().zip(items).map(|(id, (is, level))| match (is, Id(id)) {
+            (0, id) => Gear::Ring { is: Ring::Band, id },
+            (1, id) => Gear::Belt { is: Belt::Sash, id, level: level.unwrap_or(0) },
+            (_, id) => Gear::Cape { is: Cape::Cloak, id, level },
+        });
+        let gear = BTreeSet::from_iter(gear);
+        change::<Fails>(&mut written(Fails { gear: Some(Suit(gear.clone())) }).unwrap(), |it| it.gear = None).unwrap();
+        change::<Panics>(&mut written(Panics { gear: gear.clone() }).unwrap(), |it| it.gear.extend([spare()])).unwrap();
+        change::<CountsFirst>(&mut written(CountsFirst { gear }).unwrap(), |it| it.gear.extend([spare()])).unwrap();
+    }
+}
+
+#[test]
+fn a_large_set_of_that_kind_is_not_read_again_for_each_item() {
+    let belt = |id| json!({"is": "Belt", "id": id, "level": 1});
+    let with =
+        |ring: Json| Json::from_iter((2..500).map(belt).chain([json!({"is": "Belt", "id": 2000}), ring]));
+    LEAST.set(500);
+    for (ring, has_loss) in
+        [(json!({"is": "Ring", "id": 0}), false), (json!({"is": "Ring", "id": 0, "level": 0}), true)]
+    {
+        assert_eq!(is_frozen::<Fails>(with(ring), |it| it.gear = None), has_loss);
+        assert!(DECODINGS.take() < 500 * 50);
+    }
+}
+
+parts! {
+    /// A charm's level is written, and never read.
+    #[serde(untagged)]
+    enum Trinket {
+        Ring { is: Ring, id: Id },
+        Belt { is: Belt, id: Id, level: u8 },
+        Charm { is: Cape, id: Id, #[serde(skip_deserializing)] level: u8 },
+    }
+}
+
+heroes! {
+    struct Trinkets { #[serde(deserialize_with = "fails")] gear: BTreeSet<Trinket> }
+}
+
+/// Whether a build can change the set that it has written, with a ring and a charm in it.
+fn can_change_trinkets(more: Option<Trinket>) -> bool {
+    let pair = [
+        Trinket::Ring { is: Ring::Band, id: Id(2000) },
+        Trinket::Charm { is: Cape::Cloak, id: Id(1), level: 0 },
+    ];
+    let gear = BTreeSet::from_iter(pair.into_iter().chain(more));
+    LEAST.set(gear.len());
+    let world = &mut written(Trinkets { gear }).unwrap();
+    change::<Trinkets>(world, |it| it.gear.extend([Trinket::Ring { is: Ring::Band, id: Id(9) }])).is_ok()
+}
+
+#[test]
+fn a_field_that_one_variant_reads_and_another_only_writes_is_not_taken_for_lost() {
+    assert!(can_change_trinkets(Some(Trinket::Belt { is: Belt::Sash, id: Id(2), level: 1 })));
+}
+
+/// A known bug: `journal/bugs/loss-offset-by-a-gain.md`.
+#[test]
+#[should_panic(expected = "a field that is written and never read is taken for lost")]
+fn nor_is_one_that_no_variant_reads() {
+    assert!(can_change_trinkets(None), "a field that is written and never read is taken for lost");
+}
+
+/// A known bug: `journal/bugs/loss-offset-by-a-gain.md`.
+#[test]
+#[should_panic(expected = "a field is lost where another variant writes one of its name")]
+fn an_unknown_field_is_kept_though_another_variant_is_given_one_that_it_never_reads() {
+    let gear = json!([{"is": "Cape", "id": 2000}, {"is": "Belt", "id": 1, "level": 1}, {"is": "Ring", "id": 2, "level": 9}]);
+    LEAST.set(3);
+    let is_kept =
+        is_frozen::<Trinkets>(gear, |it| it.gear.extend([Trinket::Ring { is: Ring::Band, id: Id(9) }]));
+    assert!(is_kept, "a field is lost where another variant writes one of its name");
+}
+
+#[test]
+fn an_unknown_field_is_kept_in_a_hash_map_beside_a_default() {
+    heroes! {
+        #[serde(tag = "is")]
+        enum Guild { Open { members: HashMap<String, Keen> } }
+        struct Hall { gear: Option<Guild> }
+    }
+    let guild = |last: Json| {
+        let mut members = Json::from_iter((0..20).map(|id| (format!("no. {id}"), json!({"id": id}))));
+        members["no. 9"] = last;
+        json!({"is": "Open", "members": members})
+    };
+    assert!(!is_frozen::<Hall>(guild(json!({"id": 9})), |it| it.gear = None));
+    assert!(is_frozen::<Hall>(guild(json!({"id": 9, "level": 1, "rank": 1})), |it| it.gear = None));
+}
