@@ -23,14 +23,14 @@ Where serde reads out of our sight, the value is written again and compared with
 
 ## Fix
 
-One walk first looks for the two usual cases (`schema/glance.rs`): only the order differs, or all that is stored is still in its place. A tuple must keep its order, since it may have [lost one field and gained another](loss-offset-by-a-gain.md). So if items with different names have changed places, the value is written once more, with notes that say which lists are tuples.
+One walk first looks for the two usual cases (`schema/glance.rs`): only the order differs, or all that is stored is still in its place, which in a map means under its key. A tuple must keep its order, since it may have [lost one field and gained another](loss-offset-by-a-gain.md). So if items with different names have changed places, the value is written once more, with notes that say which lists are tuples.
 
 ## What is left
 
 The rest still takes 0.4 to 1 ms a KB in a debug build, so an object of some hundred KB may need a higher `--handler-cpu-ms`:
 
 - one that has unknown fields, when an older build reads it;
-- one that has a tagged, untagged or flattened part, and both gains a field and comes back in another order;
+- one that has a tagged, untagged or flattened part, and both gains a field and has a set that comes back in another order;
 - one that has such a part, and whose values change as they are read, as when an `f32` has been widened. That took 1.1 ms a KB.
 
 ## What it cost
@@ -40,7 +40,8 @@ One more walk where the comparison is needed after all. A large `HashSet` of dif
 ## Tests
 
 In `crates/api/tests/handlers/changing_types.rs`. They count decodings. `a_hash_map_that_comes_back_in_another_order_takes_no_careful_pass` and `nor_does_a_variant_that_is_given_a_default` failed before the fix, and `small_hash_sets_of_different_variants_take_no_careful_pass` before its second form.
-`a_hash_map_beside_a_default_takes_no_careful_pass` is expected to fail.
+`a_hash_map_beside_a_default_takes_no_careful_pass` failed until a map's entries were matched by their keys. To read 249 KB of that kind now takes 20 ms against 92, each the best of seven. `an_unknown_field_is_kept_in_a_hash_map_beside_a_default`, in `exactness.rs`, guards that shortcut.
+`a_widened_float_in_a_tagged_enum_takes_no_careful_pass` is expected to fail.
 
 ## Attempts to break it
 

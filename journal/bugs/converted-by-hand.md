@@ -41,6 +41,12 @@ That kept the luck. A second person then broke it twice:
 The second could be told apart. The first cannot: we see a value only by what it writes, so what a conversion has set aside for the task looks just like what it has ignored.
 To make gold without end in a game that never changed its types is worse than a loss that a new version avoids, so `55997966` undid it. That also ended its cost: a change to an object with such a part had taken two to five times as long.
 
+**For what is stored without a mark, no cure is possible.** Take one type, which reads a map and keeps only `might`, and the bytes `{"might": 1, "poison": 0}`. If a newer build wrote them, the key must be kept or the write refused.
+If this build wrote them, to let the poison lapse or to pay it out, the write must go through and drop the key. The reader has the same type and the same bytes both times.
+
+A mark could tell the two apart in what is written from now on: the writer would say that its own conversion drops nothing, and a reader that then drops something would refuse. **That was not built.** It changes the encoding of every object that has a map or a string,
+adds an encoding to each of their reads, and helps no object that is stored already. A string that a newer build has only tidied would be frozen by it.
+
 ## Tests
 
 In `crates/api/tests/handlers/changing_types.rs`. These are expected to fail:

@@ -17,9 +17,15 @@ If they are, names are counted again for each kind of map (`schema/offsets.rs`).
 Where that leaves a doubt, as when a value was converted, the type is asked (`schema/sifting.rs`). The structs in each place are grouped by their stored names and tag, and it reads one group at a time. Each must come back with all its names.
 If it cannot read a group alone, it is given the whole with nonsense under one of the group's names, and must mind that.
 
+One struct that minds could hide another that does not. So each is also given alone, with and without the nonsense. That read fails, but only after the item has been read, so the type's complaints show which items are read alike.
+Each such class then gets the nonsense in the whole. A name is lost if more structs ignore it than do in what the type itself writes.
+
 ## What it cost
 
 Six more walks over such a part, only when it differs from what the type writes. A type that converts its maps into another shape may have a field frozen that has lost nothing.
+
+A collection that cannot be read in part takes two small reads for each item, and each of its fields that only some variants have. To change 500 such items took 25 to 34 ms in a debug build, against 11 to 14, in two runs each.
+If the game's own visitor counts the items before it reads any, the complaints show nothing, and the whole is read for each item. With hundreds of them that may be [a runaway](comparison-runs-away.md), even for a build's own object if a value in it changes as it is read.
 
 ## Tests
 
@@ -73,14 +79,25 @@ Such a panic now only means that the group cannot be read alone: `a_conversion_m
 **A seventh attempt was aimed at that change.** Its test failed without it. With a conversion that panics unless it has three items, an unknown level was still kept. By reading, the panic leaves nothing behind in the thread.
 But the trials of [`renamed-out-of-sight`](renamed-out-of-sight.md) also shorten lists. With an added field or an alias in such a list, any task that read the object was refused as `panicked`.
 That panic now counts as an error would, and a longer list is tried: `such_a_conversion_reads_an_alias_and_loses_no_unknown_field`, whose cases failed before.
-Somebody else tried that change with [the open case](#what-is-left), and a set that panics where it gave an error. The level is lost with and without the change, so that is no new bug.
-`an_unknown_field_is_kept_among_untagged_variants_whose_set_panics_when_read_in_part` is expected to fail.
+Somebody else tried that change with the case below, and a set that panics where it gave an error. The level is lost with and without the change, so that is no new bug.
+
+**That case stayed open for a while.** A set must have three items, which are untagged and told apart through aliases: a belt with no level, a belt with one, and a ring with one, which this build does not know.
+The last two were one group, and the belt hid the ring. To read the whole for each struct kept the level, but took 384 ms for 500 items, so they are now sorted by their complaints. These failed before:
+
+- `an_unknown_field_is_kept_among_untagged_variants_that_cannot_be_read_in_part` and `an_unknown_field_is_kept_among_untagged_variants_whose_set_panics_when_read_in_part`
+- `a_set_that_cannot_be_read_in_part_is_frozen_if_and_only_if_it_would_lose_a_field`, a property test in `exactness.rs`. It showed the same loss in structs inside *tagged* variants.
+- `a_large_set_of_that_kind_is_not_read_again_for_each_item`
+
+That property test passed 20,000 cases, as did `such_a_set_that_a_build_has_written_itself_is_never_frozen`.
 
 ## What is left
 
-A set must have three items, and its variants are untagged and told apart through aliases. It holds a belt with no level, a belt with one, and a ring with one, which this build does not know. A change to another field loses the ring's level.
-The last two are stored with the same names, so they are one group. That cannot be read alone, and the belt minds nonsense under `level`, which hides that the ring does not.
-`an_unknown_field_is_kept_among_untagged_variants_that_cannot_be_read_in_part` is expected to fail. A new version of the object avoids it.
+Both shapes take a collection that cannot be read in part, a converted value, and a field that is written but not read, as with `skip_deserializing`. A field that swallows errors should do the same, by reading.
+Nonsense under such a field is ignored just as under an unknown one, and we cannot follow an item through the set to see which it was.
 
-**To give the nonsense to one struct at a time was built,** and kept the level. But it reads the whole object again for each struct. To change a list of 500 items in 8.6 KB, which had lost nothing, took 384 ms in a debug build against 14.
-That is a runaway, and grows with the square of the size, so it was left out. A limit on those reads was not built. Beyond it, the field would still be lost, or one that has lost nothing be frozen for good.
+- If the struct that is given a level never reads it, the type's own output has as many ignored levels as what is stored, and the ring's is lost. A new version of the object avoids it.
+  `an_unknown_field_is_kept_though_another_variant_is_given_one_that_it_never_reads` is expected to fail.
+- If no struct of a group reads the field, a build's own collection is frozen. Nothing is lost. `nor_is_one_that_no_variant_reads` is expected to fail, and failed before the last fix too.
+
+**To freeze whenever any struct ignores the name was built,** and kept that level. But it froze for good a build's own set that could be changed before, and so was left out:
+`a_field_that_one_variant_reads_and_another_only_writes_is_not_taken_for_lost` failed with it.

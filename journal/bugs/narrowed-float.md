@@ -1,6 +1,6 @@
 # `narrowed-float`: an older build rounded a widened float, and stored it so
 
-**Fixed,** but for [two shapes](#what-is-left). The fix causes [a rare false refusal](#attempts-to-break-it).
+**Fixed.** One more shape is [suspected](#what-is-left).
 
 ## How it showed
 
@@ -19,22 +19,16 @@ flattened structs, the rounding is found afterwards, by comparing what is stored
 A stored integer of 128 bits whose top bit is set now has a 17th byte, for its sign. One of the wrong sign is `wrong_type`.
 
 An integer that was all there was of an untagged enum called for no comparison. So `Gold(f32)` read a stored 1,000,000,031 as 1,000,000,000, and a change to another field stored that.
-Now an integer beyond 2^24 in such a place has the value written again (`schema/rounding.rs`). If the integer has not come back, and a float has turned up that is its rounding, the type is offered some bytes in the integer's place, and each variant complains of what it
-would have taken. If one wants a float, and none could want an integer, the read is `wrong_type`. This check freezes nothing and changes no value.
+Now the reader notes each number that goes out of its sight and that some float could not hold (`schema/rounding.rs`). It is a suspect if its rounding is among what the type writes.
+The type then reads the value once more, with other numbers in all the suspects' places. If such a float goes with them, and the number does not come back, it was rounded, and the read is `wrong_type`.
+If the game's own code refuses the trial, the counts decide: the number has gone, and its rounding has appeared. This check freezes nothing and changes no value.
+
+It also runs when a value is read back after a write. With `#[serde(untagged)] enum N { F(f32), I(u64) }`, serde gives any number to the first variant, so `I(1_000_000_031)` used to commit and come back as `F(1e9)`.
+Nothing can make serde pass over `F`, since a float takes all that an integer does. So that write is now `bad_value`.
 
 ## What is left
 
-**An integer variant that comes after a float variant is still rounded.** With `#[serde(untagged)] enum N { F(f32), I(u64) }`, a task that writes `I(1_000_000_031)` commits, and the integer is stored. But serde gives any number to the first variant,
-so it is read as `F(1e9)`, and the next write stores that. This is the same before and after the fix, and takes only one build. `an_integer_variant_that_a_float_variant_hides_is_not_rounded` is expected to fail.
-Put the integer variant first: both are then read exactly.
-
-Without the trial, the check would refuse that too. But then a build could no longer read an object that it had stored itself, so it was not done.
-
-**An integer that has become a float is still rounded beside a variant that takes bytes,** since that takes the trial's bytes too. `an_integer_is_not_rounded_beside_a_variant_that_takes_bytes` is expected to fail.
-So it is beside a `Ref`, which may itself be stored as an integer, and in an adjacently tagged enum whose content is stored before its tag, which serde never writes.
-By reading, the check also lets a rounding pass if another variant says what it wants in words that we do not know, and after eight suspects in one value have come to nothing.
-And where the comparison is made in any case, as beside a tagged enum or an `f64` variant's value, `I(1_000_000_031)` is `bad_value` when it is written, as it was before.
-To change an integer to a float, or back, takes a new version in any case.
+By reading, a rounding passes if the game's own code refuses the trial, and a default of just the same value also makes up the count. To refuse there would refuse exact numbers beside a default float.
 
 ## What it cost
 
@@ -43,8 +37,12 @@ the type that is asked for. Replies, arguments and the keys of a `Map` are encod
 
 A game that has narrowed `f64` to `f32` without a new version used to get rounded values, and now gets `wrong_type` until it adds one. So does one that has changed an untagged variant from an integer to a float, for a number that the float cannot hold.
 
-A value with an integer beyond 2^24 in an untagged enum, **or with a `Ref` whose name is such a number,** is encoded once more at each read and write, and decoded up to eight more times if it seems to be rounded.
+**An integer that an earlier release stored behind a float variant is now `wrong_type`,** where it was read rounded. Put the integer variant first: it is then read exactly, with no new version.
+A conversion that turns an untagged integer into a float on purpose is refused likewise, for a number that it rounds.
+
+A value with an integer beyond 2^24 in an untagged enum, **or with a `Ref` whose name is such a number,** is encoded once more at each read and write, and decoded once more if it seems to be rounded.
 To change 500 KB of 50,000 such references took 16 ms in a debug build, against 13 with smaller names. In a `HashMap` it took 31 ms.
+To read 102 KB of tagged variants with an unknown field, in which each `f64` has its rounding beside it, took 34 ms against 22 without the trial. Each is the best of seven, on a crowded machine.
 
 ## Tests
 
@@ -55,11 +53,16 @@ In `crates/api/tests/handlers/changing_types.rs`. The first two failed before th
 - `the_widest_integers_that_were_stored_without_a_sign_are_read_as_before`
 - `an_integer_that_is_all_there_is_of_an_untagged_enum_is_not_rounded_to_fit_a_float`, which was an expected failure
 - `nor_is_one_in_a_list_a_map_an_option_or_another_untagged_enum`, which also has an `f64` above 2^53
-- `a_large_integer_that_a_build_has_written_itself_is_not_refused`
+- `a_large_integer_is_read_as_it_was_written_or_is_not_stored`. It replaces a test which demanded that five writes commit whose integers were then read rounded. They must now be refused.
+- `an_integer_variant_that_a_float_variant_hides_is_not_rounded`, `an_integer_is_not_rounded_beside_a_variant_that_takes_bytes` and `an_exact_integer_is_not_refused_once_a_field_has_been_added`, which were expected failures
+
+In `exactness.rs`, `a_number_is_refused_if_and_only_if_it_would_be_rounded` is a property test of one build's own objects, and of two later builds. It passed 20,000 cases. It and the three tests after it failed with the first form of the check.
 
 The first case, in the test kit, now passes.
 
 ## Attempts to break it
+
+Most of these are about the first form of the check, which is gone. That offered bytes in the place of up to eight integers, one at a time, and went by the words of serde's complaints.
 
 In a tagged or untagged enum or a flattened struct, the stored integer 1,000,000,031 was still read as the `f32` 1,000,000,000. The comparison now catches integers too:
 `an_integer_in_a_tagged_enum_is_not_rounded_to_fit_a_float` failed before. A field that is read there through an alias was suspected, and is refused: `nor_is_one_that_is_read_there_through_an_alias`.
@@ -83,10 +86,13 @@ Copies of the integer in other stored fields hid nothing, and an exact integer b
 **That cure brought the false refusals back,** wherever a default is filled in. A third person staged three cases, which all fail with 83ad7280 and pass without it.
 Each has an exact `u64`, a float that is its rounding, and a large integer in an untagged enum.
 
-- After a field has been added, the stored object is `wrong_type`, if another untagged enum with a float variant holds bytes. `an_exact_integer_is_not_refused_once_a_field_has_been_added` is expected to fail.
+- After a field has been added, the stored object is `wrong_type`, if another untagged enum with a float variant holds bytes. That is `an_exact_integer_is_not_refused_once_a_field_has_been_added`.
 - A build's own write of that shape is `bad_value`, if a field that `skip_serializing_if` left out has a default.
 - After a field has been added, the read is `panicked`, if the integer's `deserialize_with` panics at the trial.
 
-Nothing is lost in these, whereas without the cure a number is rounded. An unknown field that evens the count was staged too, and the object was rightly refused.
+Nothing was lost in these, and the present check has none of them. An unknown field that evens the count was staged too, and the object was rightly refused.
 
 The rounding was rightly refused beside an unknown field, through an alias, in an upgrade, in a tuple variant, in an externally tagged enum and in a flattened map. Without the check, the cure's two tests of a refusal failed.
+
+**Two aliases in one tagged variant hid a rounding,** since the comparison could not tell which stored number had become which float. The present check needs no such pairing, and now runs there too, for an `f64` as well:
+`numbers_are_not_rounded_though_several_aliases_hide_which_is_which` failed before.
