@@ -142,7 +142,7 @@ fn check_rounding<T: Storable>(
     what: &dyn Display,
 ) -> Result<()> {
     let reread = |body: &[u8]| rewrite::<T, false>(&decode_unchecked(body)?, body, what).ok();
-    rounding::check(body, understood, &notes.long_numbers.borrow(), &reread)
+    rounding::check(body, understood, &notes.long_numbers.borrow(), notes.has_doubts(), &reread)
         .map_err(|why| wrong_type::<T>(what, &why))
 }
 

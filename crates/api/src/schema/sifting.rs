@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 use std::mem::replace;
 use std::ops::Range;
+use std::rc::Rc;
 
 use rmpv::Value;
 
@@ -58,6 +59,8 @@ enum Step {
 
 struct Group<'a> {
     structs: Vec<usize>,
+    /// All the structs in their place. `None` if the type may have made more there, out of something else.
+    neighbours: Option<Rc<[usize]>>,
     /// Those of their names that another struct in that place lacks, and so may have gained.
     names: Vec<&'a str>,
     /// Those names that some struct which the type has written in that place, under no other tag, has no field for.
@@ -67,13 +70,15 @@ struct Group<'a> {
 
 /// What becomes of the stored value, besides the chosen parts and those that they are in.
 #[derive(Clone, Copy, PartialEq)]
-enum Mesh {
+enum Mesh<'a> {
     /// No collection has any other item. That is quick, but those items may decide on an untagged variant.
     Fine,
     /// Only the collections around the chosen parts have none.
     Coarse,
     /// All is left, and the chosen parts are replaced by nonsense.
     Spoiling,
+    /// All is left, and the chosen structs are also given nonsense under this name.
+    Adding(&'a str),
 }
 
 impl<'a> Sieve<'a> {
@@ -102,10 +107,21 @@ impl<'a> Sieve<'a> {
             if self.ignores(survey, &values) {
                 return true;
             }
-            let is_mixed = values.len() > 1 && group.uneven.contains(name);
+            let is_mixed =
+                values.len() > 1 && group.uneven.contains(name) && self.may_be_gained(survey, group, name);
             let count = if is_mixed { self.count_ignored(survey, &values) } else { 0 };
             count > 0 && count > self.count_ignored_of_its_own(&survey.steps_to(group.structs[0]), name)
         })
+    }
+
+    /// Whether some struct in the group's place would read this name, and is stored without it. If none is, a loss
+    /// has no gain to hide behind, which spares the reads of each item.
+    fn may_be_gained(&self, survey: &Survey, group: &Group, name: &str) -> bool {
+        let Some(neighbours) = &group.neighbours else { return true };
+        let lacks = |fields: &[(Value, Value)]| fields.iter().all(|it| it.0.as_str() != Some(name));
+        let is_lacking = |part: &&usize| survey.parts[**part].value.as_map().is_some_and(|it| lacks(it));
+        let lacking = Vec::from_iter(neighbours.iter().filter(is_lacking).copied());
+        !self.is_unmoved(survey, &lacking, Mesh::Adding(name))
     }
 
     /// A type may write a field that it never reads. Those are ignored too, but not lost.
@@ -122,7 +138,11 @@ impl<'a> Sieve<'a> {
 
     /// Whether the type makes the same of the whole with nonsense for these `values`.
     fn ignores(&self, survey: &Survey, values: &[usize]) -> bool {
-        let read = self.read(survey, values, Mesh::Spoiling);
+        self.is_unmoved(survey, values, Mesh::Spoiling)
+    }
+
+    fn is_unmoved(&self, survey: &Survey, chosen: &[usize], mesh: Mesh) -> bool {
+        let read = self.read(survey, chosen, mesh);
         read.is_some_and(|read| digest(&read, &mut drop) == digest(self.noted, &mut drop))
     }
 
@@ -224,6 +244,8 @@ impl<'a> Survey<'a> {
         }
         let common =
             groups.keys().map(|it| it.0.clone()).reduce(|one, other| &one & &other).unwrap_or_default();
+        let neighbours = Some(Rc::<[_]>::from_iter(groups.values().flatten().copied()))
+            .filter(|it| it.len() == noted.iter().filter(|it| it.is_map()).count());
         let kinds = LazyCell::new(|| BTreeSet::from_iter(noted.iter().filter_map(|it| kind(it))));
         for ((names, tag), structs) in groups.into_iter().filter(|((names, _), _)| *names != common) {
             // A tag that is not written again has been read through an alias, and may now be any.
@@ -232,7 +254,7 @@ impl<'a> Survey<'a> {
             let names = Vec::from_iter(&names - &common);
             let uneven =
                 names.iter().copied().filter(|name| kinds.clone().any(|it| !it.1.contains(name))).collect();
-            self.groups.push(Group { structs, names, uneven });
+            self.groups.push(Group { structs, neighbours: neighbours.clone(), names, uneven });
         }
         for (step, part) in noted.iter().flat_map(|it| inside(it, has_items(it))) {
             further.entry(step).and_modify(|(_, noted)| noted.push(part));
@@ -285,17 +307,23 @@ impl<'a> Survey<'a> {
 
     fn sift(&self, number: usize, kept: &BTreeSet<usize>, mesh: Mesh) -> Value {
         let Part { value, ref inside, is_collection, .. } = self.parts[number];
-        let places = |width: usize| match is_collection && mesh != Mesh::Spoiling {
+        let places = |width: usize| match is_collection && matches!(mesh, Mesh::Fine | Mesh::Coarse) {
             true => Vec::from_iter(kept.range(inside.clone()).map(|it| it - (it - inside.start) % width)),
             false => inside.clone().step_by(width).collect(),
         };
         let sift = |part| self.sift(part, kept, mesh);
-        match value {
+        let is_chosen = || kept.range(inside.clone()).next().is_none();
+        match (value, mesh) {
             _ if mesh != Mesh::Fine && !kept.contains(&number) => value.clone(),
-            _ if mesh == Mesh::Spoiling && kept.range(inside.clone()).next().is_none() => nonsense(),
-            Value::Array(_) => Value::Array(places(1).into_iter().map(sift).collect()),
-            Value::Map(_) => Value::Map(places(2).into_iter().map(|at| (sift(at), sift(at + 1))).collect()),
-            plain => plain.clone(),
+            (_, Mesh::Spoiling) if is_chosen() => nonsense(),
+            (Value::Map(fields), Mesh::Adding(name)) if is_chosen() => {
+                Value::Map(fields.iter().cloned().chain([(name.into(), nonsense())]).collect())
+            }
+            (Value::Array(_), _) => Value::Array(places(1).into_iter().map(sift).collect()),
+            (Value::Map(_), _) => {
+                Value::Map(places(2).into_iter().map(|at| (sift(at), sift(at + 1))).collect())
+            }
+            (plain, _) => plain.clone(),
         }
     }
 }

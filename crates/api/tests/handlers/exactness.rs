@@ -162,6 +162,46 @@ fn a_number_is_not_taken_for_rounded_because_the_game_checks_it_or_works_out_a_f
 }
 
 #[test]
+fn a_number_is_not_rounded_though_the_game_checks_limits_or_merges_the_float() {
+    fn listed<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Price, D::Error> {
+        Some(Price::deserialize(from)?)
+            .filter(|it| *it == Price::Gold(1e9))
+            .ok_or_else(|| D::Error::custom("unlisted"))
+    }
+    fn raised<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Price, D::Error> {
+        Price::deserialize(from).map(|Price::Gold(it)| Price::Gold(it.max(1e9)))
+    }
+    fn merged<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Price>, D::Error> {
+        let mut prices = Vec::deserialize(from)?;
+        prices.dedup();
+        Ok(prices)
+    }
+    fn sure<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+        u64::deserialize(from).inspect(|it| assert_eq!(*it, GOLD))
+    }
+    fn is_refused<T: Object>(hero: Json) -> bool {
+        read::<T>(&mut world_with(hero)).is_err_and(|it| it.message.contains("1000000031 would be rounded"))
+    }
+    heroes! {
+        #[serde(untagged)] enum Price { Gold(f32) }
+        struct Listed { #[serde(deserialize_with = "listed")] price: Price, #[serde(default = "gold")] limit: u64 }
+        struct Raised { #[serde(deserialize_with = "raised")] price: Price, #[serde(default = "gold")] limit: u64 }
+        struct Merged { #[serde(deserialize_with = "merged")] price: Vec<Price>, #[serde(default = "gold")] limit: u64 }
+        struct Sure { price: Price, #[serde(deserialize_with = "sure")] score: u64, #[serde(default = "gold")] limit: u64 }
+    }
+    let pair = [GOLD, 1_000_000_000];
+    let outcomes = [
+        is_refused::<Listed>(json!({"price": GOLD})),
+        is_refused::<Raised>(json!({"price": GOLD})),
+        is_refused::<Raised>(json!({"price": GOLD, "limit": 1})),
+        is_refused::<Merged>(json!({"price": pair})),
+        is_refused::<Merged>(json!({"price": pair, "limit": 1})),
+        is_refused::<Sure>(json!({"price": GOLD, "score": GOLD})),
+    ];
+    assert_eq!(outcomes, [true; 6]);
+}
+
+#[test]
 fn an_integer_that_a_float_variant_hides_is_read_once_the_variants_have_changed_places() {
     let world = &mut world_with(json!(GOLD));
     assert_rejected(read::<Hidden>(world), "wrong_type", "rounded");
@@ -316,6 +356,53 @@ fn a_large_set_of_that_kind_is_not_read_again_for_each_item() {
         assert_eq!(is_frozen::<Fails>(with(ring), |it| it.gear = None), has_loss);
         assert!(DECODINGS.take() < 500 * 50);
     }
+}
+
+/// The most decodings of each item, when a build reads its own set of belts and a ring: in one that is counted first, or
+/// in a tuple of two.
+fn decodings_of_own_gear(more: Option<Gear>) -> usize {
+    let belts = (1..100).map(|id| Gear::Belt { is: Belt::Sash, id: Id(id), level: 1 });
+    let gear = Vec::from_iter(belts.chain([Gear::Ring { is: Ring::Band, id: Id(2000) }]).chain(more));
+    LEAST.set(gear.len());
+    read::<CountsFirst>(&mut world_with(json!({"gear": gear}))).unwrap();
+    let counted = DECODINGS.take();
+    let racks = json!({"gear": {"left": {"of": "Oak", "pair": [gear, gear], "marks": []}}});
+    read::<Racks>(&mut world_with(racks)).unwrap();
+    counted.max(DECODINGS.take() / 2) / gear.len()
+}
+
+#[test]
+fn nor_is_one_whose_items_cannot_be_read_alone() {
+    assert!(decodings_of_own_gear(None) < 50);
+}
+
+/// A known bug: `journal/bugs/comparison-runs-away.md`.
+#[test]
+#[should_panic(expected = "the whole is read again for each item")]
+fn nor_is_one_of_those_in_which_an_item_is_stored_without_a_field() {
+    let cape = Gear::Cape { is: Cape::Cloak, id: Id(0), level: None };
+    assert!(decodings_of_own_gear(Some(cape)) < 50, "the whole is read again for each item");
+}
+
+#[test]
+fn an_unknown_field_is_kept_though_a_bare_number_becomes_a_struct_with_one_of_its_name() {
+    parts! {
+        #[serde(untagged)] enum Stored { Short(Id), Long(Gear) }
+        #[serde(from = "Stored")] struct Worn(Gear);
+    }
+    impl From<Stored> for Worn {
+        fn from(stored: Stored) -> Worn {
+            match stored {
+                Stored::Short(id) => Worn(Gear::Belt { is: Belt::Sash, id, level: 0 }),
+                Stored::Long(gear) => Worn(gear),
+            }
+        }
+    }
+    heroes! { struct Outfit { #[serde(deserialize_with = "fails")] gear: BTreeSet<Worn> } }
+    let with = |is, id| json!({"is": is, "id": id, "level": id});
+    let gear = json!([3, with("Belt", 1), with("Ring", 2), {"is": "Ring", "id": 2000}]);
+    LEAST.set(4);
+    assert!(is_frozen::<Outfit>(gear, |it| it.gear.extend([Worn(spare())])));
 }
 
 parts! {
