@@ -113,9 +113,9 @@ Measured once each, on a crowded machine:
 - An older build [refuses](bugs/skipped-looks-renamed.md) some objects that it used to read, where it cannot tell an added field from a renamed one. So does any build for an unknown field in [most flattened structs](bugs/renamed-out-of-sight.md), or one that [may belong to an earlier untagged variant](bugs/untagged-falls-through.md#what-it-cost). An alias in untagged variants that only a value tells apart is good for about 4,000 different items in one object.
 - An object that is not cached yet is [decoded twice](bugs/two-panics-in-drop.md#what-it-cost), unless it has nothing to drop. So a task that reads many starts again for each 2 MiB of them.
 - A tagged, untagged or flattened part whose values are converted as they are read takes [about 0.4 ms a KB](bugs/loss-offset-by-a-gain.md#attempts-to-break-it) in a debug build, until it is written again. A large `HashSet` of different variants takes [twice as long](bugs/comparison-runs-away.md#what-it-cost).
-- A value with an integer beyond 2^24 in an untagged enum, or as the name of a `Ref`, is [encoded once more](bugs/narrowed-float.md#what-it-cost) at each read and write. It is decoded once more too if it also has that number's rounding, and does not come back as it is stored.
+- A value with an integer beyond 2^24 in an untagged enum, or as the name of a `Ref`, is [encoded once more](bugs/narrowed-float.md#what-it-cost) at each read and write. It is decoded once more too if it also has that number's rounding, and does not come back as it is stored. To read 160 KB of that kind took 64 ms in a debug build, against 13.
   A large integer that an earlier float variant would round is now `bad_value` when it is written, and `wrong_type` if it is stored already, until the variants change places.
-- In a collection that refuses to be read in part, and whose values change as they are read, [each item may be read twice more](bugs/loss-offset-by-a-gain.md#what-it-cost) for each field that only some variants have.
+- In a collection that refuses to be read in part, and whose values change as they are read, [each item may be read twice more](bugs/loss-offset-by-a-gain.md#what-it-cost) for each field that only some variants have. In [two rare shapes](bugs/comparison-runs-away.md#what-is-left) the whole is read for each item, which can be a runaway.
 - An older build refuses a field that was added to a struct which is [made from JSON](bugs/untagged-falls-through.md#attempts-to-break-it).
 - Errors in a node [carry no backtraces](bugs/runaway-holds-backtrace.md), even with `RUST_BACKTRACE=1`. With that, a game that makes an `anyhow` error before it starts its node is refused until `RUST_LIB_BACKTRACE=0` is set too.
 - A game with an allocator of its own [must wrap it](bugs/runaway-holds-allocator.md), or its nodes do not start.

@@ -25,14 +25,13 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [converted-by-hand](bugs/converted-by-hand.md) | `an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map`, `an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string`, `an_unknown_key_is_kept_though_the_map_that_it_is_in_changes`, `a_map_inside_a_tagged_enum_may_drop_keys_on_purpose` |
 | [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `an_unknown_field_is_kept_though_another_variant_is_given_one_that_it_never_reads`, `nor_is_one_that_no_variant_reads` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
-| [comparison-runs-away](bugs/comparison-runs-away.md) | `a_widened_float_in_a_tagged_enum_takes_no_careful_pass` |
+| [comparison-runs-away](bugs/comparison-runs-away.md) | `a_widened_float_in_a_tagged_enum_takes_no_careful_pass`, `nor_is_one_of_those_in_which_an_item_is_stored_without_a_field` |
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
 - The last copy of a forked log is replaced if [no kept mark overlaps it](bugs/resumed-leader-forks-its-log.md#what-is-left), or if `recover` is run on survivors that [see no fork](bugs/fork-across-terms.md#attempts-to-break-it), or are both restarted while it waits.
 - After a machine is resumed from a snapshot, a task could [run after `busy`](bugs/numbers-given-twice.md#attempts-to-break-it). So could one [behind a late resume](bugs/late-resume.md#attempts-to-break-it) without a number, then or after etcd has gone back.
 - `recover` can [erase a replica with lost commits](bugs/unasked-node-erased.md#attempts-to-break-it) if a majority of old disks has elected a leader, or if an old map has given out an id in `--lost` twice.
-- A number could [still be rounded](bugs/narrowed-float.md#what-is-left) beside a new default of just its value, if the game's own check also refuses the trial.
 - Just after an election, the list of stuck timers can be [short without saying so](bugs/stuck-list-forgotten.md#after-an-election).
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. Players who ignore `busy` stay late until their own backlog has been answered, which outlasted two runs of `overload cheap` ([111](111-suspicions.md#not-settled)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases. The planner would move their sound replicas only if that lasted a minute ([111](111-suspicions.md#not-settled)).
@@ -136,6 +135,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `63c7314` | The property test of untagged enums lets a change pass if the first build's write left the bytes as they were. | **The old test was wrong, and the new one is as strict.** Equal bytes have lost nothing, which is all that it asserts. |
 | `c86158c` | `make test` fixed the seed of every property test. | **Gentler,** since they would have drawn the same cases for ever. It has been undone. |
 | `79295c8` | The test of a struct like an untagged variant calls its other field `chest`, not `spare`, and drops an unused variant. | **Stricter.** The struct is now stored first, so its answer is there to be shared. |
+| `8755242c` | Five writes of a large integer behind a float variant must be `bad_value`, where they had to commit. Six expected failures must now pass. | **The old test was wrong, and the new one is stricter.** It never looked at what those five read back, which was a rounded number. The exact case is unchanged, and the six only lost their `should_panic`. |
 
 ### Since fc20509
 

@@ -19,13 +19,14 @@ If it cannot read a group alone, it is given the whole with nonsense under one o
 
 One struct that minds could hide another that does not. So each is also given alone, with and without the nonsense. That read fails, but only after the item has been read, so the type's complaints show which items are read alike.
 Each such class then gets the nonsense in the whole. A name is lost if more structs ignore it than do in what the type itself writes.
+All that is spared if the structs that are stored without the name ignore nonsense under it, since none of them can then have gained it. The type must also have written as many structs there as are stored.
 
 ## What it cost
 
 Six more walks over such a part, only when it differs from what the type writes. A type that converts its maps into another shape may have a field frozen that has lost nothing.
 
-A collection that cannot be read in part takes two small reads for each item, and each of its fields that only some variants have. To change 500 such items took 25 to 34 ms in a debug build, against 11 to 14, in two runs each.
-If the game's own visitor counts the items before it reads any, the complaints show nothing, and the whole is read for each item. With hundreds of them that may be [a runaway](comparison-runs-away.md), even for a build's own object if a value in it changes as it is read.
+A collection that cannot be read in part takes two small reads for each item, and each of its fields that only some variants have, if some item is stored without a field that it would read. To change 500 such items took 25 to 34 ms in a debug build, against 11 to 14, in two runs each.
+If the game's own visitor then counts the items before it reads any, or two such collections share a tuple, the whole is read for each item. With hundreds of them that may be [a runaway](comparison-runs-away.md), even for a build's own object if a value in it changes as it is read.
 
 ## Tests
 
@@ -89,6 +90,10 @@ The last two were one group, and the belt hid the ring. To read the whole for ea
 - `a_large_set_of_that_kind_is_not_read_again_for_each_item`
 
 That property test passed 20,000 cases, as did `such_a_set_that_a_build_has_written_itself_is_never_frozen`.
+
+**That cure made a build's own objects slow.** Somebody else staged two shapes, each with one value that is capped as it is read. A set of 300 that is counted first took 137 ms to read, against 6, and a tuple of two such sets took 654 ms, against 22. Both grew with the square of the size.
+One more read now asks first whether any item could have gained the name: `nor_is_one_whose_items_cannot_be_read_alone` failed before. If one could, it is [still that slow](comparison-runs-away.md#what-is-left). The cure was kept, since a lost field is worse.
+The first form of that shortcut lost a field: `an_unknown_field_is_kept_though_a_bare_number_becomes_a_struct_with_one_of_its_name`.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # `narrowed-float`: an older build rounded a widened float, and stored it so
 
-**Fixed.** One more shape is [suspected](#what-is-left).
+**Fixed.**
 
 ## How it showed
 
@@ -21,14 +21,11 @@ A stored integer of 128 bits whose top bit is set now has a 17th byte, for its s
 An integer that was all there was of an untagged enum called for no comparison. So `Gold(f32)` read a stored 1,000,000,031 as 1,000,000,000, and a change to another field stored that.
 Now the reader notes each number that goes out of its sight and that some float could not hold (`schema/rounding.rs`). It is a suspect if its rounding is among what the type writes.
 The type then reads the value once more, with other numbers in all the suspects' places. If such a float goes with them, and the number does not come back, it was rounded, and the read is `wrong_type`.
-If the game's own code refuses the trial, the counts decide: the number has gone, and its rounding has appeared. This check freezes nothing and changes no value.
+The game's own code may refuse that trial, or limit or merge its numbers. Then the counts decide: the number has gone, and its rounding has appeared, or the trial's has.
+If the number is still there, as a default may be, the type is given a neighbour with the same rounding. A game that sees only the float cannot tell the two apart, so the neighbour is lost too. This check freezes nothing and changes no value.
 
 It also runs when a value is read back after a write. With `#[serde(untagged)] enum N { F(f32), I(u64) }`, serde gives any number to the first variant, so `I(1_000_000_031)` used to commit and come back as `F(1e9)`.
 Nothing can make serde pass over `F`, since a float takes all that an integer does. So that write is now `bad_value`.
-
-## What is left
-
-By reading, a rounding passes if the game's own code refuses the trial, and a default of just the same value also makes up the count. To refuse there would refuse exact numbers beside a default float.
 
 ## What it cost
 
@@ -41,6 +38,7 @@ A game that has narrowed `f64` to `f32` without a new version used to get rounde
 A conversion that turns an untagged integer into a float on purpose is refused likewise, for a number that it rounds.
 
 A value with an integer beyond 2^24 in an untagged enum, **or with a `Ref` whose name is such a number,** is encoded once more at each read and write, and decoded once more if it seems to be rounded.
+That is up to ten times more if a float of just its rounding is filled in. By reading, more than eight such numbers are then `wrong_type` though exact, if the game's own check also refuses their neighbours.
 To change 500 KB of 50,000 such references took 16 ms in a debug build, against 13 with smaller names. In a `HashMap` it took 31 ms.
 To read 102 KB of tagged variants with an unknown field, in which each `f64` has its rounding beside it, took 34 ms against 22 without the trial. Each is the best of seven, on a crowded machine.
 
@@ -96,3 +94,10 @@ The rounding was rightly refused beside an unknown field, through an alias, in a
 
 **Two aliases in one tagged variant hid a rounding,** since the comparison could not tell which stored number had become which float. The present check needs no such pairing, and now runs there too, for an `f64` as well:
 `numbers_are_not_rounded_though_several_aliases_hide_which_is_which` failed before.
+
+**The present check let three roundings pass that the first form refused.** Somebody else staged them. Each has a `deserialize_with` around the untagged enum: one refuses the trial's number, beside a default of the stored one; one raises it to a limit; one merges equal floats.
+The counts and the neighbour now catch them: all of `a_number_is_not_rounded_though_the_game_checks_limits_or_merges_the_float` failed before.
+
+No false refusal showed in large objects with JSON, with 20,000 large `Ref` names, or with an `f64` beside its `f32` in tagged variants, whether read by their own build or by one with a field more or less.
+But 160 KB of those references took 22 ms to read, against 11 with the first form, since every number was counted before any was suspected. That is 11 again.
+With a field added, and a float that is the rounding of some of the names, it still takes 64 ms against 13. Each is the best of nine, in a debug build.
