@@ -23,10 +23,9 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
 | [converted-by-hand](bugs/converted-by-hand.md) | `an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map`, `an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string`, `an_unknown_key_is_kept_though_the_map_that_it_is_in_changes`, `a_map_inside_a_tagged_enum_may_drop_keys_on_purpose` |
-| [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `an_unknown_field_is_kept_among_untagged_variants_that_cannot_be_read_in_part`, `an_unknown_field_is_kept_among_untagged_variants_whose_set_panics_when_read_in_part` |
-| [narrowed-float](bugs/narrowed-float.md#what-is-left) | `an_integer_variant_that_a_float_variant_hides_is_not_rounded`, `an_integer_is_not_rounded_beside_a_variant_that_takes_bytes`, `an_exact_integer_is_not_refused_once_a_field_has_been_added` |
+| [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `an_unknown_field_is_kept_though_another_variant_is_given_one_that_it_never_reads`, `nor_is_one_that_no_variant_reads` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
-| [comparison-runs-away](bugs/comparison-runs-away.md) | `a_hash_map_beside_a_default_takes_no_careful_pass` |
+| [comparison-runs-away](bugs/comparison-runs-away.md) | `a_widened_float_in_a_tagged_enum_takes_no_careful_pass`, `nor_is_one_of_those_in_which_an_item_is_stored_without_a_field` |
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
@@ -136,6 +135,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `63c7314` | The property test of untagged enums lets a change pass if the first build's write left the bytes as they were. | **The old test was wrong, and the new one is as strict.** Equal bytes have lost nothing, which is all that it asserts. |
 | `c86158c` | `make test` fixed the seed of every property test. | **Gentler,** since they would have drawn the same cases for ever. It has been undone. |
 | `79295c8` | The test of a struct like an untagged variant calls its other field `chest`, not `spare`, and drops an unused variant. | **Stricter.** The struct is now stored first, so its answer is there to be shared. |
+| `8755242c` | Five writes of a large integer behind a float variant must be `bad_value`, where they had to commit. Six expected failures must now pass. | **The old test was wrong, and the new one is stricter.** It never looked at what those five read back, which was a rounded number. The exact case is unchanged, and the six only lost their `should_panic`. |
 
 ### Since fc20509
 
