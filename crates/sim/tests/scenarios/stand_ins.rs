@@ -2,13 +2,15 @@
 //!
 //! See journal/bugs/death-and-reboot.md.
 
+use std::time::Duration;
+
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use unzoned_cell::{NodeId, Role};
 use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
 
-use crate::one_death::{all, keep_blank, must_go_on, read, status};
+use crate::one_death::{N4, all, keep_blank, must_go_on, read, status, with_a_spare};
 use crate::restarts::{await_strike, seats};
 use crate::rollbacks::must_wait;
 use crate::stage::{A, Stage, play};
@@ -227,6 +229,30 @@ fn a_node_can_stand_in_for_one_that_dies_just_as_it_gives_it_a_vote() {
         stage.apply(Fault::PowerCut(leader));
         must_go_on(stage, A, second);
     });
+}
+
+/// The spare has its copy shortly before the strike. A vote for it would commit just as that is due.
+#[test]
+fn a_node_can_stand_in_for_one_that_dies_just_as_a_spare_takes_its_seat() {
+    let phases_ms = (0..100).step_by(20);
+    for (phase_ms, wait_ms) in phases_ms.flat_map(|phase| [600, 700, 800, 900].map(|wait| (phase, wait))) {
+        let mut setup = with_a_spare(0);
+        setup.policy.replace_after = Duration::from_millis(wait_ms);
+        let mut stage = Stage::new(setup);
+        stage.apply(Fault::Start(N4));
+        stage.run_for(SECOND + phase_ms * MS);
+        let [leader, second, away] = seats(&stage, A);
+        stage.apply(Fault::PowerCut(away));
+        let due_at = stage.now() + 3 * SECOND;
+        stage.until("the spare's copy", |world| world.cluster.map().cells[&A].holders.contains(&N4));
+        let only = of_cell_a("MsgAppendResponse");
+        let slow = stage.cut(Cut { holds: true, only, ..Cut::one_way(&[second], &[leader]) });
+        stage.until("the strike to be due", |world| world.now() >= due_at);
+        stage.apply(Fault::Heal(slow));
+        stage.until("the strike", |world| !world.cluster.map().cells[&A].roll.nodes.contains(&away));
+        all(&mut stage, [Fault::PowerCut(leader), Fault::Start(away)]);
+        must_go_on(&mut stage, A, second);
+    }
 }
 
 /// The follower has the strike, and for a while hears nothing of its commit.
