@@ -31,7 +31,7 @@ The node that is left out may be alive, and keeps its identity. That takes three
 Two more rules close gaps at the edges. Each was a stall that [the seeds](#attempts-to-break-it) had met.
 
 - **A stand-in vouches before it is given a vote.** From the moment that an entry names it as a voter, it may have committed with the leader, so a muster relies on it only if it has run all along. It could not say so until it had been a voter for
-  300 ms. Now a leader counts learners as caught up too, and a cell that is one vote short promotes a trusted learner only when that vouches, or is out of touch with etcd.
+  300 ms. Now a leader counts learners as caught up too, and a cell that is one vote short promotes a trusted learner only when that vouches, or is out of touch with etcd. So does one with [a silent voter](spare-votes-too-soon.md).
 - **etcd strikes a node off only when a majority knows that the strike has committed.** Until the follower knows, it counts the old voter, and must wait for the leader. This does not shorten the time in which a death stops the cell.
   It makes "off the roll" mean what we say that it means.
 
@@ -54,7 +54,7 @@ Seed 791079584967, at 848d000, found one more way, which has no fix and no test 
 for an identity that the other no longer had. That ended its own, and the cell waited for the dead node. Nothing was lost.
 
 Seed 791735125019, at 637fa11, is much the same. A muster had done without the dead node, and a cut held back its `Found` from the stand-in for 4.7 s. After three seconds the stand-in gave up the identity that the muster had made a voter.
-It could then not vouch for that voter, so no second muster could do without the dead node.
+It could then not vouch for that voter, so no second muster could do without the dead node. Seed 791536277323, at 517444c, is the same in every step.
 
 ## What it cost
 

@@ -44,6 +44,9 @@ If every replica is down of a cell, and of all that share a majority of its node
 
 Wider hints would only move this edge. A group of nodes that shares no cell with the others can die without any of them missing a message, so a full cure needs traffic between idle cells, which `sim/tests/scale.rs` forbids.
 
+Two more were thought through, and not built. A ring of probes would not be enough by itself: whoever misses its neighbour must then probe every cell, to find the rest of the dead, and tell every leader, who must each confirm it.
+That barely fits in 1.5 s, and not at all if the prober has lost its own leader too. And a leader could ask all of a cell's replicas at its first need, and reject if none answers. That would shorten the wait, but not end it.
+
 ## Attempts to break it
 
 Can a hint get the tasks of a sound cell rejected?
