@@ -73,13 +73,11 @@ impl Steward {
     }
 
     /// A learner that etcd trusts can stand in at a muster, while the cell is a voter short. Once an entry gives it a vote,
-    /// it can do so only if it vouches for etcd. A silent voter may be struck off right after that entry.
-    fn must_vouch_first(&self, survey @ &Survey { group, wish, .. }: &Survey, id: ReplicaId) -> bool {
+    /// it can do so only if it vouches for etcd. Any voter may be struck off right after that entry.
+    fn must_vouch_first(&self, &Survey { group, wish, .. }: &Survey, id: ReplicaId) -> bool {
         let Membership { voters, learners, roll, .. } = group.membership();
-        let enrolled = voters.iter().filter(|it| roll.nodes.contains(&it.node()));
         learners.contains(&id)
-            && enrolled.clone().count() + 1 >= wish.seats.len()
-            && enrolled.filter(|&&it| self.health(survey, it) < Health::Silent).count() < wish.seats.len()
+            && voters.iter().filter(|it| roll.nodes.contains(&it.node())).count() + 1 >= wish.seats.len()
             && voters.iter().all(|voter| voter.node() != id.node())
             && wish.trusted.contains_key(&id.node())
             && !self.answers.get(&id).is_some_and(|it| it.is_settled)

@@ -255,6 +255,30 @@ fn a_node_can_stand_in_for_one_that_dies_just_as_a_spare_takes_its_seat() {
     }
 }
 
+/// All voters seem well when the newcomer has its copy. It is then not counted until one of them is due to be struck off.
+#[test]
+fn a_node_can_stand_in_for_one_that_dies_just_as_a_newcomer_takes_its_seat_in_a_drain() {
+    for (seed, due_ms) in (0..4).flat_map(|seed| [2950, 3000, 3050, 3100].map(|due| (seed, due))) {
+        let mut stage = Stage::new(with_a_spare(seed));
+        stage.apply(Fault::Start(N4));
+        stage.run_for(SECOND);
+        let [leader, second, away] = seats(&stage, A);
+        all(&mut stage, [Fault::Resize(N4, 1), Fault::Drain(away, true)]);
+        stage.until("the newcomer's copy", |world| world.cluster.map().cells[&A].holders.contains(&N4));
+        stage.apply(Fault::PowerCut(away));
+        let cuts = [
+            Cut { holds: true, only: of_cell_a("MsgAppendResponse"), ..Cut::one_way(&[second], &[leader]) },
+            Cut { only: of_cell_a("MsgHeartbeat "), ..Cut::one_way(&[leader], &[N4]) },
+        ];
+        let cuts = cuts.map(|it| stage.cut(it));
+        stage.run_for(due_ms * MS);
+        all(&mut stage, cuts.map(Fault::Heal));
+        stage.until("the strike", |world| !world.cluster.map().cells[&A].roll.nodes.contains(&away));
+        all(&mut stage, [Fault::PowerCut(leader), Fault::Start(away)]);
+        must_go_on(&mut stage, A, second);
+    }
+}
+
 /// The follower has the strike, and for a while hears nothing of its commit.
 #[test]
 fn a_node_can_stand_in_for_one_that_dies_as_soon_as_etcd_has_struck_it_off() {
