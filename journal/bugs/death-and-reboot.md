@@ -31,7 +31,7 @@ The node that is left out may be alive, and keeps its identity. That takes three
 Two more rules close gaps at the edges. Each was a stall that [the seeds](#attempts-to-break-it) had met.
 
 - **A stand-in vouches before it is given a vote.** From the moment that an entry names it as a voter, it may have committed with the leader, so a muster relies on it only if it has run all along. It could not say so until it had been a voter for
-  300 ms. Now a leader counts learners as caught up too, and a cell that is one vote short promotes a trusted learner only when that vouches, or is out of touch with etcd. So does one with [a silent voter](spare-votes-too-soon.md).
+  300 ms. Now a leader counts learners as caught up too, and a cell that is one vote short promotes a trusted learner only when that vouches, or is out of touch with etcd. So does [one that has all its voters](spare-votes-too-soon.md).
 - **etcd strikes a node off only when a majority knows that the strike has committed.** Until the follower knows, it counts the old voter, and must wait for the leader. This does not shorten the time in which a death stops the cell.
   It makes "off the roll" mean what we say that it means.
 
@@ -48,7 +48,7 @@ until that node has caught up.
 then need etcd to be counted again. That trades a rare stop for a commoner one, and closes nothing. A node that shuts down in good order could leave its last write in etcd, as proof after the reboot. That was not tried.
 
 The cell also still waits if the third node has restarted, been paused for five seconds or lost touch with etcd since the cell last had a leader: a folder that has gone back, or a restored etcd, looks the same.
-And it waits if the stand-in reboots a second time before it has caught up, or if etcd has lost its data. With an even number of replicas the old voter cannot be removed first, so a stand-in does not count while it catches up.
+The same goes for a newcomer that has a vote. And it waits if the stand-in reboots a second time before it has caught up, or if etcd has lost its data. With an even number of replicas the old voter cannot be removed first, so a stand-in does not count while it catches up.
 
 Seed 791079584967, at 848d000, found one more way, which has no fix and no test of its own. A muster had done without the dead node, and cuts then kept the two others from electing a leader for nine seconds. The stand-in called a second muster,
 for an identity that the other no longer had. That ended its own, and the cell waited for the dead node. Nothing was lost.

@@ -16,16 +16,33 @@ By default a seat is given away only after a minute, long after the strike. So i
 
 ## Fix
 
-A voter that is silent counts as missing too (`Steward::must_vouch_first`). One that still answers cannot be struck off for another 2.7 s. The change only delays a promotion.
+A newcomer vouches first in a cell with all its voters too (`Steward::must_vouch_first`), since any of them may have just died. The change only delays a promotion.
+
+A newcomer that is out of touch with etcd still gets its vote without vouching, and one that restarts ceases to vouch. Neither can stand in until it does: see [death-and-reboot](death-and-reboot.md#what-is-left).
 
 ## What it cost
 
-While a voter is silent, a newcomer gets its vote about 0.4 s later. Moves in a healthy cell are as they were.
+A newcomer gets its vote up to 0.4 s later in any move, and later still if leaders keep failing. It thus replaces a dead voter later. If the leader dies too in that time, while the first is still on the roll,
+the cell waits where it used to go on. With a wait for a spare of under 1.5 s, and the second death within 0.6 s of the spare's copy, 21 runs of 100 waited, against 6 before.
 
 ## Tests
 
 `a_node_can_stand_in_for_one_that_dies_just_as_a_spare_takes_its_seat`, in `sim/tests/scenarios/stand_ins.rs`, tries 20 timings, and failed before the fix. So did the seed, which is in `failed-seeds.txt`.
+`..._just_as_a_newcomer_takes_its_seat_in_a_drain` failed with the first form of the fix.
 
 ## Wrong guesses
 
 The first stagings only varied when the spare caught up, and passed: unless the strike is due when the promotion commits, the old voter is removed first, and the two that are left elect a leader.
+
+The fix at first held only while a voter was silent, since one that answers cannot be struck off for another 2.7 s. But nothing makes the newcomer vouch in that time.
+
+## Attempts to break it
+
+Somebody who did not write it compared random runs in the simulator, with the fix and without.
+
+**The gap remained in a drain,** if a voter died just as the newcomer got its vote, and the leader's heartbeats then missed the newcomer until the strike. Of 243 such runs with three replicas, 58 waited without the fix, 51 with its first form,
+and none now. Nobody else has tried to break this last form. Of 1,000 runs in which the spare lost etcd or restarted just before the strike, 37 still wait, against 65.
+
+**Does a learner still get its vote?** 2,000 runs had 1 to 5 replicas, a death or a drain, and a voter that was dead, cut off, or cut, paused or restarted again and again. etcd was well, flapping, down, wiped, or cut from the newcomer with or without
+its knowledge. In three, etcd never heard of the copy, with or without the fix. In one, the newcomer had no vote after 25 s, and used to have it after 1.8 s: the cell's only replica was killed each time that it had run for 160 ms.
+In all others it voted, in nine of ten at most 40 ms later than before, and at worst 3.7 s.
