@@ -73,11 +73,11 @@ impl Steward {
     }
 
     /// A learner that etcd trusts can stand in at a muster, while the cell is a voter short. Once an entry gives it a vote,
-    /// it can do so only if it vouches for etcd.
+    /// it can do so only if it vouches for etcd. Any voter may be struck off right after that entry.
     fn must_vouch_first(&self, &Survey { group, wish, .. }: &Survey, id: ReplicaId) -> bool {
         let Membership { voters, learners, roll, .. } = group.membership();
         learners.contains(&id)
-            && voters.iter().filter(|it| roll.nodes.contains(&it.node())).count() + 1 == wish.seats.len()
+            && voters.iter().filter(|it| roll.nodes.contains(&it.node())).count() + 1 >= wish.seats.len()
             && voters.iter().all(|voter| voter.node() != id.node())
             && wish.trusted.contains_key(&id.node())
             && !self.answers.get(&id).is_some_and(|it| it.is_settled)
