@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::job::{Job, Phase};
+use super::job::Job;
 use super::waiting::Waiting;
 use crate::leader::Context;
 use crate::leader::objects::Objects;
@@ -65,8 +65,7 @@ impl Admission {
         waiting: &Waiting,
     ) {
         let now = cx.now.time;
-        let is_overdue = |job: &Job| job.turn.phase != Phase::Stalled && now - job.turn.since >= OVERDUE;
-        let jobs = || waiting.iter().map(|(_, job)| job).filter(|job| is_overdue(job));
+        let jobs = || waiting.with_places().filter(|job| now - job.turn.since >= OVERDUE);
         let is_outage = if peers.known().len() <= FEW_CELLS {
             peers.known().any(|cell| peers.misses(now, cell))
         } else {

@@ -143,6 +143,12 @@ impl Waiting {
         self.jobs.iter().map(|(&id, parked)| (id, &*parked.job))
     }
 
+    /// All but those that [`Waiting::stalled`], [`Waiting::behind`] and [`Waiting::local_watches`] count.
+    pub(super) fn with_places(&self) -> impl Iterator<Item = &Job> {
+        let jobs = self.jobs.values().filter(|parked| !parked.is_local_watch).map(|parked| &*parked.job);
+        jobs.filter(|job| !matches!(job.turn.phase, Phase::Stalled | Phase::Behind))
+    }
+
     /// The copy of this errand that is waiting already.
     pub(super) fn copy_of(&mut self, errand: &Errand) -> Option<&mut Errand> {
         let id = self.by_errand.get(&errand.id())?;
