@@ -23,11 +23,12 @@ With `RUST_BACKTRACE=1`, a game that makes an `anyhow` error before it starts it
 
 ## Tests
 
-`a_runaway_keeps_no_lock_on_backtraces_though_the_environment_asks_for_them`, on a real node, failed first. The change to the hook has no test.
+`a_runaway_keeps_no_lock_on_backtraces_though_the_environment_asks_for_them`, on a real node, failed first.
+`a_panic_outside_any_handler_stops_the_node_though_a_runaway_has_the_lock_on_backtraces` tests the hook. With the usual one, the node never stops.
 
 ## Attempts to break it
 
-Without the variable, the test failed again. The change to the hook was only read. By reading, `node` and `dev` make no error of their own before the variable is set. But a game can, and that broke the fix.
+Without the variable, the test failed again. By reading, `node` and `dev` make no error of their own before the variable is set. But a game can, and that broke the fix.
 
 **The standard library reads the variable once,** at the first error. If the game's `main` makes one before it starts its node, as for an optional file, the node sets it too late.
 Staged on a real node with `RUST_BACKTRACE=1`: one runaway kept the lock, and the next handler that made an error waited for it, and was convicted too.

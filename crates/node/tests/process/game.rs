@@ -60,6 +60,11 @@ fn misbehave(tx: &mut Tx, how: String) -> Result<()> {
             drop(black_box(Backtrace::capture()));
         },
         "capture once" => _ = black_box(Backtrace::capture()),
+        "capture by force" => loop {
+            drop(black_box(Backtrace::force_capture()));
+        },
+        // To the node, this is a bug of its own.
+        "panic elsewhere" => _ = std::thread::spawn(|| panic!("an invariant is broken")),
         "block" => loop {
             std::thread::park();
         },
