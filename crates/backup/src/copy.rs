@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures_util::future::{Either, select};
 use unzoned_cell::disk::Checkpoint;
-use unzoned_cell::query::{Query, Reply};
+use unzoned_cell::query::{ENTRY_OVERHEAD_BYTES, Query, Reply};
 use unzoned_cell::{CellId, Era, NodeId};
 
 use crate::frames::Writer;
@@ -23,8 +23,6 @@ const SCANS_AT_ONCE: usize = 4;
 const AWAIT_SOURCE: Duration = Duration::from_secs(3);
 /// The log is read at up to this many times the rate of the scan, so that a busy cell can be caught up with.
 const TAIL_PACE: u64 = 2;
-/// What a replica counts for each entry, beside its bytes, when it fills an answer.
-const ENTRY_OVERHEAD_BYTES: u64 = 128;
 
 /// The files of a copy, which last until it is flattened.
 pub(crate) struct Files {
@@ -210,7 +208,7 @@ impl<'a, R: Reach> Copier<'a, R> {
                     // The more cells there are, the less often each is asked.
                     let poll = self.plan.poll * (1 + cluster.layout().cells.len() as u32 / 100);
                     // A full answer of small entries has few bytes.
-                    let counted = bytes + entries.len() as u64 * ENTRY_OVERHEAD_BYTES;
+                    let counted = bytes + (entries.len() * ENTRY_OVERHEAD_BYTES) as u64;
                     let is_behind = counted >= self.plan.large_tail_bytes;
                     reach.sleep(if is_behind { self.plan.time_for(bytes / TAIL_PACE) } else { poll }).await;
                     served_at = reach.now();
@@ -264,7 +262,7 @@ mod tests {
             let Query::Tail { after, .. } = query else { return None };
             let committed = ENTRIES_PER_S * self.now().as_millis() as u64 / 1000;
             let room = Config::default().snapshot_chunk_bytes as u64 / 2;
-            let fitting = room / (self.entry.len() as u64 + ENTRY_OVERHEAD_BYTES) + 1;
+            let fitting = room / (self.entry.len() + ENTRY_OVERHEAD_BYTES) as u64 + 1;
             let entries = vec![self.entry.clone(); fitting.min(committed - after) as usize];
             Some(if self.now() < LASTS { Reply::Entries(entries) } else { Reply::Gone })
         }

@@ -12,6 +12,9 @@ use crate::disk::{Checkpoint, Stored};
 use crate::state::books::Books;
 use crate::{CellId, Era, NodeId, Origin, Position, SlotMap, Stuck};
 
+/// What a replica counts for each entry of its log beside its bytes, in memory and when it fills an answer to `Tail`.
+pub const ENTRY_OVERHEAD_BYTES: usize = 128;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
     /// Answered by `Looks`.
