@@ -21,6 +21,7 @@ use super::hello::{self, Accord, Call};
 use super::stream::{self, Stream};
 use super::succession::Succession;
 use super::{isolation, relay};
+use crate::births::Decoded;
 use crate::clock::Throttle;
 use crate::process;
 use crate::rollout::Rollout;
@@ -175,15 +176,19 @@ async fn read_frames(
         while let Some((kind, body)) = reader.next(MAX_BODY_BYTES)? {
             match kind {
                 Kind::Packet => {
-                    let Some(packet) = router.links.births.decode(&body)? else {
-                        router.board.count("packets_of_another_history");
-                        if COMPLAINTS.allows() {
-                            warn!(
-                                "node {from} has cells of another history, whose packets are dropped: see \"When etcd \
+                    let packet = match router.links.births.decode(&body)? {
+                        Decoded::Packet(packet) => packet,
+                        Decoded::Unproven => continue,
+                        Decoded::OfAnotherHistory => {
+                            router.board.count("packets_of_another_history");
+                            if COMPLAINTS.allows() {
+                                warn!(
+                                    "node {from} has cells of another history, whose packets are dropped: see \"When etcd \
                                  has lost its data\" in docs/operations.md"
-                            );
+                                );
+                            }
+                            continue;
                         }
-                        continue;
                     };
                     ensure!((packet.from, packet.to) == (from, router.id), "it sent another link's packet");
                     batch.add(Arrival::Packet(packet, body.len()));
