@@ -1,7 +1,8 @@
 //! Proof, without a clock, that a connection was made after a session was last taken over.
 //!
-//! A leader counts the resumes that it takes, and tells every node. A connection carries what its node had heard before it
-//! answered the handshake. If that includes the session's last resume, then nothing was sent on the connection before that one.
+//! A leader counts the resumes that it takes, and tells every node as they commit. A connection carries what its node had
+//! heard before it answered the handshake. If that includes the session's last resume, then nothing was sent on the
+//! connection before that one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

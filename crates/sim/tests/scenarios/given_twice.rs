@@ -7,6 +7,7 @@ use unzoned_check::Answer;
 use unzoned_sim::{Cut, Fault, MS, SECOND, Setup};
 
 use crate::restarts::seats;
+use crate::resumes::trail_a_late_resume_twice;
 use crate::stage::{A, B, Stage};
 
 /// Two worlds that are the same so far. The second stands for the snapshot.
@@ -49,6 +50,63 @@ fn a_cell_hears_a_gateway_that_has_gone_back_however_many_packets_it_has_forgott
     let history = stage.history();
     let answered_by = history.tasks.iter().find(|it| it.mark == mark).and_then(|it| Some(it.outcome()?.node));
     assert_eq!(answered_by, Some(node.0), "the cell takes the gateway's packets for copies");
+}
+
+/// The resumes that it forgets have reached no follower, so nothing refutes it, and it counts the same stretch again.
+#[test]
+fn a_task_that_trails_a_late_resume_does_not_run_though_its_leader_has_gone_back() {
+    let (mut stage, mut twin, [player, forgotten @ ..]) =
+        twins(Setup::quiet(0, 3, 3), |stage| [A; 4].map(|cell| stage.player_in(cell)));
+    let leader = stage.leader(A);
+    pause(&mut twin, leader);
+    let others = stage.others(leader);
+    let cut = stage.cut(Cut { only: Some("Replication".into()), ..Cut::one_way(&[leader], &others) });
+    let resumes = stage.coverage().times("sessions_resumed");
+    forgotten.into_iter().for_each(|player| stage.move_player(player, leader));
+    stage.until("three resumes", |world| world.coverage().times("sessions_resumed") == resumes + 3);
+    go_back(&mut stage, &mut twin, leader);
+    stage.apply(Fault::Heal(cut));
+    trail_a_late_resume_twice(&mut stage, player, false, false);
+}
+
+/// The task is in the node's socket at the snapshot. The forgotten process sends it on. The resumed one reads it later,
+/// by when the cell counts as out of reach. See journal/bugs/busy-after-going-back.md.
+#[test]
+#[should_panic(expected = "a task ran after it had got `busy`")]
+fn a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten() {
+    let [(mut stage, node, mark), (mut twin, ..)] = [(); 2].map(|()| {
+        let mut stage = Stage::new(Setup::quiet(0, 3, 3));
+        let (node, players @ [player, bystanders @ ..]) =
+            (stage.leader(B), [A; 4].map(|cell| stage.player_in(cell)));
+        for player in players {
+            stage.move_player(player, node);
+            stage.commit(player, &[], &[]);
+        }
+        stage.hold(B, "Tasks {");
+        bystanders.into_iter().for_each(|player| _ = stage.send(player, &[], &[], None));
+        stage.run_for(1350 * MS);
+        stage.apply(Fault::Pause(node));
+        let list = stage.list_in(A, "shop");
+        let mark = stage.send(player, &[], &[&list], None);
+        stage.run_for(60 * MS);
+        // It takes `busy` at its word.
+        stage.stall_requests(player, 3600 * SECOND);
+        (stage, node, mark)
+    });
+    stage.apply(Fault::Resume(node));
+    stage.run_for(60 * MS);
+    go_back(&mut stage, &mut twin, node);
+    stage.run_for(20 * MS);
+    let history = stage.history();
+    let mut heard = history.tasks.iter().filter(|it| it.mark == mark).flat_map(|it| &it.heard);
+    let was_refused = heard.any(|it| it.answer == Answer::Busy);
+
+    stage.heal_all();
+    stage.run_for(SECOND);
+    let (reader, list) = (stage.player_in(A), stage.list_in(A, "shop"));
+    let read = stage.send(reader, &[&list], &[], None);
+    let Answer::Committed(reply) = stage.await_answer(read) else { panic!("the read was refused") };
+    assert!(!(was_refused && reply.reads[0].marks.contains(&mark)), "a task ran after it had got `busy`");
 }
 
 /// Has the node lead the cell, and returns the random numbers of some tasks there.

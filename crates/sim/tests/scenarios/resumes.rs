@@ -50,37 +50,45 @@ fn a_resume_that_is_read_late_does_no_harm_with_no_task_behind_it() {
 }
 
 /// The same, but two more copies of the task trail the resume, and reach its node only after that has had time to answer it.
+pub fn trail_a_late_resume_twice(
+    stage: &mut Stage,
+    player: usize,
+    late_is_numbered: bool,
+    last_is_numbered: bool,
+) {
+    let list = stage.list_in(A, "shop");
+    let (slow, good) = (stage.leader(B), stage.leader(C));
+    stage.apply(Fault::ClockJump(slow, 10 * SECOND as i64));
+    let session = stage.session_name(player).unwrap().to_owned();
+    stage.stall_requests(player, 3600 * SECOND);
+    let mark = stage.send(player, &[], &[&list], None);
+    stage.cluster.setup.strains.eagerness = 1.0;
+    stage.cluster.setup.strains.omits_numbers = !late_is_numbered;
+    let connections = |world: &World| world.coverage().times("gateway_connections");
+    let before = connections(stage);
+    stage.move_player(player, slow);
+    stage.run_while(1, |world| (connections(world) == before).then(|| "no connection".into()));
+    stage.apply(Fault::Pause(slow));
+    stage.run_for(20 * MS);
+    for delay in [5 * SECOND, 6 * SECOND] {
+        stage.stall_requests(player, delay);
+        stage.send_again(player);
+    }
+    stage.cluster.setup.strains.eagerness = 0.0;
+    stage.cluster.setup.strains.omits_numbers = !last_is_numbered;
+    stage.move_player_to_give_up(player, good);
+    stage.until("a new session", |world| world.session_name(player).is_some_and(|name| name != session));
+    stage.apply(Fault::Resume(slow));
+    stage.run_for(8 * SECOND);
+    assert_eq!(stage.answer(mark), None, "{:?}", unzoned_check::check(&stage.history()));
+}
+
 #[test]
 fn a_task_that_trails_a_late_resume_twice_does_not_run() {
     for (late_is_numbered, last_is_numbered) in [(false, false), (false, true), (true, false)] {
         play(3, 3, |stage| {
-            let (player, list) = (stage.player_in(A), stage.list_in(A, "shop"));
-            let (slow, good) = (stage.leader(B), stage.leader(C));
-            stage.apply(Fault::ClockJump(slow, 10 * SECOND as i64));
-            let session = stage.session_name(player).unwrap().to_owned();
-            stage.stall_requests(player, 3600 * SECOND);
-            let mark = stage.send(player, &[], &[&list], None);
-            stage.cluster.setup.strains.eagerness = 1.0;
-            stage.cluster.setup.strains.omits_numbers = !late_is_numbered;
-            let connections = |world: &World| world.coverage().times("gateway_connections");
-            let before = connections(stage);
-            stage.move_player(player, slow);
-            stage.run_while(1, |world| (connections(world) == before).then(|| "no connection".into()));
-            stage.apply(Fault::Pause(slow));
-            stage.run_for(20 * MS);
-            for delay in [5 * SECOND, 6 * SECOND] {
-                stage.stall_requests(player, delay);
-                stage.send_again(player);
-            }
-            stage.cluster.setup.strains.eagerness = 0.0;
-            stage.cluster.setup.strains.omits_numbers = !last_is_numbered;
-            stage.move_player_to_give_up(player, good);
-            stage.until("a new session", |world| {
-                world.session_name(player).is_some_and(|name| name != session)
-            });
-            stage.apply(Fault::Resume(slow));
-            stage.run_for(8 * SECOND);
-            assert_eq!(stage.answer(mark), None, "{:?}", unzoned_check::check(&stage.history()));
+            let player = stage.player_in(A);
+            trail_a_late_resume_twice(stage, player, late_is_numbered, last_is_numbered);
         });
     }
 }

@@ -123,10 +123,13 @@ impl Peers {
         self.here.term
     }
 
-    /// Counts a resume. Every node is told now, so that as a rule it knows before the player does.
-    pub fn count_takeover(&mut self, cx: &mut Context) -> Takeover {
+    /// Counts a resume. Every node is told once it has committed. Until then, a leader that goes back to a snapshot
+    /// could give its count to a later resume.
+    pub fn count_takeover(&self, cx: &mut Context, draft: &mut Draft) -> Takeover {
         cx.takeovers += 1;
-        *self.takeover.insert(Takeover { cell: self.here.cell, term: self.here.term, count: cx.takeovers })
+        let takeover = Takeover { cell: self.here.cell, term: self.here.term, count: cx.takeovers };
+        draft.announce(takeover);
+        takeover
     }
 
     /// Sends a hint now.
@@ -187,6 +190,7 @@ impl Peers {
             peer.unanswered.get_or_insert(Unanswered { since: now, resend_at: now + FIRST_RESEND });
             self.bags.entry(to).or_default().parcels.push(parcel);
         }
+        self.takeover = outputs.takeover.or(self.takeover);
         outputs.taken.into_iter().for_each(|(from, letter)| self.unsettle(from).taken = letter);
         outputs.unnumbered.into_iter().for_each(|(to, message)| self.pack(to, message));
         outputs.responses.into_iter().for_each(|(gateway, response)| self.respond(gateway, response));

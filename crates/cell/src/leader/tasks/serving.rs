@@ -140,7 +140,7 @@ impl Serving<'_> {
         if let Some(refusal) = session.outcome_if_late(request.connection, recency) {
             if refusal == Outcome::Overtaken {
                 // The node may have missed the last one, whose cell may be gone. It hears of this.
-                session.renew_takeover(self.peers.count_takeover(self.cx));
+                session.renew_takeover(self.peers.count_takeover(self.cx, &mut self.objects.draft));
                 self.write(key, &session);
             }
             return Ok(refusal);
@@ -150,7 +150,7 @@ impl Serving<'_> {
             return Ok(refusal);
         }
         self.cx.counters.add(Event::SessionsResumed, (!is_login).into());
-        let takeover = || self.peers.count_takeover(self.cx);
+        let takeover = || self.peers.count_takeover(self.cx, &mut self.objects.draft);
         if let Some(shut_out) = session.resume(request.connection, recency.number, takeover) {
             self.notify(shut_out, Outcome::Superseded);
         }
