@@ -22,18 +22,30 @@ A new leader's books do say which alarms have been put off. It now names those o
 `cancel --task` waits up to 35 s for them. They are never shown or cancelled, since they may only have been late. No encoding has changed.
 
 Somebody else then staged two gaps in the simulator. With alarms on sheets, 21 of 40 timers passed for all. With timers that had followed their slots to a new cell, whose leader then crashed, 5 of 40 did.
-So a leader now also looks at its alarms when it hears of a new leader in another cell, once a second at most. And if a sheet is then due within 33 s, it says for that long that there may be more, whatever is on the sheet.
-The two tests are named `a_list_of_stuck_tasks_does_not_pass_for_whole_…`, and each failed without its rule.
+The first cure was for a leader to look at its alarms again whenever it heard of a new leader in another cell. The two tests are named `a_list_of_stuck_tasks_does_not_pass_for_whole_…`, and each failed without its rule.
 
-By reading, the list can still be short without saying so until that news has come, or if a stuck alarm is on a sheet that is being opened in another cell just then.
+### Without news
+
+That cure rested on the news. With the news held back, none of 40 stuck timers was listed, and the list passed for whole. So it did, with no election at all, when the cell that had listed them was retired.
+
+Now no cell needs to hear of another's election. Every leader always names the alarms that it has put off and does not list, and its first sheet. For a minute after it took office, or saw a cell closing, it also says that a list may have been lost.
+`stuck` puts the answers together (`Stuck::count_missing`). After such a loss it counts each alarm that nobody lists, and each sheet that is due within 33 s of the loss.
+If it finds none it asks once more, since a sheet may have been opened in another cell between two answers.
+
+A list can still be short for a moment if its cell's leader is lost just as a retiring cell's alarms are in the mail, and so in nobody's books. That was only read.
 
 ## What it cost
 
 One new message between nodes, at a handover, if anything is stuck.
 
+An answer to `stuck` has an entry for each alarm that has been put off. For a minute after a change of leader the command asks twice, and also doubts alarms that have become late since.
+The `stuck` of an earlier build takes all of these entries for missing tasks, and says that there may be more.
+
 ## Tests
 
 `the_list_of_stuck_tasks_goes_with_the_lead` failed before the fix, and `a_leader_that_was_elected_after_a_crash_says_what_its_list_of_stuck_tasks_lacks` fails without the second. The test that first showed it is unchanged.
+
+`a_list_of_stuck_tasks_does_not_pass_for_whole_before_other_cells_have_heard_of_an_election` and `…_when_the_cell_that_kept_it_has_retired` failed before their fixes. The second round of asking has only a unit test, in `cli/stuck.rs`.
 
 ## Attempts to break it
 

@@ -56,6 +56,7 @@ use crate::disk::{Damaged, Stored};
 use crate::packet::{Body, Input, LeaderNews, Packet};
 use crate::query::{Order, Reply};
 use crate::request::Work;
+use crate::state::books::Books;
 use crate::wire::errand::Errand;
 use crate::wire::mail::{Dateline, Forward, Hint, Load, Unnumbered};
 use crate::{CellId, Event, NodeId, Now, Time, Wish};
@@ -338,6 +339,11 @@ impl Leader {
 
     pub fn term(&self) -> u64 {
         self.peers.term()
+    }
+
+    /// With what has yet to commit.
+    pub fn books(&self) -> &Books {
+        self.objects.draft.books()
     }
 
     pub fn tasks_per_s(&self) -> u64 {

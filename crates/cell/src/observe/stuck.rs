@@ -1,6 +1,6 @@
 //! The scheduled tasks and hooks that get nowhere, for operators. A player's task is rejected instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -19,6 +19,10 @@ const LAPSES_MS: u64 = 60_000;
 const REFILL_MS: u64 = 33_000;
 /// A list that is passed on must fit in a packet.
 const MAX_WHY_BYTES: usize = 1024;
+/// The anchor of an untried entry which says that a list may have been lost. What was on it rings by its `due_ms`.
+const LOSS: &str = "$loss";
+/// The `why` of an untried entry that counts only beside a [`LOSS`]. Earlier builds give none, and theirs always count.
+const UNLISTED: &str = "it is not listed here";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stuck {
@@ -35,9 +39,29 @@ pub struct Stuck {
 }
 
 impl Stuck {
-    /// Whether this only says that the list may lack a task: an earlier leader put it off, and this one has not tried it.
+    /// Whether this is no stuck task, but only serves [`Stuck::count_missing`].
     pub fn is_untried(&self) -> bool {
         self.tried_ms == 0
+    }
+
+    /// Whether this says that a list may lately have been lost.
+    pub fn is_loss(&self) -> bool {
+        self.is_untried() && self.anchor == Key::from(LOSS)
+    }
+
+    /// From the answers of all leaders: how many tasks, or sheets of them, may be stuck though none lists them.
+    ///
+    /// A task is listed where it is tried, and its alarm may be in another cell. So only the answers together can tell.
+    pub fn count_missing(all: &[Stuck]) -> usize {
+        let refilled_ms = all.iter().filter(|it| it.is_loss()).map(|it| it.due_ms).max();
+        let may_be_lost = |it: &Stuck| {
+            it.why != UNLISTED
+                || refilled_ms.is_some_and(|ms| it.anchor.kind() != SHEET_KIND || it.due_ms < ms)
+        };
+        let doubted = all.iter().filter(|it| it.is_untried() && !it.is_loss() && may_be_lost(it));
+        let mut missing = BTreeSet::from_iter(doubted.map(|it| &it.anchor));
+        all.iter().filter(|it| !it.is_untried()).for_each(|it| _ = missing.remove(&it.anchor));
+        missing.len()
     }
 }
 
@@ -46,10 +70,12 @@ pub(crate) struct StuckTasks {
     by_anchor: BTreeMap<Key, Stuck>,
     /// By account, those that came when there were [`MAX_STUCK`] already.
     latecomers: BTreeMap<SmolStr, Key>,
-    /// When a lead last changed hands, and the alarms that had been put off by then, and of which nothing is known since.
-    inherited: (u64, BTreeMap<Key, u64>),
-    /// A sheet that was then soon due, and so may have had more of them.
-    inherited_sheet: Option<Alarm>,
+    /// When a list may last have been lost.
+    lost_ms: Option<u64>,
+    /// The alarms that had been put off when an operator last asked, and when they were due.
+    put_off: BTreeMap<Key, u64>,
+    /// Those of them whose tasks have since been cancelled. If another cell did that, they stay until they next ring.
+    ended: BTreeSet<Alarm>,
     /// How many tasks have got nowhere, players' among them.
     count: u64,
 }
@@ -69,7 +95,6 @@ impl StuckTasks {
             }
             self.latecomers.insert(stuck.caller.clone(), stuck.anchor.clone());
         }
-        self.inherited.1.remove(&stuck.anchor);
         self.by_anchor.insert(stuck.anchor.clone(), stuck);
     }
 
@@ -83,38 +108,30 @@ impl StuckTasks {
 
     pub fn forget(&mut self, anchor: &Key) {
         self.by_anchor.remove(anchor);
-        self.inherited.1.remove(anchor);
+        self.ended.extend(self.put_off.remove_entry(anchor).map(|(key, due_ms)| Alarm { due_ms, key }));
     }
 
-    /// The list is not replicated, but a new leader's books say what it may lack.
-    pub fn inherit(&mut self, now: Now, books: &Books) {
-        let put_off = books.alarms().iter().filter(|(_, ring)| ring.tries > 0);
-        self.inherited =
-            (now.wall_ms(), put_off.map(|(alarm, _)| (alarm.key.clone(), alarm.due_ms)).collect());
-        let mut soon = books.alarms().keys().filter(|alarm| alarm.due_ms < now.wall_ms() + REFILL_MS);
-        self.inherited_sheet = soon.find(|alarm| alarm.key.kind() == SHEET_KIND).cloned();
+    /// A list is not replicated, so it may be lost when its cell gets a new leader, or closes.
+    pub fn note_loss(&mut self, now: Now) {
+        self.lost_ms = Some(now.wall_ms());
+        self.ended.clear();
     }
 
-    /// Our alarms may have been tried, and listed, in that cell. Such news comes in bursts, and one look does for a burst.
-    pub fn handle_new_leader_elsewhere(&mut self, now: Now, books: &Books) {
-        if self.inherited.0.abs_diff(now.wall_ms()) >= 1000 {
-            self.inherit(now, books);
-        }
-    }
-
-    /// The list, and then the tasks that are [untried](Stuck::is_untried).
+    /// The list, and then as [untried](Stuck::is_untried): the other alarms that have been put off, the first sheet, which
+    /// may hold more, and a recent loss.
     pub fn list_with_untried(&mut self, now: Now, books: &Books) -> Vec<Stuck> {
         let mut all = self.list(now);
-        let (since_ms, inherited) = &mut self.inherited;
-        inherited.retain(|key, &mut due_ms| {
-            since_ms.abs_diff(now.wall_ms()) < LAPSES_MS
-                && !self.by_anchor.contains_key(key)
-                && books.alarms().contains_key(&Alarm { due_ms, key: key.clone() })
-        });
-        let sheet = self.inherited_sheet.as_ref().filter(|_| since_ms.abs_diff(now.wall_ms()) < REFILL_MS);
-        all.extend(inherited.iter().chain(sheet.map(|it| (&it.key, &it.due_ms))).map(|(key, &due_ms)| {
-            let (task, caller, why) = Default::default();
-            Stuck { anchor: key.clone(), task, caller, due_ms, cell: books.here(), tried_ms: 0, why }
+        self.ended.retain(|it| books.alarms().contains_key(it));
+        let put_off = books.alarms().iter().filter(|(it, ring)| ring.tries > 0 && !self.ended.contains(it));
+        let put_off = put_off.map(|(it, _)| it);
+        self.put_off = put_off.clone().map(|it| (it.key.clone(), it.due_ms)).collect();
+        let unlisted = put_off.filter(|it| !self.by_anchor.contains_key(&it.key));
+        let sheet = books.alarms().keys().filter(|it| it.key.kind() == SHEET_KIND).min_by_key(|it| it.due_ms);
+        let lost_ms = self.lost_ms.filter(|ms| ms.abs_diff(now.wall_ms()) < LAPSES_MS);
+        let loss = lost_ms.map(|ms| Alarm { due_ms: ms + REFILL_MS, key: LOSS.into() });
+        all.extend(unlisted.chain(sheet).chain(&loss).map(|Alarm { due_ms, key }| {
+            let ((task, caller), why) = (Default::default(), UNLISTED.into());
+            Stuck { anchor: key.clone(), task, caller, due_ms: *due_ms, cell: books.here(), tried_ms: 0, why }
         }));
         all
     }
@@ -142,10 +159,38 @@ impl StuckTasks {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::state::books::Op;
 
     fn note(tasks: &mut StuckTasks, timer: usize, caller: &str) {
         let (anchor, task, caller) = (Key::new("$timer", &timer.to_string()), "tick".into(), caller.into());
         tasks.note(Stuck { anchor, task, caller, due_ms: 0, cell: CellId(0), tried_ms: 0, why: "".into() });
+    }
+
+    #[test]
+    fn what_nobody_lists_is_missing_only_after_a_loss_and_a_sheet_only_if_it_is_due_by_the_refill() {
+        let entry = |anchor: &str, due_ms, tried_ms| {
+            let ((task, caller), why) = (Default::default(), UNLISTED.into());
+            Stuck { anchor: anchor.into(), task, caller, due_ms, cell: CellId(0), tried_ms, why }
+        };
+        let (loss, timer) = (entry(LOSS, 50, 0), entry("$timer/t", 1, 0));
+        let cases = [
+            (vec![timer.clone(), entry("$alarms/s", 49, 0)], 0),
+            (vec![loss.clone(), timer.clone(), entry("$alarms/s", 49, 0)], 2),
+            (vec![loss, timer.clone(), entry("$timer/t", 1, 9), entry("$alarms/s", 50, 0)], 0),
+            (vec![Stuck { why: String::new(), ..timer }], 1),
+        ];
+        cases.iter().for_each(|(all, missing)| assert_eq!(Stuck::count_missing(all), *missing, "{all:?}"));
+    }
+
+    #[test]
+    fn a_timer_that_was_cancelled_is_not_missing_though_its_alarm_has_yet_to_ring() {
+        let (mut tasks, mut books, now) = (StuckTasks::default(), Books::new(CellId(0), 1), Now::default());
+        let alarm = Alarm { due_ms: 1, key: "$timer/t".into() };
+        books.apply(Op::SetAlarm { delay_ms: 1, tries: 1, alarm: alarm.clone() }, &mut |_| {});
+        tasks.note_loss(now);
+        assert_eq!(Stuck::count_missing(&tasks.list_with_untried(now, &books)), 1);
+        tasks.forget(&alarm.key);
+        assert_eq!(Stuck::count_missing(&tasks.list_with_untried(now, &books)), 0);
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use super::Replica;
 use crate::disk::DiskRequest;
+use crate::leader::Leader;
 use crate::leader::operate::orders;
 use crate::query::{Order, Query, Reply, Summary, Tallies};
 use crate::replication::Setting;
@@ -44,7 +45,7 @@ impl Replica {
         let reply = match query {
             Query::Look => Some(Reply::Looks(self.replication.looks(setting!(self)))),
             Query::Stuck => {
-                let books = self.leader.as_ref().map(|_| &self.cx.committed_books);
+                let books = self.leader.as_ref().map(Leader::books);
                 books.map(|books| Reply::Stuck(self.cx.stuck.list_with_untried(now, books)))
             }
             Query::Refound(decree) => {

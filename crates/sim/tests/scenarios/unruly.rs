@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use unzoned_api::Key;
 use unzoned_api::host::Patience;
-use unzoned_cell::{CellId, Config, NodeId};
+use unzoned_cell::{CellId, Config, NodeId, Stuck};
 use unzoned_check::Answer;
 use unzoned_sim::{Cut, Fault, Hang, Latency, MS, SECOND, Setup, Unruly};
 
@@ -129,8 +129,10 @@ fn a_leader_that_was_elected_after_a_crash_says_what_its_list_of_stuck_tasks_lac
         stage.run_for(2 * SECOND);
         let listed = stage.ask_for_stuck(stuck.cell);
         assert!(listed.iter().any(|it| it.anchor == stuck.anchor), "the list passes for whole: {listed:?}");
+        assert!(listed.iter().any(Stuck::is_loss));
         stage.run_for(35 * SECOND);
-        let listed = stage.ask_for_stuck(stuck.cell);
+        let mut listed = stage.ask_for_stuck(stuck.cell);
+        listed.retain(|it| !it.is_loss());
         assert_eq!(Vec::from_iter(listed.iter().map(|it| (&*it.task, it.is_untried()))), [("wander", false)]);
     });
 }
@@ -346,11 +348,9 @@ fn a_cell_retires_while_its_timers_are_stuck_and_each_runs_once_afterwards() {
 fn survey(stage: &mut Stage) -> (BTreeSet<Key>, bool) {
     let cells = Vec::from_iter(stage.cluster.layout().cell_ids());
     stage.until("leaders", |world| cells.iter().all(|&cell| world.cluster.leader(cell).is_some()));
-    let all = cells.into_iter().flat_map(|cell| stage.ask_for_stuck(cell));
-    let (untried, tried): (Vec<_>, Vec<_>) = all.partition(|it| it.is_untried());
-    let listed = BTreeSet::from_iter(tried.into_iter().map(|it| it.anchor));
-    let may_be_more = untried.iter().any(|it| !listed.contains(&it.anchor));
-    (listed, may_be_more)
+    let all = Vec::from_iter(cells.into_iter().flat_map(|cell| stage.ask_for_stuck(cell)));
+    let may_be_more = Stuck::count_missing(&all) > 0;
+    (BTreeSet::from_iter(all.into_iter().filter(|it| !it.is_untried()).map(|it| it.anchor)), may_be_more)
 }
 
 /// Once they have backed off, each leader crashes in turn.
@@ -384,26 +384,67 @@ fn a_list_of_stuck_tasks_does_not_pass_for_whole_while_their_alarms_are_on_sheet
     });
 }
 
+/// Forty timers are stuck. Some are listed by a new cell, and their alarms are in another.
+fn strand_timers(stage: &mut Stage) {
+    let player = stage.player_in(A);
+    // Keys are minted in one slot after another, and a cell gives its last slots away.
+    for _ in 0..9 {
+        let flood = Unruly::Flood { timers: 500, after_ms: 100, spread_ms: 100 };
+        assert_eq!(answer(stage, player, flood), "committed");
+        stage.run_for(SECOND);
+    }
+    stage.cluster.refuse(100);
+    let flood = Unruly::Flood { timers: 40, after_ms: 60_000, spread_ms: 100 };
+    assert_eq!(answer(stage, player, flood), "committed");
+    stage.run_for(30 * SECOND);
+    // Some timers follow their slots to a new cell, and their alarms stay.
+    stage.apply(Fault::Resize(stage.leader(C), 2));
+    stage.until("a new cell", |world| world.cluster.layout().stage(D) == Some(unzoned_cell::Stage::Open));
+    stage.run_for(70 * SECOND);
+    assert!(!stage.ask_for_stuck(D).is_empty());
+}
+
 #[test]
 fn a_list_of_stuck_tasks_does_not_pass_for_whole_when_they_are_tried_in_other_cells() {
     play(3, 3, |stage| {
-        let player = stage.player_in(A);
-        // Keys are minted in one slot after another, and a cell gives its last slots away.
-        for _ in 0..9 {
-            let flood = Unruly::Flood { timers: 500, after_ms: 100, spread_ms: 100 };
-            assert_eq!(answer(stage, player, flood), "committed");
-            stage.run_for(SECOND);
-        }
-        stage.cluster.refuse(100);
-        let flood = Unruly::Flood { timers: 40, after_ms: 60_000, spread_ms: 100 };
-        assert_eq!(answer(stage, player, flood), "committed");
-        stage.run_for(30 * SECOND);
-        // Some timers follow their slots to a new cell, and their alarms stay.
-        stage.apply(Fault::Resize(stage.leader(C), 2));
-        stage.until("a new cell", |world| world.cluster.layout().stage(D) == Some(unzoned_cell::Stage::Open));
-        stage.run_for(70 * SECOND);
-        assert!(!stage.ask_for_stuck(D).is_empty());
+        strand_timers(stage);
         check_that_no_short_list_passes_for_whole(stage, 40);
+        stage.cluster.refuse(0);
+    });
+}
+
+#[test]
+fn a_list_of_stuck_tasks_does_not_pass_for_whole_before_other_cells_have_heard_of_an_election() {
+    play(3, 3, |stage| {
+        strand_timers(stage);
+        let (node, nodes) = (stage.leader(D), stage.cluster.node_ids());
+        assert_ne!(node, stage.leader(A));
+        // Replicas of one node tell each other, so the heir must be neither that node nor the one with the alarms.
+        let gag = Cut::one_way(&[stage.leader(A)], &nodes);
+        stage.cut(Cut { only: Some("MsgRequestPreVote ".into()), ..gag });
+        stage.cut(Cut { only: Some("LeaderNews".into()), ..Cut::one_way(&nodes, &nodes) });
+        stage.apply(Fault::Crash(node));
+        stage.run_for(2 * SECOND);
+        let (listed, may_be_more) = survey(stage);
+        assert!(listed.len() < 40, "the list was not lost");
+        assert!(may_be_more, "{} of 40 pass for all", listed.len());
+        stage.heal_all();
+        stage.apply(Fault::Start(node));
+        stage.cluster.refuse(0);
+    });
+}
+
+#[test]
+fn a_list_of_stuck_tasks_does_not_pass_for_whole_when_the_cell_that_kept_it_has_retired() {
+    play(3, 3, |stage| {
+        strand_timers(stage);
+        stage.apply(Fault::Resize(stage.leader(D), 1));
+        stage.until("the cell to go", |world| world.cluster.layout().is_gone(D));
+        let (listed, may_be_more) = survey(stage);
+        assert!(listed.len() == 40 || may_be_more, "{} of 40 pass for all", listed.len());
+        stage.run_for(35 * SECOND);
+        let (listed, may_be_more) = survey(stage);
+        assert_eq!((listed.len(), may_be_more), (40, false));
         stage.cluster.refuse(0);
     });
 }

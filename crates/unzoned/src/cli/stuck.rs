@@ -1,7 +1,6 @@
 //! `stuck`: the scheduled tasks and hooks that get nowhere, as each cell's leader knows them.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::ensure;
@@ -41,8 +40,10 @@ pub(super) struct Listing {
     pub stuck: Vec<Stuck>,
     /// The cells whose leader did not answer.
     unanswered: Vec<CellId>,
-    /// How many tasks had been put off, and have not been tried since their cell changed its leader.
+    /// How many tasks have been put off, and may have been on a list that was lost.
     untried: usize,
+    #[serde(skip)]
+    follows_loss: bool,
 }
 
 impl ListStuck {
@@ -73,8 +74,16 @@ impl Listing {
         let remote = Remote::find(Admin::new(access, cluster)?, &cluster.admin)?;
         let layout = remote.map().layout();
         let ask = async |cell| (cell, ask_leader(&remote, cell, layout.replicas(cell)).await);
-        let answers = stream::iter(layout.cell_ids()).map(ask).buffer_unordered(CELLS_AT_ONCE);
-        Ok(Listing::of(remote.run(answers.collect())))
+        Ok(Listing::of_rounds(|| {
+            remote.run(stream::iter(layout.cell_ids()).map(&ask).buffer_unordered(CELLS_AT_ONCE).collect())
+        }))
+    }
+
+    /// Cells answer at different moments, so one round can miss alarms that go from one to another, as when a sheet
+    /// is opened. The next finds them where they went.
+    fn of_rounds(mut ask_all: impl FnMut() -> Vec<(CellId, Option<Vec<Stuck>>)>) -> Listing {
+        let first = Listing::of(ask_all());
+        if first.follows_loss && first.check_whole().is_ok() { Listing::of(ask_all()) } else { first }
     }
 
     /// Gives new leaders the time to try what their forerunners had put off.
@@ -98,10 +107,9 @@ impl Listing {
                 None => all.unanswered.push(cell),
             }
         }
-        let untried = all.stuck.extract_if(.., |it| it.is_untried());
-        let mut untried = BTreeSet::from_iter(untried.map(|it| it.anchor));
-        all.stuck.iter().for_each(|it| _ = untried.remove(&it.anchor));
-        all.untried = untried.len();
+        all.untried = Stuck::count_missing(&all.stuck);
+        all.follows_loss = all.stuck.iter().any(Stuck::is_loss);
+        all.stuck.retain(|it| !it.is_untried());
         // A task that travels is known to each cell in which it has been tried.
         all.stuck.sort_by_key(|it| (it.due_ms, it.anchor.clone(), Reverse(it.tried_ms)));
         all.stuck.dedup_by(|later, first| later.anchor == first.anchor);
@@ -160,6 +168,16 @@ mod tests {
         assert!(listing.stuck.is_empty() && listing.check_whole().is_err());
         let listing = Listing::of(vec![tried(0, 0), tried(1, 9)]);
         assert!(listing.stuck.len() == 1 && listing.check_whole().is_ok());
+    }
+
+    #[test]
+    fn after_a_loss_an_alarm_that_changes_cells_between_their_answers_is_not_missed() {
+        let loss = || {
+            let (cell, answer) = tried(0, 0);
+            (cell, answer.map(|it| vec![Stuck { anchor: "$loss".into(), ..it[0].clone() }]))
+        };
+        let mut rounds = [vec![loss()], vec![loss(), tried(1, 0)]].into_iter();
+        assert!(Listing::of_rounds(|| rounds.next().unwrap()).check_whole().is_err());
     }
 
     #[test]
