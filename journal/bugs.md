@@ -12,6 +12,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [forgotten-muster](bugs/forgotten-muster.md#what-is-left-and-why-it-stays) | `identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
 | [late-resume](bugs/late-resume.md#limits) | `a_resume_without_a_number_that_a_proxy_has_held_back_runs_no_task` |
+| [busy-after-going-back](bugs/busy-after-going-back.md) | `a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten` |
 | [resumed-recording](bugs/resumed-recording.md) | `a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
@@ -31,9 +32,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
 - The last copy of a forked log is replaced if [no kept mark overlaps it](bugs/resumed-leader-forks-its-log.md#what-is-left), or if `recover` is run on survivors that [see no fork](bugs/fork-across-terms.md#attempts-to-break-it), or are both restarted while it waits.
-- After a machine is resumed from a snapshot, a task could [run after `busy`](bugs/numbers-given-twice.md#attempts-to-break-it). So could one [behind a late resume](bugs/late-resume.md#attempts-to-break-it) without a number, then or after etcd has gone back.
 - `recover` can [erase a replica with lost commits](bugs/unasked-node-erased.md#attempts-to-break-it) if a majority of old disks has elected a leader, or if an old map has given out an id in `--lost` twice.
-- Just after an election, the list of stuck timers can be [short without saying so](bugs/stuck-list-forgotten.md#after-an-election).
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. Players who ignore `busy` stay late until their own backlog has been answered, which outlasted two runs of `overload cheap` ([111](111-suspicions.md#not-settled)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases. The planner would move their sound replicas only if that lasted a minute ([111](111-suspicions.md#not-settled)).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).

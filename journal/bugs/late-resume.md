@@ -26,7 +26,7 @@ Only the client knows in which order it sent its resumes, so it now says.
    no clock either. A session's first resume is spared: no other can have been answered before it.
 3. **A connection keeps its first epoch.**
 4. **Unless both have numbers, a resume needs a connection that was made after the session's last resume was taken.** That is proved without a clock. A leader counts
-   the resumes that it takes, stores `(cell, term, count)` in the session, and tells every node at once. Before a node answers a handshake, it notes the latest that it has heard from each cell, and the
+   the resumes that it takes, stores `(cell, term, count)` in the session, and tells every node once that has committed. Before a node answers a handshake, it notes the latest that it has heard from each cell, and the
    resume carries that. If it includes the session's own, the last resume had been taken before the client could send anything on this connection. If not, the connection gets `unavailable`.
    A refusal stores and announces a new count, so a node that has missed the old one, whose cell may even be gone, refuses only once.
 
@@ -49,7 +49,7 @@ can order those. Rule 2 was kept for that case, and stops a task that was sent o
 
 **A task that such a proxy delivers twice after `opened` still runs.** No fix is possible that serves these clients at all. Every byte that the node then gets, and its timing, could come from an honest client that has just connected, whose task must run.
 A challenge would tell them apart, but a client that answers one could as well give a number. `a_resume_without_a_number_that_a_proxy_has_held_back_runs_no_task` shows it on real processes, and is expected to fail.
-The two cases [below](#attempts-to-break-it) in which a node has heard too much also need a client without numbers, and have only been read. The race between the news and the player costs a refusal, and never an answer.
+The race between the news and the player costs a refusal, and never an answer.
 
 Somebody else tested that argument, on paper, and it holds: what the proxy sends in that test is exactly what an honest client sends. Any delay can be outlasted. To refuse a resume while the last connection is open
 only makes the late one wait for that to close. A proxy need not add a header by which it could be known, and many that add one pass the handshake on.
@@ -100,8 +100,8 @@ at each node, and a leader sends one packet to each node however many resumes it
 Until the cell reached it again, every connection would have passed for newer than its resumes. That was found by reading, and the late task was not staged. Such a cell now announces nothing:
 `a_cell_announces_no_term_while_it_may_still_be_founded_again` failed before.
 
-Also by reading, two cases remain in which a node could have heard too much, both on top of another rare fault. A leader's count goes back with [its machine's memory](memory-goes-back.md). And a node that hears of a cell before it knows its birth
-would apply that to another cell of that number. A restore's mark is sound, unless a connection to the new world is older than the backup. A briefing keeps players out for at most a second, after a start and after each pause.
+There were two more cases in which a node could have [heard too much](heard-too-much.md). Their fix came after the table above, and makes that race closer.
+A restore's mark is sound, unless a connection to the new world is older than the backup. A briefing keeps players out for at most a second, after a start and after each pause.
 
 The rest were made before 4 had its present form.
 

@@ -49,10 +49,10 @@ Somebody who did not write the fix went through every counter and every source o
 A lineage now also depends on the nanosecond at which it is drawn, for a machine that goes back to one snapshot twice. That has no test. A leader keeps about 40 bytes for each name of a gateway, until its term ends.
 
 Only read: minted keys and sessions' names leave a cell only behind a commit, so they repeat only where memory-goes-back loses that commit. The tickets of disks and of operators' queries never leave the process.
-A replica that nobody refutes keeps its dice. And if a connection with a task in flight outlasts the return, a copy that the forgotten process sent could run after `busy`. That needs the node to have sent the player nothing since the snapshot.
+A replica that nobody refutes keeps its dice. And if a connection with a task in flight outlasts the return, a copy that the forgotten process sent can run after `busy`. That is [busy-after-going-back](busy-after-going-back.md), and is open.
 
 The seeds from 790,125,000,000 now have moves, talk, watchers, hooks and advances. Over 1,900 of them passed before these cures, and 400 after. They close all of the node's connections and number them for the whole world, and found none of the above.
 
 Seed 790734622807 looked like a task that ran after `busy`, but the simulator was wrong. A task got `busy` just after the snapshot, was sent again and committed, and its connection was closed. The resumed process then wrote the same `busy`
 once more, and the simulator delivered that, so it was taken for the answer to the second copy. A real connection is past that place in its stream. A resumed process's messages are now dropped on a connection on which
-the forgotten one had written, and on no other. The checker is unchanged. The suspicion above is still neither shown nor refuted.
+the forgotten one had written, and on no other. The checker is unchanged.
