@@ -104,8 +104,9 @@ Measured once each, on a crowded machine:
 - Busy nodes write to etcd all the time, so it [must be compacted](bugs/milestones-fill-etcd.md). Above 256 MiB the planner does that itself, for etcd's other users too.
 - `record` [names each pause of a node](bugs/resumed-recording.md) of over 0.2 s, and cannot record the nodes of earlier builds.
 - Older clients still work. One that [does not number its resumes](bugs/late-resume.md) gets a `busy` or two after each, and may, rarely, have to connect twice.
-- It has to do so more often, since a resume is [announced only once it has committed](bugs/heard-too-much.md#what-it-cost).
-- For a minute after a change of leader, `stuck` [asks twice, and doubts more](bugs/stuck-list-forgotten.md#what-it-cost). That of an earlier build may then always say that there may be more.
+- It has to do so more often, since a resume is [announced only once it has committed](bugs/heard-too-much.md#what-it-cost): up to a third of the time if it goes straight on to another node.
+  A node that loses etcd while a cell is being founded refuses that cell's such clients until it has a newer map.
+- For a minute after a change of leader, `stuck` [asks twice, and doubts more](bugs/stuck-list-forgotten.md#what-it-cost). That of an earlier build then says that there may be more, and always does while a cell has alarms on sheets.
 - Each resume is [announced to every node](bugs/late-resume.md), and carries up to 16 bytes for each cell. A node that starts or wakes calls all the others, and answers no new player until one has answered, for up to a second.
 - A session's [unacknowledged answers](bugs/fat-session.md) count against its player's rate.
 - So do [large answers](bugs/free-bytes.md), and many copies of a task may share one. By default a player is read at 2 MB a second, and is sent as much of watched values, and as much of messages.

@@ -237,6 +237,8 @@ write the change checks it. These verdicts come from reading the changes to test
 | `490bb42` | In `glutton --how refused`, a node that cannot start a thread has died for want of memory. | **It excuses one more way to die, and is as strict.** The log must still show a refused allocation, and the limit of two deaths is the same. |
 | `dc83c76` | A restored world gets the same 600 ms after its faults as any other (seed 4245208261). | **The old test was wrong, and the new one is as strict as the others.** It demanded commits 20 ms after a partial split had healed. The wait first began when the restore had ended, which was gentler than it had to be. At the reader's word it now begins when the faults end. |
 | `17ac28a` | The simulator drops a resumed process's messages to a player, on a connection on which the forgotten process had written. | **The simulator was wrong, and is as strict.** Those bytes have places in the stream that the player has passed, so no real connection delivers them. The checkers and the draws are unchanged, the close still arrives, and a connection that was silent since the snapshot still carries everything. |
+| `471da263` | The scenarios' `survey` of stuck tasks calls `Stuck::count_missing`, the test of an election sets the entry for a loss aside, and a setup became `strand_timers`. | **As strict.** `survey` copied the command's rule, and now uses it. That rule doubts less, so a short list is caught no less. The test of an election also demands the new entry, and no number or wait changed. |
+| `6e42cbf2` | The body of `a_task_that_trails_a_late_resume_twice_does_not_run` became a function. | **As strict.** Its steps, three cases and assertion are the same. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.

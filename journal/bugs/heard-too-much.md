@@ -21,8 +21,17 @@ A node keeps this news for good, but was told it before it was certain.
 
 ## What it cost
 
-The news leaves with the player's answer, and no longer a commit before it. So a client without numbers that goes straight from `opened` to another node will more often have to connect twice. That was not measured.
-It must also do so once at a node whose map lacked a new cell when the news came. No encoding changed.
+The news leaves with the player's answer, and no longer a commit before it. So a client without numbers that goes straight from `opened` to another node will more often have to connect twice.
+These were refused, of 600 such resumes in turn at three real nodes, from the same machine. None was if the client stayed at one node, and none of 300 on the slower cluster if it paused for 2 ms.
+
+| between nodes | before | after |
+|---|---|---|
+| loopback | 1 | 43 |
+| 2 to 4 ms a round trip, and 3 ms a sync | 0 | 192 |
+
+**A node that loses etcd while a cell is being founded refuses such clients of that cell until it has a newer map.** It does not know how the cell was founded, so it drops all its news. Other nodes take them.
+On real nodes, one was killed during a founding and started again without etcd. It refused two sessions of the new cell six times each, and before the fix took both at once.
+By reading, if that node comes to lead the cell, it is the others that refuse. No encoding changed.
 
 ## Tests
 
@@ -34,3 +43,10 @@ Both failed without their fixes.
 ## Wrong guesses
 
 Counts could skip by the clock, as a gateway's tickets do. But these must rise, not only differ, and the clock may go back with the machine.
+
+## Attempts to break it
+
+Somebody else took the measurements above. The lasting refusal was kept: such a node cannot tell which of two foundings its news is of, and a resume does not carry the birth, so to take the news is the second case again.
+
+They also resumed sessions without numbers at every real node, 20 ms apart, after an election, a restart, `cluster add`, a drain, a wipe of etcd, `recover` and a restore, in `dev`, and beside a node of the build before. None was refused as older.
+By reading, a new leader's count of 0 and the later news can only lower what a node has heard, so no resume gets in that was refused before.

@@ -28,7 +28,7 @@ Only the client knows in which order it sent its resumes, so it now says.
 4. **Unless both have numbers, a resume needs a connection that was made after the session's last resume was taken.** That is proved without a clock. A leader counts
    the resumes that it takes, stores `(cell, term, count)` in the session, and tells every node once that has committed. Before a node answers a handshake, it notes the latest that it has heard from each cell, and the
    resume carries that. If it includes the session's own, the last resume had been taken before the client could send anything on this connection. If not, the connection gets `unavailable`.
-   A refusal stores and announces a new count, so a node that has missed the old one, whose cell may even be gone, refuses only once.
+   A refusal stores and announces a new count, so a node that has missed the old one, whose cell may even be gone, refuses only once, unless [its map is too old](heard-too-much.md#what-it-cost).
 
 Lost or late news can only cause a refusal. A node that has heard of a later term knows enough, since an earlier leader can commit nothing that it takes after that.
 

@@ -21,3 +21,7 @@ Nothing but the places that were given in error.
 ## Tests
 
 `a_watch_that_is_overdue_during_an_outage_frees_no_place_that_it_never_took` failed before the fix.
+
+## Attempts to break it
+
+Somebody else compared `with_places` with the counts that `gathering` subtracts, and found no job left out that has a place. They staged no overload.

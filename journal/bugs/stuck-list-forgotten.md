@@ -57,3 +57,10 @@ The rest was only read.
 - A timer can be listed after it was cancelled: if the list reaches the successor after the cancellation, or if a replica that kept a list leads later. The entry lapses a minute after its last try, and `cancel` says that there is no such timer, and succeeds.
 - The list is not urgent, and the handover is. So a new leader may list too little for a moment.
 - The message has at most 2,048 entries, each with 1 KiB of words and three short names: a few MB, where a link's queue takes 32 MiB.
+
+Somebody else tried the cure without news on real nodes with twelve stuck timers: through `cluster add` and a drain, with 20,000 distant timers, and beside a node of the build before, with a kill of each kind of node.
+`stuck` listed all twelve or said that there may be more, which it did only after the kills. `cancel --task` cancelled all twelve. The `$loss` entry was not in `stuck`, `top stuck`, `/status` or `/metrics`.
+With the distant timers, the earlier build's `stuck` failed every time. Two things were only read:
+
+- While builds are mixed, a new leader of the earlier one reports no loss. So timers that its cell had listed, and whose alarms are with a leader of this build, can be missing without a word for 35 s.
+- Within a minute of a change of leader, a timer that is cancelled before anybody has asked for the list can count as missing until its alarm in another cell next rings.

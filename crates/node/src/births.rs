@@ -94,7 +94,7 @@ pub enum Decoded {
     /// It is from or for another cell than the one that this node knows by its number.
     OfAnotherHistory,
     /// News of resumes in a cell that may yet turn out to be another. A node keeps such news for good, and lets late
-    /// resumes in by it. To miss it costs at most a refusal.
+    /// resumes in by it. Without it, resumes that have no number are refused until both nodes know the cell's birth.
     Unproven,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! News is missed when a connection ends or a process starts. So each connection begins with all that its sender has
 //! heard, and a node that starts or wakes has the others connect before it answers a player. None of this is needed for
-//! safety: a node that knows too little only refuses a resume without a number, once.
+//! safety: a node that knows too little only refuses a resume without a number.
 
 use std::time::Duration;
 
