@@ -12,6 +12,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [forgotten-muster](bugs/forgotten-muster.md#what-is-left-and-why-it-stays) | `identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
 | [late-resume](bugs/late-resume.md#limits) | `a_resume_without_a_number_that_a_proxy_has_held_back_runs_no_task` |
+| [busy-after-going-back](bugs/busy-after-going-back.md) | `a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten` |
 | [resumed-recording](bugs/resumed-recording.md) | `a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
@@ -30,9 +31,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
 - The last copy of a forked log is replaced if [no kept mark overlaps it](bugs/resumed-leader-forks-its-log.md#what-is-left), or if `recover` is run on survivors that [see no fork](bugs/fork-across-terms.md#attempts-to-break-it), or are both restarted while it waits.
-- After a machine is resumed from a snapshot, a task could [run after `busy`](bugs/numbers-given-twice.md#attempts-to-break-it). So could one [behind a late resume](bugs/late-resume.md#attempts-to-break-it) without a number, then or after etcd has gone back.
 - `recover` can [erase a replica with lost commits](bugs/unasked-node-erased.md#attempts-to-break-it) if a majority of old disks has elected a leader, or if an old map has given out an id in `--lost` twice.
-- Just after an election, the list of stuck timers can be [short without saying so](bugs/stuck-list-forgotten.md#after-an-election).
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. Players who ignore `busy` stay late until their own backlog has been answered, which outlasted two runs of `overload cheap` ([111](111-suspicions.md#not-settled)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases. The planner would move their sound replicas only if that lasted a minute ([111](111-suspicions.md#not-settled)).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
@@ -239,6 +238,8 @@ write the change checks it. These verdicts come from reading the changes to test
 | `dc83c76` | A restored world gets the same 600 ms after its faults as any other (seed 4245208261). | **The old test was wrong, and the new one is as strict as the others.** It demanded commits 20 ms after a partial split had healed. The wait first began when the restore had ended, which was gentler than it had to be. At the reader's word it now begins when the faults end. |
 | `17ac28a` | The simulator drops a resumed process's messages to a player, on a connection on which the forgotten process had written. | **The simulator was wrong, and is as strict.** Those bytes have places in the stream that the player has passed, so no real connection delivers them. The checkers and the draws are unchanged, the close still arrives, and a connection that was silent since the snapshot still carries everything. |
 | `9a756a12` | A rig holds its loopback addresses with a listener, and draws again if they are taken ([rigs-share-addresses](bugs/rigs-share-addresses.md)). | **The old rig was wrong, and the new one is as strict.** By reading: the addresses come from the same range and from no test's seed, and no fault, limit or check has changed. The listener has an address and a port that no node uses, no child inherits it, and it is dropped after the processes. That two rigs had drawn the same is inferred, and was not seen. |
+| `471da263` | The scenarios' `survey` of stuck tasks calls `Stuck::count_missing`, the test of an election sets the entry for a loss aside, and a setup became `strand_timers`. | **As strict.** `survey` copied the command's rule, and now uses it. That rule doubts less, so a short list is caught no less. The test of an election also demands the new entry, and no number or wait changed. |
+| `6e42cbf2` | The body of `a_task_that_trails_a_late_resume_twice_does_not_run` became a function. | **As strict.** Its steps, three cases and assertion are the same. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
