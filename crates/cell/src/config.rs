@@ -56,8 +56,6 @@ pub struct Config {
     pub linger: Duration,
     /// From this many tasks a second a leader's beat has its full period. Below a quarter of it, there is no beat.
     pub busy_tasks_per_s: f32,
-    /// Whether a loan may leave before its entry has committed. A new leader then waits for every cell that the last was lending to.
-    pub advances: bool,
     /// Whether leaders note tasks by name, and the hottest and most moved objects. Nothing else depends on it.
     pub keeps_diary: bool,
 }
@@ -89,7 +87,6 @@ impl Default for Config {
             copy_ttl: Duration::from_secs(60),
             linger: Duration::from_millis(20),
             busy_tasks_per_s: 600.0,
-            advances: false,
             keeps_diary: true,
         }
     }

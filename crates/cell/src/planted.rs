@@ -69,20 +69,6 @@ pub enum Bug {
     ForgetVote,
     /// Two entries are taken for the same if their term and index are.
     TrustTermAndIndex,
-    /// An object is advanced though an uncommitted entry has touched it.
-    AdvanceUnsettled,
-    /// An object is advanced on a line whose opening has not committed.
-    AdvanceOnNewLine,
-    /// A cell takes an advance of a leader whose successor it has answered.
-    TakeOldAdvance,
-    /// A cell takes an advance again that it has taken and returned.
-    TakeAdvanceTwice,
-    /// A new leader goes to work before its borrowers have answered.
-    SkipFreeze,
-    /// A borrower answers a new leader, and holds on to what the last one advanced.
-    HoldUnconfirmed,
-    /// A backup lacks what was done to an object whose advance its lender never logged.
-    ForgetOrphans,
 }
 
 #[cfg(debug_assertions)]

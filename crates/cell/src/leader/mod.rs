@@ -30,6 +30,8 @@ mod stopwatch;
 mod tasks;
 #[cfg(test)]
 mod testing;
+#[cfg(test)]
+mod upgrading;
 mod watch;
 
 use std::ops::Range;
@@ -97,7 +99,7 @@ impl Leader {
         let mut draft = Draft::new(cx.layout.clone(), cx.committed_books.clone(), last_index);
         let jobs = Scheduler::new(cx, &draft, logic.clone(), seed);
         orders::note_birth(cx, &mut draft);
-        draft.take_over_lines(here, cx.config.advances);
+        draft.hail_open_lines(here.term);
         cx.counters.add(Event::LeadersFrozen, draft.is_frozen().into());
         Leader {
             group_commit: GroupCommit::default(),
@@ -254,14 +256,8 @@ impl Leader {
         self.inspector.work(cx, &mut self.objects, &self.jobs.waiting);
     }
 
-    /// So that the next leader need wait for nobody.
-    pub fn close_lines(&mut self, now: Time) {
-        self.objects.draft.sweep_lines(now, |_| true);
-    }
-
     fn sweep(&mut self, cx: &mut Context) {
         let now = cx.now.time;
-        self.objects.draft.sweep_lines(now, |to| self.peers.is_quiet(now, to));
         self.publisher.sweep(cx, self.objects.subjects_mut());
         self.dispatch(cx).sweep();
         self.upkeep.sweep(cx, &mut self.objects, &self.peers, &mut self.placement);
@@ -294,7 +290,6 @@ impl Leader {
     }
 
     pub fn send(&mut self, cx: &mut Context, committed: u64) {
-        self.peers.send_early(cx.now.time, self.objects.draft.take_early());
         let patience = STUCK_AFTER * cx.config.election_timeout;
         let is_long_frozen = self.objects.draft.is_frozen() && cx.now.time - self.started > patience;
         let stuck = self.objects.draft.stuck_for(cx.now.time) > patience || is_long_frozen;

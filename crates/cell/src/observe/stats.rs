@@ -33,11 +33,9 @@ pub enum Event {
     RemoteReadsDeclined,
     /// A request came to a cell that did not have its session, and was passed on.
     RequestsForwarded,
-    /// Loans that left before their entry had committed.
-    LoansAdvanced,
-    /// Advances that came too late, twice or too soon.
+    /// Advances from a leader of an earlier build, all of which are dropped.
     AdvancesRefused,
-    /// Returns of loans that an earlier leader advanced, and never committed.
+    /// Returns of loans that an earlier build advanced, and never committed.
     OrphansTaken,
     /// New leaders that had to wait for their borrowers.
     LeadersFrozen,

@@ -91,10 +91,6 @@ impl Rerun {
                     | Letter::DropTitles
                     | Letter::Slots(_)
             );
-            let is_orphan = letter.key().is_some_and(|key| self.books.is_orphan(from, key));
-            if is_orphan && planted::is(Bug::ForgetOrphans) {
-                continue;
-            }
             if matters && self.books.expects(from, letter) {
                 self.apply(Op::Take { from, letter: letter.clone() }, |_, _| {});
             } else if let Letter::Return { key, changes, .. } = letter {

@@ -94,7 +94,7 @@ pub(crate) struct ReadTicket {
     pub number: u64,
 }
 
-/// A loan, ahead of its letter. Its term is that of the mail.
+/// A loan, ahead of its letter. Only earlier builds send it, and it is decoded only to be dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Advance {
     pub key: Key,

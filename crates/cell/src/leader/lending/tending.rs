@@ -53,8 +53,8 @@ impl<D: Demands> Tending<'_, D> {
         }
     }
 
-    /// Lends an object, and tells the borrower to keep it if it belongs there. Returns whether it was advanced.
-    pub fn lend(&mut self, key: &Key, to: CellId, why: Lending) -> bool {
+    /// Lends an object, and tells the borrower to keep it if it belongs there.
+    pub fn lend(&mut self, key: &Key, to: CellId, why: Lending) {
         let (now, cx) = (self.cx.now, &mut *self.cx);
         let keep = self.placement.handle_loan(now.time, self.objects.usage(), self.peers, (key, to), why);
         tracing::trace!(target: "placement", kind = key.kind(), ?why, keep, "lent");
@@ -66,7 +66,7 @@ impl<D: Demands> Tending<'_, D> {
             self.placement.handle_sent_home(cx, self.objects.size(key).unwrap_or(0));
         }
         self.broker.handle_letter(key.clone());
-        self.objects.lend(cx, key, to, keep)
+        self.objects.lend(cx, key, to, keep);
     }
 
     /// Asks for what a job that is on its way to this object will probably need.
@@ -191,9 +191,6 @@ impl<D: Demands> Tending<'_, D> {
     fn end_loan(&mut self, key: Key, demand: Option<Demand>, keepable: bool) {
         let keepable = keepable && self.objects.draft.may_keep();
         let loan = self.objects.loan(&key).expect("a loan without its value is returned at once");
-        if loan.is_promised {
-            return;
-        }
         // Load is no reason to refuse: tasks that need two objects together run one at a time wherever they are.
         if keepable
             && loan.uses >= USES_TO_KEEP + (loan.uses_per_s * OWNERS_USES_TO_KEEP.as_secs_f32()) as u32

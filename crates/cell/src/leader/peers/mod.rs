@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Context;
-use super::commit::{Draft, Early, Released};
+use super::commit::{Draft, Released};
 use super::objects::Objects;
 use crate::packet::{Body, CellMessage, Input, LeaderNews, Packet};
 use crate::request::{Request, Response};
@@ -155,15 +155,6 @@ impl Peers {
         if let Some((successor, postmark)) = self.routes.address(cell) {
             let body = Body::News(LeaderNews { cell, leader: successor, term: postmark.term });
             cx.output.packets.push(Packet { from: self.here.leader, to: leader, body });
-        }
-    }
-
-    pub fn send_early(&mut self, now: Time, early: Early) {
-        for (to, mut message) in early.into_messages() {
-            if let Unnumbered::Visit(visit) = &mut message {
-                visit.path.end(now);
-            }
-            self.pack(to, message);
         }
     }
 

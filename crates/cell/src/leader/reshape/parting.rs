@@ -46,7 +46,6 @@ pub(crate) fn attend(cx: &mut Context, objects: &mut Objects, placement: &mut Pl
             objects.revoke(cx, &key, |holder| holder == cell);
             objects.draft.seal_if_full();
         }
-        objects.draft.close_line(cell);
         cx.counters.count(Event::Farewells);
         objects.draft.record(Op::Farewell(cell));
     }

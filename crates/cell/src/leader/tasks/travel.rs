@@ -9,7 +9,7 @@ use crate::leader::objects::heat::{HEAVY, HOT};
 use crate::leader::placement::Lending;
 use crate::request::Task;
 use crate::wire::errand::Need;
-use crate::wire::mail::{Hint, Visit};
+use crate::wire::mail::{Hint, Unnumbered, Visit};
 use crate::{CellId, Event};
 
 /// Sends a job to another cell, with those of its objects that are light and free.
@@ -28,7 +28,6 @@ pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, dra
     if drawn_by.1 < HOT && job.errand.next_task().is_some_and(expects_more) {
         here.peers.hint(to, Hint::Announce { key: drawn_by.0.clone(), age: job.age });
     }
-    let mut all_advanced = true;
     for Need { key, access, .. } in &job.needs {
         let is_free = here.objects.can_lend(key)
             && !here.broker.is_wanted(key)
@@ -39,12 +38,12 @@ pub(super) fn travel(here: &mut Tending<impl Demands>, job: Job, to: CellId, dra
         if is_light && (*access == Access::Write || !heat.is_read_mostly()) {
             heat.note_uses(now, *access, 1);
             let stays = belongings.extract_if(.., |own| own == key).count() > 0 || moves && key == anchor;
-            all_advanced &= here.lend(key, to, if stays { Lending::Gift } else { Lending::Carried });
+            here.lend(key, to, if stays { Lending::Gift } else { Lending::Carried });
         }
     }
     here.placement.send_away(belongings, to);
     let Job { errand, age, needs, turn, path, .. } = job;
     let (travels, seed, retries) = (turn.travels + 1, turn.luck.seed, turn.story.retries);
     let visit = Visit { errand, born_us: age.born_us, needs, travels, seed, retries, path, drawn_by };
-    here.objects.draft.send_visit(to, visit, all_advanced);
+    here.objects.draft.send(to, Unnumbered::Visit(Box::new(visit)));
 }

@@ -1,35 +1,23 @@
-//! The borrower's record of loans that came ahead of their letters. The lender's side is in the leader's `commit` room.
+//! What is left of advances: loans that earlier builds sent ahead of their commits. None is sent or taken now, but
+//! logs and checkpoints may have them, and so may the log of a cell that such a build leads during an upgrade.
+//!
+//! A borrower's new leader returns them with all its other loans. A lender's new leader hails each cell to which a
+//! line is open, and is *frozen* until the answers, which come behind those returns. It then closes the lines.
 
 use unzoned_api::Key;
 
 use super::claim::Loan;
 use super::{Books, LoanId, Stamp, Tenure};
 use crate::CellId;
-use crate::planted::{self, Bug};
 
 impl Books {
     pub fn has_line(&self, to: CellId) -> bool {
         self.channel(to).is_some_and(|channel| channel.has_line)
     }
 
-    pub fn accepts_advance(&self, from: CellId, term: u64, loan: LoanId, key: &Key) -> bool {
-        let is_news = self.channel(from).is_some_and(|channel| {
-            (term == channel.hailed_in || planted::is(Bug::TakeOldAdvance))
-                && loan > channel.taken
-                && (!channel.ahead.contains_key(&loan) || planted::is(Bug::TakeAdvanceTwice))
-        });
-        is_news && matches!(self.tenure(key), Tenure::Elsewhere { .. })
-    }
-
     /// Whether that cell's next letter, if it is a loan, only confirms an advance.
     pub fn confirms_next(&self, from: CellId) -> Option<&Key> {
         self.channel(from).and_then(|channel| channel.ahead.get(&channel.taken.next()))
-    }
-
-    /// The objects that are here on that cell's word alone.
-    pub fn unconfirmed(&self, from: CellId) -> impl Iterator<Item = &Key> {
-        let ahead = self.channel(from).into_iter().flat_map(|channel| &channel.ahead);
-        ahead.filter(move |&(&id, key)| self.is_borrowed(key, from, id)).map(|(_, key)| key)
     }
 
     /// For books that will take only some of the letters that are left.

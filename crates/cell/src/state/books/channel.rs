@@ -20,9 +20,9 @@ pub(crate) struct Channel {
     pub closed: bool,
     /// They have.
     pub closed_by_peer: bool,
-    /// We may advance to them.
+    /// A leader of an earlier build may have advanced to them.
     pub has_line: bool,
-    /// The term whose advances we take.
+    /// The term whose advances an earlier build would take.
     pub hailed_in: u64,
     /// The advances that we have taken, and whose letters have not come.
     pub ahead: BTreeMap<LoanId, Key>,

@@ -94,7 +94,7 @@ pub(crate) enum Op {
     /// Promises a cell that is closing that it will be lent, copied, handed and told nothing more.
     Farewell(CellId),
     Note(Note),
-    /// Takes a loan ahead of the letter that will have this number.
+    /// Takes a loan ahead of the letter that will have this number. Only earlier builds log it.
     TakeAdvance {
         from: CellId,
         loan: LoanId,
@@ -218,16 +218,6 @@ impl Alarm {
 }
 
 impl Op {
-    /// The one object whose value or standing it may change for its owner.
-    pub fn key(&self) -> Option<&Key> {
-        match self {
-            Op::Write { key, .. } | Op::Keep { key, .. } => Some(key),
-            Op::Lend { key, .. } | Op::Copy { key, .. } | Op::Revoke { key, .. } => Some(key),
-            Op::Take { letter: Letter::Return { key, .. }, .. } => Some(key),
-            _ => None,
-        }
-    }
-
     pub fn encode(&self, entry: &mut Vec<u8>) {
         postcard::to_io(self, entry).expect("an op is plain data");
     }
