@@ -229,7 +229,7 @@ pub struct NodeConfig {
     /// A task that cannot gather its objects for this long is rejected [default: 5000]
     #[arg(long, env = "UNZONED_TASK_DEADLINE_MS", value_name = "MS", help_heading = TUNING)]
     pub task_deadline_ms: Option<u64>,
-    /// Send loans before their entries commit. It shortens waits, but a new leader must then hear from every cell that the last was lending to [default: false]
+    /// Has no effect: loans no longer leave before their entries commit
     #[arg(long, env = "UNZONED_ADVANCES", value_name = "BOOL", help_heading = TUNING)]
     pub advances: Option<bool>,
     /// A session that is unused for this long expires [default: 3600000]
@@ -440,7 +440,6 @@ impl NodeConfig {
             task_deadline: time(self.task_deadline_ms, default.task_deadline),
             session_ttl: time(self.session_ttl_ms, default.session_ttl),
             drift_after: time(self.drift_after_ms, default.drift_after),
-            advances: self.advances.unwrap_or(default.advances),
             max_waiting: self.max_waiting.unwrap_or(default.max_waiting),
             account_timers: self.account_timers.unwrap_or(default.account_timers),
             account_ids_per_day: self.account_ids_per_day.unwrap_or(default.account_ids_per_day),

@@ -18,8 +18,9 @@ const CODES: [&str; 6] =
 
 pub(crate) fn draw(seed: u64) -> Setup {
     let dice = &mut Dice::new(seed.rotate_left(20));
-    let mut setup = Setup::draw(FIRST_SEED_WITH_HOOKS + seed % FIRST_SEED_WITH_HOOKS);
-    setup.cell.advances = dice.chance(0.15);
+    let setup = Setup::draw(FIRST_SEED_WITH_HOOKS + seed % FIRST_SEED_WITH_HOOKS);
+    // This draw chose advances. It stays, so that each seed keeps its run.
+    dice.chance(0.15);
     Setup { refusal_percent: dice.pick(&[5, 20, 60]), ..setup }
 }
 

@@ -14,7 +14,6 @@ use crate::moving::FIRST_SEED_WITH_MOVES;
 use crate::nemesis::Menace;
 use crate::network::Cut;
 use crate::process::{Input, Process};
-use crate::setup::FIRST_SEED_WITH_ADVANCES;
 use crate::{Setup, World};
 
 /// Each of the thousand million seeds from here is one of the first, with no harm to disks, in which a process goes back.
@@ -26,10 +25,10 @@ pub(crate) fn is_for(seed: u64) -> bool {
 
 pub(crate) fn draw(seed: u64) -> Setup {
     use Menace::*;
-    // Further on, they have moves, talk, watchers and sometimes hooks or advances.
+    // Further on, they have moves, talk, watchers and sometimes hooks.
     let (mut stretch, dice) = (seed % 1_000_000_000, &mut Dice::new(seed.rotate_left(11)));
     if stretch >= FIRST_SEED_WITH_MOVES {
-        stretch += dice.pick(&[0, FIRST_SEED_WITH_HOOKS]) + dice.pick(&[0, FIRST_SEED_WITH_ADVANCES]);
+        stretch += dice.pick(&[0, FIRST_SEED_WITH_HOOKS]);
     }
     let mut setup = Setup::draw(stretch);
     setup.temper.menaces.retain(|(it, _)| {

@@ -43,8 +43,5 @@ pub const LEFT_TO_SCENARIOS: &[Bug] = &[
     Bug::GrantOldPetition,
     Bug::HeedOldWish,
     Bug::StrikeOnOldReport,
-    Bug::AdvanceUnsettled,
-    Bug::AdvanceOnNewLine,
-    Bug::ForgetOrphans,
     Bug::ReadRemotelyWithoutConfirming,
 ];

@@ -2,9 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use unzoned_sim::{
-    FIRST_SEED_WITH_ADVANCES, FIRST_SEED_WITH_TALK, FIRST_SEED_WITH_WATCHERS, Setup, run, sweep,
-};
+use unzoned_sim::{FIRST_SEED_WITH_TALK, FIRST_SEED_WITH_WATCHERS, Setup, run, sweep};
 
 /// Leaves room for the other tests.
 fn threads() -> usize {
@@ -60,9 +58,8 @@ fn the_first_seeds_that_grow_and_shrink_with_no_fault_pass() {
 #[test]
 fn the_first_seeds_that_grow_and_shrink_pass_with_handovers_in_small_pieces() {
     let reshaping = unzoned_sim::FIRST_SEED_WITH_RESHAPING;
-    // Alone, with late listings, with advances, and with backups.
-    let firsts =
-        [0, unzoned_sim::FIRST_SEED_WITH_LATE_LISTINGS, FIRST_SEED_WITH_ADVANCES].map(|it| it + reshaping);
+    // Alone, with late listings, and with backups.
+    let firsts = [0, unzoned_sim::FIRST_SEED_WITH_LATE_LISTINGS].map(|it| it + reshaping);
     let count = std::env::var("UNZONED_PIECE_SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
     std::thread::scope(|scope| {
         for first in firsts.into_iter().chain([6_000_000_000]) {
@@ -128,7 +125,6 @@ fn the_first_seeds_in_which_a_process_is_resumed_pass() {
 
 /// See journal/bugs/memory-goes-back.md.
 #[test]
-#[should_panic(expected = "list/place-1 is not stored as a `unzoned_sim::game::List`")]
 fn a_leader_that_has_gone_back_spoils_no_object_by_an_advance() {
     all_pass([790_782_405_785].into_iter());
 }
@@ -149,18 +145,6 @@ fn the_first_seeds_with_refusals_pass() {
     // Alone, with talk and with watchers.
     let first = unzoned_sim::FIRST_SEED_WITH_REFUSALS;
     all_pass((0..3).flat_map(|stretch| (first + stretch * FIRST_SEED_WITH_TALK + 100..).take(15)));
-}
-
-#[test]
-fn the_first_seeds_with_advances_pass() {
-    // Alone, with watchers, talk and hooks, while the world grows and shrinks, and with backups.
-    let stretches = [
-        0,
-        7 * FIRST_SEED_WITH_TALK,
-        unzoned_sim::FIRST_SEED_WITH_RESHAPING,
-        unzoned_sim::FIRST_SEED_WITH_BACKUPS,
-    ];
-    all_pass(stretches.into_iter().flat_map(|first| (FIRST_SEED_WITH_ADVANCES + first..).take(30)));
 }
 
 #[test]
@@ -210,9 +194,6 @@ fn every_planted_bug_is_caught() {
             }
             Bug::KeepCutToItself | Bug::ForgetLoans | Bug::TrustSurvivors | Bug::WelcomeTheLost => {
                 unzoned_sim::FIRST_SEED_WITH_BACKUPS
-            }
-            Bug::TakeOldAdvance | Bug::TakeAdvanceTwice | Bug::SkipFreeze | Bug::HoldUnconfirmed => {
-                FIRST_SEED_WITH_ADVANCES
             }
             _ => 0,
         };

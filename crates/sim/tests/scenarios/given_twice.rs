@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use unzoned_cell::{CellId, Config, NodeId};
+use unzoned_cell::{CellId, NodeId};
 use unzoned_check::Answer;
 use unzoned_sim::{Cut, Fault, MS, SECOND, Setup};
 
@@ -88,11 +88,10 @@ fn a_replica_that_has_gone_back_and_leads_again_gives_handlers_other_random_numb
     assert!(forgotten.is_disjoint(&rolls_under(&mut stage, A, node, player)), "the dice repeat themselves");
 }
 
-/// No other replica vouches for an advance. See journal/bugs/memory-goes-back.md.
+/// No other replica vouched for an advance. See journal/bugs/memory-goes-back.md.
 #[test]
-#[should_panic(expected = "a committed write was not seen")]
 fn a_leader_that_has_gone_back_advances_no_old_value() {
-    let setup = Setup { cell: Config { advances: true, ..Config::default() }, ..Setup::quiet(0, 4, 3) };
+    let setup = Setup::quiet(0, 4, 3);
     let (mut stage, mut twin, (owner, borrower)) = twins(setup, |stage| {
         let [owner, borrower] = [A, B].map(|cell| stage.player_in(cell));
         stage.commit(owner, &[], &[&stage.list_in(A, "x")]);
@@ -119,11 +118,10 @@ fn a_leader_that_has_gone_back_advances_no_old_value() {
     stage.finish();
 }
 
-/// The borrower gets an advance and a letter of one number, for two objects. See journal/bugs/advance-numbered-twice.md.
+/// The borrower once got an advance and a letter of one number, for two objects. See journal/bugs/advance-numbered-twice.md.
 #[test]
-#[should_panic(expected = "a leader in office got mail that its books cannot explain")]
 fn a_leader_that_has_gone_back_gives_no_advance_the_number_of_a_loan_that_it_has_forgotten() {
-    let setup = Setup { cell: Config { advances: true, ..Config::default() }, ..Setup::quiet(0, 4, 3) };
+    let setup = Setup::quiet(0, 4, 3);
     let (mut stage, mut twin, [first, second]) = twins(setup, |stage| {
         let (owner, borrowers) = (stage.player_in(A), [B, B].map(|cell| stage.player_in(cell)));
         stage.commit(owner, &[], &[&stage.list_in(A, "x"), &stage.list_in(A, "y")]);

@@ -4,7 +4,7 @@
 use unzoned_cell::planted::{Bug, plant};
 use unzoned_sim::{LEFT_TO_SCENARIOS, trace};
 
-use crate::{advances, broken_drafts, restarts, single_rules};
+use crate::{broken_drafts, restarts, single_rules};
 
 /// The failure must have one of these.
 type Words = &'static [&'static str];
@@ -16,26 +16,6 @@ const VERDICT: Words =
 const STRUCK: Words = &["counts a node that etcd has struck off", "was told to go on from"];
 
 const GUARDS: &[(Bug, fn(), Words)] = &[
-    (
-        Bug::SkipFreeze,
-        advances::a_task_on_an_advance_survives_the_leader_that_never_committed_the_loan,
-        VERDICT,
-    ),
-    (
-        Bug::AdvanceUnsettled,
-        advances::a_write_that_has_not_committed_is_not_advanced,
-        &["does not fit its object"],
-    ),
-    (
-        Bug::AdvanceOnNewLine,
-        advances::nothing_is_advanced_on_a_line_that_the_next_leader_would_not_know_of,
-        &["its books cannot explain"],
-    ),
-    (
-        Bug::ForgetOrphans,
-        advances::a_backup_has_what_was_done_to_an_advance_whose_return_is_still_on_its_way,
-        &["\nBackup: "],
-    ),
     (
         Bug::KeepUnsettled,
         broken_drafts::a_slow_notice_of_a_keep_does_not_let_the_object_come_round_to_its_old_owner,
