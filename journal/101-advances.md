@@ -1,6 +1,6 @@
 # Advances: lending without waiting for the commit
 
-**Advances are built, and off by default:** `--advances true`. Most of this entry is the design, and what the `objects` [model](../docs/models.md#advances) made of it. [The end](#as-built) says how the runtime differs, and what it gains.
+**Advances have been [removed](bugs/advance-of-an-old-value.md).** This entry describes them as they were, with `--advances true`. Most of this entry is the design, and what the `objects` [model](../docs/models.md#advances) made of it. [The end](#as-built) says how the runtime differs, and what it gains.
 
 ## The problem
 
@@ -135,7 +135,7 @@ The lender's side is `leader/commit/lines.rs`, and the borrower's `state/books/a
 - An advance carries the value, and the letter that confirms it does not.
 - Taking one logs how far its sender had committed, so that `recover` sees what survivors lack.
 
-Seven planted bugs take out one rule each. Random seeds catch four of them, in 2 to 11 of 300, and [staged scenarios](../crates/sim/tests/scenarios/advances.rs) the others. The first thousand seeds found no wrong answer, and one cell that stayed frozen. That was
+Seven planted bugs take out one rule each. Random seeds catch four of them, in 2 to 11 of 300, and staged scenarios the others. The first thousand seeds found no wrong answer, and one cell that stayed frozen. That was
 a fault in resending letters, which had nothing to do with advances.
 
 **The gain.** Six machines, `peak`, 12,000 players, 20 s timed, in turn. About nine loans in ten were advanced.

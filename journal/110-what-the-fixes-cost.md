@@ -89,7 +89,8 @@ Measured once each, on a crowded machine:
 - A lead [does not go back to its place](bugs/handover-restarts-snapshot.md) while a snapshot is pulled from it.
 - A node is [not ready](bugs/ready-too-early.md) while it takes on a replica, so a load balancer must not go by `/readyz`.
 - A node that returns from off the roll, or a spare in its place, [gets its vote](bugs/death-and-reboot.md#what-it-cost) about 0.4 s later.
-- With advances, [a hail and its answer](bugs/hail-comes-late.md) are sent again every 150 ms until they get through.
+- `--advances` [has no effect](bugs/advance-of-an-old-value.md#what-it-cost). It took the median `bid` from 26 ms to 20 in one short run, and gained less than the noise in later ones. While builds are mixed, loans from an old leader that has it on are often made twice.
+- After a build with advances, [a hail and its answer](bugs/hail-comes-late.md) are sent again every 150 ms until they get through.
 - Logs that have [forked across terms](bugs/fork-across-terms.md) now wait for an operator too, where the later term used to win. Each entry is a byte or two longer, and a hello has one more mark. `recover` fails while two survivors report a fork with each other.
 - A replica with the last copy of [a forked log](bugs/resumed-leader-forks-its-log.md) is not erased when it loses its seat. Each entry is a few bytes longer, and a replica keeps up to 1.5 MB of marks for absent voters and those whose seats have moved, which also go into each checkpoint and snapshot, with the leader of each of their terms. A resumed leader that has been restarted waits for an operator if no other replica can name it.
 

@@ -43,7 +43,7 @@ Each costs time and no answer, except the first, which is an operator's order to
 one whose last entry did commit and was answered. To drop the entry would lose an acknowledged task in the second case, and tear the world if another cell had acted on it. So no rule is right in both,
 and we keep what we have. It needs a majority of disks lost for good, and `--accept-data-loss`.
 
-**With `--advances`, a cell that elects a leader just as a borrower is lost waits for that one.** [Entry 101](101-advances.md) shows that no timeout is safe, which is why advances are off by default.
+**With `--advances`, a cell that elects a leader just as a borrower is lost waits for that one.** [Entry 101](101-advances.md) shows that no timeout is safe, which is why advances were off by default. They have since been [removed](bugs/advance-of-an-old-value.md).
 `a_cell_that_elects_a_leader_just_as_its_borrower_is_lost_goes_on_when_that_is_back` stages the wait, and its end.
 
 **Without etcd, a cell whose majority has rebooted waits.** Only etcd knows that no other node holds a later commit: see [the roll](90-the-roll.md). `a_muster_waits_for_etcd_however_long_that_takes` stages it.

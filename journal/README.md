@@ -15,7 +15,7 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [04](04-restarts-are-new-members.md) A restarted replica is a new member
 - [90](90-the-roll.md) etcd says whom a muster must hear
 - [05](05-letters-and-hints.md) Between cells, only what changes a right is logged
-- [101](101-advances.md) Advances: lending without waiting for the commit
+- [101](101-advances.md) Advances: lending without waiting for the commit, since removed
 - [103](103-rooms.md) Rooms for the leader
 - [44](44-catching-up.md) A snapshot is worth nothing without the log behind it
 

@@ -6,7 +6,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 
 | bug | its test |
 |---|---|
-| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `a_leader_that_has_gone_back_advances_no_old_value`, `a_leader_that_has_gone_back_spoils_no_object_by_an_advance` |
+| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left), `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired`, `a_branch_is_kept_though_three_more_seats_move_while_its_replica_is_away` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [forgotten-muster](bugs/forgotten-muster.md#what-is-left-and-why-it-stays) | `identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence` |
@@ -15,7 +15,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [resumed-recording](bugs/resumed-recording.md) | `a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
-| [advance-numbered-twice](bugs/advance-numbered-twice.md) | `a_leader_that_has_gone_back_gives_no_advance_the_number_of_a_loan_that_it_has_forgotten` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |

@@ -6,7 +6,7 @@
 # keep their data in FOLDER. With --rebooted, a node that is not running first loses its note, as in a real loss of power.
 #
 # BINARY and ETCD are the programs, and LOGS is a folder for their logs, best on a disk that is not harmed.
-# INDEPENDENT_GRACE=3600 gives the game its features, and UNZONED_ADVANCES=true and the like reach the node.
+# INDEPENDENT_GRACE=3600 gives the game its features, and UNZONED_DRIFT_AFTER_MS=300 and the like reach the node.
 # No port has a lock, so use a closed network.
 set -euo pipefail
 IFS=, read -ra hosts <<<"${1:?give the hosts, such as a,b,c}"

@@ -23,6 +23,7 @@ so by reading it may be a loan with an object of up to 1 MiB.
 
 `a_leader_whose_hails_were_lost_for_seconds_goes_on_as_soon_as_one_could_get_through`, in the simulator, failed first. Its first form passed without the fix: the other cell had sent the frozen one nothing, so it did not doubt it, and the task waited.
 The seed passes, and is kept. `so_does_one_whose_hails_were_taken_and_whose_answers_were_lost` is the second case.
+Since advances were [removed](advance-of-an-old-value.md), `a_leader_that_inherits_a_line_waits_for_its_borrower_and_goes_on_as_soon_as_it_can` has both in their place.
 
 ## Attempts to break it
 

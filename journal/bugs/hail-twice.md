@@ -34,7 +34,7 @@ The letter `Hailed` has one more field, on the wire and in the log.
 
 ## Tests
 
-`sim/tests/scenarios/handovers.rs` has both forms. Both failed before the fix, and the review's own two pass. The model now has a leader that starts again in its term:
+Two scenarios had both forms, until advances were [removed](advance-of-an-old-value.md). `the_answer_to_an_earlier_hail_of_the_same_term_thaws_nobody` keeps the rule. Both failed before the fix, and the review's own two pass. The model now has a leader that starts again in its term:
 it is safe with the rule `answer-names-fence`, and without it a task reads an old value (`model/tests/models/advances/successor.rs`).
 The seeds from 300,000,000,000 lose or delay the word that ends a handover.
 

@@ -46,18 +46,7 @@ For a snapshot, nothing that we know of is left to try:
 
 ### Advances
 
-With `--advances true`, which is not the default, less is needed, and a fourth replica does not help. A leader commits a write, goes back, and advances the object's old value before it is refuted. The borrower answers a player from that,
-though both followers have the write. It needs an etcd that cannot tell, as above, and a borrower that no new leader has hailed yet.
-
-**It can also spoil the object.** The borrower returns its change as a delta, which the next leader applies to the newer value. In seed 790706208620, at 848d000, a list could then no longer be read. So it was in seed 790782405785, which `a_leader_that_has_gone_back_spoils_no_object_by_an_advance` replays. It is expected to fail.
-
-An advance is one machine's word that nothing else has committed, and the borrower has seen nothing of a commit that stayed in the lender's cell. To have a follower vouch for it takes the round trip that an advance exists to save.
-
-No cure is possible short of that. Take the leader's snapshot just before the borrower asks. In one run nothing fails. In the other the borrower's machine is paused with its clocks, while the leader commits a write and goes back with its own.
-From then on both machines are the same in the two runs, clocks included, and only the followers differ. If the borrower answers in the first before a follower's word has reached it, it does so in the second.
-
-So the cure is to leave advances off. A limit on the time since the leader's last commit cannot tell those runs apart. The leader cannot apply it, since its clocks go back with it. The borrower could, and would catch a snapshot that is older than the limit
-if its own clock has run on and agrees with the leader's. That narrowing was not built. `a_leader_that_has_gone_back_advances_no_old_value` is expected to fail.
+With `--advances true` less was needed, and a fourth replica did not help. That is fixed: see [advance-of-an-old-value](advance-of-an-old-value.md).
 
 ## What it cost
 

@@ -44,7 +44,7 @@ Somebody who did not write the fix went through every counter and every source o
 | A leader's seed | A replica that went back, caught up and led again gave handlers the very numbers from `tx.rng()` that committed tasks had had | A new lineage reseeds the replica's dice, which also draw its identities and its musters' nonces | `a_replica_that_has_gone_back_and_leads_again_gives_handlers_other_random_numbers` |
 | A gateway's postmarks | A cell dropped all that the gateway sent, until it had sent as many packets again or the cell had a new leader. A task there had no answer after 20 s | After 1.5 s of silence a gateway takes another name towards that cell, and again whenever the silence has doubled | `a_cell_hears_a_gateway_that_has_gone_back_however_many_packets_it_has_forgotten` |
 | The ticket of a watch, on an idle connection that outlasts the return | The leave to watch one object was taken for another's | Tickets skip by the clock, as rounds do | `a_gateway_that_has_gone_back_takes_no_verdict_on_a_forgotten_ask_for_one_on_a_new_watch` |
-| A letter's number, in an advance | A player was answered from an old value | None: see [memory-goes-back](memory-goes-back.md#advances) | It is expected to fail |
+| A letter's number, in an advance | A player was answered from an old value | Advances are [removed](advance-of-an-old-value.md) | `a_leader_that_has_gone_back_advances_no_old_value` |
 
 A lineage now also depends on the nanosecond at which it is drawn, for a machine that goes back to one snapshot twice. That has no test. A leader keeps about 40 bytes for each name of a gateway, until its term ends.
 

@@ -25,7 +25,7 @@ pub struct Recording {
     /// A node that is not heard until then, and whether the asks still reach it.
     unheard: Option<(NodeId, Micros, bool)>,
     /// What a machine admitted, and forgot when it went back. If that was brief, and nobody asked meanwhile, nobody can know of it.
-    pub forgotten: Option<(NodeId, std::ops::Range<Micros>)>,
+    forgotten: Option<(NodeId, std::ops::Range<Micros>)>,
 }
 
 impl Recording {
@@ -71,6 +71,11 @@ impl Recording {
 }
 
 impl World {
+    /// Tells the recording's check that this node is about to forget what it has admitted since then.
+    pub fn note_going_back(&mut self, node: NodeId, since: Micros) {
+        self.recording.forgotten = Some((node, since..self.now()));
+    }
+
     /// The trace is sorted, and holds only what was sent, once, in each session's order. It holds every task
     /// that was answered, unless a hole is reported at a node and time at which it was sent.
     pub(crate) fn check_recording(&mut self) {

@@ -58,7 +58,7 @@ impl World {
             return self.cluster.apply(Fault::Resume(id));
         }
         self.cluster.env.coverage.count("sim_processes_resumed");
-        self.recording.forgotten = Some((id, since - MS..self.now()));
+        self.note_going_back(id, since - MS);
         self.cluster.go_back_with_process(id, &mut twin.cluster);
 
         // Its links to the others may take longer to come back than its players.
