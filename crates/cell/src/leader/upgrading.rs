@@ -11,7 +11,7 @@ use crate::packet::{Body, CellMessage, Input, LeaderNews, Message};
 use crate::state::books::{Books, Effect, Letter, LetterNo, Note, Op, Stamp, Tenure};
 use crate::state::flatten::Rerun;
 use crate::state::overlay::Change;
-use crate::wire::mail::{Advance, Cargo, Mail, Parcel, Unnumbered};
+use crate::wire::mail::{Advance, Cargo, Hint, Mail, Parcel, Unnumbered};
 use crate::{CellId, Config, NodeId};
 
 /// The lender has opened a line. Its `Lend` of [`x`], which would have been letter 2, has not committed.
@@ -135,9 +135,20 @@ fn mail(from: CellId, parcels: Vec<Parcel>, unnumbered: Vec<Unnumbered>) -> Inpu
     Input::Mail(postmark, Mail { from, load, dateline, taken, parcels, unnumbered })
 }
 
-fn advance() -> Input {
-    let cargo = Cargo { value: Some("old".into()), uses_per_s: 0.0, keep: true, attended: false };
-    mail(A, Vec::new(), vec![Unnumbered::Advance(Advance { key: x(), loan: LetterNo(2), cargo })])
+fn advance(number: u64, keep: bool) -> Input {
+    let cargo = Cargo { value: Some("old".into()), uses_per_s: 0.0, keep, attended: false };
+    mail(A, Vec::new(), vec![Unnumbered::Advance(Advance { key: x(), loan: LetterNo(number), cargo })])
+}
+
+/// Gives the borrower the letter of a loan of [`x`]. Returns whether it asks for that to be sent again.
+fn lend(borrower: &mut Heir, number: u64, value: Option<&'static str>) -> bool {
+    let cargo =
+        value.map(|it| Cargo { value: Some(it.into()), uses_per_s: 0.0, keep: false, attended: false });
+    let letter = Letter::Loan { key: x(), keepable: true, stamp: Stamp(1) };
+    let loan = mail(A, vec![Parcel { number: LetterNo(number), letter, cargo }], Vec::new());
+    borrower.leader.handle_input(&mut borrower.cx, loan);
+    let is_gap = |it: &Unnumbered| matches!(it, Unnumbered::Hint(Hint::Gap));
+    borrower.step(A).iter().any(|it| matches!(it, Input::Mail(_, mail) if mail.unnumbered.iter().any(is_gap)))
 }
 
 /// The bytes were written by 9a756a12.
@@ -149,7 +160,7 @@ fn these_tests_use_the_very_bytes_of_a_build_with_advances() {
         hex(&entry(&borrowers_log())),
         hex(&checkpoint(A, &lenders_log())),
         hex(&checkpoint(B, &borrowers_log())),
-        hex(&postcard::to_stdvec(&advance()).unwrap()),
+        hex(&postcard::to_stdvec(&advance(2, true)).unwrap()),
     ];
     let theirs = [
         "060006782f7e302e3100036f6c6412010107010a0101130101",
@@ -219,13 +230,30 @@ fn a_backup_has_what_was_done_to_an_advance_that_its_lender_never_logged() {
 #[test]
 fn an_advance_from_an_earlier_build_is_dropped_and_its_loan_goes_back_unused() {
     let mut borrower = Heir::of(B, &borrowers_log()[..1]);
-    borrower.leader.handle_input(&mut borrower.cx, advance());
+    borrower.leader.handle_input(&mut borrower.cx, advance(2, false));
     assert!(matches!(borrower.leader.objects.tenure(&x()), Tenure::Elsewhere { .. }));
 
-    let letter = Letter::Loan { key: x(), keepable: true, stamp: Stamp(1) };
-    let loan = mail(A, vec![Parcel { number: LetterNo(2), letter, cargo: None }], Vec::new());
-    borrower.leader.handle_input(&mut borrower.cx, loan);
-    borrower.step(A);
+    assert!(!lend(&mut borrower, 2, None));
     let last = borrower.cx.committed_books.channel(A).unwrap().unacknowledged().next_back().unwrap().1;
     assert_eq!(*last, Letter::Return { key: x(), loan: LetterNo(2), changes: Vec::new(), uses: 0 });
+}
+
+#[test]
+fn the_letter_of_an_object_that_is_advanced_again_is_asked_for_again_but_only_once() {
+    let mut borrower = Heir::of(B, &borrowers_log()[..1]);
+    for (number, asks_again) in [(2, false), (3, true)] {
+        borrower.leader.handle_input(&mut borrower.cx, advance(number, false));
+        assert_eq!(lend(&mut borrower, number, None), asks_again);
+    }
+    assert!(!lend(&mut borrower, 3, None));
+    assert_eq!(borrower.cx.committed_books.taken_from(A), LetterNo(3));
+}
+
+#[test]
+fn a_gift_that_an_earlier_build_has_advanced_is_kept_with_the_value_of_its_letter() {
+    let mut borrower = Heir::of(B, &borrowers_log()[..1]);
+    borrower.leader.handle_input(&mut borrower.cx, advance(2, true));
+    assert!(lend(&mut borrower, 2, None));
+    assert!(!lend(&mut borrower, 2, Some("new")));
+    assert_eq!(borrower.changes, [written()]);
 }
