@@ -215,6 +215,34 @@ pub enum Rule {
     CountTheEnrolledMachine,
     /// A leader that a muster did without takes up its roster only when it no longer leads.
     StepDownFirst,
+    /// On a doubted roll, each seat for which a log that is short of voters has no member counts as a blank disk.
+    CountTheStrangers,
+
+    /// A muster refuses if more than half as many of etcd's holders as there are seats have empty disks.
+    CountTheHolders,
+    /// A leader promotes only a learner that its copy of the wish names as a holder.
+    PromoteHolders,
+    /// It promotes nobody while that copy is doubted.
+    PromoteAfterDoubt,
+    /// Nor while that copy is older than the roll in its log.
+    PromoteOnCurrentWish,
+    /// A voter that a muster has made helps to commit nothing until its copy of the wish names it as a holder.
+    AwaitTheListing,
+    /// It waits as well while that copy is older than the muster.
+    AwaitACurrentWish,
+    /// On a doubted roll, a holder counts only if it is a voter in the best log.
+    DoubtTheHolders,
+    /// The end of a doubt keeps only the leader's voters as holders.
+    SiftTheHolders,
+
+    /// A muster with a stand-in relies on a node that has a voter of its present lineage only if that node vouches.
+    VotersVouch,
+    /// One replica at least must vouch in such a muster.
+    SomebodyVouches,
+    /// So must one in a muster that has an emptied disk, no majority with data, and a seat that it does not hear.
+    VouchForTheRoll,
+    /// A replica begins to vouch only when it has its leader's newest membership.
+    VouchWithTheRoll,
 }
 
 /// The rules that are in force.

@@ -54,8 +54,12 @@ pub enum PlannerStep {
         nodes: Nodes,
         report: Log,
     },
-    /// etcd has lost its data, and gets this edition back.
-    PutBack(Edition),
+    /// etcd has lost its data, and gets this edition back, as it was before these became holders.
+    PutBack(Edition, Nodes),
+    /// It goes back to this edition, and nobody notices.
+    Restore(Edition),
+    /// This node says that it has data.
+    List(NodeId),
     /// These are named in the best log, and are not on a doubted roll.
     Object(Nodes),
     /// A leader's report ends the doubt.
@@ -89,6 +93,8 @@ pub enum Fault {
     Reboot,
     /// The log ends here.
     Damage(Log),
+    /// The same, but the folder has gone back with its note, and so keeps its lineage.
+    Rewind(Log),
     /// It is drained, and an empty machine takes its name.
     Replace,
     /// It obeys this edition's order to erase its replica.
@@ -141,7 +147,14 @@ impl fmt::Display for PlannerStep {
             PlannerStep::Strike { nodes, report } => {
                 write!(f, "the planner strikes {nodes}, on a report of {report}")
             }
-            PlannerStep::PutBack(edition) => write!(f, "etcd is wiped, and edition {edition} is put back"),
+            PlannerStep::PutBack(edition, Nodes::NONE) => {
+                write!(f, "etcd is wiped, and edition {edition} is put back")
+            }
+            PlannerStep::PutBack(edition, unlisted) => {
+                write!(f, "etcd is wiped, and edition {edition} is put back, from before {unlisted} had data")
+            }
+            PlannerStep::Restore(edition) => write!(f, "etcd is restored to edition {edition} in silence"),
+            PlannerStep::List(node) => write!(f, "the planner lists {node} as a holder"),
             PlannerStep::Object(nodes) => write!(f, "the planner adds {nodes} to the roll, on an objection"),
             PlannerStep::Notice(node) => write!(f, "the planner sees {node} on its other machine"),
             PlannerStep::Confirm(report) => write!(f, "the planner takes the roll from a report of {report}"),
@@ -176,6 +189,7 @@ impl fmt::Display for Fault {
             Fault::Reboot => write!(f, "reboots"),
             Fault::Damage(Log::EMPTY) => write!(f, "gets an empty disk"),
             Fault::Damage(log) => write!(f, "gets an old disk, which ends at {log}"),
+            Fault::Rewind(log) => write!(f, "goes back to {log}, and keeps its lineage"),
             Fault::Move(Log::EMPTY) => write!(f, "moves to another machine, with an empty disk"),
             Fault::Move(log) => write!(f, "moves to another machine, with a disk that ends at {log}"),
             Fault::GoBack => write!(f, "goes back to the machine that it left"),

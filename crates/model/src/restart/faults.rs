@@ -25,6 +25,10 @@ pub fn offer(model: &Restart, world: &World, id: NodeId, offer: &mut impl FnMut(
     } else {
         size.strays
     };
+    let may_be_emptied = model.extras.holders
+        && world.wish().roll.has(id)
+        && world.spent.disk_faults < size.disk_faults
+        && world.blank().covers(world.damaged - id);
     let may_switch = may_be_damaged && world.spent.switches < model.extras.switches;
     if may_switch && world.twin.is_some_and(|twin| twin.id == id) {
         offer(Fault::GoBack);
@@ -44,6 +48,10 @@ pub fn offer(model: &Restart, world: &World, id: NodeId, offer: &mut impl FnMut(
         };
         offer(Fault::Damage(Log::EMPTY));
         world.logs.all().filter(is_older).for_each(|log| offer(Fault::Damage(log)));
+        let rewound = world.logs.all().filter(is_older).filter(|_| model.extras.vigil);
+        rewound.for_each(|log| offer(Fault::Rewind(log)));
+    } else if may_be_emptied {
+        offer(Fault::Damage(Log::EMPTY));
     }
     if size.strays && world.wish().dismissed.has(id) {
         offer(Fault::Replace);
@@ -67,13 +75,16 @@ pub fn take(model: &Restart, world: &mut World, id: NodeId, fault: Fault) {
     if !matches!((fault, world[id].role), (Fault::Move(_) | Fault::GoBack, Role::Leader)) {
         world[id].role = Role::Follower;
     }
-    if matches!(fault, Fault::Damage(_) | Fault::Move(_) | Fault::GoBack) && world.wish().roll.has(id) {
+    world.vouchers = world.vouchers - id;
+    let is_damage = matches!(fault, Fault::Damage(_) | Fault::Rewind(_) | Fault::Move(_) | Fault::GoBack);
+    if is_damage && world.wish().roll.has(id) {
         world.spent.disk_faults += 1;
         world.damaged = world.damaged | id;
+        world.has_lost_a_majority |= 2 * world.damaged.len() >= model.size.replicas;
     }
     if matches!(fault, Fault::Reboot | Fault::Damage(_) | Fault::Replace) {
         world.trusted = world.trusted - id;
-        for it in world.all_memberships().filter(|it| model.extras.wipe && it.members().has(id)) {
+        for it in world.all_memberships().filter(|it| model.knows_lineages() && it.members().has(id)) {
             it.unproved = it.unproved | id;
         }
     }
@@ -88,7 +99,8 @@ pub fn take(model: &Restart, world: &mut World, id: NodeId, fault: Fault) {
         Fault::Restart if model.has(Rule::SyncFloor) => {}
         Fault::Restart => world[id].floor = Log::EMPTY,
         Fault::Reboot => world.drop_identity(id),
-        Fault::Damage(log) => {
+        // A folder that has gone back keeps its id too. What that does to Raft is for the model of witnesses.
+        Fault::Damage(log) | Fault::Rewind(log) => {
             world[id] = Node { term: world.logs[log].term, log, ..Node::default() };
             if model.has(Rule::Proof) || log == Log::EMPTY {
                 world.drop_identity(id);

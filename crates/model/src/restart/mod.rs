@@ -7,6 +7,7 @@
 mod action;
 mod faults;
 mod guess;
+mod holders;
 mod logs;
 mod muster;
 mod nodes;
@@ -14,6 +15,7 @@ mod planner;
 mod raft;
 mod roster;
 mod trust;
+mod vigil;
 mod world;
 
 use action::Action;
@@ -29,6 +31,7 @@ use crate::rules::{Rule, Rules};
 pub const NOT_LOST: &str = "every acknowledged entry is on a disk, and in every later leader's log";
 /// A leader makes one entry at each index, so no two entries have the same term and index.
 pub const ONE_LEADER: &str = "no term has two leaders";
+pub const NO_FALSE_ALARM: &str = "a cell stops for its empty disks only if half of them have been lost";
 
 /// How many of each an execution may have.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -107,6 +110,16 @@ pub struct Extras {
     /// Times that one node changes machines. The second has any earlier log, and the one that it leaves keeps its id.
     #[arg(long, default_value_t = 0)]
     pub switches: u8,
+    /// etcd lists who has had data. A majority of the disks may be damaged if all of those are empty, and the cell must
+    /// then stop or lose nothing.
+    #[arg(long, requires = "newcomers")]
+    pub holders: bool,
+    /// Replicas keep the vigil. A damaged folder may go back with its note, so that etcd still trusts it.
+    #[arg(long, requires_all = ["stand_ins", "holders"])]
+    pub vigil: bool,
+    /// etcd may go back to any earlier wish once, and nobody notices.
+    #[arg(long, requires = "vigil", conflicts_with = "wipe")]
+    pub restore: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -126,6 +139,8 @@ impl Restart {
     pub fn with(self, extras: Extras) -> Restart {
         let mut model = Restart { extras, ..self };
         model.start.trusted = if extras.stand_ins { Nodes::first(model.size.replicas) } else { Nodes::NONE };
+        model.start.wishes[0].holders = if extras.holders { model.start.wish().seats } else { Nodes::NONE };
+        vigil::keep(&model.clone(), &mut model.start);
         model
     }
 
@@ -146,6 +161,11 @@ impl Restart {
     /// The fence only withholds steps, so what holds without it holds with it. It is put up where ids outlive a muster.
     fn is_fenced(&self) -> bool {
         self.has(Rule::Fence) && (self.extras.stand_ins || self.extras.switches > 0)
+    }
+
+    /// Whether any rule asks under which lineage a member has joined.
+    fn knows_lineages(&self) -> bool {
+        self.extras.wipe || self.extras.vigil
     }
 
     fn nodes(&self) -> Nodes {
@@ -186,16 +206,24 @@ impl Model for Restart {
         muster::tidy(self, &mut next);
         faults::heal(&mut next);
         trust::vouch(self, &mut next);
+        vigil::keep(self, &mut next);
         (next != *world).then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![
             Property::always(NOT_LOST, |_, world: &World| {
-                !world.led_without_acknowledged && !world.holders(world.acknowledged).is_empty()
+                let is_on_a_disk = !world.holders(world.acknowledged).is_empty();
+                !world.led_without_acknowledged && (is_on_a_disk || world.has_lost_a_majority)
             }),
             Property::always(ONE_LEADER, |_, world: &World| !world.reused_a_term),
         ];
+        // A stray is no fault, but may be a holder.
+        if self.extras.holders && !self.size.strays {
+            properties.push(Property::always(NO_FALSE_ALARM, |model, world| {
+                !holders::is_false_alarm(model, world)
+            }));
+        }
         // What an opening has used up cannot be expected of the rest.
         let (Size { musters, disk_faults, .. }, spent) = (self.size, self.start.spent);
         let (elections, proposals) =
@@ -232,7 +260,7 @@ impl Model for Restart {
         });
         let Extras { kept_ids, swaps, wipe, stand_ins, .. } = self.extras;
         reachable(
-            kept_ids && !stand_ins && elections > 0,
+            kept_ids && !stand_ins && !self.extras.holders && elections > 0,
             "a voter that a muster did without is elected",
             |_, world| {
                 let leads = |node| world[node].role == Role::Leader && world.has_committed(world[node].log);
@@ -251,6 +279,11 @@ impl Model for Restart {
         reachable(wipe && musters > 0, "a muster is held on a wish that was put back", |_, world| {
             world.wish().doubted && world.musters.iter().any(|it| matches!(it, Muster::Founded { roster, .. } if roster.edition == world.wish().edition))
         });
+        reachable(
+            self.extras.holders && disk_faults > 1,
+            "a cell stops for its empty disks",
+            |model, world| holders::are_emptied(model, world, world.wish().roll),
+        );
         reachable(stand_ins, "a muster does without a node on the roll", |_, world| {
             let does_without = |roster: &logs::Membership, nonce| {
                 (roster.alive & roster.roll).iter().any(|node| world[node].roster < Some(nonce))

@@ -11,7 +11,7 @@ use super::action::MusterStep;
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Muster, Nonce, Role, Round, Wish, World};
-use super::{Restart, roster, trust};
+use super::{Restart, holders, roster, trust, vigil};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep)) {
@@ -19,10 +19,13 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep))
         let (nonce, wish) = (world.musters.len() as Nonce, world.wish());
         if !model.size.slow_musters {
             let mut offer_whole = |heard: Nodes| {
+                if holders::are_emptied(model, world, heard) || vigil::suspects_etcd(model, world, heard) {
+                    return;
+                }
                 let missed = heard.subsets().filter(|it| it.len() <= u8::from(model.extras.newcomers));
                 missed.for_each(|missed_by| offer(MusterStep::Whole { heard, missed_by, nonce }));
             };
-            if unheard(model, world).is_empty() && !may_have_forgotten_a_move(model, world) {
+            if may_believe_the_roll(model, world) {
                 offer_whole(wish.roll);
             }
             let suffices = |&heard: &Nodes| trust::suffices(model, world, wish.roll, heard, world.trusted);
@@ -100,9 +103,13 @@ pub fn take(model: &Restart, world: &mut World, step: MusterStep) {
     }
 }
 
+pub fn may_believe_the_roll(model: &Restart, world: &World) -> bool {
+    unheard(model, world).is_empty() && !may_have_forgotten_a_move(model, world)
+}
+
 /// Those of the best log on the roll, if that is doubted. If the last has committed, its replica may have forgotten the
 /// one before.
-fn doubted_memberships(world: &World) -> impl Iterator<Item = Membership> {
+pub fn doubted_memberships(world: &World) -> impl Iterator<Item = Membership> {
     let wish = world.wish();
     let best = wish.roll.iter().max_by_key(|&node| world.logs.rank(world[node].log));
     best.filter(|_| wish.doubted).into_iter().flat_map(move |best| {
@@ -125,12 +132,20 @@ fn may_have_forgotten_a_move(model: &Restart, world: &World) -> bool {
         let doubtful = (it.voters | it.outgoing) - (it.alive & it.roll);
         let unproved = if model.has(Rule::ProveByIdentity) { it.unproved | doubtful } else { it.unproved };
         let old = |voters: Nodes| ((voters - blank) & unproved).len().min((model.size.replicas - 1) / 2);
-        let could =
-            |voters: Nodes| voters.is_empty() || (voters & blank).len() + old(voters) >= voters.majority();
+        let could = |voters: Nodes, strangers: u8| {
+            voters.is_empty()
+                || 2 * (strangers + (voters & blank).len() + old(voters)) > voters.len() + strangers
+        };
         let has_blank = |nodes: Nodes| !(nodes & blank).is_empty();
         let mustered = it.members() & it.roll;
-        has_blank(it.voters | it.outgoing) && could(it.voters) && could(it.outgoing)
-            || has_blank(mustered) && could(mustered) && model.has(Rule::CountTheLearners)
+        // Only a muster with a stand-in can give a vote to a node that no log names.
+        let is_short = it.voters.len() < model.size.replicas
+            && model.extras.stand_ins
+            && model.has(Rule::CountTheStrangers);
+        let strangers = if is_short { model.size.replicas.saturating_sub(mustered.len()) } else { 0 };
+        let is_suspect = has_blank(mustered) || strangers > 0 && !unproved.is_empty();
+        has_blank(it.voters | it.outgoing) && could(it.voters, 0) && could(it.outgoing, 0)
+            || is_suspect && could(mustered, strangers) && model.has(Rule::CountTheLearners)
     })
 }
 
@@ -223,6 +238,10 @@ fn found(model: &Restart, world: &mut World, adopters: Nodes, nonce: Nonce) {
         if model.size.erasures {
             node.admitted = edition;
         }
+    }
+    // An order to erase names an id, and all who have reported have new ones. Only a count of empty disks can tell.
+    for id in (reported - adopters).iter().filter(|_| model.size.erasures && model.extras.holders) {
+        world[id].admitted = edition;
     }
     let roll = if model.extras.stand_ins { called } else { reported };
     let roster = Membership { roll, edition, mustered: world.wish().mustered, ..votes };

@@ -1,10 +1,10 @@
 //! The planner, which alone edits etcd's wish. It may move any seat, and lose sight of any node, at any time.
 
 use super::action::PlannerStep;
-use super::logs::Log;
+use super::logs::{Edition, Log};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Wish, World};
-use super::{Restart, muster, trust};
+use super::{Restart, holders, muster, trust};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(PlannerStep)) {
@@ -24,8 +24,16 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(PlannerStep)
     wish.away.iter().for_each(|node| offer(PlannerStep::Return(node)));
 
     if model.extras.wipe && !world.spent.wiped {
-        world.wishes.iter().for_each(|copy| offer(PlannerStep::PutBack(copy.edition)));
+        let mut listed = world.wishes[0].holders;
+        for copy in world.wishes {
+            let new = copy.holders - std::mem::replace(&mut listed, copy.holders);
+            new.subsets().for_each(|unlisted| offer(PlannerStep::PutBack(copy.edition, unlisted)));
+        }
     }
+    if model.extras.restore && !world.spent.wiped {
+        world.wishes.iter().for_each(|copy| offer(PlannerStep::Restore(copy.edition)));
+    }
+    holders::unlisted(model, world).iter().for_each(|node| offer(PlannerStep::List(node)));
     if let Some(twin) = world.twin.filter(|twin| model.extras.stand_ins && !twin.has_been_seen) {
         offer(PlannerStep::Notice(twin.id));
     }
@@ -81,11 +89,14 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
             world.damaged = world.damaged - nodes;
             raises_edition = model.has(Rule::StrikeRaisesEdition);
         }
-        PlannerStep::PutBack(edition) => {
-            world.spent.wiped = true;
+        PlannerStep::List(node) => return holders::list(model, world, node),
+        PlannerStep::Restore(edition) => return restore(world, edition),
+        PlannerStep::PutBack(edition, unlisted) => {
+            (world.spent.wiped, world.vouchers) = (true, Nodes::NONE);
             let copy = *world.wishes.iter().rfind(|copy| copy.edition == edition).expect("it was offered");
             let away = if model.has(Rule::DoubtTheRoll) { Nodes::NONE } else { copy.away };
-            wish = Wish { edition: wish.edition, away, doubted: true, ..copy };
+            wish =
+                Wish { edition: wish.edition, away, doubted: true, holders: copy.holders - unlisted, ..copy };
             // It is a leader that gives the order to erase, and never to a node that its membership names.
             if model.size.erasures {
                 let (_, it) = world.logs.changes(world.acknowledged).next().expect("the first entry has one");
@@ -96,8 +107,15 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
         PlannerStep::Notice(_) => trust::notice(world, &mut wish),
         PlannerStep::Object(nodes) => wish.roll = wish.roll | nodes,
         PlannerStep::Confirm(report) => {
-            (wish.roll, wish.doubted) = (world.logs[report].change.expect("it was offered").roll, false);
-            if world.twin.is_some() && model.is_fenced() && model.has(Rule::FenceAfterDoubt) {
+            let confirmed = world.logs[report].change.expect("it was offered");
+            (wish.roll, wish.doubted) = (confirmed.roll, false);
+            if model.has(Rule::SiftTheHolders) {
+                wish.holders = wish.holders & (confirmed.voters | confirmed.outgoing);
+            }
+            if (world.twin.is_some() || model.extras.holders)
+                && model.is_fenced()
+                && model.has(Rule::FenceAfterDoubt)
+            {
                 wish.mustered = wish.edition;
             }
         }
@@ -107,5 +125,15 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
     wish.roll = wish.roll | new;
     wish.dismissed = wish.dismissed - wish.roll;
     wish.edition += u8::from(raises_edition);
+    wish.holders = wish.holders & wish.needs();
     world.wishes.push(wish);
+}
+
+/// No later copy is left, since a node that had one would notice. The editions are given out again.
+fn restore(world: &mut World, edition: Edition) {
+    let kept = world.wishes.iter().take_while(|copy| copy.edition <= edition).count();
+    let enrolled = world.wishes.drain(kept..).fold(Nodes::NONE, |all, copy| all | copy.enrolled());
+    let wish = world.wish();
+    (world.spent.wiped, world.vouchers) = (true, Nodes::NONE);
+    (world.forgotten, world.trusted) = (enrolled - wish.enrolled(), world.trusted & wish.roll);
 }

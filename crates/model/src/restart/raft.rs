@@ -8,7 +8,7 @@ use super::action::RaftStep;
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Role, World};
-use super::{Restart, trust};
+use super::{Restart, holders, trust};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(RaftStep)) {
@@ -55,7 +55,7 @@ pub fn take(model: &Restart, world: &mut World, step: RaftStep) {
                 }),
             );
         }
-        RaftStep::Acknowledge { follower, entry } => acknowledge(world, follower, entry),
+        RaftStep::Acknowledge { follower, entry } => acknowledge(model, world, follower, entry),
     }
 }
 
@@ -153,7 +153,9 @@ fn elect(world: &mut World, candidate: NodeId, voters: Nodes) {
     let log = world[candidate].log;
     world.spent.elections += 1;
     world.led_without_acknowledged |= !world.logs.holds(log, world.acknowledged);
-    world.reused_a_term |= world.logs.all().any(|entry| world.logs[entry].term == term);
+    // A term in which nothing has committed may be known only to the disks that were lost.
+    world.reused_a_term |=
+        !world.has_lost_a_majority && world.logs.all().any(|entry| world.logs[entry].term == term);
     for node in (voters | candidate).iter() {
         (world[node].term, world[node].role) = (term, Role::Follower);
     }
@@ -167,12 +169,8 @@ fn elect(world: &mut World, candidate: NodeId, voters: Nodes) {
 /// take any node for silent.
 fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut impl FnMut(RaftStep)) {
     let log = world[leader].log;
-    let is_in_office = world
-        .logs
-        .entries(log)
-        .any(|at| world.logs[at].term == world[leader].term && world.has_committed(at));
     let (made_at, old) = world.memberships(leader, log).next().expect("a leader is a voter");
-    if !is_in_office || !world.has_committed(made_at) {
+    if !world.is_in_office(leader) || !world.has_committed(made_at) {
         return;
     }
     let entry = world.logs.next();
@@ -211,6 +209,13 @@ fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut
             if !(leaving & old.alive & copy.seats).is_empty() || !(copy.seats | old.roll).covers(joining) {
                 continue;
             }
+            // A leader whose own copy is older than its log leaves the roll as it is.
+            let older =
+                world.wishes.iter().filter(|it| it.edition < old.edition && copy.edition == old.edition);
+            let mut own = older.filter(|_| !model.has(Rule::PromoteOnCurrentWish)).chain([copy]);
+            if !own.any(|it| holders::may_promote(model, it, joining)) {
+                continue;
+            }
             let is_joint = !leaving.is_empty() && !joining.is_empty() && model.has(Rule::BothMajorities);
             let outgoing = if is_joint { old.voters } else { Nodes::NONE };
             let certain = copy.enrolled() | itself;
@@ -243,7 +248,9 @@ fn may_receive(model: &Restart, world: &World, follower: NodeId, entry: Log) -> 
         return false;
     }
     let is_voter = world.logs.changes(entry).take(2).any(|(_, it)| it.alive.has(follower));
-    let catches_up = |leader: NodeId| world.damaged.has(follower) && world[leader].log == entry;
+    // Where it matters whether a disk is empty, a deposed leader must not fill one. It could not have named a learner.
+    let catches_up =
+        |leader: NodeId| world.damaged.has(follower) && world[leader].log == entry && !model.extras.holders;
     let is_named =
         |leader| world.committed_membership(leader).is_some_and(|(_, it)| it.learners.has(follower));
     let is_addressed = is_voter
@@ -255,18 +262,27 @@ fn may_receive(model: &Restart, world: &World, follower: NodeId, entry: Log) -> 
         let mut voting = in_force(model, world, sender, entry).filter(|it| it.alive.has(follower)).peekable();
         voting.peek().is_some() && voting.all(|it| trust::barred(model, world, &it, &newest).has(follower))
     };
+    // An emptied disk that has got only some entries back is an old one, and a majority of those cannot be noticed.
+    let would_be_old = world.has_lost_a_majority
+        && world.damaged.has(follower)
+        && !world.logs.holds(entry, world.acknowledged);
     is_addressed
+        && !would_be_old
+        && !leader.is_some_and(|leader| holders::is_unrecorded(model, world, leader))
         && !(world.twin.is_some() && is_barred())
         && (!model.has(Rule::AskOnlyTheRoll) || asked().has(follower))
 }
 
-fn acknowledge(world: &mut World, follower: NodeId, entry: Log) {
+fn acknowledge(model: &Restart, world: &mut World, follower: NodeId, entry: Log) {
     let term = world.logs[entry].term;
     if !world.logs.holds(world[follower].log, entry) {
         world[follower].log = entry;
     }
     (world[follower].term, world[follower].role) = (term, Role::Follower);
     let Some(leader) = world.leader_of(term) else { return };
+    if holders::is_unrecorded(model, world, follower) {
+        return;
+    }
     let sent = world.logs;
     for at in sent.entries(entry).take_while(|&at| sent[at].term == term) {
         if world.memberships(leader, at).take(2).any(|(_, it)| it.alive.has(follower)) {

@@ -39,7 +39,8 @@ pub fn as_the_runtime_chooses(model: &Restart, world: &World, heard: Nodes, adop
     }
     let alive = (casting & adopters) | (kept & voters & former.alive);
     let vacant = voters - casting - kept;
-    let unproved = if model.extras.wipe { vacant | (kept & voters & former.unproved) } else { Nodes::NONE };
+    let unproved =
+        if model.knows_lineages() { vacant | (kept & voters & former.unproved) } else { Nodes::NONE };
     Membership { voters, alive, vacant, unproved, ..Membership::default() }
 }
 

@@ -3,10 +3,10 @@
 //! etcd notes a node's lineage when it comes onto the roll, and when it has caught up and votes. A fault that draws a
 //! new lineage ends the trust. The model trusts as early as the runtime ever could.
 
-use super::Restart;
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Machine, Wish, World};
+use super::{Restart, vigil};
 use crate::rules::Rule;
 
 pub fn vouch(model: &Restart, world: &mut World) {
@@ -73,7 +73,9 @@ pub fn suffices(model: &Restart, world: &World, roll: Nodes, heard: Nodes, trust
     let known = if memberships().next().is_some_and(|(at, _)| world.has_committed(at)) { 1 } else { 2 };
     let named = memberships().take(known).filter(|_| model.has(Rule::NoForeignVoter));
     let foreign = named.fold(Nodes::NONE, |all, (_, it)| all | (it.foreign & it.roll));
-    let sound = if model.has(Rule::HearTheTrusted) { (heard & trusted) - foreign } else { heard };
+    let doubtful =
+        memberships().take(known).fold(foreign, |all, (_, it)| all | vigil::doubtful(model, world, &it));
+    let sound = if model.has(Rule::HearTheTrusted) { (heard & trusted) - doubtful } else { heard };
     let absent = |it: Membership| (it.voters | it.outgoing) - it.vacant - heard;
     let ends_the_group = memberships().take(known).all(|(_, it)| match model.has(Rule::EndTheGroupBefore) {
         true => absent(it).len() < majority,
@@ -82,6 +84,7 @@ pub fn suffices(model: &Restart, world: &World, roll: Nodes, heard: Nodes, trust
     model.extras.stand_ins
         && (ends_the_group || !model.has(Rule::EndTheGroup))
         && !world.wish().doubted
+        && vigil::allows_a_stand_in(model, world, heard)
         && heard.len() >= majority
         && (roll - sound).len() < majority
 }

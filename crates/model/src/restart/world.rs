@@ -55,6 +55,8 @@ pub struct Wish {
     pub mustered: Edition,
     /// The node that has two machines was enrolled on this one.
     pub machine: Option<Machine>,
+    /// Only with `--holders`: the nodes that have been seen to have data.
+    pub holders: Nodes,
     /// For the old guesses only: the membership that the seats were planned from.
     pub since: Log,
 }
@@ -62,6 +64,11 @@ pub struct Wish {
 impl Wish {
     pub fn enrolled(&self) -> Nodes {
         (self.seats | self.leaving) - self.away
+    }
+
+    /// The nodes that are to run a replica.
+    pub fn needs(&self) -> Nodes {
+        self.seats | self.leaving | self.roll
     }
 }
 
@@ -136,6 +143,10 @@ pub struct World {
     pub damaged: Nodes,
     /// The nodes whose disks have the lineage that etcd trusts.
     pub trusted: Nodes,
+    /// The nodes whose vigil is unbroken.
+    pub vouchers: Nodes,
+    /// The nodes whose enrolment a restored etcd has forgotten.
+    pub forgotten: Nodes,
     pub twin: Option<Twin>,
     pub spent: Spent,
 
@@ -143,6 +154,7 @@ pub struct World {
     pub acknowledged: Log,
     pub led_without_acknowledged: bool,
     pub reused_a_term: bool,
+    pub has_lost_a_majority: bool,
 }
 
 impl World {
@@ -160,11 +172,14 @@ impl World {
             musters: ArrayVec::new(),
             damaged: Nodes::NONE,
             trusted: Nodes::NONE,
+            vouchers: Nodes::NONE,
+            forgotten: Nodes::NONE,
             twin: None,
             spent: Spent::default(),
             acknowledged: log,
             led_without_acknowledged: false,
             reused_a_term: false,
+            has_lost_a_majority: false,
         };
         seats.iter().for_each(|node| world[node] = Node { term: 1, log, ..Node::default() });
         world[NodeId(0)].role = Role::Leader;
@@ -210,6 +225,17 @@ impl World {
     pub fn newest_in_force(&self, nodes: Nodes) -> Option<Membership> {
         let known = nodes.iter().filter_map(|node| self.committed_membership(node));
         known.max_by_key(|&(at, it)| (it.edition, self.logs.rank(at))).map(|(_, it)| it)
+    }
+
+    /// The newest that one of them must have applied: all but the last in its log.
+    pub fn surely_in_force(&self, nodes: Nodes) -> Option<Membership> {
+        let known = nodes.iter().filter_map(|node| self.memberships(node, self[node].log).take(2).last());
+        known.max_by_key(|&(at, it)| (it.edition, self.logs.rank(at))).map(|(_, it)| it)
+    }
+
+    pub fn is_in_office(&self, leader: NodeId) -> bool {
+        let Node { term, log, .. } = self[leader];
+        self.logs.entries(log).any(|at| self.logs[at].term == term && self.has_committed(at))
     }
 
     pub fn blank(&self) -> Nodes {

@@ -2,10 +2,12 @@
 
 mod edges;
 mod guesses;
+mod holders;
 mod musters;
 mod newcomers;
 mod roll;
 mod stand_ins;
+mod vigil;
 
 use expect_test::expect;
 use unzoned_model::restart::{Restart, Size};

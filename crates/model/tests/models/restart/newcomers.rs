@@ -18,12 +18,22 @@ const REBUILD: &str = "
 ";
 
 /// n3 still votes, so the roll has four.
-const DRAIN: &str = "
+pub const DRAIN: &str = "
     the planner moves n3's seat to n4
     n1 proposes entry 2: voters n1+n2+n3, learners n4, roll n1+n2+n3+n4, edition 1
     n2 acknowledges entry 2
     n3 acknowledges entry 2
     n4 acknowledges entry 2
+";
+
+/// n3 has lost its vote, and its seat goes to a node that no log names.
+pub const TWO_VOTERS: &str = "
+    n3 gets an empty disk
+    n3's lease lapses
+    n1 proposes entry 2: voters n1+n2, roll n1+n2, edition 1
+    n2 acknowledges entry 2
+    the planner strikes n3, on a report of entry 2
+    the planner moves n3's seat to n4
 ";
 
 const REBUILDING: Size = Size { lapses: 1, old_disks: true, erasures: true, ..MOVE };
@@ -32,7 +42,8 @@ const DRAINING: Size = Size { leaving: true, proposals: 1, old_disks: true, eras
 fn with_newcomers(rules: Rules, size: Size, stand_ins: bool) -> Restart {
     // Only a voter that is off the roll changes places with its successor.
     let swaps = stand_ins && size.lapses > 0;
-    let extras = Extras { kept_ids: true, newcomers: true, wipe: true, swaps, stand_ins, switches: 0 };
+    let extras =
+        Extras { kept_ids: true, newcomers: true, wipe: true, swaps, stand_ins, ..Extras::default() };
     Restart::new(size, rules).with(extras)
 }
 
@@ -172,5 +183,34 @@ fn if_they_could_one_erasure_and_one_bad_disk_would_hide_all_that_they_did() {
             n1+n2+n3+n4 hold a muster
             n2 is elected by n1, and appends entry 8
         "#]],
+    );
+}
+
+fn beside_a_stranger(rules: Rules) -> Restart {
+    let size = Size { proposals: 1, musters: 2, disk_faults: 2, erasures: false, ..REBUILDING };
+    let extras = Extras { kept_ids: true, newcomers: true, wipe: true, stand_ins: true, ..Extras::default() };
+    after(TWO_VOTERS, Restart::new(size, rules).with(extras))
+}
+
+#[test]
+fn a_stranger_that_stands_in_for_one_of_two_voters_is_not_forgotten_with_etcd() {
+    holds(beside_a_stranger(Rules::ALL), expect!["105295 states"]);
+}
+
+#[test]
+fn a_muster_that_counts_only_the_members_of_a_short_log_misses_the_stranger() {
+    finds(
+        beside_a_stranger(Rules::ALL.without(Rule::CountTheStrangers)),
+        NOT_LOST,
+        &[],
+        expect![[r#"
+        n1+n4 hold a muster
+        etcd is wiped, and edition 0 is put back
+        n1 is elected by n2, and appends entry 3
+        n4 acknowledges entry 3
+        n1 gets an empty disk
+        n1+n2+n3 hold a muster
+        n2 is elected by n1, and appends entry 4
+    "#]],
     );
 }
