@@ -192,7 +192,7 @@ fn forget_two_moves() -> Stage {
     stage
 }
 
-fn put_back(stage: &mut Stage, old: Wish) {
+pub fn put_back(stage: &mut Stage, old: Wish) {
     let mut map = stage.cluster.map().clone();
     map.cells.insert(A, old);
     stage.cluster.restore_etcd(map.put_back_with(None, 0));
@@ -327,7 +327,7 @@ fn muster_a_stranger(stage: &mut Stage, x: &str) {
 }
 
 /// The third node reboots while it is off the roll, and dies after its old vote has been taken away.
-fn shrink_to_two_voters(stage: &mut Stage) {
+pub fn shrink_to_two_voters(stage: &mut Stage) {
     let slow = keep_blank(stage, N3, A);
     all(stage, [Fault::Start(N4), Fault::PowerCut(N3)]);
     await_strike(stage, N3);

@@ -1,0 +1,143 @@
+//! A node, or etcd itself, goes by an old list of holders. Then two disks are emptied, and the cell must stop.
+//!
+//! See journal/bugs/holder-by-an-old-map.md.
+
+use unzoned_cell::{NodeId, Status, Wish};
+use unzoned_check::Answer;
+use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, World};
+
+use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, reboot, status, with_a_spare};
+use crate::restarts::await_strike;
+use crate::rollbacks::must_wait;
+use crate::stage::{A, Stage};
+use crate::wipes::{put_back, shrink_to_two_voters};
+
+fn wish(world: &World) -> Wish {
+    world.cluster.map().cells[&A].clone()
+}
+
+fn cut_only(stage: &mut Stage, packets: &str, from: &[NodeId], to: &[NodeId]) -> u64 {
+    stage.cut(Cut { only: Some(packets.into()), ..Cut::one_way(from, to) })
+}
+
+/// Sends a task, and says whether it commits.
+fn commits(stage: &mut Stage, player: usize) -> bool {
+    let x = &stage.list_in(A, "x");
+    let mark = stage.send(player, &[], &[x], None);
+    stage.run_for(3 * SECOND);
+    matches!(stage.answer(mark), Some(Answer::Committed(_)))
+}
+
+/// The fourth node and the `leader` have the last commit.
+fn empty_both_disks(stage: &mut Stage, leader: NodeId, cuts: &[u64]) {
+    all(stage, [leader, N4].map(|node| Fault::Damage(node, Damage::Empty)));
+    all(stage, cuts.iter().copied().map(Fault::Heal).chain([N1, N2, N4].map(Fault::Start)));
+    must_wait(stage, "the cell goes on without a commit that was on both empty disks");
+}
+
+/// The first node reboots. The muster gives the fourth a vote, and the second never hears so.
+fn muster_the_learner(stage: &mut Stage, from_etcd: u64) {
+    let (player, granted) = (stage.add_player(Some(N1)), wish(stage).granted);
+    let [found, raft] = ["Found", "Raft"].map(|it| cut_only(stage, it, &[N1, N4], &[N2]));
+    reboot(stage, N1);
+    stage.until("a muster", |world| wish(world).granted != granted);
+    stage.run_for(2 * SECOND);
+    let cut = stage.isolate(N2);
+    if commits(stage, player) {
+        empty_both_disks(stage, N1, &[from_etcd, found, raft, cut]);
+    }
+    stage.heal_all();
+    must_go_on(stage, A, N1);
+}
+
+/// The fourth node loses etcd just before that enrols it again.
+#[test]
+fn a_mustered_newcomer_helps_to_commit_nothing_though_its_map_has_it_off_the_roll() {
+    for seed in 0..4 {
+        let stage = &mut Stage::new(with_a_spare(seed));
+        let slow = keep_blank(stage, N4, A);
+        shrink_to_two_voters(stage);
+        stage.await_new_layout(N3);
+        stage.apply(Fault::Crash(N4));
+        await_strike(stage, N4);
+        let planner = stage.cut(Cut::between(&[N1, N2], &[ETCD]));
+        stage.apply(Fault::Start(N4));
+        stage.run_for(500 * MS);
+        let from_etcd = stage.cut(Cut::between(&[N4], &[ETCD]));
+        all(stage, [planner, slow].map(Fault::Heal));
+        stage.until("its data", |world| status(world, N4, A).is_some_and(|it| it.has_data));
+        muster_the_learner(stage, from_etcd);
+    }
+}
+
+/// The cell has two voters and a learner, which is a holder and whose acknowledgements are lost. It and the `ignorant`
+/// lose etcd. That is wiped, and the end of the doubt takes the learner off the holders.
+///
+/// Returns the cuts of the acknowledgements and from etcd.
+fn drop_a_holder_unawares(stage: &mut Stage, ignorant: &[NodeId]) -> [u64; 2] {
+    shrink_to_two_voters(stage);
+    stage.until("its data", |world| status(world, N4, A).is_some_and(|it| it.has_data));
+    let acks = stage.cut(Cut::one_way(&[N4], &[N1, N2]));
+    stage.until("a new holder", |world| wish(world).holders.contains(&N4));
+    stage.run_for(500 * MS);
+    let from_etcd = stage.cut(Cut::between(&[ignorant, &[N4]].concat(), &[ETCD]));
+    stage.cluster.wipe_etcd();
+    stage.until("the end of the doubt", |world| !wish(world).doubted);
+    assert!(!wish(stage).holders.contains(&N4));
+    [acks, from_etcd]
+}
+
+#[test]
+fn a_leader_whose_map_is_older_than_its_log_promotes_nobody() {
+    for seed in 0..4 {
+        let stage = &mut Stage::new(with_a_spare(seed));
+        let player = stage.add_player(Some(N2));
+        let [acks, from_etcd] = drop_a_holder_unawares(stage, &[N2]);
+        stage.apply(Fault::Heal(acks));
+        stage.run_for(SECOND);
+        let votes = cut_only(stage, "MsgRequestPreVote ", &[N1], &[N2]);
+        all(stage, [Fault::Crash(N1), Fault::Start(N1)]);
+        stage.until("a new leader", |world| world.cluster.leader(A).is_some_and(|(node, _)| node == N2));
+        stage.apply(Fault::Heal(votes));
+
+        let (has_three, end) = (|it: Status| it.voters.len() == 3, stage.now() + 2 * SECOND);
+        let is_promoted = |world: &World| status(world, N2, A).is_some_and(has_three);
+        stage.run_while(10, |world| (!is_promoted(world) && world.now() < end).then(|| "no vote".into()));
+        let cut = stage.isolate(N1);
+        if commits(stage, player) {
+            empty_both_disks(stage, N2, &[from_etcd, cut]);
+        }
+        all(stage, [from_etcd, cut].map(Fault::Heal));
+        stage.until("its vote", is_promoted);
+    }
+}
+
+#[test]
+fn a_mustered_learner_helps_to_commit_nothing_though_its_map_from_before_a_wipe_names_it_as_a_holder() {
+    let stage = &mut Stage::new(with_a_spare(0));
+    let [acks, from_etcd] = drop_a_holder_unawares(stage, &[]);
+    stage.apply(Fault::Heal(acks));
+    muster_the_learner(stage, from_etcd);
+}
+
+/// The fourth node is cut off from etcd, and so cannot say again that it has data. The second has not heard that it votes.
+#[test]
+fn a_voter_is_a_holder_after_a_doubt_though_the_map_that_was_put_back_lacks_it() {
+    for seed in 0..4 {
+        let stage = &mut Stage::new(with_a_spare(seed));
+        let (player, slow) = (stage.add_player(Some(N1)), keep_blank(stage, N4, A));
+        shrink_to_two_voters(stage);
+        stage.await_new_layout(N3);
+        let old = wish(stage);
+        stage.apply(Fault::Heal(slow));
+        let is_promoted = |it: Status| it.voters.len() == 3;
+        stage.run_while(10, |world| {
+            (!status(world, N1, A).is_some_and(is_promoted)).then(|| "no vote".into())
+        });
+        let cuts = [stage.isolate(N2), stage.cut(Cut::between(&[N4], &[ETCD]))];
+        put_back(stage, old);
+        stage.until("the end of the doubt", |world| !wish(world).doubted);
+        assert!(commits(stage, player));
+        empty_both_disks(stage, N1, &cuts);
+    }
+}
