@@ -21,7 +21,7 @@ Two more ways to wait for good turned up while it was staged:
 ## Fix
 
 - While a roll is doubted, a holder counts only if it is a voter in the best log (`check_not_emptied`). One that the logs have merely not heard of is the business of `check_no_move_is_forgotten`, which allows for any number of blank voters.
-- When a leader ends the doubt, the planner keeps only its voters as holders. The others say anew that they have data, and until the doubt has ended no leader promotes them.
+- When a leader ends the doubt, its voters are the holders, and nobody else. The others say anew that they have data, and until the doubt has ended no leader promotes them.
 - On a doubted roll, the message also suggests starting the nodes that have taken the empty ones' place.
 - `recover` accepts a cell of which more than half as many holders as seats have empty disks.
 - `could_win` counts on no voter's return while the roll is doubted. That rule came with [forgotten-muster](forgotten-muster.md), and made a narrower one needless.
@@ -42,11 +42,12 @@ All are in the simulator, and each failed first.
 - `no_muster_is_put_off_for_an_election_that_needs_a_voter_which_the_old_wish_does_not_seat`.
 
 The two that begin with `nor`, and the last, put an old wish back behind the nodes' backs, as the seeds do. That is harsher than real nodes, which keep their newest map.
+The model has the rules `doubt-the-holders`, `sift-the-holders` and `promote-after-doubt`, each with a test that takes it out.
 The seed is in `failed-seeds.txt`, but need not replay the same events any more.
 
 ## Attempts to break it
 
-Its author made the random runs that [moved-seat-forgotten](moved-seat-forgotten.md#attempts-to-break-it) describes last. The model was not changed. A second person then broke it twice, in the simulator:
+Its author made the random runs that [moved-seat-forgotten](moved-seat-forgotten.md#attempts-to-break-it) describes last. A second person then broke it twice, in the simulator:
 
 - **A voter that was no holder.** The doubted map named a learner as a holder, so the leader promoted it, while the end of the doubt took it off the list. It was cut off from etcd, and stayed off. Hence no promotion during a doubt.
   `a_learner_that_a_doubt_has_dropped_from_the_holders_gets_no_vote` failed before.

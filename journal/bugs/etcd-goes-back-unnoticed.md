@@ -73,7 +73,7 @@ In the simulator, unless it says otherwise.
 Only read: a follower could begin to vouch in the one tick before its leader logs a roll that etcd has already forgotten.
 
 By reading, no single fault needs an operator. The rule applies only if one seat is off the roll and another's disk is empty, and with five replicas only after a third fault.
-The models do not have the vigil, since their etcd never goes back unnoticed.
+The model has the vigil, with `--vigil --restore`. It finds no loss with an empty disk, and finds this bug with an old one. It assumes that the tick above is not hit.
 
 After these fixes the independent check's `old_etcd --how restored,empty` passed again on real processes, with seed 7001, and so did `etcd_goes_back` with seed 32060.
 

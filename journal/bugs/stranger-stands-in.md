@@ -25,7 +25,7 @@ If etcd loses its data while a cell lacks a voter and has no learner in its plac
 ## Tests
 
 `two_voters_of_three_seats_are_no_proof_that_a_stranger_has_not_stood_in` and `nor_does_a_wipe_hide_that_such_a_stranger_has_lost_its_disk_too` failed first. `two_voters_that_reboot_beside_a_wiped_etcd_can_be_recovered` is the cost.
-The model does not have the rule.
+The model has the rule `count-the-strangers`, and finds the loss without it.
 
 ## Attempts to break it
 

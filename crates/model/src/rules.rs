@@ -228,12 +228,14 @@ pub enum Rule {
     PromoteOnCurrentWish,
     /// A voter that a muster has made helps to commit nothing until its copy of the wish names it as a holder.
     AwaitTheListing,
-    /// It waits as well while that copy is older than the muster.
+    /// It waits as well while that copy is older than the muster, unless it came as a voter and a holder, with the best log.
     AwaitACurrentWish,
     /// On a doubted roll, a holder counts only if it is a voter in the best log.
     DoubtTheHolders,
     /// The end of a doubt keeps only the leader's voters as holders.
     SiftTheHolders,
+    /// It makes all of them holders.
+    ListTheVoters,
 
     /// A muster with a stand-in relies on a node that has a voter of its present lineage only if that node vouches.
     VotersVouch,

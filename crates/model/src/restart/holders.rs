@@ -32,9 +32,32 @@ pub fn may_promote(model: &Restart, copy: &Wish, learners: Nodes) -> bool {
     !model.extras.holders || learners.is_empty() || is_listed && is_believed
 }
 
+/// Whether a node that is about to adopt a roster may rely on an earlier copy of the wish that names it as a holder.
+pub fn is_sure(model: &Restart, world: &World, node: NodeId, best: Log) -> bool {
+    let log = world[node].log;
+    let known = if world.memberships(node, log).next().is_some_and(|(at, _)| world.has_committed(at)) {
+        1
+    } else {
+        2
+    };
+    let votes = |copy: &Wish| {
+        world
+            .memberships(node, log)
+            .take(known)
+            .all(|(_, it)| it.voters.has(node) && it.edition <= copy.edition)
+    };
+    log == best
+        && model.extras.holders
+        && world.wishes.iter().any(|copy| copy.holders.has(node) && votes(copy))
+}
+
 /// Whether a muster has given the node a vote, and no copy of the wish that it could have lets it help to commit.
 pub fn is_unrecorded(model: &Restart, world: &World, node: NodeId) -> bool {
-    if !model.extras.holders || !model.has(Rule::AwaitTheListing) || world[node].floor == Log::EMPTY {
+    if !model.extras.holders
+        || !model.has(Rule::AwaitTheListing)
+        || world[node].was_sure_holder
+        || world[node].floor == Log::EMPTY
+    {
         return false;
     }
     let muster = world[node].roster.map(|nonce| world.musters[usize::from(nonce)]);

@@ -229,6 +229,7 @@ fn found(model: &Restart, world: &mut World, adopters: Nodes, nonce: Nonce) {
         false => roster::of_all_who_reported(model, world, best, reported, adopters),
     };
     for id in adopters.iter() {
+        world[id].was_sure_holder = holders::is_sure(model, world, id, best);
         let node = &mut world[id];
         (node.role, node.roster) = (Role::Follower, Some(nonce));
         node.floor = if model.has(Rule::Floor) { best } else { Log::EMPTY };

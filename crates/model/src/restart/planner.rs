@@ -109,8 +109,12 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
         PlannerStep::Confirm(report) => {
             let confirmed = world.logs[report].change.expect("it was offered");
             (wish.roll, wish.doubted) = (confirmed.roll, false);
+            let voters = confirmed.voters | confirmed.outgoing;
             if model.has(Rule::SiftTheHolders) {
-                wish.holders = wish.holders & (confirmed.voters | confirmed.outgoing);
+                wish.holders = wish.holders & voters;
+            }
+            if model.extras.holders && model.has(Rule::ListTheVoters) {
+                wish.holders = wish.holders | voters;
             }
             if (world.twin.is_some() || model.extras.holders)
                 && model.is_fenced()

@@ -34,6 +34,8 @@ pub struct Node {
     /// The edition of the membership that last made it a voter. A real replica has that on its disk by then,
     /// from its time as a learner.
     pub admitted: Edition,
+    /// Only with `--holders`: it came to its last muster as a holder that etcd cannot have dropped.
+    pub was_sure_holder: bool,
 }
 
 /// One value of etcd's record of the cell.

@@ -57,11 +57,11 @@ fn after_a_wipe(rules: Rules, size: Size) -> Restart {
 
 #[test]
 fn two_empty_disks_are_noticed_however_the_newcomer_gets_its_vote() {
-    holds(with_a_stand_in(Rules::ALL, SHORT, ""), expect!["229141 states"]);
-    holds(with_a_stand_in(Rules::ALL, Size { lapses: 2, ..SHORT }, AWAY_AND_BACK), expect!["9998 states"]);
+    holds(with_a_stand_in(Rules::ALL, SHORT, ""), expect!["237855 states"]);
+    holds(with_a_stand_in(Rules::ALL, Size { lapses: 2, ..SHORT }, AWAY_AND_BACK), expect!["10286 states"]);
     holds(with_a_learner(Rules::ALL), expect!["7422 states"]);
     holds(after_a_wipe(Rules::ALL, PROMOTING), expect!["20411 states"]);
-    holds(after_a_wipe(Rules::ALL, MUSTERING), expect!["26510 states"]);
+    holds(after_a_wipe(Rules::ALL, MUSTERING), expect!["28333 states"]);
 }
 
 #[test]
@@ -203,6 +203,41 @@ fn nor_is_one_whose_old_copy_of_the_wish_still_lists_it() {
     );
 }
 
+/// etcd's wish goes back to before n4 had data, and n2 has not applied the entry that gave it a vote.
+fn after_a_forgotten_promotion(rules: Rules) -> Restart {
+    let promoted = "
+        the planner lists n4 as a holder
+        n1 proposes entry 4: voters n1+n2+n4, roll n1+n2+n4, edition 3
+        n2 acknowledges entry 4
+        etcd is wiped, and edition 3 is put back, from before n4 had data
+    ";
+    let extras = Extras { wipe: true, ..Extras::default() };
+    with_holders(rules, Size { proposals: 4, ..PROMOTING }, extras, &[TWO_VOTERS, LEARNING, promoted])
+}
+
+#[test]
+fn a_voter_is_missed_though_the_list_that_was_put_back_lacks_it() {
+    holds(after_a_forgotten_promotion(Rules::ALL), expect!["5053 states"]);
+}
+
+#[test]
+fn it_is_not_if_the_doubt_ends_before_it_is_listed_again() {
+    finds(
+        after_a_forgotten_promotion(Rules::ALL.without(Rule::ListTheVoters)),
+        NOT_LOST,
+        &[],
+        expect![[r#"
+        n1 proposes entry 5: voters n1+n2+n4, roll n1+n2+n4, edition 4
+        n4 acknowledges entry 5
+        the planner takes the roll from a report of entry 5
+        n1 gets an empty disk
+        n4 gets an empty disk
+        n1+n2+n4 hold a muster
+        n2 is elected by n1, and appends entry 6
+    "#]],
+    );
+}
+
 /// etcd's wish goes back to when n3 was a holder, which has since been told to erase its replica.
 fn after_a_forgotten_dismissal(rules: Rules) -> Restart {
     let moved = "
@@ -223,7 +258,7 @@ fn after_a_forgotten_dismissal(rules: Rules) -> Restart {
 
 #[test]
 fn an_erased_holder_is_not_taken_for_a_lost_disk() {
-    holds(after_a_forgotten_dismissal(Rules::ALL), expect!["72693 states"]);
+    holds(after_a_forgotten_dismissal(Rules::ALL), expect!["53840 states"]);
 }
 
 #[test]

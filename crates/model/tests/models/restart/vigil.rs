@@ -19,7 +19,7 @@ fn with_the_vigil(rules: Rules, size: Size, restore: bool) -> Restart {
 
 #[test]
 fn a_node_can_stand_in_though_a_folder_may_have_gone_back_with_its_note() {
-    holds(with_the_vigil(Rules::ALL, Size { strays: true, ..OLD_DISK }, false), expect!["272312 states"]);
+    holds(with_the_vigil(Rules::ALL, Size { strays: true, ..OLD_DISK }, false), expect!["278811 states"]);
 }
 
 #[test]
@@ -52,7 +52,7 @@ fn after_a_forgotten_return(rules: Rules) -> Restart {
 
 #[test]
 fn an_old_disk_that_a_restored_etcd_trusts_anew_does_not_stand_in() {
-    holds(after_a_forgotten_return(Rules::ALL), expect!["2418 states"]);
+    holds(after_a_forgotten_return(Rules::ALL), expect!["2490 states"]);
 }
 
 #[test]
@@ -72,7 +72,7 @@ fn it_does_if_nobody_need_vouch() {
 
 #[test]
 fn an_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_nothing() {
-    holds(with_the_vigil(Rules::ALL, EMPTY_DISK, true), expect!["513974 states"]);
+    holds(with_the_vigil(Rules::ALL, EMPTY_DISK, true), expect!["534866 states"]);
 }
 
 #[test]

@@ -1,0 +1,45 @@
+# holder-by-an-old-map: two empty disks went unnoticed, since an old map was believed about the holders
+
+## How it showed
+
+It came up while etcd's [holders](two-empty-disks.md) were put into [the model](../../docs/models.md#the-restart-rule). That has four ways to it, and each was then staged in the simulator. None was staged on real processes.
+
+In each, n4 gets a vote while it is cut off from etcd, and is not among the holders. It commits with the leader, and the third node does not know that it votes. Then both disks are emptied.
+The cell should refuse to start. It went on from the third disk, without the commit.
+
+| how n4 came to commit | why that was allowed |
+|---|---|
+| A muster gave it a vote | Its map was from before it came back onto the roll. Only a node on the roll waited to be listed |
+| The same | Its map was from before a wipe, and named it as a holder. The end of the doubt had dropped it, as a learner |
+| A new leader promoted it | That leader had such a map |
+| It was promoted by the rules | The map that was put back after a wipe was from before that, and the doubt ended without it |
+
+## Cause
+
+The rules took a node's copy of the holders for etcd's. But a copy may be of any age, and a wipe takes nodes off that list.
+
+## Fix
+
+- A voter that a muster has made helps to commit nothing while its map is older than that muster (`Setting::is_unrecorded`). It need not wait if it came as a voter and a holder, with the best log, since etcd cannot have dropped it then.
+- A leader promotes nobody while its map is older than the roll in its log.
+- The end of a doubt makes all the leader's voters holders.
+
+## What it cost
+
+- After a muster, a replica that is cut off from etcd helps to commit nothing if it was a learner, was behind, or has restarted since. If the cell needs it, or has elected it, the cell waits until it has etcd again.
+- A leader that has missed a change of the roll, and is cut off from etcd, gives a rebooted node no vote until it has etcd again.
+- If a doubt ends while a blank newcomer has a vote from a muster, or one is kept vacant for it, that node counts as a holder. Should another disk be emptied before it has data, the cell waits for `recover`. That is from reading.
+
+No encoding has changed.
+
+## Tests
+
+The four in the simulator's `old_maps.rs` follow the rows above, and each lost the commit without its rule. The model has the rules `await-a-current-wish`, `promote-on-current-wish` and `list-the-voters`, each with a test that takes it out.
+
+## Wrong guesses
+
+At first every voter of a muster waited for a later map. Then a cell with one node dead, one rebooted and the third cut off from etcd stopped, and `nor_do_they_elect_one_after_the_doubt_has_ended` failed. Hence the exception.
+
+## Attempts to break it
+
+Only by its author, with the model and new seeds.
