@@ -266,11 +266,12 @@ fn may_receive(model: &Restart, world: &World, follower: NodeId, entry: Log) -> 
     let would_be_old = world.has_lost_a_majority
         && world.damaged.has(follower)
         && !world.logs.holds(entry, world.acknowledged);
-    is_addressed
-        && !would_be_old
-        && !leader.is_some_and(|leader| holders::is_unrecorded(model, world, leader))
-        && !(world.twin.is_some() && is_barred())
-        && (!model.has(Rule::AskOnlyTheRoll) || asked().has(follower))
+    let is_withheld = || {
+        would_be_old
+            || leader.is_some_and(|leader| holders::is_unrecorded(model, world, leader))
+            || world.twin.is_some() && is_barred()
+    };
+    is_addressed && !is_withheld() && (!model.has(Rule::AskOnlyTheRoll) || asked().has(follower))
 }
 
 fn acknowledge(model: &Restart, world: &mut World, follower: NodeId, entry: Log) {
