@@ -60,7 +60,7 @@ Measured once each, on a crowded machine:
 
 - After etcd has lost its data, [a muster waits for dead nodes too](bugs/wiped-etcd-old-roll.md), until a leader has struck them off again.
 - After etcd has lost its data, a node that had been struck off [cannot take a dead one's place](bugs/forgotten-muster.md#what-it-cost): the cell waits for the dead node, or for `recover`.
-- If etcd has lost its data, one voter's disk is empty, and another voter has rebooted or [is off the roll](bugs/first-machine-taken-for-proof.md#what-it-cost), the cell [waits for `recover`](bugs/moved-seat-forgotten.md). By reading, so it does if that other has lost its identity in a muster that was cut short. One power cut that destroys a machine with both etcd and a node does that. So does one that costs only etcd's data, if a voter is off the roll and a newcomer is still blank, or if the cell has not grown again since an earlier `recover`, or [lacks a voter and has no learner](bugs/stranger-stands-in.md#what-it-cost). A strike that was [only proposed](bugs/waits-after-a-wipe.md) counts too. `recover` then wants every silent node of the map named in `--lost`.
+- If etcd has lost its data, one voter's disk is empty, and another voter has rebooted or [is off the roll](bugs/first-machine-taken-for-proof.md#what-it-cost), the cell [waits for `recover`](bugs/moved-seat-forgotten.md). By reading, so it does if that other has lost its identity in a muster that was cut short. One power cut that destroys a machine with both etcd and a node does that. So does one that costs only etcd's data, if a voter is off the roll and a newcomer is still blank, or if the cell has not grown again since an earlier `recover`, or [lacks a voter and has no learner](bugs/stranger-stands-in.md#what-it-cost). A strike that was [only proposed](bugs/waits-after-a-wipe.md) counts too, so a leader now proposes none until a majority answers it. `recover` then wants every silent node of the map named in `--lost`.
 - If a second node of three dies while the first is being replaced, [the newcomer no longer stands in](bugs/stand-ins-forgotten.md) before the first has lost its vote.
 - Two replicas whose [logs have forked](bugs/resumed-leader-forks-its-log.md) wait for an operator, unless one of them made the fork. Each replica hashes each entry once, and a message has a mark of about 13 bytes, or up to three.
 - A new connection between nodes [waits for a read from etcd](bugs/memory-goes-back.md): 250 ms if etcd is silent, at most once in 10 s. So if it is cut before its first receipt, the search for a relay begins 300 ms later.

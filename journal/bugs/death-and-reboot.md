@@ -24,7 +24,7 @@ A disk need not prove all of its past. A strike commits without the node that it
 
 The node that is left out may be alive, and keeps its identity. That takes three more rules, each of which the model shows to be needed.
 
-- **A voter that comes back onto the roll counts only under the lineage that etcd has enrolled.** Otherwise the stand-in can go back to a machine that it has left, and elect the node that was left out. An identity now carries 16 bits of its lineage. The leader removes such a voter before it puts the node on its roll.
+- **A voter that comes back onto the roll counts only under the lineage that etcd has enrolled.** Otherwise the stand-in can go back to a machine that it has left, and elect the node that was left out. An identity now carries 16 bits of its lineage. The leader removes such a voter no later than it puts the node on its roll.
 - **A node is not trusted while the best log counts a voter of its under another lineage.** It may have voted on another machine while etcd was down.
 - **A leader takes up a muster's membership only when it has stepped down,** or it would count the new voters in its old term.
 

@@ -1,32 +1,76 @@
-# waits-after-a-wipe: after etcd has lost its data, a cell with a sound majority may need `recover`
+# waits-after-a-wipe: after etcd has lost its data, a cell with a sound majority may need `recover` (narrowed)
 
 **Open.** Nothing is lost, and no answer is wrong. It is the price of [moved-seat-forgotten](moved-seat-forgotten.md), [first-machine-taken-for-proof](first-machine-taken-for-proof.md),
 [stranger-stands-in](stranger-stands-in.md) and [forgotten-muster](forgotten-muster.md), each of which lost commits. But it breaks the promise that a fault costs only time.
+Two ways in which a leader brought it on without need are [fixed](#fix).
 
 ## How it showed
 
 Those pages foresaw it. etcd has lost its data, and a replica has an empty disk or is missing. A second has rebooted, or is off the roll. The cell then says that a replica "may have been moved", and waits.
 
-Some of the last runs, on c1445e6, showed that it is wider than they say. It is enough that a leader has *proposed* to strike a node off, though that never committed.
+It was the commonest failure in the simulator's sweeps. The judge there allows the wait only for what has been applied, and was left as it is. Seven seeds were traced.
 
-- The independent check's `old_etcd --how restored,empty,soon`, seed 80115. Five cells went on, and the one that a paused node had led did not. Its cause is from reading.
-- Seed 80019 of the same run, which is `run.py` with `blackout churn hand_back` on four nodes. The reader who ran it put it down to this bug. Its logs were not kept.
-- The simulator's seed 710087413972, with five replicas. The leader's last entries had a roll of three, of which two then got old disks. The simulator's judge knows only of strikes that have been applied, and was left as it is. So this seed fails. Seed 726167014034 is like it.
+| seed | what happened before the wipe | now |
+|---|---|---|
+| 744962515473 | A leader woke from a pause. It heard neither follower, and proposed to strike one off. The other's disk was empty | passes |
+| 704472187241 | A leader proposed a strike, and a blank heir, 214 ms after its other follower had crashed | passes |
+| 769223574866 | A follower came back with an empty disk and said hello. Its old self had answered 33 ms before, so the leader proposed to strike the third off | passes |
+| 702876082078, 775909422750 | A node came back from a long reboot. The leader proposed to remove its old vote, and the power failed before the entry that would have taken it in again | pass |
+| 710087413972 | Five replicas. The leader proposed to strike two off, 24 ms after the other two had got old disks. It could not know | **fails** |
+| 713174907296 | Five replicas, one empty and one with a short log. A muster was called on the late hello of a node that had crashed. It came to nothing, but ended the other two's identities | **fails** |
 
-The line of seed 80019 failed again on b4a63c8, with [seed 91019](../../docs/independent-check.md#on-b4a63c8). There an old disk was enough. It was from before two replicas had been rebuilt on its node, and so was empty for those cells.
-[Seeds 92041 and 92052](../../docs/independent-check.md#on-b4e5069), on b4e5069, stalled in the same way, on six nodes and on five.
-So did [seeds 93041 and 93052](../../docs/independent-check.md#on-517444c), on 517444c. There the line of seed 80115 stalled again too, with seed 93115, in three cells of six.
+The independent check has shown it too.
+
+- `old_etcd --how restored,empty,soon`, with seeds 80115 and 93115. In the first, the one cell that a paused node had led waited, and in the second three of six. By reading, that is the first row above.
+- `blackout` with `--rebuild`, with [seeds 91019](../../docs/independent-check.md#on-b4a63c8), [92041, 92052](../../docs/independent-check.md#on-b4e5069), [93041 and 93052](../../docs/independent-check.md#on-517444c), and probably 80019.
+  A node got a disk from before a replica was rebuilt on it, and so was empty for that cell, and the others rebooted. That is the case that stays.
 
 ## Cause
 
 A disk is also empty when its replica has been moved away, and only etcd knew where to. With one more replica that cannot prove that it is current, the cell may have gone on with nodes that the old map does not name.
 
-## Why it stays
+A muster cannot tell whether the last entry of a log has committed. So a leader that proposed a strike with no majority, or left a seat with no member for a moment, made a doubt that need not have been.
 
-The nodes and etcd hold the same as in the runs that lost commits, which those pages stage. So a cell that went on here would go on there. A strike that was only proposed is no different: the disk that is now empty may have acknowledged it.
+## Fix
+
+Both changes are in `Membership::next`. What a muster demands has not changed.
+
+- **A leader proposes a strike only while a majority answers it.** A voter whose node has just said hello under another identity does not count for that.
+- **A returning node comes onto the roll, as a learner, in the entry that removes its old vote.** That used to take two entries. If there are several such votes, it is the entry that removes the last.
+
+**Why that is safe.** The first only withholds a proposal. The leader does what it would do had it heard the absent node a little later, and no commit depends on a strike being made.
+
+The second must keep [the rule](death-and-reboot.md#fix) that an old identity is not counted when its node returns. No membership has both that voter and its node on the roll: the one before lacks the node, and the new one lacks the voter.
+In between, `Setting::counts` bars a voter that is not on *both* rolls, unless etcd has enrolled its lineage, as it did before. The new membership is the one that the second entry used to make, and it changes the voters by one.
+The model's leader already changes the voters, the roll and the learners in one step (`offer_memberships`).
+
+## What it cost
+
+A strike waits for a moment in which a majority has answered within a third of an election timeout. No encoding has changed.
+
+## Why the rest stays
 
 Start every node that the cluster has had. If the cell still waits, [`recover`](../../docs/operations.md#when-etcd-has-lost-its-data) ends that, and then loses nothing.
 
+- **An empty disk beside a reboot, or beside a strike that has committed.** The nodes and etcd hold the same as in the runs that lost commits, which those four pages stage. A cell that went on here would go on there.
+- **It does not help that every node answers.** The cell knows only the nodes in the map that was put back. In [moved-seat-forgotten](moved-seat-forgotten.md#tests) all of those answer, and the commits are on nodes that joined later. Only an operator knows that there are none.
+- **Nor does it help to record a move on more disks first.** Of three, one is erased by the move and one may be old, so the third would have to record it. Then no seat could move while a replica is down, and no dead node could be replaced.
+- **A muster that was cut short,** as in seed 713174907296. A replica that has joined one cannot know that the others did not finish it. `nor_beside_one_that_has_joined_a_muster_and_never_heard_the_outcome` stages that, with three replicas.
+- **A strike that is proposed within 100 ms of losing the majority,** as in seed 710087413972. See below.
+
+## Wrong guesses
+
+**To believe only a strike that some disk has applied.** etcd strikes a node off only when a majority knows of the commit, so that looked safe. It was built, and the scenarios of wipes and rollbacks all passed, but for a new one.
+A follower says that it knows before its disk does. If it crashes then, it takes for a proposal what etcd has acted on, and the cell goes on without its last commit.
+
+So this last wait is not forced in principle: etcd could wait until a majority has *synced* that knowledge. That was not built. It would loosen a check whose earlier, looser forms each lost commits, and the model cannot judge it, since it does not keep what each replica knows to have committed.
+
 ## Tests
 
-`a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`, in the simulator, is expected to fail.
+In the simulator's `wipes.rs`:
+
+- `a_leader_that_has_lost_its_majority_proposes_no_strike_that_would_stop_the_cell_after_a_wipe` and `a_returning_node_leaves_no_room_for_a_stranger_when_its_old_vote_goes` failed first. Each rule also has a unit test.
+- `nor_beside_one_whose_strike_that_machine_takes_for_a_mere_proposal` fails with the wrong guess.
+- **Expected to fail:** `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`.
+
+The five seeds that pass are in `failed-seeds.txt`. In each, the cell's history is the same as before up to the entry that the table names. In 744962515473 a cell still needs `recover`, for a reason that the judge allows.

@@ -3,12 +3,12 @@
 //! See moved-seat-forgotten.md, stand-ins-forgotten.md and erased-holder-taken-for-a-lost-disk.md in journal/bugs.
 
 use unzoned_cell::{NodeId, Status, Wish};
-use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, Latency, MS, MachineCopy, SECOND, Setup, World};
 
 use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, read, reboot, status, with_a_spare};
-use crate::restarts::await_strike;
+use crate::restarts::{await_strike, seats};
 use crate::rollbacks::{begin_a_rebuild, must_wait};
-use crate::stage::{A, Stage};
+use crate::stage::{A, Stage, play};
 
 const N5: NodeId = NodeId(5);
 
@@ -247,16 +247,11 @@ fn move_on(stage: &mut Stage, moves: &[(NodeId, NodeId)], through: NodeId, x: &s
 
 /// The second node is moved to another machine, and goes back. The third has no part in the muster in between, and the
 /// first, which could tell of it, has been replaced and erased.
-fn forget_a_muster_and_its_witness(is_struck_off: bool) {
+fn forget_a_muster_and_its_witness(leave_first_machine: impl Fn(&mut Stage) -> MachineCopy) {
     let stage = &mut Stage::new(Setup { nodes: 5, ..with_a_spare(0) });
     let x = &stage.list_in(A, "x");
     let granted = stage.cluster.map().cells[&A].granted;
-    if is_struck_off {
-        stage.apply(Fault::Crash(N3));
-        await_strike(stage, N3);
-    }
-    stage.apply(Fault::Crash(N2));
-    let old_machine = stage.cluster.copy_machine(N2);
+    let old_machine = leave_first_machine(stage);
     let cuts = ["Found", "Raft"]
         .map(|it| stage.cut(Cut { only: Some(it.into()), ..Cut::one_way(&[N1, N2], &[N3]) }));
     [N1, N2].into_iter().for_each(|node| reboot(stage, node));
@@ -281,12 +276,36 @@ fn forget_a_muster_and_its_witness(is_struck_off: bool) {
 
 #[test]
 fn a_machine_that_a_node_has_gone_back_to_is_no_proof_beside_a_voter_that_was_struck_off() {
-    forget_a_muster_and_its_witness(true);
+    forget_a_muster_and_its_witness(|stage| {
+        stage.apply(Fault::Crash(N3));
+        await_strike(stage, N3);
+        stage.apply(Fault::Crash(N2));
+        stage.cluster.copy_machine(N2)
+    });
+}
+
+/// The second node hears that the strike has committed, and says so, but crashes before its disk has that.
+#[test]
+fn nor_beside_one_whose_strike_that_machine_takes_for_a_mere_proposal() {
+    forget_a_muster_and_its_witness(|stage| {
+        let knows = |world: &World, node| status(world, node, A).is_some_and(|it| it.vacant == [N3]);
+        stage.apply(Fault::Crash(N3));
+        stage.run_while(10, |world| (!knows(world, N1)).then(|| "no strike".into()));
+        assert!(!knows(stage, N2));
+        stage.apply(Fault::DiskLatency(N2, Latency(3600 * SECOND)));
+        let synced = stage.cluster.copy_machine(N2);
+        stage.until("etcd's strike", |world| !world.cluster.map().cells[&A].roll.nodes.contains(&N3));
+        all(stage, [Fault::Crash(N2), Fault::DiskLatency(N2, Latency(500))]);
+        synced
+    });
 }
 
 #[test]
 fn nor_beside_one_that_has_joined_a_muster_and_never_heard_the_outcome() {
-    forget_a_muster_and_its_witness(false);
+    forget_a_muster_and_its_witness(|stage| {
+        stage.apply(Fault::Crash(N2));
+        stage.cluster.copy_machine(N2)
+    });
 }
 
 /// The first node's old machine and the third are a majority of the old voters, and have their identities. The muster in
@@ -401,6 +420,44 @@ fn two_voters_that_reboot_beside_a_wiped_etcd_can_be_recovered() {
     must_wait(stage, "the cell goes on though a stranger may have stood in");
     assert!(stage.recovers_in_place(Vec::new()));
     read_back(stage, &[N1], x);
+}
+
+/// The leader wakes to find both others silent, and etcd has missed only the third.
+#[test]
+fn a_leader_that_has_lost_its_majority_proposes_no_strike_that_would_stop_the_cell_after_a_wipe() {
+    play(3, 3, |stage| {
+        let ([leader, emptied, away], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.add_player(Some(leader));
+        stage.commit(player, &[], &[x]);
+        stage.apply(Fault::Crash(away));
+        stage.until("its absence", |world| world.cluster.map().cells[&A].away.contains(&away));
+        stage.run_for(100 * MS);
+        all(stage, [Fault::Pause(leader), Fault::Damage(emptied, Damage::Empty)]);
+        stage.run_for(5 * SECOND);
+        stage.apply(Fault::Resume(leader));
+        stage.run_for(SECOND);
+        all(stage, [emptied, away].map(Fault::Start));
+        stage.cluster.wipe_etcd();
+        must_go_on(stage, A, leader);
+    });
+}
+
+/// The third node returns from a long reboot, and the others lose power just as they have taken its old vote away.
+#[test]
+fn a_returning_node_leaves_no_room_for_a_stranger_when_its_old_vote_goes() {
+    play(3, 3, |stage| {
+        let ([leader, second, back], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        let player = stage.add_player(Some(leader));
+        stage.commit(player, &[], &[x]);
+        stage.apply(Fault::PowerCut(back));
+        await_strike(stage, back);
+        stage.apply(Fault::Start(back));
+        let has_two = |it: Status| it.voters.len() == 2;
+        stage.run_while(10, |world| (!status(world, leader, A).is_some_and(has_two)).then(|| "three".into()));
+        [leader, second].into_iter().for_each(|node| reboot(stage, node));
+        stage.cluster.wipe_etcd();
+        must_go_on(stage, A, leader);
+    });
 }
 
 /// See journal/bugs/waits-after-a-wipe.md.
