@@ -61,6 +61,9 @@ impl Steward {
         }
         // A change cannot be taken back, so it counts on nobody who has missed the last two heartbeats.
         let (group, lately) = (survey.group, survey.election_timeout / 3);
+        // A strike ends the count of a voter before it has committed, so the rest must have answered the very last one.
+        let has_just_answered = |id| id == group.id || group.silent_for(survey.now, id) <= lately / 2;
+        let at_worst = if membership.is_quorum(has_just_answered) { Health::Gone } else { Health::Silent };
         membership.next(group.id, survey.wish, applicants, |id| {
             let is_quiet = id != group.id && group.silent_for(survey.now, id) > lately;
             let at_best = match is_quiet {
@@ -68,7 +71,7 @@ impl Steward {
                 false if self.must_vouch_first(survey, id) => Health::Behind,
                 false => Health::CaughtUp,
             };
-            self.health(survey, id).max(at_best)
+            self.health(survey, id).clamp(at_best, at_worst)
         })
     }
 
