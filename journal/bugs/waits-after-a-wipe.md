@@ -33,9 +33,9 @@ A muster cannot tell whether the last entry of a log has committed. So a leader 
 
 ## Fix
 
-Both changes are in `Membership::next`. What a muster demands has not changed.
+Both changes are in `Membership::next` and the steward that calls it. What a muster demands has not changed.
 
-- **A leader proposes a strike only while a majority answers it.** A voter whose node has just said hello under another identity does not count for that.
+- **A leader proposes a strike only if a majority has answered its last heartbeat.** A voter whose node has just said hello under another identity does not count for that.
 - **A returning node comes onto the roll, as a learner, in the entry that removes its old vote.** That used to take two entries. If there are several such votes, it is the entry that removes the last.
 
 **Why that is safe.** The first only withholds a proposal. The leader does what it would do had it heard the absent node a little later, and no commit depends on a strike being made.
@@ -46,7 +46,7 @@ The model's leader already changes the voters, the roll and the learners in one 
 
 ## What it cost
 
-A strike waits for a moment in which a majority has answered within a third of an election timeout. No encoding has changed.
+A strike waits for a moment in which a majority has answered within a sixth of an election timeout. So does the removal of a learner that has gone. No encoding has changed.
 
 ## Why the rest stays
 
@@ -56,9 +56,11 @@ Start every node that the cluster has had. If the cell still waits, [`recover`](
 - **It does not help that every node answers.** The cell knows only the nodes in the map that was put back. In [moved-seat-forgotten](moved-seat-forgotten.md#tests) all of those answer, and the commits are on nodes that joined later. Only an operator knows that there are none.
 - **Nor does it help to record a move on more disks first.** Of three, one is erased by the move and one may be old, so the third would have to record it. Then no seat could move while a replica is down, and no dead node could be replaced.
 - **A muster that was cut short,** as in seed 713174907296. A replica that has joined one cannot know that the others did not finish it. `nor_beside_one_that_has_joined_a_muster_and_never_heard_the_outcome` stages that, with three replicas.
-- **A strike that is proposed within 100 ms of losing the majority,** as in seed 710087413972. See below.
+- **A strike that is proposed within 50 ms of losing the majority,** as in seed 710087413972. If a voter then dies for good, the cell [waits for that one](forgotten-muster.md#what-it-cost) after a wipe. See below.
 
 ## Wrong guesses
+
+**Two heartbeats were allowed at first,** as for other changes. The kept seed 720610277992 then took another course, and failed: a strike was proposed 62 ms after a cut, and the voter behind the cut died.
 
 **To believe only a strike that some disk has applied.** etcd strikes a node off only when a majority knows of the commit, so that looked safe. It was built, and the scenarios of wipes and rollbacks all passed, but for a new one.
 A follower says that it knows before its disk does. If it crashes then, it takes for a proposal what etcd has acted on, and the cell goes on without its last commit.
