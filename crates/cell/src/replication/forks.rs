@@ -20,7 +20,7 @@ use super::marks::{Mark, Marks};
 use super::muster::Caller;
 use super::recovery::is_leaderless;
 use super::report::Report;
-use super::{Message, ReplicaId, Replication, Setting};
+use super::{Message, Position, ReplicaId, Replication, Setting};
 use crate::query::Decree;
 use crate::{NodeId, Time};
 
@@ -206,8 +206,8 @@ impl Replication {
     }
 
     pub(super) fn send_sample(&mut self, to: NodeId, index: u64, is_answer: bool) {
-        let Some(mark) = self.group.marks.recall(index) else { return };
-        let (term, committed) = (mark.at.term, self.group.committed());
+        let Some(mark) = self.group.marks.recall_up_to(index) else { return };
+        let (Position { term, index }, committed) = (mark.at, self.group.committed());
         let leader = self.group.log().leader_in(term).or(self.group.marks.leader_in(term));
         let commit = self
             .group

@@ -8,9 +8,10 @@
 //! A digest is the sum of its entries' hashes. So one in each checkpoint gives all the others, in both directions.
 //!
 //! A replica that returns late can be compared only by marks of entries that the others have dropped. So they keep some, and
-//! save them in their checkpoints, which snapshots bring along.
+//! save them in their checkpoints, which snapshots bring along. The first mark of each term outlasts the others: it is enough to
+//! show any branch that has committed in an earlier term at that index or beyond.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use raft::RaftLog;
 use raft::eraftpb::{Entry, Message, MessageType, Snapshot};
@@ -25,6 +26,8 @@ use crate::planted::{self, Bug};
 /// So many marks are kept, of the entries that follow the last that an absent voter has acknowledged.
 const KEPT_FOR_EACH: u64 = 1 << 14;
 const KEPT_IN_ALL: usize = 1 << 16;
+/// Of those, so many are the first of the latest terms, which no others push out.
+const KEPT_TERMS: usize = 1 << 14;
 
 /// Names an entry, and all that came before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,8 +162,12 @@ impl Marks {
         let starts = acknowledged.iter().map(|&it| if it == 0 { self.inherited_at } else { it });
         let is_needed = |index| starts.clone().any(|it| (it..it + KEPT_FOR_EACH).contains(&index));
         let mut kept = self.kept.clone();
-        kept.extend(dropped.filter(|it| is_needed(it.at.index)));
-        kept.drain(..kept.len().saturating_sub(KEPT_IN_ALL));
+        for &mark in dropped {
+            if is_needed(mark.at.index) || kept.back().is_none_or(|it| it.at.term != mark.at.term) {
+                kept.push_back(mark);
+            }
+        }
+        make_room(&mut kept);
         kept
     }
 
@@ -196,9 +203,27 @@ impl Marks {
         self.at(index).or_else(kept)
     }
 
-    /// So does an honest tail that has not committed.
+    /// That of this index, or else the nearest before it.
+    pub fn recall_up_to(&self, index: u64) -> Option<Mark> {
+        self.at(index).or_else(|| self.around(index)?.0)
+    }
+
+    /// The nearest marks on either side of an entry that has been dropped.
+    fn around(&self, index: u64) -> Option<(Option<Mark>, Mark)> {
+        let base = self.log.front().filter(|it| index < it.at.index)?;
+        let next = self.kept.partition_point(|it| it.at.index <= index);
+        Some((next.checked_sub(1).map(|it| self.kept[it]), *self.kept.get(next).unwrap_or(base)))
+    }
+
+    /// So does an honest tail that has not committed. Where the mark is gone, it goes by terms, which only rise.
     pub fn differs_from(&self, mark: Mark) -> bool {
-        self.recall(mark.at.index).is_some_and(|own| own != mark)
+        let is_out_of_order = |(before, after): (Option<Mark>, Mark)| {
+            !(before.map_or(0, |it| it.at.term)..=after.at.term).contains(&mark.at.term)
+        };
+        match self.recall(mark.at.index) {
+            Some(own) => own != mark,
+            None => self.around(mark.at.index).is_some_and(is_out_of_order),
+        }
     }
 
     pub fn contradicts(&self, mark: Mark) -> bool {
@@ -265,6 +290,21 @@ impl Marks {
     }
 }
 
+/// The oldest go first, but for those that begin one of the latest terms.
+fn make_room(kept: &mut VecDeque<Mark>) {
+    let mut excess = kept.len().saturating_sub(KEPT_IN_ALL);
+    if excess == 0 {
+        return;
+    }
+    let terms = kept.make_contiguous().chunk_by(|a, b| a.at.term == b.at.term);
+    let firsts = BTreeSet::from_iter(terms.rev().take(KEPT_TERMS).map(|it| it[0].at.index));
+    kept.retain(|it| {
+        let goes = excess > 0 && !firsts.contains(&it.at.index);
+        excess -= usize::from(goes);
+        !goes
+    });
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -291,7 +331,7 @@ mod tests {
         let next = after_a_restart(&marks, 4, &[2]);
         assert_eq!(
             [1, 2, 3, 4].map(|term| next.leader_in(term).map(|it| it.0)),
-            [None, Some(2), Some(3), Some(4)]
+            [Some(1), Some(2), Some(3), Some(4)]
         );
     }
 
@@ -301,6 +341,21 @@ mod tests {
         let second = after_a_restart(&first, 50_000, &[50_000, 49_990]);
         let third = after_a_restart(&second, 90_000, &[90_000, 0]);
         let recalled = (0..90_000).filter_map(|index| third.recall(index));
-        assert!(recalled.eq((49_990..50_000 + KEPT_FOR_EACH).map(mark)));
+        assert!(recalled.eq([0].into_iter().chain(49_990..50_000 + KEPT_FOR_EACH).map(mark)));
+    }
+
+    #[test]
+    fn the_first_marks_of_the_latest_terms_outlast_all_others_and_show_a_branch_of_another_term() {
+        let of = |term, index| Mark { at: Position { term, index }, digest: 0 };
+        let log = (0..=200_000).map(|index| of(index / 8, index)).collect();
+        let mut marks = Marks { log, ..Marks::default() };
+        marks.keep(200_000, &Vec::from_iter((1..200_000).step_by(10_000)));
+        marks.log.drain(..200_000);
+        assert_eq!(marks.kept.len(), KEPT_IN_ALL);
+        assert_eq!(marks.kept[0].at.term, 25_000 - KEPT_TERMS as u64);
+        assert_eq!((marks.recall(80_003), marks.recall_up_to(80_003)), (None, Some(of(10_000, 80_000))));
+        let differs = [9_999, 10_000, 10_002].map(|term| marks.differs_from(of(term, 80_003)));
+        assert_eq!(differs, [true, false, true]);
+        assert!(!marks.differs_from(of(1, 8)) && !marks.differs_from(of(1, 200_001)));
     }
 }
