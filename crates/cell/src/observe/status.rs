@@ -15,7 +15,7 @@ pub enum Role {
     Recovering,
     Follower,
     Leader,
-    /// The cell has moved on without this node. Stop the replica and erase its data.
+    /// The cell has moved on without this node. Stop the replica, and erase its data if [that may be done](Status::may_be_erased).
     Dismissed,
 }
 
@@ -50,6 +50,9 @@ pub struct Status {
     /// Whether any of the cell's log is on this node's disk.
     #[serde(skip)]
     pub has_data: bool,
+    /// Of a dismissed replica: it is shown to have no commit that the cell lacks, or an operator has given it up.
+    #[serde(skip)]
+    pub may_be_erased: bool,
     /// That of the disk, as far as the replica knows.
     #[serde(skip)]
     pub lineage: u64,

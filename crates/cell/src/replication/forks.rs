@@ -11,6 +11,9 @@
 //!
 //! Branches of different terms look like any tail that Raft replaces. They are a fork only where this replica
 //! [knows](Group::known_commit) that its own has committed.
+//!
+//! Not every fork is seen. So a replica that is dismissed is erased only if it has been shown that the cell has committed
+//! its whole log. Otherwise it stops, and its data stays.
 
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
@@ -22,7 +25,7 @@ use super::recovery::is_leaderless;
 use super::report::Report;
 use super::{Message, Position, ReplicaId, Replication, Setting};
 use crate::query::Decree;
-use crate::{NodeId, Time};
+use crate::{Era, NodeId, Time};
 
 /// In election timeouts: how long a fork counts after it was last seen. Hellos and heartbeats show it several times in each.
 const LASTS: u32 = 2;
@@ -84,6 +87,20 @@ pub(crate) struct Sample {
     is_answer: bool,
 }
 
+/// What becomes of the data of a replica that the cell has no more use for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Dismissal {
+    Erase,
+    Keep,
+}
+
+impl Sample {
+    /// The era in which its sender has committed all of the log that ends at `last`, if it shows that.
+    pub fn outgrows(&self, last: Mark) -> Option<Era> {
+        self.commit.filter(|&(commit, _)| commit == last).map(|(_, term)| Era::of(term))
+    }
+}
+
 impl Group {
     /// The commit of another branch that keeps this replica from taking a snapshot, if there is one.
     pub(super) fn stranded_by(&self) -> Option<Mark> {
@@ -92,6 +109,19 @@ impl Group {
 }
 
 impl Replication {
+    /// Whether nothing would be lost with this replica's data, or an operator has given it up.
+    pub fn may_be_erased(&self) -> bool {
+        self.last_index() == 0 || self.dismissal == Some(Dismissal::Erase)
+    }
+
+    /// The leader sends a sample just before it dismisses a replica. If that is lost, the data stays.
+    pub(super) fn dismissal_by(&self, leader: NodeId) -> Dismissal {
+        match self.outgrown_by == Some((leader, self.group.marks.last())) {
+            true => Dismissal::Erase,
+            false => Dismissal::Keep,
+        }
+    }
+
     /// Why this replica stays though its cell has been retired, if it does.
     pub fn last_copy(&self) -> Option<String> {
         let index = self.group.stranded_by()?.at.index;
@@ -165,6 +195,9 @@ impl Replication {
 
     pub(super) fn handle_sample(&mut self, setting: &Setting, from: NodeId, sample: Sample) {
         let Sample { mark, leader, committed, commit, is_answer } = sample;
+        if sample.outgrows(self.group.marks.last()).is_some() {
+            self.outgrown_by = Some((from, self.group.marks.last()));
+        }
         if !self.group.marks.contradicts(mark) {
             if let Some((theirs, _)) = commit.filter(|(it, term)| self.group.undoes_commit(*term)(it)) {
                 self.handle_other_commit(setting, from, theirs, is_answer);

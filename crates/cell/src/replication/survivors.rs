@@ -15,6 +15,7 @@
 
 use std::collections::BTreeSet;
 
+use super::forks::Dismissal;
 use super::recovery::is_leaderless;
 use super::{Message, Position, Replication, Setting};
 use crate::planted::{self, Bug};
@@ -69,9 +70,9 @@ impl Replication {
     }
 
     pub(super) fn handle_given_up(&mut self, era: Era) {
-        if self.rival.is_some() && Era::of(self.term()) == era && !self.dismissed {
+        if self.rival.is_some() && Era::of(self.term()) == era && self.dismissal.is_none() {
             tracing::warn!("an operator has let the cell go on without this replica");
-            self.dismissed = true;
+            self.dismissal = Some(Dismissal::Erase);
         }
     }
 
@@ -129,7 +130,7 @@ impl Replication {
     }
 
     pub(super) fn rivalry(&self) -> Option<String> {
-        let rival = self.rival.filter(|_| !self.dismissed)?;
+        let rival = self.rival.filter(|_| self.dismissal.is_none())?;
         Some(format!(
             "`recover` has parted this replica from that of the node with id {rival}, and nothing shows which was the \
              later, or else the earlier was not named in --lost. Each may have tasks that the other lacks, so it has \
