@@ -62,7 +62,9 @@ async fn query(
         .ok_or((StatusCode::BAD_REQUEST, "That is no query: use the same build as the nodes.\n"))?;
     let (asker, reply) = oneshot::channel();
     let inbox = router.replicas.read().get(&CellId(cell)).cloned();
-    if matches!(query, Query::Look) && inbox.is_none() && !store.cells().contains(&CellId(cell)) {
+    let will_start =
+        || store.cells().contains(&CellId(cell)) && !router.board.dormant.lock().contains(&CellId(cell));
+    if matches!(query, Query::Look) && inbox.is_none() && !will_start() {
         return Ok(Reply::Gone.encode());
     }
     inbox

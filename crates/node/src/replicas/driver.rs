@@ -75,6 +75,14 @@ impl Driver {
                 warn!("`recover` went on without this replica, and the cell is gone: its data here is kept");
                 return Ok(());
             }
+            Ok(last) if !last.may_be_erased => {
+                warn!(
+                    "the cell has moved on without this node, and nothing shows that it had all of this replica's \
+                     commits: its data here is kept. See \"Data that is kept in doubt\" in docs/operations.md"
+                );
+                shared.router.board.dormant.lock().insert(cell);
+                return Ok(());
+            }
             Ok(_) => info!("the cell has moved on without this node, so its data here is erased"),
             Err(damaged) => {
                 let copied = self.layout.replicas(cell).iter().any(|&node| node != id);
