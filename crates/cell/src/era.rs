@@ -87,7 +87,7 @@ impl Origin {
         self.after.contains(&Era(LOST_NODE | u64::from(node.0)))
     }
 
-    /// Whether the survivors had every commit of a log that ends here, by the rule of Raft's elections.
+    /// Whether a log that ends here is no further on than the survivors' was, by the rule of Raft's elections.
     pub(crate) fn covers(&self, last: Position) -> bool {
         let (era, place) =
             (Era::of(last.term), self.after.last().and_then(|it| it.0.checked_sub(FLOOR_PLACE)));

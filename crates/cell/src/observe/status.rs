@@ -15,7 +15,7 @@ pub enum Role {
     Recovering,
     Follower,
     Leader,
-    /// The cell has moved on without this node. Stop the replica, and erase its data if [that may be done](Status::may_be_erased).
+    /// The cell has moved on without this node. Stop the replica, and see [`Status::may_be_erased`].
     Dismissed,
 }
 

@@ -6,16 +6,16 @@
 //!
 //! A held cell has a leader in a new [`Era`], which commits notes and nothing else. The other cells must
 //! first be shown to have acted on nothing that it has lost. A replica of an earlier era that turns up stops,
-//! and asks. Its log may differ from ours in entries that both call committed. From the release on, it is told to erase
-//! itself if the era's [`Origin`](crate::Origin) has given up its node, or has all its commits. Any other may have some
-//! that the operator has never heard of, since `recover` may have gone by an old map. It stays as it is.
+//! and asks. Its log may differ from ours in entries that both call committed. From the release on, it erases itself if
+//! the era's [`Origin`](crate::Origin) has given up its node, or the cell shows that it has its whole log. Any other may
+//! have commits that the operator has never heard of, since `recover` may have gone by an old map. It stays as it is.
 //!
 //! A replica that has been through a recovery of its own may have the later work, whatever the eras' numbers say. Unless
 //! the other era's origin proves that it came after, that one stops too.
 
 use std::collections::BTreeSet;
 
-use super::forks::Dismissal;
+use super::forks::{Dismissal, Sample};
 use super::recovery::is_leaderless;
 use super::{Message, Position, Replication, Setting};
 use crate::planted::{self, Bug};
@@ -69,9 +69,19 @@ impl Replication {
         self.rival = Some(node);
     }
 
+    /// An old map may have given this node's id to another, which the operator has named. etcd does not register the
+    /// first owner under that id.
     pub(super) fn handle_given_up(&mut self, era: Era) {
-        if self.rival.is_some() && Era::of(self.term()) == era && self.dismissal.is_none() {
+        let is_meant = self.group.vigil.is_in_touch() || self.last_index() == 0;
+        if self.rival.is_some() && Era::of(self.term()) == era && is_meant {
             tracing::warn!("an operator has let the cell go on without this replica");
+            self.dismissal = Some(Dismissal::Erase);
+        }
+    }
+
+    pub(super) fn handle_rivals_sample(&mut self, sample: Sample) {
+        if sample.outgrows(self.group.marks.last()).is_some_and(|era| era > Era::of(self.term())) {
+            tracing::info!("the cell has gone on in a later era, from all that this replica has");
             self.dismissal = Some(Dismissal::Erase);
         }
     }
@@ -121,11 +131,15 @@ impl Replication {
         let origin = &membership.origin;
         // Its terms have only run over into the next era. A newcomer may have yet to learn the latest origin.
         let is_ours = era == origin.era && setting.released > era && membership.contains(self.group.id);
-        let may_go = origin.has_given_up(from) || last.is_some_and(|it| origin.covers(it));
+        let may_go = origin.has_given_up(from) || last.is_some_and(|it| it.index == 0);
+        let is_outlived = era < origin.era && setting.released >= origin.era;
         if era < origin.era && !origin.follows(era, at.as_ref()) {
             self.rival.get_or_insert(from);
-        } else if is_ours || era < origin.era && setting.released >= origin.era && may_go {
+        } else if is_ours || is_outlived && may_go {
             self.group.outbox.push((from, Message::GivenUp(era)));
+        } else if let Some(last) = last.filter(|&it| is_outlived && origin.covers(it)) {
+            // Old disks may have elected a leader of their own before `recover` ran, so the two logs must be compared.
+            self.send_sample(from, last.index, true);
         }
     }
 
@@ -134,7 +148,8 @@ impl Replication {
         Some(format!(
             "`recover` has parted this replica from that of the node with id {rival}, and nothing shows which was the \
              later, or else the earlier was not named in --lost. Each may have tasks that the other lacks, so it has \
-             stopped, and keeps its data. Stop all nodes, move the folders of one side away, and start them again"
+             stopped, and keeps its data. If it was named, it is erased once its node reaches etcd. Otherwise stop all \
+             nodes, move the folders of one side away, and start them again"
         ))
     }
 

@@ -55,6 +55,11 @@ impl Vigil {
         self.is_led |= caught_up_at.is_some_and(|at| at > since);
     }
 
+    /// Whether etcd has the node registered, under the id that it goes by.
+    pub fn is_in_touch(&self) -> bool {
+        self.contact.is_some()
+    }
+
     /// Whether it lacks nothing but a leader's word.
     pub fn awaits_a_leader(&self) -> bool {
         self.contact.is_some() && !self.is_led
