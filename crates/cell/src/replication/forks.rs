@@ -226,7 +226,11 @@ impl Replication {
 
     fn note_fork(&mut self, setting: &Setting, with: NodeId, theirs: Mark) {
         let until = setting.now + LASTS * setting.config.election_timeout;
-        self.fork = Some(Fork { with, index: theirs.at.index, until });
+        let (fork, caller) = (Fork { with, index: theirs.at.index, until }, &self.recovery.caller);
+        // One with a node that a decree leaves out must not hide one with a survivor.
+        if !fork.is_settled_by(caller) || self.fork.as_ref().is_none_or(|it| it.is_settled_by(caller)) {
+            self.fork = Some(fork);
+        }
     }
 
     fn note_commit_of(&mut self, theirs: Mark) {
