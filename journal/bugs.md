@@ -7,7 +7,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | bug | its test |
 |---|---|
 | [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `a_leader_that_has_gone_back_advances_no_old_value`, `a_leader_that_has_gone_back_spoils_no_object_by_an_advance` |
-| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left), `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired`, `a_branch_is_kept_though_three_more_seats_move_while_its_replica_is_away` |
+| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed` and `nor_does_recover_give_up_such_a_branch_of_one_commit`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left), `a_branch_that_nobody_can_compare_is_kept_though_its_node_gets_a_seat_again` |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [forgotten-muster](bugs/forgotten-muster.md#what-is-left-and-why-it-stays) | `identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
@@ -30,9 +30,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
-- The last copy of a forked log is replaced if [no kept mark overlaps it](bugs/resumed-leader-forks-its-log.md#what-is-left), or if `recover` is run on survivors that [see no fork](bugs/fork-across-terms.md#attempts-to-break-it), or are both restarted while it waits.
 - After a machine is resumed from a snapshot, a task could [run after `busy`](bugs/numbers-given-twice.md#attempts-to-break-it). So could one [behind a late resume](bugs/late-resume.md#attempts-to-break-it) without a number, then or after etcd has gone back.
-- `recover` can [erase a replica with lost commits](bugs/unasked-node-erased.md#attempts-to-break-it) if a majority of old disks has elected a leader, or if an old map has given out an id in `--lost` twice.
 - Just after an election, the list of stuck timers can be [short without saying so](bugs/stuck-list-forgotten.md#after-an-election).
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. Players who ignore `busy` stay late until their own backlog has been answered, which outlasted two runs of `overload cheap` ([111](111-suspicions.md#not-settled)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases. The planner would move their sound replicas only if that lasted a minute ([111](111-suspicions.md#not-settled)).

@@ -31,7 +31,9 @@ No cure is complete. A follower takes an entry, acknowledges it, and is cut off.
 The follower has seen the same in both, and the others can have too. In the second Raft must replace the entry, as after any failover, so it does in the first.
 To write each commit down before it is answered would close this for a leader only, and add a sync to every task. That was not built.
 
-A branch that [no kept mark overlaps](resumed-leader-forks-its-log.md#what-is-left) is not recognised either.
+`recover` cannot tell either. With a survivor of each branch it goes on from the later term.
+
+A branch whose marks the others have dropped [is recognised by its term](marks-pushed-out.md), for 16,384 elections.
 
 ## What it cost
 
@@ -43,7 +45,7 @@ A branch that [no kept mark overlaps](resumed-leader-forks-its-log.md#what-is-le
 
 - `scenarios/branches.rs`: the replica is cut off, dies or restarts, and meets the others in appends, in a muster or by a snapshot. Then all reboot. `planted.rs` demands that each fails with `trust-term-and-index`, which takes this rule out too.
 - `a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own` was an expected failure, and passes unchanged.
-- **Expected to fail:** `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`.
+- **Expected to fail:** `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`, and `nor_does_recover_give_up_such_a_branch_of_one_commit`.
 
 ## Wrong guesses
 
@@ -60,7 +62,7 @@ A branch that [no kept mark overlaps](resumed-leader-forks-its-log.md#what-is-le
   and the replica notes that it is stranded: `the_longer_branch_is_not_erased_for_having_lost_its_seat`.
 - **`recover` was run with a survivor of each branch.** It succeeded, and the later term won, since commits of an earlier era are not compared. A replica that sees a fork now joins a decree's muster only if the decree leaves the other out.
   So `recover` gives up and points to `status`, and the operator must empty one side first: `recover_does_not_choose_between_survivors_of_two_branches`.
-  By reading, it still chooses the later term if the two see no fork, as when no survivor of that branch knows of a commit on it.
+  It [still chooses the later term](#what-is-left) if no survivor of the other branch knows of a commit on it.
 
 No honest cell reported a fork in these runs, which were not kept:
 
@@ -74,13 +76,11 @@ Only read, with nothing found: entries of 06d371e, a pending snapshot, a restore
 
 - **A survivor was restarted while `recover` waited.** The other no longer heard it, forgot the fork, and joined the muster that had been called. The first joined as it came back, before any hello. A replica now remembers a fork for as long as a decree
   names the other, unless that one is blank: `nor_does_it_choose_if_one_of_them_is_restarted_while_it_waits`. With either side emptied, a second `recover` founded the cell at once.
-  By reading, a fork that ends in another way counts until 6 s after `recover` has given up. And if both are restarted, or one twice, a muster can still come before the hello that shows the fork.
+  By reading, a fork that ends in another way counts until 6 s after `recover` has given up. If both were restarted, [it still chose](recover-chooses-after-restarts.md).
 - **The replica had lost its seat before the others wrote a checkpoint.** They kept marks only for voters, so they had none for it, and had it erased. They now go on keeping them for a node that has lost its vote:
   `a_branch_is_not_erased_though_the_log_moves_on_only_after_it_has_lost_its_seat`. So each seat that moves adds 16,384 marks to a cell's checkpoints, within the same bound of 65,536, where they push out older ones.
   Who has lost a vote is only in memory. By reading, a replica that is restarted before it has saved those marks, or that joins later, does not keep them.
 
 **A fourth person only read the first of those fixes,** and found no new bug. The second was staged, with 17,000 commits after each move of a seat. The branch outlasted two more moves, and **was erased after three**:
-`a_branch_is_kept_though_three_more_seats_move_while_its_replica_is_away` is expected to fail. Without the fix it was erased even with no further move, so this was not shown to be a new bug.
-By reading, it is one where the leader had saved the marks while the replica had its seat, since a move used to add none. A cure, which was not built, is to let such marks take only the room that absent voters' leave.
-It would keep that branch, and lose a newer one in any cell whose room is already full. [Any bound](resumed-leader-forks-its-log.md#what-is-left) loses some.
+that is [marks-pushed-out](marks-pushed-out.md).
 The sizes of checkpoints and snapshots were not measured. Their 1.5 MB of marks are far below a frame's 64 MiB.

@@ -44,14 +44,12 @@ Three more ways of losing that last copy were then staged, and each did lose it.
 
 ## What is left
 
-**A branch of an earlier term is still replaced in silence if its replica [does not know that it committed](fork-across-terms.md#what-is-left).** By reading, so is one that no kept mark overlaps. That happens if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
-or before they had saved any for a replica that had already lost its seat, or if later absences or moves have pushed its marks out of the 65,536 that are kept. Three later moves [were enough](fork-across-terms.md#attempts-to-break-it).
+**A branch of an earlier term is still replaced in silence if its replica [does not know that it committed](fork-across-terms.md#what-is-left).**
 
-**A replica that is away until its cell has been retired is erased,** since nobody is left to compare logs with. The expected failure is `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired`.
-No cure was built. By reading, that replica cannot tell. Take two runs in which it has the same commits, and then goes down. In one the cell goes on from them. In the other its leader goes back, and goes on without them.
-The cell is then retired, and the others erase their logs and marks. The replica comes back to the same disk in both, and can find the same map, which has no marks. So it erases in both or in neither.
-To erase in neither leaves a cell's data for good on each honest node that was down at a retirement. To tell them apart, the marks would have to outlive the cell: up to 1.3 MB for each, where the map has 20 bytes.
-The last mark alone would not do, since an honest replica that was away does not have that entry either.
+**A branch of the same term that no kept mark overlaps is replaced by a snapshot,** if its node has a seat in the cell or gets one again. The expected failure is `a_branch_that_nobody_can_compare_is_kept_though_its_node_gets_a_seat_again`.
+There, three later moves push its marks out of the 65,536 that are kept. By reading, they are also missing if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
+or before they had saved any for a replica that had already lost its seat. Such a replica is [no longer erased](erased-without-proof.md) when it is dismissed or its cell is retired.
+But in a small cluster the planner gives a node that returns its seats back at once.
 
 **No cure is complete.**
 
@@ -59,7 +57,7 @@ The last mark alone would not do, since an honest replica that was away does not
 - *A fork can begin at any entry that the others did not see acknowledged,* and the resumed process does not know that it has begun one. So a record of terms, proposers or processes is the same on both branches.
   It takes a digest for each such entry, and any bound on those leaves a branch that is not recognised.
 - To refuse every snapshot that cannot be shown to be harmless would need an operator for each honest node that was long away. To set the old data aside instead would double the disk that each such node needs, and a bound on
-  that would lose the branch at a later snapshot. These two were not built.
+  that would lose the branch at a later snapshot. These two were not built. The store has no place for a second copy of a cell, and no tool could read one.
 
 ## What it cost
 
@@ -115,7 +113,7 @@ By somebody who did not write the fix:
 - **Inherited marks stranded no honest replica,** in 400 simulated runs with 3 and 5 replicas and 7,000 snapshots, half of them with the fix of [forks across terms](fork-across-terms.md). Four times in each, a replica was cut off under load, and came back:
   after the others' restart, after their reboot and muster, with an old disk or a short log, or after a `recover` that had given it up. These tests were not kept.
 - **The last copy was erased when its cell was retired,** though its replica had noted the fork: the map's word was enough. It now stays, and says why. `a_forgotten_branch_is_kept_though_its_cell_is_retired` failed first.
-  A replica that is away until then is [still erased](#what-is-left).
+  A replica that was away until then was [erased too](erased-without-proof.md).
 
 A second person read the rule that a restarted leader gives way only to a branch that names it, and found nothing. A third broke it:
 

@@ -13,7 +13,7 @@ A cell that `recover` had released told every replica of an earlier era to erase
 
 ## Fix
 
-**An era's origin says whom it may erase** (`cell/src/era.rs`, `replication/survivors.rs`): the nodes named in `--lost`, and any log of the survivors' era that is no further on than theirs was. A replica of an earlier era stops, and asks.
+**An era's origin says whom it may erase** (`cell/src/era.rs`, `replication/survivors.rs`): the nodes named in `--lost`, and any log of the survivors' era that is no further on than theirs was, and [is shown to be part of it](recover-erases-by-position.md). A replica of an earlier era stops, and asks.
 Unless it is one of those, it gets no answer, keeps its data, and says so in `status`. The cell goes on. No map has a part in this.
 
 - A leader no longer dismisses a replica of an earlier era merely because it has no seat.
@@ -68,8 +68,7 @@ The rest was only read:
 - The packed numbers reach neither `past_eras`, the map nor `Era::next`, which all go by terms. A second `recover` takes only the true eras of an origin, and a muster copies it whole. So an origin has one floor.
   A `recover` by 06d371e would copy the numbers into its origin, where they still give up only what an operator has given up.
 - After terms have run over into the next era, a log that ends before that is not covered, and is kept.
-- The floor goes by Raft's rule. So if a majority of old disks had elected a leader before `recover` ran, a log with the commits which that had lost is covered, and erased.
-- `--lost` gives up an id. If a map that was put back has given that id out again, its first owner is given up too, unless a map stops it first.
+- The floor goes by Raft's rule, and `--lost` gives up an id. Both were later staged, and [erased a last copy](recover-erases-by-position.md).
 
 **A fourth person broke the second of those two fixes.** If the history that had retired the cell was over 256 writes ahead, its map was taken to descend from the other, so the two were never joined. If it had never recovered the cell, it had no era
 for it, and by reading the other history's replicas were erased. Such a map no longer descends from one that has an era for a cell which it has none for. The same test now has that case, which failed first.

@@ -216,10 +216,14 @@ fn a_lost_majority_is_erased_by_a_survivor_that_has_rebooted_and_waits_for_etcd(
         stage.apply(Fault::Start(N1));
         stage.run_for(10 * SECOND);
         assert!(stage.cluster.statuses().all(|(_, it)| it.role != Role::Leader), "the lost majority leads");
+        // Only etcd can tell them that they are the nodes which the operator has named.
         for (node, it) in stage.cluster.statuses() {
-            assert!(node == N1 || !it.has_data, "n{node} was given up, and is still there: {it:?}");
+            let has_stopped = it.trouble.as_ref().is_some_and(|it| it.contains("it has stopped"));
+            assert!(node == N1 || has_stopped, "n{node} was given up, and still takes part: {it:?}");
         }
         stage.apply(Fault::EtcdDown(false));
+        stage.run_for(2 * SECOND);
+        assert_eq!(stage.coverage().times("sim_replicas_dismissed"), 6);
         must_go_on(&mut stage, A, N2);
         stage.finish();
     }

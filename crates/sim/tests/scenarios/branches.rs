@@ -142,6 +142,31 @@ fn nor_does_it_choose_if_one_of_them_is_restarted_while_it_waits() {
     }
 }
 
+/// Neither remembers the fork. Only the longer branch could see it, and the muster comes before the other's hello.
+#[test]
+fn nor_does_it_choose_if_both_are_restarted_while_it_waits() {
+    branch(DEAD, |stage, [keeper, second, behind]| {
+        let (player, z) = (stage.player_in(A), &stage.list_in(A, "z"));
+        (0..30).for_each(|_| stage.commit(player, &[], &[z]));
+        stage.lose_players();
+        stage.apply(Fault::PowerCut(behind));
+        stage.heal_all();
+        all(stage, [Fault::EtcdDown(false), Fault::Start(keeper)]);
+        stage.run_for(5 * SECOND);
+        let outcome = stage.tries_to_recover_while(vec![behind], |world| {
+            world.run_for(SECOND);
+            let slow = Cut { only: Some("Hello(".into()), ..Cut::one_way(&[keeper], &[second]) };
+            world.cluster.apply(Fault::Cut(u64::MAX, slow));
+            let restarts = [Fault::Crash, Fault::Start].map(|fault| [keeper, second].map(fault));
+            restarts.concat().into_iter().for_each(|fault| world.cluster.apply(fault));
+            world.run_for(SECOND);
+            world.cluster.apply(Fault::Heal(u64::MAX));
+        });
+        assert!(outcome.as_ref().is_err_and(|it| it.contains("see `status`")), "{outcome:?}");
+        stage.apply(Fault::Start(behind));
+    });
+}
+
 /// No checkpoint is written while it has a seat.
 #[test]
 fn a_branch_is_not_erased_though_the_log_moves_on_only_after_it_has_lost_its_seat() {
@@ -160,30 +185,34 @@ fn a_branch_is_not_erased_though_the_log_moves_on_only_after_it_has_lost_its_sea
     }
 }
 
-/// The marks for the later moves push out those for the branch. See journal/bugs/fork-across-terms.md.
+/// The marks for the later moves push out those for the branch, but for the first of each term.
 #[test]
-#[should_panic(expected = "the branch has been erased")]
 fn a_branch_is_kept_though_three_more_seats_move_while_its_replica_is_away() {
     let plot = Plot { new: 300, has_spare: true, more_nodes: 1, log_moves_on: true, ..DEAD };
     branch(plot, |stage, [keeper, second, _]| {
         all(stage, [Fault::EtcdDown(false), Fault::Start(N4), Fault::Start(NodeId(5))]);
-        let mut leaving = keeper;
-        for _ in 0..4 {
-            stage.apply(Fault::Crash(leaving));
-            stage.until("a replacement", |world| !world.cluster.map().cells[&A].needs(leaving));
-            if leaving != keeper {
-                stage.apply(Fault::Start(leaving));
-            }
-            stage.run_for(2 * SECOND);
-            let player = stage.player_in(A);
-            for round in 0..170 {
-                let list = stage.list_in(A, &format!("z{leaving}-{round}"));
-                (0..100).for_each(|_| stage.commit(player, &[], &[&list]));
-            }
-            stage.lose_players();
-            leaving = *stage.cluster.map().cells[&A].seats.iter().find(|&&it| it != second).unwrap();
-        }
+        move_four_seats(stage, keeper, second);
     });
+}
+
+/// The first is that of `keeper`, which stays down. After each move come more commits than marks are kept for it.
+pub fn move_four_seats(stage: &mut Stage, keeper: NodeId, staying: NodeId) {
+    let mut leaving = keeper;
+    for _ in 0..4 {
+        stage.apply(Fault::Crash(leaving));
+        stage.until("a replacement", |world| !world.cluster.map().cells[&A].needs(leaving));
+        if leaving != keeper {
+            stage.apply(Fault::Start(leaving));
+        }
+        stage.run_for(2 * SECOND);
+        let player = stage.player_in(A);
+        for round in 0..170 {
+            let list = stage.list_in(A, &format!("z{leaving}-{round}"));
+            (0..100).for_each(|_| stage.commit(player, &[], &[&list]));
+        }
+        stage.lose_players();
+        leaving = *stage.cluster.map().cells[&A].seats.iter().find(|&&it| it != staying).unwrap();
+    }
 }
 
 /// Nothing on its disk says that the entry has committed. See journal/bugs/fork-across-terms.md.
@@ -191,4 +220,18 @@ fn a_branch_is_kept_though_three_more_seats_move_while_its_replica_is_away() {
 #[should_panic(expected = "the branch has been erased")]
 fn a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed() {
     branch(Plot { old: 1, ..DEAD }, |_, _| {});
+}
+
+/// To `recover` too it looks like the tail of any deposed leader, so the survivors see no fork.
+#[test]
+#[should_panic(expected = "recover has chosen a branch")]
+fn nor_does_recover_give_up_such_a_branch_of_one_commit() {
+    branch(Plot { old: 1, ..DEAD }, |stage, [keeper, _, behind]| {
+        stage.apply(Fault::PowerCut(behind));
+        stage.heal_all();
+        all(stage, [Fault::EtcdDown(false), Fault::Start(keeper)]);
+        stage.run_for(5 * SECOND);
+        assert!(stage.tries_to_recover(vec![behind]).is_err(), "recover has chosen a branch");
+        stage.apply(Fault::Start(behind));
+    });
 }

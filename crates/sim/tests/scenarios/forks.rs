@@ -3,6 +3,7 @@
 use unzoned_cell::NodeId;
 use unzoned_sim::{Cut, Damage, Fault, MS, SECOND, Setup, World};
 
+use crate::branches::move_four_seats;
 use crate::catching_up::cramped;
 use crate::one_death::{N4, all, must_go_on, reboot, status, with_a_spare};
 use crate::restarts::seats;
@@ -24,6 +25,8 @@ struct Plot {
     no_heir: bool,
     /// A fourth node may be started.
     has_spare: bool,
+    more_nodes: usize,
+    seeds: u64,
 }
 
 const SHORTER: Plot = Plot {
@@ -34,14 +37,17 @@ const SHORTER: Plot = Plot {
     election: false,
     no_heir: false,
     has_spare: false,
+    more_nodes: 0,
+    seeds: 3,
 };
 const LONGER: Plot = Plot { new: 12, forgotten: 2, ..SHORTER };
 
 /// `then` gets the cell's seats, and the cuts between the first and each of the others.
 fn fork(plot: Plot, then: impl Fn(&mut Stage, [NodeId; 3], [u64; 2])) {
-    for seed in 0..3 {
+    for seed in 0..plot.seeds {
         let [(mut stage, players), (mut twin, _)] = [(); 2].map(|()| {
             let mut setup = if plot.has_spare { with_a_spare(seed) } else { Setup::quiet(seed, 3, 3) };
+            setup.nodes += plot.more_nodes;
             if let Some(bytes) = plot.checkpoints {
                 (setup.cell.checkpoint_bytes, setup.cell.retained_log_bytes) = bytes;
             }
@@ -434,6 +440,48 @@ fn a_forgotten_branch_is_kept_though_its_replica_is_no_longer_needed() {
     }
 }
 
+/// Both branches are of one term, and the marks for three later moves push out all that would show the fork.
+fn return_after_three_more_moves(gets_a_seat: bool) {
+    let checkpoints = Some((20_000, 0));
+    let plot = Plot { third_misses: Some("Raft"), checkpoints, no_heir: true, has_spare: true, ..LONGER };
+    fork(Plot { more_nodes: 1, seeds: 1, ..plot }, |stage, [leader, second, third], cuts| {
+        stage.cluster.expect_a_fork();
+        keep_other_cells_from_telling(stage, leader, &[second, third]);
+        stage.lose_players();
+        all(stage, [Fault::Crash(second), Fault::Heal(cuts[0]), Fault::Heal(cuts[1])]);
+        let old_branch = stage.cluster.log_on_disk(second, A);
+        let (player, list) = (stage.add_player(Some(leader)), stage.list_in(A, "later"));
+        stage.commit(player, &[], &[&list]);
+        stage.lose_players();
+        all(stage, [Fault::Start(N4), Fault::Start(NodeId(5))]);
+        stage.heal_all();
+        move_four_seats(stage, second, leader);
+        stage.apply(Fault::Start(second));
+        stage.until("its replica", |world| status(world, second, A).is_some());
+        stage.until("its dismissal", |world| status(world, second, A).is_none());
+        assert!(stage.cluster.log_on_disk(second, A) == old_branch, "the branch has been erased");
+        if gets_a_seat {
+            stage.until("a seat", |world| world.cluster.map().cells[&A].needs(second));
+            stage.run_for(20 * SECOND);
+            assert!(stage.cluster.log_on_disk(second, A) == old_branch, "a snapshot has replaced the branch");
+        }
+        let nodes = stage.cluster.node_ids();
+        all(stage, nodes.into_iter().map(Fault::Crash));
+    });
+}
+
+#[test]
+fn a_replica_that_the_cell_cannot_compare_with_its_own_past_is_dismissed_and_keeps_its_data() {
+    return_after_three_more_moves(false);
+}
+
+/// It looks like any old disk, and takes a snapshot. See resumed-leader-forks-its-log.md in journal/bugs.
+#[test]
+#[should_panic(expected = "a snapshot has replaced the branch")]
+fn a_branch_that_nobody_can_compare_is_kept_though_its_node_gets_a_seat_again() {
+    return_after_three_more_moves(true);
+}
+
 fn retire_a_forked_cell(has_seen_the_fork: bool) {
     fork(
         Plot { third_misses: Some("Raft"), no_heir: true, has_spare: true, ..LONGER },
@@ -457,13 +505,15 @@ fn retire_a_forked_cell(has_seen_the_fork: bool) {
             all(stage, [leader, second].map(|it| Fault::Resize(it, 0)));
             stage.until("the cell's end", |world| world.cluster.layout().is_gone(A));
             stage.run_for(if has_seen_the_fork { 0 } else { 5 * SECOND });
-            assert!(stage.cluster.has_data(second, A));
-            stage.apply(Fault::Start(second));
-            stage.run_for(10 * SECOND);
-            assert!(
-                stage.cluster.has_data(second, A) && is_forked(stage, second),
-                "the branch has been erased"
-            );
+            let old_branch = stage.cluster.log_on_disk(second, A);
+            assert!(!old_branch.is_empty());
+            for _ in 0..2 {
+                restart(stage, second);
+                stage.run_for(10 * SECOND);
+                assert!(stage.cluster.log_on_disk(second, A) == old_branch, "the branch has been erased");
+                assert_eq!(is_forked(stage, second), has_seen_the_fork);
+            }
+            assert!(!stage.cluster.has_data(third, A), "a replica that saw the cell's end has kept its data");
         },
     );
 }
@@ -473,9 +523,8 @@ fn a_forgotten_branch_is_kept_though_its_cell_is_retired() {
     retire_a_forked_cell(true);
 }
 
-/// Nobody is left to compare it with. See resumed-leader-forks-its-log.md in journal/bugs.
+/// Nobody is left to compare it with.
 #[test]
-#[should_panic(expected = "the branch has been erased")]
 fn a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired() {
     retire_a_forked_cell(false);
 }

@@ -96,6 +96,55 @@ fn so_does_the_true_disk_of_a_node_that_has_survived_with_an_old_copy() {
     assert_eq!(stage.cluster.log_end(N4, A), end);
 }
 
+/// The old disks go on from their own logs, and soon look further on than the one that has the commit.
+#[test]
+fn so_it_does_though_old_disks_had_elected_a_leader_before_recover_ran() {
+    for elections in [0, 4] {
+        let stage = &mut Stage::new(Setup::quiet(0, 5, 5));
+        let (player, x, y) = (stage.add_player(Some(N1)), &stage.list_in(A, "x"), &stage.list_in(A, "y"));
+        let nodes = [N1, N2, N3, N4, N5];
+        stage.cluster.expect_a_fork();
+        stage.cluster.expect_two_leaders_in_a_term();
+        let old = nodes.map(|it| (it, stage.cluster.copy_machine(it)));
+        let reboot_all = |stage: &mut Stage| {
+            all(stage, [Fault::PowerCut, Fault::Start].map(|fault| nodes.map(fault)).concat());
+            stage.run_for(10 * SECOND);
+        };
+        reboot_all(stage);
+        stage.commit(player, &[], &[x]);
+        stage.run_for(SECOND);
+        stage.lose_players();
+        let (true_disk, end) = (stage.cluster.copy_machine(N4), stage.cluster.log_end(N4, A));
+        old.into_iter().for_each(|(node, copy)| stage.cluster.go_back_to(node, copy));
+        (0..=elections).for_each(|_| reboot_all(stage));
+        let player = stage.add_player(Some(N1));
+        (0..20).for_each(|_| stage.commit(player, &[], &[y]));
+        stage.lose_players();
+        let terms = [end, stage.cluster.log_end(N4, A)].map(|it| it.unwrap().0);
+        assert_eq!(terms[0] == terms[1], elections == 0, "{terms:?}");
+        all(stage, [N3, N5].map(|it| Fault::Damage(it, Damage::Empty)));
+        all(stage, [N1, N2, N4].map(|it| [Fault::PowerCut(it), Fault::Start(it)]).concat());
+        assert!(stage.recovers_in_place(vec![N3, N5]));
+        stage.cluster.go_back_to(N4, true_disk);
+        let true_log = stage.cluster.log_on_disk(N4, A);
+        must_keep_its_data(stage);
+        assert!(stage.cluster.log_on_disk(N4, A) == true_log);
+    }
+}
+
+/// The old map has given the fourth id to a node with an empty disk, and it is that one which the operator names.
+#[test]
+fn so_it_does_though_its_id_has_been_given_out_again_and_named_as_lost() {
+    let stage = &mut forget_the_newcomers(five_nodes());
+    let first_owner = stage.cluster.copy_machine(N4);
+    all(stage, [Fault::Damage(N4, Damage::Empty), Fault::Start(N4)]);
+    stage.until("a second owner", |world| world.cluster.map().member(N4).is_some());
+    stage.apply(Fault::Crash(N4));
+    assert!(stage.recovers_in_place(vec![N2, N3, N4]));
+    stage.cluster.go_back_to(N4, first_owner);
+    must_keep_its_data(stage);
+}
+
 #[test]
 fn a_disk_that_has_nothing_which_the_survivors_lacked_joins_by_itself() {
     let stage = &mut Stage::new(Setup::quiet(0, 5, 5));

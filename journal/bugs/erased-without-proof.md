@@ -1,0 +1,34 @@
+# erased-without-proof: a replica that nobody could compare was erased, with the last copy of commits
+
+Fixed. A snapshot [can still replace](resumed-leader-forks-its-log.md#what-is-left) such a replica.
+
+## How it showed
+
+In the simulator, after a [fork](resumed-leader-forks-its-log.md). The replica with the lost commits was away until its cell had been retired, or until it had lost its seat and the others had dropped the marks of its entries. It was erased when it returned.
+
+## Cause
+
+A replica was erased unless a fork had been seen. But nobody can see a fork in a log that nobody can compare.
+
+## Fix
+
+It is now erased only on proof (`Status::may_be_erased`).
+
+- A leader sends its own mark for the end of the replica's log just before it dismisses it. That must be the replica's last mark, and have committed.
+- The replica of a retired cell must itself have seen the cell become empty, and either hear a leader or have applied its whole log.
+
+Any other stops, keeps its data, and logs a warning. It is in no `status`, and no drain, readiness or `recover` waits for it. It starts again with its node, or if it gets a seat.
+
+## What it cost
+
+Disk space, [until an operator empties the folder](../../docs/operations.md#data-that-is-kept-in-doubt). Honest replicas are kept too: one that was away at a retirement, one whose log ends in entries that never committed, and one whose leader's mark was lost on the way, or whose leader is of an older build.
+The mark is a packet that existed already, so the wire is the same. In 100 seeds with no fault, 270 of 2,129 dismissed replicas were kept. Of eight that were looked at, only those whose network reorders packets had any, which a connection does not do.
+
+## Tests
+
+- `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired` was an expected failure. It no longer demands that a fork is reported, which nobody can know. It now compares the log itself, over two restarts, and demands that a replica which saw the cell's end is erased.
+- `a_replica_that_the_cell_cannot_compare_with_its_own_past_is_dismissed_and_keeps_its_data`.
+
+## Wrong guesses
+
+We hoped that this would keep any branch that has lost its seat. But in that scenario the planner gave the node a seat again 0.2 s after its return.
