@@ -148,7 +148,7 @@ impl Replication {
         Some(format!(
             "`recover` has parted this replica from that of the node with id {rival}, and nothing shows which was the \
              later, or else the earlier was not named in --lost. Each may have tasks that the other lacks, so it has \
-             stopped, and keeps its data. If it was named, it is erased once its node reaches etcd. Otherwise stop all \
+             stopped, and keeps its data. If it was named, it joins afresh once its node reaches etcd. Otherwise stop all \
              nodes, move the folders of one side away, and start them again"
         ))
     }
