@@ -35,7 +35,7 @@ one() {
         fi
     else
         if has_panicked "$out/$seed"; then status="$status, and a node panicked"; fi
-        [[ $status == 0 ]] || verdict="FAILED with status $status"
+        [[ $status == 0 ]] || verdict="FAILED with status $status$(sed -nE 's/^BROKEN by (the open bug [a-z0-9-]+):.*/, and met \1/p' "$out/$seed.txt" | sort -u)"
     fi
     echo "$verdict: $program $words --seed $seed ($(grep -m1 '^answers' "$out/$seed.txt" | grep -o "'committed': [0-9]*"), $SECONDS s)"
     [[ $verdict != FAILED* ]] || return 1

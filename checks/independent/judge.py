@@ -326,7 +326,8 @@ def describe(h):
     judge_features.describe(h)
     judge_chores.describe(h)
     for kind in ("note", "exit", "stall"):
-        for time, subject, detail in h.events[kind][:4]:
+        # The stalls of an open bug must not hide a later one.
+        for time, subject, detail in h.events[kind][: None if h.events["open_bug"] else 4]:
             print(f"{kind} (of {len(h.events[kind])}) at {time:.1f} s: {subject}: {str(detail)[:600]}")
 
 
@@ -355,6 +356,8 @@ def report(path):
             wrong = True
             print(f"VIOLATED {check.__name__}, {len(found)} times:", *found[: 12 if check is staged else 3], sep="\n    ")
     stalled = h.events["stall"] or h.events["exit"] or not h.events["audited"]
+    for time, name, what in h.events["open_bug"]:
+        print(f"BROKEN by the open bug {name}: at {time:.1f} s {what}. The audit {'finished' if h.events['audited'] else 'did not finish'}")
     print("WRONG" if wrong else "NO WRONG ANSWER, BUT STALLED OR STOPPED" if stalled else "OK", path)
     return 1 if wrong else 2 if stalled else 0
 

@@ -133,8 +133,8 @@ def quotas(h):
 def stuck(h):
     """In the end exactly the stuck timers are listed. A player's task that never settles does not commit."""
     for time, wanted, listed in h.events["listed"]:
-        if listed != wanted:
-            yield f"at {time:.1f} s the list was wrong about {set(listed or ['all']) ^ set(wanted)}"
+        if listed not in (None, wanted):  # To give no list is a stall: see `slowness`.
+            yield f"at {time:.1f} s the list was wrong about {set(listed) ^ set(wanted)}"
     for task in h.by_tag.values():
         if "flounder" in task.plan.get("chores", []) and h.took_effect(task):
             yield f"{task} settled"
@@ -159,8 +159,14 @@ def waits(h):
 
 def slowness(h):
     """These are no wrong answers. The limits are far above what is promised, for a busy machine, and below the 5 s deadline."""
+    for time, _, listed in h.events["listed"]:
+        if listed is None:
+            yield f"`stuck` gave no list in the 70 s before {time:.1f} s"
     for name, start, found in waits(h):
-        wanted = [("explorer", "unavailable"), ("explorer", None), ("hermit", None)] if name == "lost_cells" else [("crosser", None)]
+        wanted = [("crosser", None)]
+        if name == "lost_cells":
+            wanted = [("explorer", "unavailable"), ("explorer", None), ("lodger", None), ("settler", None)]
+            wanted += [("hermit", None)] * (("hermit", None) in found)  # They may all have come to a page whose home is lost.
         for key in wanted:
             if not (times := found.get(key)) or times[len(times) // 2] > 0.5 or times[-1] > 3:
                 yield f"in {name} at {start:.1f} s, {key} waited {times and (times[len(times) // 2], times[-1])}"
@@ -169,8 +175,8 @@ def slowness(h):
     for (start, name, _), (end, _, _) in zip(h.events["measuring"], h.events["measured"]):
         for tasks in h.session_tasks.values() if name == "lost_cells" else []:
             for last, task in zip(tasks, tasks[1:]):
-                # A hermit that has just written its list needs nothing else, unless that has filled a page.
-                alone = task.account.startswith("hermit") and last.ran and last.seen[0][1] % 32 != 30
+                # One who has just written their list needs nothing else, unless that has filled a page.
+                alone = task.account.startswith(("hermit", "lodger")) and last.ran and last.seen[0][1] % 32 != 30
                 if alone and start < last.sent and task.sent < end - 3 and not (task.ran and task.answered < end):
                     yield f"the bystander {task} got {task.answer}"
 

@@ -15,11 +15,13 @@ from cluster import HUB, Process, shell
 from fleet import amended, run
 from operations import roll_back
 from strains import Strains
-from workload import ROOMS
+from workload import ROOMS, TIMER_PAUSE
 
 LOSSES = "bereaved blackout window stale_roll relay churn fork rot mongrel deaf_twin lost_cells two_from_two resumed_machine".split()
 # Twice the time in which docs/guarantees.md says that a dead node leaves the roll.
 OFF_THE_ROLL = 12
+# The words by which a replica shows journal/bugs/waits-after-a-wipe.md.
+MAY_HAVE_MOVED = "may have been moved"
 
 
 class Losses(Strains):
@@ -104,14 +106,30 @@ class Losses(Strains):
         for _ in range(30):
             if not await self.cluster.ready(1):
                 return
-            replicas = [replica for status in (await self.statuses()).values() for replica in status["replicas"]]
-            leaderless = {it["cell"] for it in replicas} - {it["cell"] for it in replicas if it["role"] == "leader"}
-            asking = {it["cell"] for it in replicas if "may have been moved" in (it["trouble"] or "")}
-            asked = asked + 1 if asking and leaderless <= asking else 0  # `recover` would also end a stall of another kind.
+            asked = asked + 1 if cells_asking(await self.statuses()) else 0
             if asked > 7:  # `recover` leaves alone a cell that has had a leader in the last six seconds.
-                cluster = ",".join(f"http://{node.ip}:7002" for node in self.nodes)
-                status, said = await run([self.options.binary, "recover", "--cluster", cluster, "--accept-data-loss"], 60)
-                return self.record.add("stall" if status else "note", "a cell needed `recover`", [status, said[-500:]])
+                return await self.run_recover()
+
+    async def run_recover(self):
+        cluster = ",".join(f"http://{node.ip}:7002" for node in self.nodes)
+        status, said = await run([self.options.binary, "recover", "--cluster", cluster, "--accept-data-loss"], 60)
+        self.record.add("stall" if status else "note", "a cell needed `recover`", [status, said[-500:]])
+
+    async def settle(self):
+        """A wait is a stall, and fails the run. If it is that of waits-after-a-wipe, the operator then does as docs/operations.md says,
+        so that the audit can still show whether anything was lost."""
+        if await super().settle():
+            return True
+        statuses = await self.statuses()
+        cells, logs = cells_asking(statuses), "".join(node.life() for node in statuses)
+        are_logged = all(re.search(rf"cell\{{id={cell}\}}: etcd has lost data, .*{MAY_HAVE_MOVED}", logs) for cell in cells)
+        if not cells or not are_logged or len(statuses) < len(self.nodes):
+            return False
+        self.record.add("open_bug", "waits-after-a-wipe", f"all nodes ran, and the cells {sorted(cells)} waited for `recover`")
+        await self.run_recover()
+        await self.goes_on("`recover`")
+        await asyncio.sleep(TIMER_PAUSE)  # Any timer may have waited for those cells.
+        return await super().settle()
 
     async def bereaved(self):
         """With a node dead, other processes end. The world goes on when they are back, even without etcd."""
@@ -424,7 +442,7 @@ class Losses(Strains):
         await self.cut([])
         await self.settle()
 
-    async def timed(self, kind, me, plan):
+    async def timed(self, kind, me, plan, pause=0.05):
         """One task at a time, so that each one's wait is its own. It includes the time to connect, so the session does not call on
         nodes that we have paused or killed: each try at a paused one would add the client's own 2 s."""
         with self.workload.session(me) as session:
@@ -433,7 +451,7 @@ class Losses(Strains):
                 start = time.monotonic()
                 answer = await session.call(**self.workload.step(plan()))
                 self.record.add("timed", kind, [time.monotonic() - start, answer.get("code"), me])
-                await asyncio.sleep(0.05)
+                await asyncio.sleep(pause)
 
     async def note_waiting(self, delay, nodes, back, known):
         """Notes the players' timers that are listed as waiting for a lost cell. They are looked into once it is `back`."""
@@ -462,11 +480,16 @@ class Losses(Strains):
         return [node for node in self.nodes if node.name in names]
 
     async def lost_cells(self):
-        """A majority of some cells dies. Hermits use one list each, and explorers ask for names whose home may be lost."""
+        """A majority of some cells dies. Hermits use one list each, and explorers ask for names whose home may be lost.
+
+        Each page that a hermit fills has a new name, so in time they may all need a lost cell. Lodgers are hermits too slow to fill
+        a page, and settlers make a new list each time. Some of both must commit."""
         await self.settle()
         nodes, tour = await self.majority_of_a_cell(), next(self.fresh)
         hermits = [self.timed("hermit", me, lambda me=me: {"writes": [me]}) for me in (f"hermit{tour}-{i}" for i in range(16))]
         explorers = [self.timed("explorer", f"explorer{i}", lambda: {"reads": [f"far{next(self.fresh)}"]}) for i in range(16)]
+        lodgers = [self.timed("lodger", me, lambda me=me: {"writes": [me]}, 0.75) for me in (f"lodger{tour}-{i}" for i in range(16))]
+        settlers = [self.timed("settler", f"settler{i}", lambda: {"writes": [f"plot{next(self.fresh)}"]}, 0.5) for i in range(16)]
 
         async def outage():
             pause = self.choose("lost cells are paused", [False, True])
@@ -487,7 +510,7 @@ class Losses(Strains):
             self.workload.cells_back.append(now := time.monotonic())
             back.set_result(now - self.record.start)
 
-        await self.during(hermits + explorers, outage)
+        await self.during(hermits + explorers + lodgers + settlers, outage)
 
     async def two_from_two(self):
         """Of five nodes, two are cut from two others, both ways or one, and only the fifth joins them."""
@@ -504,6 +527,14 @@ class Losses(Strains):
             self.record.add("measured", "two_from_two", None)
 
         await self.during([self.timed("crosser", f"crosser{i}", plan) for i, plan in enumerate(plans)], outage)
+
+
+def cells_asking(statuses):
+    """The cells which say that a replica may have been moved, unless another has no leader either: `recover` would also end a stall of another kind."""
+    replicas = [replica for status in statuses.values() for replica in status["replicas"]]
+    leaderless = {it["cell"] for it in replicas} - {it["cell"] for it in replicas if it["role"] == "leader"}
+    asking = {it["cell"] for it in replicas if MAY_HAVE_MOVED in (it["trouble"] or "")}
+    return asking if leaderless <= asking else set()
 
 
 def is_excuse(key, timer, why, back):

@@ -126,6 +126,11 @@ def not_listed(h):
     next(iter(h.events["listed"]))[2].pop()
 
 
+def no_list(h):
+    time, wanted, _ = next(iter(h.events["listed"]))
+    h.events["listed"][0] = (time, wanted, None)
+
+
 def old_disk_believed(h):
     next(proof for *_, proof in h.events["proof"] if proof[0] is False)[1] = True
 
@@ -133,6 +138,25 @@ def old_disk_believed(h):
 def waited_for_the_deadline(h):
     for *_, timed in h.events["timed"]:
         timed[0] += 5
+
+
+def none_commits(h, players):
+    for _, kind, timed in h.events["timed"]:
+        if kind == players:
+            timed[1] = "unavailable"
+
+
+def no_lodger_commits(h):
+    none_commits(h, "lodger")
+
+
+def no_settler_commits(h):
+    none_commits(h, "settler")
+
+
+def one_lodger_refused(h):
+    start = next(time for time, name, _ in h.events["measuring"] if name == "lost_cells")
+    next(task for task in h.by_tag.values() if task.account.startswith("lodger") and task.ran and start + 3 < task.sent < start + 6).ran = False
 
 
 PLANTS = {
@@ -143,7 +167,7 @@ PLANTS = {
     j.quotas: [quota_overrun, refused_too_soon, quota_leaks],
     j.stuck: [not_listed],
     j.proofs: [old_disk_believed],
-    j.slowness: [waited_for_the_deadline],
+    j.slowness: [waited_for_the_deadline, no_list, no_lodger_commits, no_settler_commits, one_lodger_refused],
 }
 
 

@@ -54,15 +54,22 @@ class Deaths(Stage):
         await self.must_go_on(f"{away.name} came back and {second.name} died", how == "recover" and second)
         await self.bring_back([second], any_disk=False)
 
-    async def changed_voters(self, nodes, seconds):
-        """Waits until one of these nodes has a replica whose voters have begun to change. Returns that, and those that it has kept."""
-        before = {replica["cell"]: set(replica["voters"]) for status in (await self.statuses()).values() for replica in status["replicas"]}
+    async def changed_voters(self, away, seconds):
+        """Waits until the voters begin to change in a cell that had this node. Returns a replica that shows it, and the node of another
+        voter that was kept and does not lead. A replica that is catching up shows older voters, which is no change."""
+        replicas = [replica for status in (await self.statuses()).values() for replica in status["replicas"]]
+        before = {replica["cell"]: replica for replica in sorted(replicas, key=lambda it: it["applied"])}
         async with asyncio.timeout(seconds):
             while True:
-                for status in await asyncio.gather(*map(self.status, nodes)):
+                for status in await asyncio.gather(*(self.status(node) for node in self.nodes if node is not away)):
                     for replica in status["replicas"]:
-                        if replica["voters"] and set(replica["voters"]) != before[replica["cell"]]:
-                            return status, replica, before[replica["cell"]] & set(replica["voters"])
+                        old = before[replica["cell"]]
+                        if replica["applied"] < old["applied"] or set(replica["voters"]) == set(old["voters"]):
+                            continue
+                        kept = [self.named(status, voter) for voter in set(old["voters"]) & set(replica["voters"]) - {replica["leader"]}]
+                        others = [node for node in kept if node is not away]
+                        if others and any(self.named(status, voter) is away for voter in old["voters"]):
+                            return replica, others[0]
 
     async def death_in_replacement(self, how):
         """Needs --nodes 4 --rebuild. A node is being replaced. Just as the voters change, one of the two that are left dies, and the first
@@ -79,8 +86,7 @@ class Deaths(Stage):
         """Returns whether the death left a cell between its old voters and its new ones."""
         [away] = self.pick(1)
         await self.kill_these([away])
-        status, replica, kept = await self.changed_voters([node for node in self.nodes if node is not away], 40)
-        second = next(node for voter in kept - {replica["leader"]} if (node := self.named(status, voter)) is not away)
+        replica, second = await self.changed_voters(away, 40)
         if how == "control":
             await self.settle()
             await asyncio.sleep(3)
