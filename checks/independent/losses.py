@@ -356,14 +356,6 @@ class Losses(Strains):
         await self.cut([])
         await self.bring_back([node for node in self.nodes if not node.process], any_disk=False)
         await self.goes_on("churn")
-        await self.note_still_waiting()
-
-    async def note_still_waiting(self):
-        """Cells were lost until just now, perhaps for long. As in `lost_cells`, a timer that is listed as waiting for one may still pause."""
-        back = asyncio.Future()
-        self.workload.cells_back.append(now := time.monotonic())
-        back.set_result(now - self.record.start)
-        self.listings.append(asyncio.create_task(self.note_waiting(0, self.nodes, back, set())))
 
     async def fork(self):
         """A node stops cleanly or not, lives another life, and returns to the folder that it left. That one is old now."""
