@@ -30,7 +30,8 @@ one() {
         verdict="FAILED in another way than ${BASH_REMATCH[1]}, with status $status"
         if [[ $status == 0 ]]; then
             verdict="FAILED to show ${BASH_REMATCH[1]}, which is marked as open"
-        elif [[ $status == "${BASH_REMATCH[2]}" ]] && grep -qF -- "${BASH_REMATCH[3]}" "$out/$seed.txt"; then
+        elif [[ $status == "${BASH_REMATCH[2]}" ]] && grep -qF -- "${BASH_REMATCH[3]}" "$out/$seed.txt" &&
+            ! grep -q '^BROKEN by the open bug' "$out/$seed.txt"; then
             verdict="showed the open bug ${BASH_REMATCH[1]}"
         fi
     else
