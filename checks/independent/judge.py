@@ -355,6 +355,10 @@ def report(path):
         if found := list(check(h)):
             wrong = True
             print(f"VIOLATED {check.__name__}, {len(found)} times:", *found[: 12 if check is staged else 3], sep="\n    ")
+    for time, _, missing in h.events["looked_again"]:
+        came = collections.Counter(tag for *_, tags in h.events["late_reading"] for tag in tags)
+        rest = {tag: came[tag] for tag in missing if came[tag] != 1}
+        print(f"Of {len(missing)} timers that the audit lacked, {len(missing) - len(rest)} had come once by {time:.1f} s. How often the others had: {rest}")
     stalled = h.events["stall"] or h.events["exit"] or not h.events["audited"]
     for time, name, what in h.events["open_bug"]:
         print(f"BROKEN by the open bug {name}: at {time:.1f} s {what}. The audit {'finished' if h.events['audited'] else 'did not finish'}")

@@ -158,6 +158,8 @@ async def conclude(workload, players, features, chores, options):
             record.add("stall", "the audit of the features did not finish", None)
 
     await asyncio.gather(audit_lists(), audit_features())
+    if not await finishes(workload.look_for_missing_timers(), 90):
+        record.add("stall", "the search for missing timers did not finish", None)
 
 
 async def main(options, exercise=exercise):

@@ -22,6 +22,8 @@ class Workload:
         self.lists.update(f"room{i}" for i in range(ROOMS))
         self.timers_waited, self.cells_back = False, []
         self.read_at = self.reread_at = None
+        # The plans that ask for a timer, by tag, and which of their tags and their timers' tags the audit has read.
+        self.timer_plans, self.found = {}, set()
 
     def session(self, account):
         return contextlib.closing(Session(self.record, self.nodes, self.rng, account))
@@ -29,7 +31,10 @@ class Workload:
     def step(self, plan, **more):
         self.lists.update(plan.get("writes", []))
         hints = plan.get("reads", []) + plan.get("writes", []) if self.rng.random() < 0.6 else []
-        return {"name": "step", "args": {"tag": next(self.tags), "plan": plan, "hints": hints}, **more}
+        tag = next(self.tags)
+        if "timer_ms" in plan:
+            self.timer_plans[tag] = plan
+        return {"name": "step", "args": {"tag": tag, "plan": plan, "hints": hints}, **more}
 
     def choose(self, me, room):
         rng, now = self.rng, time.monotonic()
@@ -162,6 +167,14 @@ class Workload:
             await asyncio.sleep(self.reread_at - time.monotonic())
             await self.read_all("audit")
 
+    async def look_for_missing_timers(self):
+        """Timers that the audit lacks fail the run. One more reading, after the longest pause, tells late ones from lost ones."""
+        were_set = (tag for tag, plan in self.timer_plans.items() if tag in self.found and "timer_ms" in plan)  # A stage may take it out.
+        if missing := [tag + 1 for tag in were_set if tag + 1 not in self.found]:
+            await asyncio.sleep(TIMER_PAUSE + RING_WITHIN)
+            await self.read_all("late_reading", ("fired-", "cancelled-"))
+            self.record.add("looked_again", None, missing)
+
     async def read_all(self, kind, prefixes=""):
         names = sorted(name for name in self.lists if name.startswith(prefixes))
         await asyncio.gather(*(self.read_lists(names[i::16], kind) for i in range(16)))
@@ -176,6 +189,8 @@ class Workload:
                     if answer["type"] == "committed":
                         length, tags[page * PAGE :] = answer["reply"]
                 self.record.add(kind, name, tags)
+                if kind == "audit":
+                    self.found.update(tag for tag in tags if tag - tag % 2 in self.timer_plans)
 
 
 async def discard(reader):
