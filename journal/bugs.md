@@ -238,6 +238,11 @@ write the change checks it. These verdicts come from reading the changes to test
 | `490bb42` | In `glutton --how refused`, a node that cannot start a thread has died for want of memory. | **It excuses one more way to die, and is as strict.** The log must still show a refused allocation, and the limit of two deaths is the same. |
 | `dc83c76` | A restored world gets the same 600 ms after its faults as any other (seed 4245208261). | **The old test was wrong, and the new one is as strict as the others.** It demanded commits 20 ms after a partial split had healed. The wait first began when the restore had ended, which was gentler than it had to be. At the reader's word it now begins when the faults end. |
 | `17ac28a` | The simulator drops a resumed process's messages to a player, on a connection on which the forgotten process had written. | **The simulator was wrong, and is as strict.** Those bytes have places in the stream that the player has passed, so no real connection delivers them. The checkers and the draws are unchanged, the close still arrives, and a connection that was silent since the snapshot still carries everything. |
+| `038e7d0e`, `settle` | A run that waits as in [waits-after-a-wipe](bugs/waits-after-a-wipe.md) runs `recover`, plays on for 30 s, and is audited. | **Stricter.** The stall is recorded first and still fails the run, and the audit allows no loss. The bug's name rests on the replicas' own words, so a new cause of the same wait would get it too. A line that is marked with another open bug could have passed with such a stall: the reader made `all.sh` fail it. |
+| `038e7d0e`, `stuck` | No list in 70 s is a stall, not a wrong answer. The last list counts even if the command failed afterwards. | **As strict.** The same runs fail, some with status 2 for 1. `operate.py`, whose judge lacks `slowness`, cannot have this chore. |
+| `038e7d0e`, `lost_cells` | No hermit need commit (seed 93043). Some of 16 lodgers and some of 16 settlers must, within the same limits. | **The old check was wrong:** every hermit may rightly need a lost cell. **The new one is as strict as a right one can be.** Hermits that commit are timed as before, each bystander must still commit, and settlers now show that a new name can be made. That a page can be filled during the outage is no longer demanded. The three plants are caught. |
+| `038e7d0e`, `changed_voters` | It ignores a replica that is behind, and a cell that did not have the absent node (seed 92152). | **The old stage was wrong, and the new one is as strict.** It passes over only moments that are not the fault to be staged. The 40 s, the tries and the demand that a death come in time are the same. |
+| `031c06a9` | As `churn` ends, the timers that `stuck` lists are excused for 35 s (seed 94017). | **Gentler, and undone.** The old check does [ask more than is promised](../docs/independent-check.md#on-9a756a1), and still does. A run that has failed for missing timers now also says whether they came later, which changes no verdict. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
