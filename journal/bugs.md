@@ -237,6 +237,11 @@ write the change checks it. These verdicts come from reading the changes to test
 | `9a756a12` | A rig holds its loopback addresses with a listener, and draws again if they are taken ([rigs-share-addresses](bugs/rigs-share-addresses.md)). | **The old rig was wrong, and the new one is as strict.** By reading: the addresses come from the same range and from no test's seed, and no fault, limit or check has changed. The listener has an address and a port that no node uses, no child inherits it, and it is dropped after the processes. That two rigs had drawn the same is inferred, and was not seen. |
 | `471da263` | The scenarios' `survey` of stuck tasks calls `Stuck::count_missing`, the test of an election sets the entry for a loss aside, and a setup became `strand_timers`. | **As strict.** `survey` copied the command's rule, and now uses it. That rule doubts less, so a short list is caught no less. The test of an election also demands the new entry, and no number or wait changed. |
 | `6e42cbf2` | The body of `a_task_that_trails_a_late_resume_twice_does_not_run` became a function. | **As strict.** Its steps, three cases and assertion are the same. |
+| `038e7d0e`, `settle` | A run that waits as in [waits-after-a-wipe](bugs/waits-after-a-wipe.md) runs `recover`, plays on for 30 s, and is audited. | **Stricter.** The stall is recorded first and still fails the run, and the audit allows no loss. The bug's name rests on the replicas' own words, so a new cause of the same wait would get it too. A line that is marked with another open bug could have passed with such a stall: the reader made `all.sh` fail it. |
+| `038e7d0e`, `stuck` | No list in 70 s is a stall, not a wrong answer. The last list counts even if the command failed afterwards. | **As strict.** The same runs fail, some with status 2 for 1. `operate.py`, whose judge lacks `slowness`, cannot have this chore. |
+| `038e7d0e`, `lost_cells` | No hermit need commit (seed 93043). Some of 16 lodgers and some of 16 settlers must, within the same limits. | **The old check was wrong:** every hermit may rightly need a lost cell. **The new one is as strict as a right one can be.** Hermits that commit are timed as before, each bystander must still commit, and settlers now show that a new name can be made. That a page can be filled during the outage is no longer demanded. The three plants are caught. |
+| `038e7d0e`, `changed_voters` | It ignores a replica that is behind, and a cell that did not have the absent node (seed 92152). | **The old stage was wrong, and the new one is as strict.** It passes over only moments that are not the fault to be staged. The 40 s, the tries and the demand that a death come in time are the same. |
+| `031c06a9` | As `churn` ends, the timers that `stuck` lists are excused for 35 s (seed 94017). | **Gentler, and undone.** The old check does [ask more than is promised](../docs/independent-check.md#on-9a756a1), and still does. A run that has failed for missing timers now also says whether they came later, which changes no verdict. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.

@@ -30,12 +30,13 @@ one() {
         verdict="FAILED in another way than ${BASH_REMATCH[1]}, with status $status"
         if [[ $status == 0 ]]; then
             verdict="FAILED to show ${BASH_REMATCH[1]}, which is marked as open"
-        elif [[ $status == "${BASH_REMATCH[2]}" ]] && grep -qF -- "${BASH_REMATCH[3]}" "$out/$seed.txt"; then
+        elif [[ $status == "${BASH_REMATCH[2]}" ]] && grep -qF -- "${BASH_REMATCH[3]}" "$out/$seed.txt" &&
+            ! grep -q '^BROKEN by the open bug' "$out/$seed.txt"; then
             verdict="showed the open bug ${BASH_REMATCH[1]}"
         fi
     else
         if has_panicked "$out/$seed"; then status="$status, and a node panicked"; fi
-        [[ $status == 0 ]] || verdict="FAILED with status $status"
+        [[ $status == 0 ]] || verdict="FAILED with status $status$(sed -nE 's/^BROKEN by (the open bug [a-z0-9-]+):.*/, and met \1/p' "$out/$seed.txt" | sort -u)"
     fi
     echo "$verdict: $program $words --seed $seed ($(grep -m1 '^answers' "$out/$seed.txt" | grep -o "'committed': [0-9]*"), $SECONDS s)"
     [[ $verdict != FAILED* ]] || return 1
