@@ -29,7 +29,8 @@ const PROMPT: Duration = Duration::from_millis(100);
 /// One that has not been answered in this time is put off, for about twice as long each time.
 const PATIENCE: Duration = Duration::from_secs(1);
 const FIRST_PAUSE_MS: u64 = 100;
-const LONGEST_PAUSE_MS: u64 = 24_000;
+/// With its jitter and [`PATIENCE`], it is under the 30 s that are promised.
+const LONGEST_PAUSE_MS: u64 = 23_000;
 
 #[derive(Debug)]
 pub(super) struct Ringer {
@@ -99,11 +100,14 @@ impl Ringer {
 fn put_off(cx: &mut Context, draft: &mut Draft, alarm: Alarm, extra_ms: u64) {
     let Some(&Ring { tries, .. }) = draft.books().alarms().get(&alarm) else { return };
     cx.counters.count(Event::AlarmsPutOff);
-    let pause_ms = (FIRST_PAUSE_MS << tries.min(16)).min(LONGEST_PAUSE_MS);
-    // Alarms that a busy cell has refused together must not come back together.
-    let jitter_ms = Salted.hash_one((&alarm, tries)) % (pause_ms / 4);
-    let at_ms = cx.now.wall_ms().max(alarm.due_ms) + extra_ms + pause_ms + jitter_ms;
+    let at_ms = cx.now.wall_ms().max(alarm.due_ms) + extra_ms + pause_ms(&alarm, tries);
     draft.ring_at(Ring { at_ms, tries: tries.saturating_add(1) }, alarm);
+}
+
+fn pause_ms(alarm: &Alarm, tries: u8) -> u64 {
+    let least_ms = (FIRST_PAUSE_MS << tries.min(16)).min(LONGEST_PAUSE_MS);
+    // Alarms that a busy cell has refused together must not come back together.
+    least_ms + Salted.hash_one((alarm, tries)) % (least_ms / 4)
 }
 
 fn weight(alarm: &Alarm) -> usize {
@@ -135,4 +139,19 @@ pub(super) fn open_sheet(draft: &mut Draft, sheet: &Value) {
     let alarms: Vec<(Ring, Alarm)> =
         postcard::from_bytes(sheet.bytes()).expect("only a leader writes sheets");
     alarms.into_iter().for_each(|(ring, alarm)| draft.ring_at(ring, alarm));
+}
+
+#[cfg(test)]
+mod tests {
+    use unzoned_api::Key;
+
+    use super::*;
+
+    #[test]
+    fn an_alarm_that_is_put_off_rings_again_within_30_s_of_its_last_try() {
+        let alarms = (0..1000).map(|n| Alarm { due_ms: 0, key: Key::new("$timer", &n.to_string()) });
+        let longest_ms = alarms.flat_map(|alarm| (0..20).map(move |tries| pause_ms(&alarm, tries))).max();
+        let gap = PATIENCE + Duration::from_millis(longest_ms.unwrap());
+        assert!(gap <= Duration::from_secs(30), "{gap:?}");
+    }
 }
