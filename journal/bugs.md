@@ -236,6 +236,8 @@ write the change checks it. These verdicts come from reading the changes to test
 | `490bb42` | In `glutton --how refused`, a node that cannot start a thread has died for want of memory. | **It excuses one more way to die, and is as strict.** The log must still show a refused allocation, and the limit of two deaths is the same. |
 | `dc83c76` | A restored world gets the same 600 ms after its faults as any other (seed 4245208261). | **The old test was wrong, and the new one is as strict as the others.** It demanded commits 20 ms after a partial split had healed. The wait first began when the restore had ended, which was gentler than it had to be. At the reader's word it now begins when the faults end. |
 | `17ac28a` | The simulator drops a resumed process's messages to a player, on a connection on which the forgotten process had written. | **The simulator was wrong, and is as strict.** Those bytes have places in the stream that the player has passed, so no real connection delivers them. The checkers and the draws are unchanged, the close still arrives, and a connection that was silent since the snapshot still carries everything. |
+| `33de78f0` | `a_lost_majority_is_erased_by_a_survivor_that_has_rebooted_and_waits_for_etcd` demands the erasure only after etcd's return. | **The old test demanded what can destroy a last copy, and the new one was gentler than it had to be.** It counted dismissals, which need not erase, and would have passed with no replica to look at. It now demands that all six have stopped, that none leads after a restart, and that no old log is left. A lost majority that is restarted and cannot reach the survivor can still serve again, which an erased one could not. |
+| `33de78f0` | `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired` no longer demands that a fork is reported. Two tests of marks expect the first of each term. | **Stricter where it can be.** Nobody is left to show that replica a fork. Its log is now compared entry by entry, over two restarts, and it must have stopped. The case that has seen the fork must still report it. The tests of marks still pin the exact sets. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.

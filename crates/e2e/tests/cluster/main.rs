@@ -9,6 +9,7 @@ mod control_plane;
 mod cut_links;
 mod damage;
 mod delays;
+mod dormant;
 mod faults;
 mod load;
 mod moving;

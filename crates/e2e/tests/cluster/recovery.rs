@@ -142,7 +142,7 @@ pub async fn await_doubt(cluster: &Cluster) {
 }
 
 /// Until this many nodes say that they have a cell which waits for others.
-async fn await_trouble(cluster: &Cluster, nodes: usize) {
+pub async fn await_trouble(cluster: &Cluster, nodes: usize) {
     let is_troubled = async |admin: String| {
         let http = reqwest::Client::builder().no_proxy().build().ok()?;
         let status: Value = http.get(admin + "/status").send().await.ok()?.json().await.ok()?;

@@ -216,14 +216,29 @@ fn a_lost_majority_is_erased_by_a_survivor_that_has_rebooted_and_waits_for_etcd(
         stage.apply(Fault::Start(N1));
         stage.run_for(10 * SECOND);
         assert!(stage.cluster.statuses().all(|(_, it)| it.role != Role::Leader), "the lost majority leads");
-        // Only etcd can tell them that they are the nodes which the operator has named.
-        for (node, it) in stage.cluster.statuses() {
-            let has_stopped = it.trouble.as_ref().is_some_and(|it| it.contains("it has stopped"));
-            assert!(node == N1 || has_stopped, "n{node} was given up, and still takes part: {it:?}");
+        // Only etcd can tell them that they are the nodes which the operator has named. A restart does not revive them.
+        for _ in 0..2 {
+            let lost = Vec::from_iter(stage.cluster.statuses().filter(|(node, _)| *node != N1));
+            assert_eq!(lost.len(), 6);
+            for (node, it) in lost {
+                let has_stopped = it.trouble.as_ref().is_some_and(|it| it.contains("it has stopped"));
+                let is_out = has_stopped && it.role == Role::Recovering && it.leader.is_none();
+                assert!(is_out, "n{node} was given up, and still takes part: {it:?}");
+            }
+            all(&mut stage, [Fault::Crash, Fault::Start].map(|fault| [N2, N3].map(fault)).concat());
+            for _ in 0..3000 {
+                stage.run_for(MS);
+                assert!(stage.cluster.statuses().all(|(_, it)| it.role != Role::Leader), "it leads again");
+            }
         }
         stage.apply(Fault::EtcdDown(false));
         stage.run_for(2 * SECOND);
         assert_eq!(stage.coverage().times("sim_replicas_dismissed"), 6);
+        for (node, it) in stage.cluster.statuses() {
+            let era = |term| unzoned_cell::Era::of(term);
+            let end = stage.cluster.log_end(node, it.cell);
+            assert!(end.is_none_or(|(term, _)| era(term) > era(0)), "n{node} still has its old log: {it:?}");
+        }
         must_go_on(&mut stage, A, N2);
         stage.finish();
     }

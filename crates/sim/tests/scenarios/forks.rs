@@ -512,6 +512,11 @@ fn retire_a_forked_cell(has_seen_the_fork: bool) {
                 stage.run_for(10 * SECOND);
                 assert!(stage.cluster.log_on_disk(second, A) == old_branch, "the branch has been erased");
                 assert_eq!(is_forked(stage, second), has_seen_the_fork);
+                assert_eq!(
+                    status(stage, second, A).is_some(),
+                    has_seen_the_fork,
+                    "it runs only to report a fork"
+                );
             }
             assert!(!stage.cluster.has_data(third, A), "a replica that saw the cell's end has kept its data");
         },
