@@ -42,6 +42,7 @@ By somebody who did not write the fix.
   until its folder was emptied: `after_a_recovery_without_it_it_takes_a_seat_only_once_its_folder_is_emptied`. It used to be erased long before. Nothing is lost, and `status` says why.
   This is kept as a cost, since nothing tells that replica from [one with the last copy of a commit](recover-erases-by-position.md).
 - It took a seat again, also through a reboot of all, and was a survivor of a `recover` that found it running: `scenarios/dormant.rs`.
-- With real processes under load (`cluster/dormant.rs`), it took a seat again and made a majority. One of a retired cell was started once by each process, and held up neither readiness, a backup nor a drain.
+- With real processes under load (`cluster/dormant.rs`), it took a seat again and made a majority, and `recover` did not wait for it. One of a retired cell was started once by each process, and held up neither readiness, a backup nor a drain.
 - Three nodes with four cells each grew to five under load, and two were then drained. All 39 dismissed replicas were erased. That was one run, and the test was not kept.
 - By reading, two kept replicas that are restarted after all the cell's real ones are lost count as most of their old seats, so `recover` would say that a majority is left. So did two that were down while their seats moved.
+- With `--election-timeout-ms 1500`, `recover` missed a cell whose leader had not yet stepped down after the 2 s that it allows, and asked to be run again. That has nothing to do with this fix.

@@ -1,7 +1,7 @@
 //! A replica that is dismissed without proof keeps its data. See erased-without-proof.md in journal/bugs.
 
 use serde_json::{Value, json};
-use unzoned_e2e::{Cluster, Running, until};
+use unzoned_e2e::{Cluster, PATIENCE, Running, until};
 
 use crate::backups::back_up;
 use crate::load::Load;
@@ -121,9 +121,18 @@ async fn recover_does_not_wait_for_a_replica_that_is_kept_in_doubt() {
     let (cluster, [leader, second, third], others) = lose_a_leader().await;
     let _back = cluster.start_by_hand(leader);
     until("its data to be kept", async || times_kept(&cluster, leader, 0) > 0).await;
+    // Otherwise it would get the seat of one of them, and start.
+    cluster.kill_etcd().await;
     for mut node in others {
         node.kill().await.unwrap();
     }
+    // With so long an election timeout, that can take more time than `recover` allows for it.
+    let spare = cluster.node((0..4).find(|it| ![leader, second, third].contains(it)).unwrap());
+    until("the survivor to step down", async || {
+        let status: Value = cluster.admin().fetch(&spare.admin, "status", PATIENCE).await.unwrap();
+        status["replicas"].as_array().unwrap().iter().all(|it| it["role"] != "leader")
+    })
+    .await;
     let lost = [second, third].map(|it| cluster.node(it).name).join(",");
     cluster.command(&["recover", "--cluster", "DIR", "--lost", &lost, "--accept-data-loss"]).succeeds().await;
     let client = cluster.client(leader, 1).await;
