@@ -39,7 +39,7 @@ We hoped that this would keep any branch that has lost its seat. But in that sce
 By somebody who did not write the fix.
 
 - **A kept replica needs an operator after a later `recover`.** It was dismissed with an entry that never committed. The cell then lost its majority, was recovered, and gave that node a seat. The replica stopped as one of an earlier era, and the seat stayed vacant
-  until its folder was emptied: `after_a_recovery_without_it_it_takes_a_seat_only_once_its_folder_is_emptied`. It used to be erased long before. Nothing is lost, and `status` says why.
+  until its folder was emptied: `after_a_recovery_without_it_it_takes_a_seat_only_once_its_folder_is_emptied`. It used to be erased long before. After a reboot of all, the cell waited for that too. Nothing is lost, and `status` says why.
   This is kept as a cost, since nothing tells that replica from [one with the last copy of a commit](recover-erases-by-position.md).
 - It took a seat again, also through a reboot of all, and was a survivor of a `recover` that found it running: `scenarios/dormant.rs`.
 - With real processes under load (`cluster/dormant.rs`), it took a seat again and made a majority, and `recover` did not wait for it. One of a retired cell was started once by each process, and held up neither readiness, a backup nor a drain.

@@ -66,7 +66,8 @@ fn it_survives_a_recovery_that_finds_it_running() {
     });
 }
 
-/// It looks like a disk with commits that the survivors never had. The cell goes on with that seat vacant.
+/// It looks like a disk with commits that the survivors never had. The cell goes on with that seat vacant, until it
+/// needs a muster.
 #[test]
 fn after_a_recovery_without_it_it_takes_a_seat_only_once_its_folder_is_emptied() {
     with_a_dormant_replica(|stage, [first, second, third]| {
@@ -75,6 +76,10 @@ fn after_a_recovery_without_it_it_takes_a_seat_only_once_its_folder_is_emptied()
         recover_and_seat(stage, [first, second, third]);
         let trouble = status(stage, first, A).and_then(|it| it.trouble).unwrap_or_default();
         assert!(trouble.contains("keeps its data"), "{trouble}");
+        [first, second, N4].into_iter().for_each(|node| reboot(stage, node));
+        stage.run_for(20 * SECOND);
+        let trouble = status(stage, N4, A).and_then(|it| it.trouble).unwrap_or_default();
+        assert!(trouble.contains(&format!("waits for the nodes with ids [{first}]")), "{trouble}");
         assert!(stage.cluster.log_on_disk(first, A) == kept);
         all(stage, [Fault::Damage(first, Damage::Empty), Fault::Start(first), Fault::Start(third)]);
     });
