@@ -176,3 +176,29 @@ fn check_fit(plan: &Plan, cells: &[CellId], summaries: &BTreeMap<CellId, Summary
         )
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use unzoned_cell::SlotMap;
+
+    use super::*;
+
+    #[test]
+    fn a_world_is_taken_for_one_that_has_not_begun_only_if_every_cell_says_so() {
+        let plan = Plan::new(Origin { id: 1, world: "world".into(), game: "game".into(), began_ms: 0 });
+        let newborn = Summary {
+            index: 1,
+            era: Default::default(),
+            cut: 0,
+            begun: false,
+            restore: None,
+            held_at: None,
+            tallies: Default::default(),
+            homes: SlotMap::founded(1),
+            elders: Some(vec![CellId(0)]),
+        };
+        let answers = BTreeMap::from([(CellId(1), newborn)]);
+        assert!(check_fit(&plan, &[CellId(0), CellId(1)], &answers).is_ok());
+        assert!(check_fit(&plan, &[CellId(1)], &answers).is_err());
+    }
+}

@@ -4,14 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use unzoned_api::Handlers;
+use unzoned_api::host::{Access, Origin, Value};
 
-use super::testing::{A, B, Bench, x};
+use super::testing::{A, B, Bench, C, x};
 use super::{Context, Leader};
 use crate::packet::{Body, CellMessage, Input, LeaderNews, Message};
 use crate::state::books::{Books, Effect, Letter, LetterNo, Note, Op, Stamp, Tenure};
 use crate::state::flatten::Rerun;
 use crate::state::overlay::Change;
-use crate::wire::mail::{Advance, Cargo, Hint, Mail, Parcel, Unnumbered};
+use crate::wire::errand::Age;
+use crate::wire::mail::{Advance, Cargo, Hint, Mail, Parcel, Read, ReadTicket, Unnumbered, Want};
 use crate::{CellId, Config, NodeId};
 
 /// The lender has opened a line. Its `Lend` of [`x`], which would have been letter 2, has not committed.
@@ -201,6 +203,62 @@ fn a_leader_that_inherits_a_line_waits_for_its_borrower_and_goes_on_as_soon_as_i
             assert_settled(&lender, &borrower);
         }
     }
+}
+
+#[test]
+fn a_frozen_leader_gives_nobody_the_old_value_and_says_in_time_that_it_is_stuck() {
+    let (mut lender, mut borrower) = (Heir::of(A, &lenders_log()), Heir::of(B, &borrowers_log()));
+    // There is no disk to read it from.
+    lender.leader.objects.write(lender.cx.now.time, x(), Some(Value::new("old".into())));
+    let ask = |lender: &mut Heir, hint: Hint| {
+        lender.leader.handle_input(&mut lender.cx, mail(C, Vec::new(), vec![Unnumbered::Hint(hint)]));
+        let [Input::Mail(_, answer)] = &lender.step(C)[..] else { panic!("one mail was due") };
+        answer.clone()
+    };
+    let want = Hint::Want(Want {
+        key: x(),
+        by: C,
+        access: Access::Write,
+        age: Age::OLDEST,
+        pull: f32::MAX,
+        follows: false,
+        hops: 0,
+        overdue: false,
+    });
+    let read = Hint::Read(Box::new(Read {
+        by: C,
+        ticket: ReadTicket { session: x(), number: 1 },
+        key: x(),
+        hops: 0,
+        name: "look".into(),
+        args: Default::default(),
+        caller: "ann".into(),
+        origin: Origin::Player,
+        seed: 0,
+    }));
+
+    lender.leader.handle_input(&mut lender.cx, mail(C, Vec::new(), vec![Unnumbered::Hint(want.clone())]));
+    let answer = ask(&mut lender, read);
+    assert!(answer.parcels.is_empty(), "it has lent what its borrower may have");
+    assert!(matches!(answer.unnumbered[..], [.., Unnumbered::Hint(Hint::ReadDeclined(_))]));
+    assert!(!answer.load.stuck);
+
+    run(&mut lender, &mut borrower, 5000, |_| true);
+    assert!(ask(&mut lender, Hint::HowBusy).load.stuck);
+
+    run(&mut lender, &mut borrower, 300, |_| false);
+    let answer = ask(&mut lender, want);
+    assert_eq!(answer.parcels[0].cargo.as_ref().unwrap().value, Some("new".into()));
+}
+
+#[test]
+fn a_frozen_leader_returns_a_loan_at_once_though_it_is_a_gift() {
+    let mut heir = Heir::of(B, &[Op::SetLine { to: C, open: true }]);
+    let cargo = Some(Cargo { value: Some("old".into()), uses_per_s: 0.0, keep: true, attended: false });
+    let letter = Letter::Loan { key: x(), keepable: true, stamp: Stamp(1) };
+    let gift = mail(A, vec![Parcel { number: LetterNo(1), letter, cargo }], Vec::new());
+    heir.leader.handle_input(&mut heir.cx, gift);
+    assert!(heir.is_frozen() && matches!(heir.leader.objects.tenure(&x()), Tenure::Elsewhere { .. }));
 }
 
 #[test]

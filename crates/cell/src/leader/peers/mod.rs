@@ -441,6 +441,20 @@ mod tests {
     }
 
     #[test]
+    fn only_a_probe_tries_another_replica_of_a_cell_that_is_doubted() {
+        let mut bench = Bench::owner("value");
+        let seats = vec![[1, 2, 3].map(crate::NodeId).to_vec(); 3];
+        bench.cx.layout = std::sync::Arc::new(crate::Layout::founded(Vec::new(), seats, true));
+        bench.peers.handle_layout(&bench.cx);
+        bench.peers.note_news(LeaderNews { cell: B, leader: crate::NodeId(2), term: 9 });
+        let target = |bench: &mut Bench| bench.peers.routes.address(B).unwrap().0.0;
+        bench.peers.doubt(bench.cx.now.time, B);
+        assert_eq!(target(&mut bench), 2);
+        bench.pass(100);
+        assert_ne!(target(&mut bench), 2);
+    }
+
+    #[test]
     fn a_cell_that_misses_its_probes_is_silent_until_it_has_a_new_leader() {
         let mut bench = Bench::owner("value");
         bench.peers.doubt(bench.cx.now.time, B);
