@@ -42,3 +42,17 @@ A simulator was built, and not kept, in which each leader ran either 9a756a12's 
 
 - With advances simply dropped, an old cell could not retire, in 15 of 500 seeds: its gifts went back and were advanced again. `lending/dropped.rs` now has such a letter sent again.
 - It first did so for each letter in turn, though the sender's new leader had lost all the values. A hail waited behind them for seconds, in one seed. It now gives up after the first.
+
+Somebody else then ran real processes of 9a756a12, with `--advances true`, and of this build, under Tidefall's bots. Every run passed the full check and the audit, and no node panicked.
+
+| what was done | runs |
+|---|---|
+| All nodes were killed, and the other build started on their folders: five times to the new one, and three times back. The new leaders took 65 returns of advances that had never committed | `auction` on three nodes, `uniform` on five |
+| A rolling upgrade, and a rolling return | both, on three nodes |
+| Eight kills among mixed builds | `uniform` on four |
+| An old node was drained from mixed builds, and a cell retired | `uniform` on four |
+| Each build took a backup of old nodes under load, and the new one restored both | `auction` on three |
+
+The `auction` runs were overloaded and left many tasks unanswered, so they say nothing of progress. The `uniform` runs left none.
+By reading, a cluster that never had advances changes in one place: a return from a cell that has had its farewell is now checked like any other. No endless wait was found.
+Some rules had [lost their only tests](../bugs.md#tests-that-were-replaced), and have new ones.

@@ -19,7 +19,7 @@ Nothing. Only runs that used to end in that error take another course.
 
 ## Tests
 
-The seed is in `failed-seeds.txt`. It fails without the fix, and passes with it.
+`a_world_is_taken_for_one_that_has_not_begun_only_if_every_cell_says_so` fails without the fix. So did the seed, which is in `failed-seeds.txt`, but it is another run since advances were [removed](advance-of-an-old-value.md).
 
 ## Attempts to break it
 
