@@ -244,6 +244,8 @@ write the change checks it. These verdicts come from reading the changes to test
 | `031c06a9` | As `churn` ends, the timers that `stuck` lists are excused for 35 s (seed 94017). | **Gentler, and undone.** The old check does [ask more than is promised](../docs/independent-check.md#on-9a756a1), and still does. A run that has failed for missing timers now also says whether they came later, which changes no verdict. |
 | `33de78f0` | `a_lost_majority_is_erased_by_a_survivor_that_has_rebooted_and_waits_for_etcd` demands the erasure only after etcd's return. | **The old test demanded what can destroy a last copy, and the new one was gentler than it had to be.** It counted dismissals, which need not erase, and would have passed with no replica to look at. It now demands that all six have stopped, that none leads after a restart, and that no old log is left. A lost majority that is restarted and cannot reach the survivor can still serve again, which an erased one could not. |
 | `33de78f0` | `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired` no longer demands that a fork is reported. Two tests of marks expect the first of each term. | **Stricter where it can be.** Nobody is left to show that replica a fork. Its log is now compared entry by entry, over two restarts, and it must have stopped. The case that has seen the fork must still report it. The tests of marks still pin the exact sets. |
+| `17e78a48`, the tests of advances | Nine scenarios, 120 seeds and seven planted bugs went with the sender. Three seeds in `failed-seeds.txt` now run without advances. | **Gentler at first, and now mended.** Nothing showed any more that a frozen leader lends nothing, declines reads, keeps no gift and says that it is stuck. Seeds 104000000067 and 106315886988 are other runs now, so they cannot be relied on to guard their fixes. Four unit tests now do, and each fails with its rule taken out. The rule of 100500073170 had one already. The freeze is no longer tried under random faults. |
+| `17e78a48`, `a_leader_that_has_gone_back_advances_no_old_value` | The expected failure must pass, and tells the recording's check what the node forgets. | **As strict.** Its assertion and the check of the history are unchanged. The excuse covers only that node's forgotten stretch, which is the open [resumed-recording](bugs/resumed-recording.md), and that has its own expected failure. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
