@@ -14,7 +14,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [late-resume](bugs/late-resume.md#limits) | `a_resume_without_a_number_that_a_proxy_has_held_back_runs_no_task` |
 | [resumed-recording](bugs/resumed-recording.md) | `a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
-| [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
+| [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`, `a_newcomer_that_was_blank_when_a_doubt_ended_is_not_taken_for_a_lost_disk` |
 | [advance-numbered-twice](bugs/advance-numbered-twice.md) | `a_leader_that_has_gone_back_gives_no_advance_the_number_of_a_loan_that_it_has_forgotten` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
@@ -33,6 +33,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 - The last copy of a forked log is replaced if [no kept mark overlaps it](bugs/resumed-leader-forks-its-log.md#what-is-left), or if `recover` is run on survivors that [see no fork](bugs/fork-across-terms.md#attempts-to-break-it), or are both restarted while it waits.
 - After a machine is resumed from a snapshot, a task could [run after `busy`](bugs/numbers-given-twice.md#attempts-to-break-it). So could one [behind a late resume](bugs/late-resume.md#attempts-to-break-it) without a number, then or after etcd has gone back.
 - `recover` can [erase a replica with lost commits](bugs/unasked-node-erased.md#attempts-to-break-it) if a majority of old disks has elected a leader, or if an old map has given out an id in `--lost` twice.
+- Two emptied disks could [go unnoticed](bugs/holder-by-an-old-map.md#attempts-to-break-it) if one is a survivor's that has been cut off from etcd since before a `recover`, and a seat has moved.
 - Just after an election, the list of stuck timers can be [short without saying so](bugs/stuck-list-forgotten.md#after-an-election).
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. Players who ignore `busy` stay late until their own backlog has been answered, which outlasted two runs of `overload cheap` ([111](111-suspicions.md#not-settled)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases. The planner would move their sound replicas only if that lasted a minute ([111](111-suspicions.md#not-settled)).
@@ -136,6 +137,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `63c7314` | The property test of untagged enums lets a change pass if the first build's write left the bytes as they were. | **The old test was wrong, and the new one is as strict.** Equal bytes have lost nothing, which is all that it asserts. |
 | `c86158c` | `make test` fixed the seed of every property test. | **Gentler,** since they would have drawn the same cases for ever. It has been undone. |
 | `79295c8` | The test of a struct like an untagged variant calls its other field `chest`, not `spare`, and drops an unused variant. | **Stricter.** The struct is now stored first, so its answer is there to be shared. |
+| `062cca47`, `d022aa27` | Two helpers in `wipes.rs` and an opening in the model's `newcomers.rs` are made public, and `Extras` takes its default there. | **As strict as before.** No check, size or expected count of those tests changed. |
 
 ### Since fc20509
 

@@ -21,20 +21,22 @@ The rules took a node's copy of the holders for etcd's. But a copy may be of any
 ## Fix
 
 - A voter that a muster has made helps to commit nothing while its map is older than that muster (`Setting::is_unrecorded`). It need not wait if it came as a voter and a holder, with the best log, since etcd cannot have dropped it then.
-- A leader promotes nobody while its map is older than the roll in its log.
+- Nor does it stand for election meanwhile. If a replica without a leader finds a later edition in the logs than its map has, it tells etcd, even if an election could be won.
+- A leader promotes nobody while its map is older than the roll in its log, or than the last `recover`.
 - The end of a doubt makes all the leader's voters holders.
 
 ## What it cost
 
-- After a muster, a replica that is cut off from etcd helps to commit nothing if it was a learner, was behind, or has restarted since. If the cell needs it, or has elected it, the cell waits until it has etcd again.
-- A leader that has missed a change of the roll, and is cut off from etcd, gives a rebooted node no vote until it has etcd again.
-- If a doubt ends while a blank newcomer has a vote from a muster, or one is kept vacant for it, that node counts as a holder. Should another disk be emptied before it has data, the cell waits for `recover`. That is from reading.
+- After a muster, a replica that is cut off from etcd helps to commit nothing if it was a learner, was behind, or has restarted since. If the cell needs it, or it alone has the best log, the cell waits until it has etcd again.
+- A leader that has missed a change of the roll, and is cut off from etcd, gives a rebooted node no vote until it has etcd again. If etcd is down and a second node then reboots, the cell waits for etcd.
+- After `recover`, no learner gets a vote until etcd has heard of the new era, and the leader has that map.
+- If a doubt ends while a blank newcomer has a vote from a muster, or one is kept vacant for it, that node counts as a holder. Should another disk be emptied before it has data, the cell waits for `recover`. That is a case of [waits-after-a-wipe](waits-after-a-wipe.md), which is open.
 
 No encoding has changed.
 
 ## Tests
 
-The four in the simulator's `old_maps.rs` follow the rows above, and each lost the commit without its rule. The model has the rules `await-a-current-wish`, `promote-on-current-wish` and `list-the-voters`, each with a test that takes it out.
+The first four in the simulator's `old_maps.rs` follow the rows above, and each lost the commit without its rule. The model has the rules `await-a-current-wish`, `promote-on-current-wish` and `list-the-voters`, each with a test that takes it out.
 
 ## Wrong guesses
 
@@ -42,4 +44,18 @@ At first every voter of a muster waited for a later map. Then a cell with one no
 
 ## Attempts to break it
 
-Only by its author, with the model and new seeds.
+Its author used the model and new seeds. A second person saw the four tests fail without the fix, and found these in the simulator. Each test failed first. The model has none of the three cures.
+
+- **A fifth way to the loss,** which is older than the fix. The survivor of a `recover` was cut off from etcd, and promoted a node that its map of the era before named as a holder. etcd then heard of the new era, and forgot its holders.
+  `a_leader_whose_map_is_from_before_recover_promotes_nobody`.
+- **The fix let a replica lead that could commit nothing,** beside a majority that had etcd. `a_replica_that_may_commit_nothing_leaves_the_lead_to_those_that_may`.
+- **The fix stopped a cell, and gave no reason,** if etcd was restored in silence to before a muster, and no node had a later map. All waited for an edition that etcd had lost, and only a leader in office would have told it.
+  `a_cell_goes_on_though_every_map_has_gone_back_to_before_its_muster`.
+
+The costs of a second reboot and of a blank newcomer were staged too. Neither cell waited before the fix.
+etcd was also stopped 0 to 300 ms after it had granted the muster that followed a power cut. Then one node died and another restarted. All 56 runs went on without etcd.
+
+Only read:
+
+- After that silent restore, a leader that need not wait, and whose followers must, would keep them from objecting. It takes a majority that never saw the grant. To delete the cluster's keys would end it.
+- A survivor that has been cut off from etcd since before a `recover` [is no holder](refused-again-after-recover.md#what-it-cost). If a seat then moves, its disk and the newcomer's could be emptied unnoticed.

@@ -17,6 +17,9 @@ The line of seed 80019 failed again on b4a63c8, with [seed 91019](../../docs/ind
 [Seeds 92041 and 92052](../../docs/independent-check.md#on-b4e5069), on b4e5069, stalled in the same way, on six nodes and on five.
 So did [seeds 93041 and 93052](../../docs/independent-check.md#on-517444c), on 517444c. There the line of seed 80115 stalled again too, with seed 93115, in three cells of six.
 
+It can also strike after the doubt has ended. [Every voter is then a holder](holder-by-an-old-map.md#what-it-cost), even a blank newcomer whose vote a muster has kept vacant. If another disk is emptied before that one has data, the cell says that two are empty.
+A leader's report does not tell etcd which votes are vacant. To add that was not tried.
+
 ## Cause
 
 A disk is also empty when its replica has been moved away, and only etcd knew where to. With one more replica that cannot prove that it is current, the cell may have gone on with nodes that the old map does not name.
@@ -29,4 +32,4 @@ Start every node that the cluster has had. If the cell still waits, [`recover`](
 
 ## Tests
 
-`a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`, in the simulator, is expected to fail.
+`a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`, in the simulator, is expected to fail. So is `a_newcomer_that_was_blank_when_a_doubt_ended_is_not_taken_for_a_lost_disk`.

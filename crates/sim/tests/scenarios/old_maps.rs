@@ -2,14 +2,14 @@
 //!
 //! See journal/bugs/holder-by-an-old-map.md.
 
-use unzoned_cell::{NodeId, Status, Wish};
+use unzoned_cell::{Era, NodeId, Role, Status, Wish};
 use unzoned_check::Answer;
 use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, World};
 
 use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, reboot, status, with_a_spare};
-use crate::restarts::await_strike;
+use crate::restarts::{await_strike, seats};
 use crate::rollbacks::must_wait;
-use crate::stage::{A, Stage};
+use crate::stage::{A, Stage, play};
 use crate::wipes::{put_back, shrink_to_two_voters};
 
 fn wish(world: &World) -> Wish {
@@ -139,5 +139,101 @@ fn a_voter_is_a_holder_after_a_doubt_though_the_map_that_was_put_back_lacks_it()
         stage.until("the end of the doubt", |world| !wish(world).doubted);
         assert!(commits(stage, player));
         empty_both_disks(stage, N1, &cuts);
+    }
+}
+
+/// Its map is older than its log from then on.
+fn keep_from_etcd(stage: &mut Stage, node: NodeId) {
+    stage.cut(Cut::between(&[node], &[ETCD]));
+    stage.until("its lapse", |world| wish(world).away.contains(&node));
+    stage.run_for(SECOND);
+}
+
+#[test]
+fn a_replica_that_may_commit_nothing_leaves_the_lead_to_those_that_may() {
+    play(3, 3, |stage| {
+        let [first, second, third] = seats(stage, A);
+        keep_from_etcd(stage, second);
+        all(stage, [first, third].map(Fault::PowerCut));
+        let late = cut_only(stage, "MsgRequestPreVote ", &[first, third], &[first, second, third]);
+        all(stage, [first, third].map(Fault::Start));
+        stage.run_for(5 * SECOND);
+        stage.apply(Fault::Heal(late));
+        stage.run_for(3 * SECOND);
+        assert!(status(stage, first, A).is_some_and(|it| it.role != Role::Recovering), "nothing commits");
+        stage.heal_all();
+    });
+}
+
+#[test]
+fn a_cell_goes_on_though_every_map_has_gone_back_to_before_its_muster() {
+    play(3, 3, |stage| {
+        let mut old = stage.cluster.map().clone();
+        // The restored etcd counts on by an edition or two.
+        for _ in 0..4 {
+            [N1, N2, N3].into_iter().for_each(|node| reboot(stage, node));
+            stage.run_for(3 * SECOND);
+        }
+        all(stage, [N1, N2, N3].map(Fault::Crash));
+        // So the nodes take it, as if they had lost their own.
+        old.version = stage.cluster.map().version + 1;
+        stage.cluster.restore_etcd(old);
+        let late = cut_only(stage, "Raft", &[N1, N2, N3], &[N1, N2, N3]);
+        all(stage, [N1, N2, N3].map(Fault::Start));
+        stage.run_for(SECOND);
+        stage.apply(Fault::Heal(late));
+        must_go_on(stage, A, N1);
+    });
+}
+
+/// See waits-after-a-wipe.md in journal/bugs.
+#[test]
+#[should_panic(expected = "2 of its 3 replicas have empty disks")]
+fn a_newcomer_that_was_blank_when_a_doubt_ended_is_not_taken_for_a_lost_disk() {
+    let stage = &mut Stage::new(with_a_spare(0));
+    let slow = keep_blank(stage, N4, A);
+    shrink_to_two_voters(stage);
+    stage.await_new_layout(N3);
+    stage.run_for(2 * SECOND);
+    reboot(stage, N1);
+    stage.run_for(5 * SECOND);
+    stage.cluster.wipe_etcd();
+    stage.until("the end of the doubt", |world| !wish(world).doubted);
+    stage.run_for(10 * SECOND);
+    all(stage, [Fault::Damage(N1, Damage::Empty), Fault::Start(N1)]);
+    stage.run_for(5 * SECOND);
+    stage.apply(Fault::Heal(slow));
+    must_go_on(stage, A, N2);
+}
+
+/// The survivor's map is of the era before, and names the lost disks as holders.
+#[test]
+fn a_leader_whose_map_is_from_before_recover_promotes_nobody() {
+    for seed in 0..4 {
+        let stage = &mut Stage::new(with_a_spare(seed));
+        all(stage, [N2, N3].map(|it| Fault::Damage(it, Damage::Empty)));
+        let first = stage.cut(Cut::between(&[N1], &[ETCD]));
+        assert!(stage.recovers_in_place(vec![N2, N3]));
+        let slow = keep_blank(stage, N3, A);
+        all(stage, [N2, N3].map(Fault::Start));
+        stage.run_for(2 * SECOND);
+        let third = stage.cut(Cut::between(&[N3], &[ETCD]));
+        stage.apply(Fault::Heal(slow));
+
+        let (has_three, end) = (|it: Status| it.voters.len() == 3, stage.now() + 2 * SECOND);
+        let is_promoted = |world: &World| status(world, N1, A).is_some_and(has_three);
+        stage.run_while(10, |world| (!is_promoted(world) && world.now() < end).then(|| "no vote".into()));
+        let (was_promoted, cut) = (is_promoted(stage), stage.isolate(N2));
+        stage.apply(Fault::Heal(first));
+        stage.until("the new era", |world| wish(world).era > Era(0));
+        let player = stage.add_player(Some(N1));
+        if was_promoted && commits(stage, player) {
+            all(stage, [N1, N3].map(|node| Fault::Damage(node, Damage::Empty)));
+            stage.heal_all();
+            all(stage, [N1, N3].map(Fault::Start));
+            must_wait(stage, "the cell goes on without a commit that was on both empty disks");
+        }
+        all(stage, [third, cut].map(Fault::Heal));
+        stage.until("its vote", is_promoted);
     }
 }
