@@ -55,6 +55,8 @@ Its author used the model and new seeds. A second person saw the four tests fail
 The costs of a second reboot and of a blank newcomer were staged too. Neither cell waited before the fix.
 etcd was also stopped 0 to 300 ms after it had granted the muster that followed a power cut. Then one node died and another restarted. All 56 runs went on without etcd.
 
+Of 2,000 new seeds one failed, 767000000478. It is a case of [waits-after-a-wipe](waits-after-a-wipe.md), and fails alike without the fix.
+
 Only read:
 
 - After that silent restore, a leader that need not wait, and whose followers must, would keep them from objecting. It takes a majority that never saw the grant. To delete the cluster's keys would end it.
