@@ -15,7 +15,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [busy-after-going-back](bugs/busy-after-going-back.md) | `a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten` |
 | [resumed-recording](bugs/resumed-recording.md) | `a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
-| [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
+| [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`, `a_newcomer_that_was_blank_when_a_doubt_ended_is_not_taken_for_a_lost_disk` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
@@ -29,6 +29,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
+- Two emptied disks could [go unnoticed](bugs/holder-by-an-old-map.md#attempts-to-break-it) if one is a survivor's that has been cut off from etcd since before a `recover`, and a seat has moved.
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. Players who ignore `busy` stay late until their own backlog has been answered, which outlasted two runs of `overload cheap` ([111](111-suspicions.md#not-settled)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases. The planner would move their sound replicas only if that lasted a minute ([111](111-suspicions.md#not-settled)).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
@@ -132,6 +133,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `c86158c` | `make test` fixed the seed of every property test. | **Gentler,** since they would have drawn the same cases for ever. It has been undone. |
 | `79295c8` | The test of a struct like an untagged variant calls its other field `chest`, not `spare`, and drops an unused variant. | **Stricter.** The struct is now stored first, so its answer is there to be shared. |
 | `8755242c` | Five writes of a large integer behind a float variant must be `bad_value`, where they had to commit. Six expected failures must now pass. | **The old test was wrong, and the new one is stricter.** It never looked at what those five read back, which was a rounded number. The exact case is unchanged, and the six only lost their `should_panic`. |
+| `062cca47`, `d022aa27` | Two helpers in `wipes.rs` and an opening in the model's `newcomers.rs` are made public, and `Extras` takes its default there. | **As strict as before.** No check, size or expected count of those tests changed. |
 
 ### Since fc20509
 

@@ -25,6 +25,9 @@ The independent check has shown it too.
 - `blackout` with `--rebuild`, with [seeds 91019](../../docs/independent-check.md#on-b4a63c8), [92041, 92052](../../docs/independent-check.md#on-b4e5069), [93041 and 93052](../../docs/independent-check.md#on-517444c), and probably 80019.
   A node got a disk from before a replica was rebuilt on it, and so was empty for that cell, and the others rebooted. That is the case that stays.
 
+It can also strike after the doubt has ended. [Every voter is then a holder](holder-by-an-old-map.md#what-it-cost), even a blank newcomer whose vote a muster has kept vacant. If another disk is emptied before that one has data, the cell says that two are empty.
+A leader's report does not tell etcd which votes are vacant. To add that was not tried.
+
 ## Cause
 
 A disk is also empty when its replica has been moved away, and only etcd knew where to. With one more replica that cannot prove that it is current, the cell may have gone on with nodes that the old map does not name.
@@ -73,6 +76,6 @@ In the simulator's `wipes.rs`:
 
 - `a_leader_that_has_lost_its_majority_proposes_no_strike_that_would_stop_the_cell_after_a_wipe` and `a_returning_node_leaves_no_room_for_a_stranger_when_its_old_vote_goes` failed first. Each rule also has a unit test.
 - `nor_beside_one_whose_strike_that_machine_takes_for_a_mere_proposal` fails with the wrong guess.
-- **Expected to fail:** `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`.
+- **Expected to fail:** `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` and `a_newcomer_that_was_blank_when_a_doubt_ended_is_not_taken_for_a_lost_disk`.
 
 The five seeds that pass are in `failed-seeds.txt`. In each, the cell's history is the same as before up to the entry that the table names. In 744962515473 a cell still needs `recover`, for a reason that the judge allows.
