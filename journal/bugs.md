@@ -132,6 +132,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `c86158c` | `make test` fixed the seed of every property test. | **Gentler,** since they would have drawn the same cases for ever. It has been undone. |
 | `79295c8` | The test of a struct like an untagged variant calls its other field `chest`, not `spare`, and drops an unused variant. | **Stricter.** The struct is now stored first, so its answer is there to be shared. |
 | `8755242c` | Five writes of a large integer behind a float variant must be `bad_value`, where they had to commit. Six expected failures must now pass. | **The old test was wrong, and the new one is stricter.** It never looked at what those five read back, which was a rounded number. The exact case is unchanged, and the six only lost their `should_panic`. |
+| `d39bb6f7` | `forget_a_muster_and_its_witness` takes its first steps as a closure, for a third test. | **As strict.** The two old tests apply the same faults in the same order, and no check changed. |
 
 ### Since fc20509
 

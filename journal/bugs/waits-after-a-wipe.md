@@ -37,6 +37,7 @@ Both changes are in `Membership::next` and the steward that calls it. What a mus
 
 - **A leader proposes a strike only if a majority has answered its last heartbeat.** A voter whose node has just said hello under another identity does not count for that.
 - **A returning node comes onto the roll, as a learner, in the entry that removes its old vote.** That used to take two entries. If there are several such votes, it is the entry that removes the last.
+  Of five voters only one can go, so two nodes that return at once still take two entries, and the second keeps its old vote for a while.
 
 **Why that is safe.** The first only withholds a proposal. The leader does what it would do had it heard the absent node a little later, and no commit depends on a strike being made.
 
@@ -76,3 +77,17 @@ In the simulator's `wipes.rs`:
 - **Expected to fail:** `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`.
 
 The five seeds that pass are in `failed-seeds.txt`. In each, the cell's history is the same as before up to the entry that the table names. In 744962515473 a cell still needs `recover`, for a reason that the judge allows.
+
+## Attempts to break it
+
+A second reader found no fault. These ran together with [holder-by-an-old-map](holder-by-an-old-map.md) and [spare-votes-too-soon](spare-votes-too-soon.md). The stagings were not kept.
+
+- **A laggard that logs the strike and the new entry at once** has the node on both rolls, and the old voter among its own. That was staged with five replicas, a crash before it had saved either, and the old machine back. It elected nobody:
+  a restart takes up the last membership but one. Without a restart, by reading, Raft does not stand while a committed change is unapplied.
+- **591 random runs around the new entry,** with three and five replicas, all passed the audit. The entry was kept from some followers and the leader cut off. Crashes, reboots, cuts and the old machine followed, but no wipe.
+  Of six runs with five replicas that were traced, three had a strike in the same entry.
+- **The time until a dead node is struck off** was taken in 160 idle settings: three to five replicas, election timeouts from 10 ms to 1 s, round trips of up to two thirds of that, jitter, loss, slow nodes and slow disks.
+  The 80 with timeouts of 300 ms and 1 s were run without the fix too, and the fix added at most 0.4 s. The window runs from an answer's arrival, so a long round trip does not close it.
+  In three settings, where a sync took up to a whole election timeout, there was no strike within a minute, with the fix or without. In the one that was looked at, no leader lasted.
+- **`clamp` cannot panic:** its lower bound is at most `Silent`, and its upper at least that.
+- The two scenarios fail with the fix taken out. The 152 kept seeds pass, and so do 150 new ones from each of 745,100,000,000 and 791,900,000,000.
