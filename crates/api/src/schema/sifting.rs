@@ -77,8 +77,8 @@ enum Mesh<'a> {
     Coarse,
     /// All is left, and the chosen parts are replaced by nonsense.
     Spoiling,
-    /// All is left, and the chosen structs are also given nonsense under this name.
-    Adding(&'a str),
+    /// All is left, and the chosen structs are also given this field.
+    Adding(&'a str, &'a Value),
 }
 
 impl<'a> Sieve<'a> {
@@ -121,7 +121,18 @@ impl<'a> Sieve<'a> {
         let lacks = |fields: &[(Value, Value)]| fields.iter().all(|it| it.0.as_str() != Some(name));
         let is_lacking = |part: &&usize| survey.parts[**part].value.as_map().is_some_and(|it| lacks(it));
         let lacking = Vec::from_iter(neighbours.iter().filter(is_lacking).copied());
-        !self.is_unmoved(survey, &lacking, Mesh::Adding(name))
+        let minds = |value: &Value| !self.is_unmoved(survey, &lacking, Mesh::Adding(name, value));
+        // One that falls back on its default ignores nonsense, but not a value that the type is known to read.
+        minds(&nonsense()) || minds(self.one_that_is_read(survey, &survey.values(group, name)))
+    }
+
+    /// Among `values` that the type does not all ignore.
+    fn one_that_is_read<'s>(&self, survey: &Survey<'s>, mut values: &[usize]) -> &'s Value {
+        while values.len() > 1 {
+            let (first, second) = values.split_at(values.len() / 2);
+            values = if self.ignores(survey, first) { second } else { first };
+        }
+        survey.parts[values[0]].value
     }
 
     /// A type may write a field that it never reads. Those are ignored too, but not lost.
@@ -316,8 +327,8 @@ impl<'a> Survey<'a> {
         match (value, mesh) {
             _ if mesh != Mesh::Fine && !kept.contains(&number) => value.clone(),
             (_, Mesh::Spoiling) if is_chosen() => nonsense(),
-            (Value::Map(fields), Mesh::Adding(name)) if is_chosen() => {
-                Value::Map(fields.iter().cloned().chain([(name.into(), nonsense())]).collect())
+            (Value::Map(fields), Mesh::Adding(name, added)) if is_chosen() => {
+                Value::Map(fields.iter().cloned().chain([(name.into(), added.clone())]).collect())
             }
             (Value::Array(_), _) => Value::Array(places(1).into_iter().map(sift).collect()),
             (Value::Map(_), _) => {

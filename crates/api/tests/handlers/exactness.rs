@@ -469,3 +469,60 @@ fn an_unknown_field_is_kept_in_a_hash_map_beside_a_default() {
     assert!(!is_frozen::<Hall>(guild(json!({"id": 9})), |it| it.gear = None));
     assert!(is_frozen::<Hall>(guild(json!({"id": 9, "level": 1, "rank": 1})), |it| it.gear = None));
 }
+
+#[test]
+fn an_unknown_field_is_kept_though_the_variant_that_gains_one_falls_back_on_a_default() {
+    fn or_zero<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u8, D::Error> {
+        Ok(u8::deserialize(from).unwrap_or(0))
+    }
+    parts! {
+        #[serde(untagged)]
+        enum Lenient { Ring { is: Ring, id: Id }, Belt { is: Belt, id: Id, #[serde(default, deserialize_with = "or_zero")] level: u8 } }
+        #[serde(untagged)]
+        enum Stored { Ring { is: Ring, id: Id }, Belt { is: Belt, id: Id, level: u8 }, OldBelt { is: Belt, id: Id } }
+        #[serde(from = "Stored")] struct Worn(Gear);
+    }
+    impl From<Stored> for Worn {
+        fn from(stored: Stored) -> Worn {
+            Worn(match stored {
+                Stored::Ring { is, id } => Gear::Ring { is, id },
+                Stored::Belt { is, id, level } => Gear::Belt { is, id, level },
+                Stored::OldBelt { is, id } => Gear::Belt { is, id, level: 0 },
+            })
+        }
+    }
+    heroes! {
+        struct Kit { #[serde(deserialize_with = "fails")] gear: BTreeSet<Lenient> }
+        struct Outfit { #[serde(deserialize_with = "fails")] gear: BTreeSet<Worn> }
+    }
+    LEAST.set(3);
+    let outcomes = [json!({"is": "Ring", "id": 2, "level": 9}), json!({"is": "Ring", "id": 2})].map(|ring| {
+        let gear = json!([{"is": "Belt", "id": 2000}, {"is": "Belt", "id": 1, "level": 1}, ring]);
+        [
+            is_frozen::<Kit>(gear.clone(), |it| {
+                it.gear.extend([Lenient::Ring { is: Ring::Band, id: Id(9) }])
+            }),
+            is_frozen::<Outfit>(gear, |it| it.gear.extend([Worn(spare())])),
+        ]
+    });
+    assert_eq!(outcomes, [[true; 2], [false; 2]]);
+}
+
+/// A known bug: `journal/bugs/narrowed-float.md`.
+#[test]
+#[should_panic(expected = "a capped integer is taken for rounded")]
+fn an_integer_that_the_game_caps_is_read_beside_a_new_float_of_just_its_rounding() {
+    fn capped<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Exact, D::Error> {
+        Exact::deserialize(from)
+            .map(|it| if let Exact::Whole(it) = it { Exact::Whole(it.min(1000)) } else { it })
+    }
+    heroes! {
+        struct Capped { #[serde(deserialize_with = "capped")] score: Exact, #[serde(default = "billion")] most: f32 }
+    }
+    let hero = read::<Capped>(&mut world_with(json!({"score": GOLD})));
+    assert!(
+        !hero.as_ref().is_err_and(|it| it.message.contains("rounded")),
+        "a capped integer is taken for rounded"
+    );
+    assert_eq!(hero, Ok(Capped { score: Exact::Whole(1000), most: 1e9 }));
+}
