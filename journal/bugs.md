@@ -16,6 +16,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [resumed-recording](bugs/resumed-recording.md) | `a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`, `a_newcomer_that_was_blank_when_a_doubt_ended_is_not_taken_for_a_lost_disk` |
+| [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md) | `a_cell_that_was_recovered_without_it_needs_no_operator_after_a_reboot` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
@@ -25,6 +26,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [converted-by-hand](bugs/converted-by-hand.md) | `an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map`, `an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string`, `an_unknown_key_is_kept_though_the_map_that_it_is_in_changes`, `a_map_inside_a_tagged_enum_may_drop_keys_on_purpose` |
 | [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `an_unknown_field_is_kept_though_another_variant_is_given_one_that_it_never_reads`, `nor_is_one_that_no_variant_reads` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
+| [narrowed-float](bugs/narrowed-float.md#what-is-left) | `an_integer_that_the_game_caps_is_read_beside_a_new_float_of_just_its_rounding` |
 | [comparison-runs-away](bugs/comparison-runs-away.md) | `a_widened_float_in_a_tagged_enum_takes_no_careful_pass`, `nor_is_one_of_those_in_which_an_item_is_stored_without_a_field` |
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.

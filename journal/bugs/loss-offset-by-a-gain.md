@@ -19,7 +19,7 @@ If it cannot read a group alone, it is given the whole with nonsense under one o
 
 One struct that minds could hide another that does not. So each is also given alone, with and without the nonsense. That read fails, but only after the item has been read, so the type's complaints show which items are read alike.
 Each such class then gets the nonsense in the whole. A name is lost if more structs ignore it than do in what the type itself writes.
-All that is spared if the structs that are stored without the name ignore nonsense under it, since none of them can then have gained it. The type must also have written as many structs there as are stored.
+All that is spared if the structs that are stored without the name ignore both nonsense under it and a value that the type is known to read, since none of them can then have gained it. The type must also have written as many structs there as are stored.
 
 ## What it cost
 
@@ -94,6 +94,10 @@ That property test passed 20,000 cases, as did `such_a_set_that_a_build_has_writ
 **That cure made a build's own objects slow.** Somebody else staged two shapes, each with one value that is capped as it is read. A set of 300 that is counted first took 137 ms to read, against 6, and a tuple of two such sets took 654 ms, against 22. Both grew with the square of the size.
 One more read now asks first whether any item could have gained the name: `nor_is_one_whose_items_cannot_be_read_alone` failed before. If one could, it is [still that slow](comparison-runs-away.md#what-is-left). The cure was kept, since a lost field is worse.
 The first form of that shortcut lost a field: `an_unknown_field_is_kept_though_a_bare_number_becomes_a_struct_with_one_of_its_name`.
+
+**So did its second form,** which somebody else broke. A belt that falls back on its default ignores nonsense, and so seemed unable to gain a level. That takes a field that swallows errors, or an older form of the variant behind `#[serde(from)]`.
+It is now also given a level that the type is known to read. To find one takes a read for each halving of the group, so seven for 100 items. `an_unknown_field_is_kept_though_the_variant_that_gains_one_falls_back_on_a_default` failed before, in both shapes.
+By reading, the level is still lost if a third variant gains it, and falls back on its default for that value too. Nobody else has tried to break this form.
 
 ## What is left
 

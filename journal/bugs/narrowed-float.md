@@ -1,6 +1,6 @@
 # `narrowed-float`: an older build rounded a widened float, and stored it so
 
-**Fixed.**
+**Fixed.** One [false refusal](#what-is-left) that the fix causes is open.
 
 ## How it showed
 
@@ -101,3 +101,11 @@ The counts and the neighbour now catch them: all of `a_number_is_not_rounded_tho
 No false refusal showed in large objects with JSON, with 20,000 large `Ref` names, or with an `f64` beside its `f32` in tagged variants, whether read by their own build or by one with a field more or less.
 But 160 KB of those references took 22 ms to read, against 11 with the first form, since every number was counted before any was suspected. That is 11 again.
 With a field added, and a float that is the rounding of some of the names, it still takes 64 ms against 13. Each is the best of nine, in a debug build.
+
+**The counts and the neighbour let no rounding pass** in six more cases, by somebody who did not write them: a limit or a merger beside an unknown field or a tagged enum, a limit beside such an enum and a default, and a limit on an `f64`.
+Twenty exact integers beside a new float of their rounding were read. One false refusal was found.
+
+## What is left
+
+An integer in an untagged enum is `wrong_type`, if the game's own function changes it as it is read, and a new field's default is just its rounding. The number has gone and its rounding has appeared, as when a rounded float is raised to a limit,
+and the trial cannot tell the two apart. Nothing is lost, and another default avoids it. `an_integer_that_the_game_caps_is_read_beside_a_new_float_of_just_its_rounding` is expected to fail.

@@ -17,3 +17,8 @@ The longest pause is 23 s (`leader/tasks/ringer.rs`). So a timer that stays stuc
 ## Tests
 
 `an_alarm_that_is_put_off_rings_again_within_30_s_of_its_last_try` found 30.999 s before the fix. It works out the pauses, and runs no cell.
+
+## Attempts to break it
+
+Somebody else only read it. The longest pause is now 29.75 s, whether a try gets no answer or is refused. That is counted from the refusal, so two tries can begin up to 30.75 s apart if the first took nearly a second to be refused.
+The promise is about the pauses, and holds. The test does not cover how late a busy leader rings an alarm.

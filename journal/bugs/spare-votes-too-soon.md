@@ -41,8 +41,11 @@ The fix at first held only while a voter was silent, since one that answers cann
 Somebody who did not write it compared random runs in the simulator, with the fix and without.
 
 **The gap remained in a drain,** if a voter died just as the newcomer got its vote, and the leader's heartbeats then missed the newcomer until the strike. Of 243 such runs with three replicas, 58 waited without the fix, 51 with its first form,
-and none now. Nobody else has tried to break this last form. Of 1,000 runs in which the spare lost etcd or restarted just before the strike, 37 still wait, against 65.
+and none now. Of 1,000 runs in which the spare lost etcd or restarted just before the strike, 37 still wait, against 65.
 
 **Does a learner still get its vote?** 2,000 runs had 1 to 5 replicas, a death or a drain, and a voter that was dead, cut off, or cut, paused or restarted again and again. etcd was well, flapping, down, wiped, or cut from the newcomer with or without
 its knowledge. In three, etcd never heard of the copy, with or without the fix. In one, the newcomer had no vote after 25 s, and used to have it after 1.8 s: the cell's only replica was killed each time that it had run for 160 ms.
 In all others it voted, in nine of ten at most 40 ms later than before, and at worst 3.7 s.
+
+**A third person found no stall in the last form.** In each of 480 drains with three replicas, one fault struck within 0.6 s of the newcomer's copy. The leader, a follower or the newcomer died, rebooted, crashed, lost its disk, was paused for 6 s or lost etcd for 8 s.
+Or etcd was wiped, or all four rebooted. Each cell went on, and each newcomer that lived came to be counted. That test was not kept.

@@ -85,6 +85,23 @@ fn after_a_recovery_without_it_it_takes_a_seat_only_once_its_folder_is_emptied()
     });
 }
 
+/// A known bug: `journal/bugs/kept-replica-blocks-a-seat.md`. No machine has gone back, and `recover` has lost nothing.
+#[test]
+#[should_panic(expected = "the cell waits for a replica that was kept in doubt")]
+fn a_cell_that_was_recovered_without_it_needs_no_operator_after_a_reboot() {
+    with_a_dormant_replica(|stage, [first, second, third]| {
+        all(stage, [second, third].map(|it| Fault::Damage(it, Damage::Empty)));
+        recover_and_seat(stage, [first, second, third]);
+        [first, second, N4].into_iter().for_each(|node| reboot(stage, node));
+        stage.run_for(20 * SECOND);
+        let trouble = status(stage, N4, A).and_then(|it| it.trouble).unwrap_or_default();
+        let waits = trouble.contains(&format!("waits for the nodes with ids [{first}]"));
+        assert!(!waits, "the cell waits for a replica that was kept in doubt: {trouble}");
+        must_go_on(stage, A, N4);
+        stage.apply(Fault::Start(third));
+    });
+}
+
 fn recover_and_seat(stage: &mut Stage, [first, second, third]: [NodeId; 3]) {
     assert!(stage.recovers_in_place(vec![second, third]));
     stage.apply(Fault::Start(second));
