@@ -96,7 +96,7 @@ One more read now asks first whether any item could have gained the name: `nor_i
 The first form of that shortcut lost a field: `an_unknown_field_is_kept_though_a_bare_number_becomes_a_struct_with_one_of_its_name`.
 
 **So did its second form,** which somebody else broke. A belt that falls back on its default ignores nonsense, and so seemed unable to gain a level. That takes a field that swallows errors, or an older form of the variant behind `#[serde(from)]`.
-It is now also given a level that the type is known to read. To find one takes a read for each halving of the group, so seven for 100 items. `an_unknown_field_is_kept_though_the_variant_that_gains_one_falls_back_on_a_default` failed before, in both shapes.
+It is now also given a level that the type is known to read. To find one takes a read for each halving of the group, so seven for 100 items. `an_unknown_field_is_kept_though_the_variant_that_gains_one_falls_back_on_a_default` failed with the shortcut, in both shapes, and passes without it too.
 By reading, the level is still lost if a third variant gains it, and falls back on its default for that value too. Nobody else has tried to break this form.
 
 ## What is left

@@ -108,4 +108,4 @@ Twenty exact integers beside a new float of their rounding were read. One false 
 ## What is left
 
 An integer in an untagged enum is `wrong_type`, if the game's own function changes it as it is read, and a new field's default is just its rounding. The number has gone and its rounding has appeared, as when a rounded float is raised to a limit,
-and the trial cannot tell the two apart. Nothing is lost, and another default avoids it. `an_integer_that_the_game_caps_is_read_beside_a_new_float_of_just_its_rounding` is expected to fail.
+and the trial cannot tell the two apart. Nothing is lost, and another default avoids it. `an_integer_that_the_game_caps_is_read_beside_a_new_float_of_just_its_rounding` is expected to fail. The integer was read before the counts were added, which stay, since a rounded number is worse.
