@@ -16,6 +16,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [resumed-recording](bugs/resumed-recording.md) | `a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`, `a_newcomer_that_was_blank_when_a_doubt_ended_is_not_taken_for_a_lost_disk` |
+| [waits-for-a-map](bugs/waits-for-a-map.md) | `a_leader_that_lost_etcd_before_the_others_gives_a_rebooted_node_its_vote`, `a_node_that_has_had_no_map_since_a_muster_helps_its_cell_to_outlive_a_death` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
@@ -29,7 +30,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 
-- Two emptied disks could [go unnoticed](bugs/holder-by-an-old-map.md#attempts-to-break-it) if one is a survivor's that has been cut off from etcd since before a `recover`, and a seat has moved.
 - An overload that lasts may commit less and less: a cold start of 48,000 players did, on 24 machines. Players who ignore `busy` stay late until their own backlog has been answered, which outlasted two runs of `overload cheap` ([111](111-suspicions.md#not-settled)).
 - With about 1,000 nodes, a change of the map may cost nodes their leases. The planner would move their sound replicas only if that lasted a minute ([111](111-suspicions.md#not-settled)).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).

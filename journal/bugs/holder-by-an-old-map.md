@@ -21,9 +21,9 @@ The rules took a node's copy of the holders for etcd's. But a copy may be of any
 ## Fix
 
 - A voter that a muster has made helps to commit nothing while its map is older than that muster (`Setting::is_unrecorded`). It need not wait if it came as a voter and a holder, with the best log, since etcd cannot have dropped it then.
-- Nor does it stand for election meanwhile. If a replica without a leader finds a later edition in the logs than its map has, it tells etcd, even if an election could be won.
+- Nor does it stand for election meanwhile. If a replica without a leader, or a leader that has yet to commit, finds a later edition in the logs than its map has, it tells etcd, even if an election could be won.
 - A leader promotes nobody while its map is older than the roll in its log, or than the last `recover`.
-- The end of a doubt makes all the leader's voters holders.
+- The end of a doubt makes all the leader's voters holders. So does a new era.
 
 ## What it cost
 
@@ -32,7 +32,7 @@ The rules took a node's copy of the holders for etcd's. But a copy may be of any
 - After `recover`, no learner gets a vote until etcd has heard of the new era, and the leader has that map.
 - If a doubt ends while a blank newcomer has a vote from a muster, or one is kept vacant for it, that node counts as a holder. Should another disk be emptied before it has data, the cell waits for `recover`. That is a case of [waits-after-a-wipe](waits-after-a-wipe.md), which is open.
 
-No encoding has changed.
+The first two are an open bug, [waits-for-a-map](waits-for-a-map.md). No encoding has changed.
 
 ## Tests
 
@@ -57,7 +57,13 @@ etcd was also stopped 0 to 300 ms after it had granted the muster that followed 
 
 Of 2,000 new seeds one failed, 767000000478. It is a case of [waits-after-a-wipe](waits-after-a-wipe.md), and fails alike without the fix.
 
-Only read:
+A third person staged two cases that the second had only read, and attacked the second's cures. Each of these tests failed without its own cure. The model has none of them.
 
-- After that silent restore, a leader that need not wait, and whose followers must, would keep them from objecting. It takes a majority that never saw the grant. To delete the cluster's keys would end it.
-- A survivor that has been cut off from etcd since before a `recover` [is no holder](refused-again-after-recover.md#what-it-cost). If a seat then moves, its disk and the newcomer's could be emptied unnoticed.
+- **A sixth way to the loss.** A survivor had been cut off from etcd since before a `recover`, and so was no holder. A seat moved, and its disk and the newcomer's were emptied unnoticed.
+  Now the leader's voters become the holders when etcd hears of a new era. `a_survivor_is_a_holder_though_it_has_had_no_etcd_since_before_recover`.
+- **A seventh, round the cure of the fifth.** No leader promoted the learner whose map was of the era before, but a muster did. It did not wait, since it took that muster for the operator's decree.
+  Now the muster's floor tells them apart. `a_mustered_learner_helps_to_commit_nothing_though_its_map_is_from_before_recover`.
+- **The silent stop had another case.** After that restore, a leader that need not wait kept its follower, which must, from telling etcd.
+  Now a leader that is not yet in office tells etcd itself, if its roll is later than its map. `a_leader_that_can_commit_nothing_tells_etcd_of_the_muster_that_it_has_lost`.
+
+The rule against standing for election was only read. No way round it was found: a leader hands over only to a replica that has acknowledged its entries.

@@ -11,14 +11,14 @@ The nodes that the operator had given up were still holders in etcd, and a holde
 
 ## Fix
 
-The planner forgets a cell's holders when it sees a leader in a new era. Those that have data then say so again.
+When the planner sees a leader in a new era, that leader's voters become the only holders. Others that have data then say so again.
 
 ## What it cost
 
-After a `recover` a survivor is no holder until it has said so again. That takes one round trip through etcd if it is up, and **lasts until it returns if it is down**. Meanwhile only the other disks can show that it had data.
-They do as long as the seats have not moved, since every survivor with data is a voter in the membership that `recover` founded.
+If the survivor reboots before etcd has heard of the new era, the cell still refuses.
 
-To keep the leader's voters as holders was considered, and would bring the bug back: an emptied disk may be among them. If the survivor reboots before etcd has heard of the new era, the cell still refuses.
+At first the planner forgot all holders, for fear that an emptied disk might be among the voters. A survivor that was cut off from etcd then stayed unlisted, and [that could hide a loss](holder-by-an-old-map.md#attempts-to-break-it).
+A leader now promotes nobody until etcd has heard of its era.
 
 ## Tests
 

@@ -2,9 +2,11 @@
 //!
 //! See journal/bugs/holder-by-an-old-map.md.
 
+use std::time::Duration;
+
 use unzoned_cell::{Era, NodeId, Role, Status, Wish};
 use unzoned_check::Answer;
-use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, World};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
 
 use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, reboot, status, with_a_spare};
 use crate::restarts::{await_strike, seats};
@@ -236,4 +238,130 @@ fn a_leader_whose_map_is_from_before_recover_promotes_nobody() {
         all(stage, [third, cut].map(Fault::Heal));
         stage.until("its vote", is_promoted);
     }
+}
+
+/// The second node survives beside the first, and cannot say again that it has data. The third never hears of the move.
+#[test]
+fn a_survivor_is_a_holder_though_it_has_had_no_etcd_since_before_recover() {
+    for seed in 0..4 {
+        let mut setup = with_a_spare(seed);
+        setup.policy.replace_after = Duration::from_secs(600);
+        let stage = &mut Stage::new(setup);
+        let slow = keep_blank(stage, N4, A);
+        stage.apply(Fault::Start(N4));
+        stage.run_for(SECOND);
+        all(stage, [Fault::Resize(N4, 1), Fault::Drain(N1, true)]);
+        stage.until("a new seat", |world| !wish(world).seats.contains(&N1));
+        stage.run_for(SECOND);
+        let from_etcd = stage.cut(Cut::between(&[N2], &[ETCD]));
+        all(stage, [Fault::PowerCut(N1), Fault::PowerCut(N2), Fault::Damage(N3, Damage::Empty)]);
+        all(stage, [N1, N2].map(Fault::Start));
+        let votes = cut_only(stage, "MsgRequestPreVote ", &[N2, N3], &[N1, N2, N3]);
+        let handover = cut_only(stage, "MsgTimeoutNow ", &[N1], &[N2, N3]);
+        stage.run_for(2 * SECOND);
+        assert!(stage.recovers_in_place(vec![N3]));
+        stage.apply(Fault::Start(N3));
+        stage.until("its vote", |world| status(world, N3, A).is_some_and(|it| it.role == Role::Follower));
+        stage.run_for(SECOND);
+
+        let behind = stage.cut(Cut::between(&[N3], &[N1, N2, N4]));
+        all(stage, [votes, slow].map(Fault::Heal));
+        stage.until("its vote", |world| status(world, N2, A).is_some_and(|it| it.voters.contains(&N4)));
+        stage.apply(Fault::Heal(handover));
+        stage.until("the move", |world| status(world, N2, A).is_some_and(|it| !it.voters.contains(&N1)));
+        let player = stage.add_player(Some(N4));
+        stage.run_for(3 * SECOND);
+        assert!(commits(stage, player));
+        empty_both_disks(stage, N2, &[from_etcd, behind]);
+    }
+}
+
+/// The third node is a learner that etcd has forgotten as a holder. The second never hears that the muster gave it a vote.
+#[test]
+fn a_mustered_learner_helps_to_commit_nothing_though_its_map_is_from_before_recover() {
+    for seed in 0..4 {
+        let mut setup = with_a_spare(seed);
+        setup.policy.replace_after = Duration::from_secs(600);
+        let stage = &mut Stage::new(setup);
+        all(stage, [N2, N3].map(|it| Fault::Damage(it, Damage::Empty)));
+        let first = stage.cut(Cut::between(&[N1], &[ETCD]));
+        assert!(stage.recovers_in_place(vec![N2, N3]));
+        all(stage, [N2, N3].map(Fault::Start));
+        stage.run_for(2 * SECOND);
+        let unaware = stage.cut(Cut::between(&[N3], &[ETCD]));
+        stage.apply(Fault::Heal(first));
+        stage.until("two voters", |world| status(world, N1, A).is_some_and(|it| it.voters.len() == 2));
+        stage.until("its data", |world| status(world, N3, A).is_some_and(|it| it.has_data));
+        stage.run_for(SECOND);
+        assert!(!wish(stage).holders.contains(&N3));
+
+        let (player, granted) = (stage.add_player(Some(N1)), wish(stage).granted);
+        let [found, raft] = ["Found", "Raft"].map(|it| cut_only(stage, it, &[N1, N3], &[N2]));
+        reboot(stage, N1);
+        stage.until("a muster", |world| wish(world).granted != granted);
+        stage.run_for(2 * SECOND);
+        let cut = stage.isolate(N2);
+        if commits(stage, player) {
+            all(stage, [N1, N3].map(|node| Fault::Damage(node, Damage::Empty)));
+            stage.heal_all();
+            all(stage, [N1, N3].map(Fault::Start));
+            must_wait(stage, "the cell goes on without a commit that was on both empty disks");
+        }
+        all(stage, [unaware, found, raft, cut].map(Fault::Heal));
+        must_go_on(stage, A, N1);
+    }
+}
+
+/// Only the first node sees the grant, and it dies. The second need not wait, but the third has restarted, and must.
+#[test]
+fn a_leader_that_can_commit_nothing_tells_etcd_of_the_muster_that_it_has_lost() {
+    play(3, 3, |stage| {
+        let saved = stage.cluster.map().clone();
+        stage.cut(Cut::between(&[N2, N3], &[ETCD]));
+        all(stage, [N1, N3].map(Fault::PowerCut));
+        cut_only(stage, "Raft", &[N1, N2, N3], &[N1, N2, N3]);
+        let found = cut_only(stage, "Found", &[N1], &[N2, N3]);
+        all(stage, [N1, N3].map(Fault::Start));
+        // The restored etcd counts on by an edition or two, so some musters must come to nothing first.
+        stage.until("musters", |world| wish(world).mustered > saved.cells[&A].roll.edition + 5);
+        stage.apply(Fault::Heal(found));
+        stage.run_for(10 * SECOND);
+        all(stage, [Fault::PowerCut(N1), Fault::Crash(N3), Fault::Start(N3)]);
+        stage.cluster.restore_etcd(saved);
+        stage.heal_all();
+        must_go_on(stage, A, N2);
+    });
+}
+
+/// See waits-for-a-map.md in journal/bugs, as for the next.
+#[test]
+#[should_panic(expected = "the rebooted node gets no vote")]
+fn a_leader_that_lost_etcd_before_the_others_gives_a_rebooted_node_its_vote() {
+    let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
+    let [first, second, third] = seats(stage, A);
+    keep_from_etcd(stage, second);
+    stage.apply(Fault::EtcdDown(true));
+    let votes = cut_only(stage, "MsgRequestPreVote ", &[third], &[second]);
+    stage.apply(Fault::PowerCut(first));
+    stage.until("a new leader", |world| world.cluster.leader(A).is_some_and(|(node, _)| node == second));
+    all(stage, [Fault::Heal(votes), Fault::Start(first)]);
+    stage.run_for(20 * SECOND);
+    let role = status(stage, first, A).map(|it| it.role);
+    assert!(matches!(role, Some(Role::Follower | Role::Leader)), "the rebooted node gets no vote");
+    reboot(stage, third);
+    must_go_on(stage, A, second);
+}
+
+#[test]
+#[should_panic(expected = "two nodes of three commit nothing")]
+fn a_node_that_has_had_no_map_since_a_muster_helps_its_cell_to_outlive_a_death() {
+    let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
+    let [first, second, third] = seats(stage, A);
+    keep_from_etcd(stage, second);
+    [first, third].into_iter().for_each(|node| reboot(stage, node));
+    must_go_on(stage, A, third);
+    all(stage, [Fault::EtcdDown(true), Fault::PowerCut(first)]);
+    stage.run_for(20 * SECOND);
+    let player = stage.add_player(Some(third));
+    assert!(commits(stage, player), "two nodes of three commit nothing");
 }
