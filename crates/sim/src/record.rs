@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use smol_str::SmolStr;
 use unzoned_api::code::PANICKED;
+use unzoned_cell::NodeId;
 use unzoned_check::{Answer, Heard, History, Key, Mark, Resume, Task, Turn};
 use unzoned_client::Call;
 use unzoned_protocol::{Seq, ServerMessage, code};
 
-use crate::env::Env;
+use crate::env::{Env, Micros};
 use crate::farewells::Farewells;
 use crate::game::{GENESIS, MARK_STEP, PURSES, REFUSED, named};
 use crate::hooks::Visits;
@@ -27,6 +28,8 @@ pub struct Record {
     sessions: Vec<Vec<usize>>,
     /// Each session's tasks as they were sent, with its account.
     pub calls: BTreeMap<(usize, Seq), (usize, Call)>,
+    /// Where and when each copy of a task was sent.
+    pub copies: BTreeMap<(usize, Seq), Vec<(NodeId, Micros)>>,
     /// The sessions, by the cluster's names for them.
     pub names: BTreeMap<SmolStr, usize>,
     /// The marks of the tasks that set timers.
@@ -50,6 +53,7 @@ impl Record {
             history,
             sessions: Vec::new(),
             calls: BTreeMap::new(),
+            copies: BTreeMap::new(),
             names: BTreeMap::new(),
             armed: Vec::new(),
             notes: BTreeMap::new(),
@@ -98,8 +102,9 @@ impl Record {
         }
     }
 
-    pub fn sent(&mut self, env: &Env, session: usize, seq: Seq) {
+    pub fn sent(&mut self, env: &Env, session: usize, seq: Seq, to: NodeId) {
         self.task(session, seq).sent.push(env.now);
+        self.copies.entry((session, seq)).or_default().push((to, env.now));
     }
 
     pub fn heard(&mut self, env: &mut Env, (id, line): (LineId, &Line), message: &ServerMessage) {

@@ -118,9 +118,7 @@ impl World {
                 // An earlier copy fell in a hole, and the one that was answered came after a successor was written.
                 let successor = recorded.range(place..(place.0 + 1, 0)).next();
                 let is_overtaken = successor.is_some_and(|(_, at_us)| at_us + HELD_BACK <= heard.at + SLACK);
-                let lines = (0..self.cluster.lines.count()).rev().map(|line| self.cluster.lines.get(line));
-                let line_at = |at| lines.clone().find(|it| it.session == place.0 && it.dialled_at <= at);
-                let fell = task.sent.iter().any(|&at| line_at(at).is_some_and(|it| has_hole(it.node, at)));
+                let fell = self.record.copies[&place].iter().any(|&(node, at)| has_hole(node, at));
                 overtaken += 1;
                 let is_reported = is_overtaken && fell && overtaken <= losses.missing;
                 assert!(is_reported, "the recording lacks {task}, and admits to {losses:?}");
