@@ -181,8 +181,12 @@ impl Uploads {
         let checkpoint =
             latest.into_iter().chain(self.checkpoints.get(&node)).find(|it| it.index == index)?.clone();
         self.note_activity(now, node);
-        self.checkpoints.insert(node, checkpoint.clone());
+        self.keep_books(node, &checkpoint);
         Some(checkpoint.books)
+    }
+
+    pub fn keep_books(&mut self, node: NodeId, checkpoint: &Checkpoint) {
+        self.checkpoints.insert(node, checkpoint.clone());
     }
 
     /// Lets go of the books of those who have stopped pulling.
