@@ -89,6 +89,7 @@ Measured once each, on a crowded machine:
 - A watch [shows nothing](bugs/stuck-asks.md) while its right cannot be confirmed.
 - A node whose disk was [often behind](bugs/slow-disk-keeps-the-lead.md) gets its leads back 20 s after that has ended. A slot that is handed over [in pieces](bugs/slot-stalls-its-leader.md) has two records for each key at its old home.
 - A lead [does not go back to its place](bugs/handover-restarts-snapshot.md) while a snapshot is pulled from it.
+- A leader [keeps the books that it has offered](bugs/offer-goes-stale.md) in memory, even if nobody pulls them.
 - A node is [not ready](bugs/ready-too-early.md) while it takes on a replica, so a load balancer must not go by `/readyz`.
 - A node that returns from off the roll, or a spare in its place, [gets its vote](bugs/death-and-reboot.md#what-it-cost) about 0.4 s later. So may a newcomer [in any move](bugs/spare-votes-too-soon.md#what-it-cost), and a second death in that time can stop a cell that used to go on.
 - `--advances` [has no effect](bugs/advance-of-an-old-value.md#what-it-cost). It took the median `bid` from 26 ms to 20 in one short run, and gained less than the noise in later ones. While builds are mixed, loans from an old leader that has it on are often made twice.

@@ -55,6 +55,7 @@ for an identity that the other no longer had. That ended its own, and the cell w
 
 Seed 791735125019, at 637fa11, is much the same. A muster had done without the dead node, and a cut held back its `Found` from the stand-in for 4.7 s. After three seconds the stand-in gave up the identity that the muster had made a voter.
 It could then not vouch for that voter, so no second muster could do without the dead node. Seed 791536277323, at 517444c, is the same in every step.
+So is seed 791806054110, at 78f1028: n1 founded all six cells without the dead n3 by 7.33 s, and a cut held back its `Found` from n2 until 11.18 s.
 
 ## What it cost
 

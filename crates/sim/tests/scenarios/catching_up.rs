@@ -117,3 +117,28 @@ fn a_lead_goes_back_to_its_place_though_a_snapshot_is_offered_that_nobody_pulls(
         stage.until("it to catch up", |world| is_counted(world, hung));
     });
 }
+
+/// Otherwise no snapshot ever begins in a cell that makes a checkpoint in every round trip.
+#[test]
+fn a_snapshot_can_be_pulled_though_a_checkpoint_has_followed_its_offer() {
+    play_with(cramped(), 3, 3, |stage| {
+        let (player, list, node) = fill(stage);
+        let pulls = Cut::between(&[node], &stage.others(node));
+        let pulls = stage.cut(Cut { only: Some("PullBooks".into()), holds: true, ..pulls });
+        stage.apply(Fault::Damage(node, Damage::Empty));
+        stage.apply(Fault::Start(node));
+        let times = |world: &World, event| world.coverage().times(event);
+        stage.until("an offer", |world| times(world, "snapshots_started") > 0);
+        stage.run_for(200 * MS);
+        // One for each of the two replicas that have data.
+        let checkpoints = times(stage, "checkpoints") + 2;
+        while times(stage, "checkpoints") < checkpoints {
+            stage.commit(player, &[&list], &[]);
+        }
+        stage.run_for(100 * MS);
+        stage.apply(Fault::Heal(pulls));
+        stage.settle();
+        let counts = ["snapshots_started", "snapshots_installed"].map(|it| times(stage, it));
+        assert_eq!(counts[0], counts[1], "a snapshot was begun and not installed");
+    });
+}
