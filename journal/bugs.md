@@ -18,6 +18,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`, `a_newcomer_that_was_blank_when_a_doubt_ended_is_not_taken_for_a_lost_disk` |
 | [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md) | `a_cell_that_was_recovered_without_it_needs_no_operator_after_a_reboot` |
 | [waits-for-a-map](bugs/waits-for-a-map.md) | `a_leader_that_lost_etcd_before_the_others_gives_a_rebooted_node_its_vote`, `a_node_that_has_had_no_map_since_a_muster_helps_its_cell_to_outlive_a_death` |
+| [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `a_disk_that_was_given_up_is_not_missed_again_though_a_muster_has_kept_a_vote_for_it` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
@@ -251,6 +252,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `33de78f0` | `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired` no longer demands that a fork is reported. Two tests of marks expect the first of each term. | **Stricter where it can be.** Nobody is left to show that replica a fork. Its log is now compared entry by entry, over two restarts, and it must have stopped. The case that has seen the fork must still report it. The tests of marks still pin the exact sets. |
 | `17e78a48`, the tests of advances | Nine scenarios, 120 seeds and seven planted bugs went with the sender. Three seeds in `failed-seeds.txt` now run without advances. | **Gentler at first, and now mended.** Nothing showed any more that a frozen leader lends nothing, declines reads, keeps no gift and says that it is stuck. Seeds 104000000067 and 106315886988 are other runs now, so they cannot be relied on to guard their fixes. Four unit tests now do, and each fails with its rule taken out. The rule of 100500073170 had one already. The freeze is no longer tried under random faults. |
 | `17e78a48`, `a_leader_that_has_gone_back_advances_no_old_value` | The expected failure must pass, and tells the recording's check what the node forgets. | **As strict.** Its assertion and the check of the history are unchanged. The excuse covers only that node's forgotten stretch, which is the open [resumed-recording](bugs/resumed-recording.md), and that has its own expected failure. |
+| `4990f57f` | The simulated disk ends a dormant replica's writes before the next one starts (`Volume::vacate`). | **The simulator was wrong, and is as strict now.** `Store::recover` waits for those writes too. Both assertions are unchanged, and it runs only when a dormant replica gets its seat again, so a crash before that can still lose the writes. A checkpoint that was under way stays half merged, which is harsher than the real store. The six seeds fail without it and pass with it. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.

@@ -55,6 +55,7 @@ for an identity that the other no longer had. That ended its own, and the cell w
 
 Seed 791735125019, at 637fa11, is much the same. A muster had done without the dead node, and a cut held back its `Found` from the stand-in for 4.7 s. After three seconds the stand-in gave up the identity that the muster had made a voter.
 It could then not vouch for that voter, so no second muster could do without the dead node. Seed 791536277323, at 517444c, is the same in every step.
+So is seed 791717701612, at 62336cb6: n2 founded all six cells without the dead n1 at 6.6 s, and a cut held its `Found` back from n3, which had an empty disk, until 33.5 s.
 
 ## What it cost
 

@@ -31,6 +31,7 @@ The rules took a node's copy of the holders for etcd's. But a copy may be of any
 - A leader that has missed a change of the roll, and is cut off from etcd, gives a rebooted node no vote until it has etcd again. If etcd is down and a second node then reboots, the cell waits for etcd.
 - After `recover`, no learner gets a vote until etcd has heard of the new era, and the leader has that map.
 - If a doubt ends while a blank newcomer has a vote from a muster, or one is kept vacant for it, that node counts as a holder. Should another disk be emptied before it has data, the cell waits for `recover`. That is a case of [waits-after-a-wipe](waits-after-a-wipe.md), which is open.
+- So does a blank node, if a muster has kept a vote for it before etcd hears of a new era. That reopens [refused-again-after-recover](refused-again-after-recover.md#what-is-left).
 
 The first two are an open bug, [waits-for-a-map](waits-for-a-map.md). No encoding has changed.
 
@@ -67,3 +68,11 @@ A third person staged two cases that the second had only read, and attacked the 
   Now a leader that is not yet in office tells etcd itself, if its roll is later than its map. `a_leader_that_can_commit_nothing_tells_etcd_of_the_muster_that_it_has_lost`.
 
 The rule against standing for election was only read. No way round it was found: a leader hands over only to a replica that has acknowledged its entries.
+
+A fourth person attacked the third's cures, in the simulator.
+
+- **The first brought back a false refusal,** which is listed under the costs. Without that cure the refusal goes and the sixth loss returns, so it stays.
+- **The second does not hold up `recover`.** `Founding::by_decree` refuses a survivor whose log reaches into the new era, so a decree's floor is always of an earlier one.
+  `recover_needs_no_etcd_the_second_time_either` and `a_voter_that_waits_for_a_map_can_be_the_survivor_of_a_second_recover` pass.
+- **The third did no harm to a healthy cell.** A leader whose map is merely old does object, but the planner heeds only an objection to the edition that etcd has now, and no log is ahead of that unless etcd has lost data.
+  `a_new_leader_whose_map_is_merely_old_casts_no_doubt_on_etcd` passes, and fails if the planner heeds older ones.

@@ -18,3 +18,7 @@ The simulated disk ends those writes when a dormant replica starts (`Volume::vac
 ## Tests
 
 The six seeds are in `failed-seeds.txt`.
+
+## Attempts to break it
+
+A second reader compared it with `Store::recover`, and saw all six seeds fail without it and pass with it. [The verdict](../bugs.md#since-fc20509) is that the simulator is as strict as before.

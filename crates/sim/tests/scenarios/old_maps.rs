@@ -365,3 +365,96 @@ fn a_node_that_has_had_no_map_since_a_muster_helps_its_cell_to_outlive_a_death()
     let player = stage.add_player(Some(third));
     assert!(commits(stage, player), "two nodes of three commit nothing");
 }
+
+/// A muster comes before etcd has heard of the era, and keeps a vote vacant for the blank third node. Then one disk is
+/// emptied. See refused-again-after-recover.md in journal/bugs.
+#[test]
+#[should_panic(expected = "2 of its 3 replicas have empty disks")]
+fn a_disk_that_was_given_up_is_not_missed_again_though_a_muster_has_kept_a_vote_for_it() {
+    let mut setup = with_a_spare(0);
+    setup.policy.replace_after = Duration::from_secs(600);
+    let stage = &mut Stage::new(setup);
+    all(stage, [N2, N3].map(|it| Fault::Damage(it, Damage::Empty)));
+    stage.apply(Fault::EtcdDown(true));
+    assert!(stage.recovers_in_place(vec![N2, N3]));
+    let first = stage.cut(Cut::between(&[N1], &[ETCD]));
+    let slow = keep_blank(stage, N3, A);
+    all(stage, [Fault::EtcdDown(false), Fault::Start(N2), Fault::Start(N3)]);
+    stage.until("its data", |world| status(world, N2, A).is_some_and(|it| it.has_data));
+    stage.run_for(2 * SECOND);
+    all(stage, [Fault::PowerCut(N1), Fault::Heal(first), Fault::Start(N1)]);
+    stage.until("the new era", |world| wish(world).era > Era(0));
+    stage.run_for(5 * SECOND);
+    all(stage, [Fault::Damage(N2, Damage::Empty), Fault::Start(N2)]);
+    stage.run_for(5 * SECOND);
+    stage.apply(Fault::Heal(slow));
+    must_go_on(stage, A, N1);
+}
+
+/// In the second round etcd has either heard of the first era, and lists only its voters, or it has not.
+#[test]
+fn recover_needs_no_etcd_the_second_time_either() {
+    for has_heard in [false, true] {
+        let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
+        stage.apply(Fault::EtcdDown(!has_heard));
+        all(stage, [N2, N3].map(|it| Fault::Damage(it, Damage::Empty)));
+        assert!(stage.recovers_in_place(vec![N2, N3]));
+        must_go_on(stage, A, N1);
+        stage.apply(Fault::EtcdDown(true));
+        reboot(stage, N1);
+        stage.run_for(2 * SECOND);
+        assert!(stage.recovers_in_place(vec![N2, N3]));
+        must_go_on(stage, A, N1);
+    }
+}
+
+/// A muster has given the third node a vote, and its map is from before the first `recover`.
+#[test]
+fn a_voter_that_waits_for_a_map_can_be_the_survivor_of_a_second_recover() {
+    let mut setup = with_a_spare(0);
+    setup.policy.replace_after = Duration::from_secs(600);
+    let stage = &mut Stage::new(setup);
+    all(stage, [N2, N3].map(|it| Fault::Damage(it, Damage::Empty)));
+    let first = stage.cut(Cut::between(&[N1], &[ETCD]));
+    assert!(stage.recovers_in_place(vec![N2, N3]));
+    all(stage, [N2, N3].map(Fault::Start));
+    stage.run_for(2 * SECOND);
+    stage.cut(Cut::between(&[N3], &[ETCD]));
+    stage.apply(Fault::Heal(first));
+    stage.until("two voters", |world| status(world, N1, A).is_some_and(|it| it.voters.len() == 2));
+    stage.run_for(2 * SECOND);
+    let granted = wish(stage).granted;
+    reboot(stage, N1);
+    stage.until("a muster", |world| wish(world).granted != granted);
+    stage.run_for(2 * SECOND);
+    stage.apply(Fault::EtcdDown(true));
+    all(stage, [N1, N2].map(|it| Fault::Damage(it, Damage::Empty)));
+    stage.run_for(2 * SECOND);
+    assert!(stage.recovers_in_place(vec![N1, N2]));
+    must_go_on(stage, A, N3);
+}
+
+/// Its objection is to an edition that etcd has left behind.
+#[test]
+fn a_new_leader_whose_map_is_merely_old_casts_no_doubt_on_etcd() {
+    let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
+    let [first, second, third] = seats(stage, A);
+    let from_etcd = stage.cut(Cut::between(&[second], &[ETCD]));
+    stage.until("its lapse", |world| wish(world).away.contains(&second));
+    stage.run_for(SECOND);
+    cut_only(stage, "MsgRequestPreVote ", &[first, third], &[first, second, third]);
+    let acks = cut_only(stage, "MsgAppendResponse ", &[first, third], &[second]);
+    all(stage, [Fault::Crash(first), Fault::Start(first)]);
+    let objects = |it: Status| it.leader == Some(second) && it.objection.is_some();
+    stage.until("an objection", |world| status(world, second, A).is_some_and(objects));
+    let (old, end) = (wish(stage), stage.now() + 5 * SECOND);
+    stage.apply(Fault::Heal(from_etcd));
+    stage.run_while(10, |world| {
+        let new = wish(world);
+        assert!(!new.doubted && new.holders == old.holders, "etcd has believed it");
+        (world.now() < end).then(|| "time".into())
+    });
+    stage.apply(Fault::Heal(acks));
+    stage.heal_all();
+    must_go_on(stage, A, second);
+}
