@@ -251,7 +251,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `33de78f0` | `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired` no longer demands that a fork is reported. Two tests of marks expect the first of each term. | **Stricter where it can be.** Nobody is left to show that replica a fork. Its log is now compared entry by entry, over two restarts, and it must have stopped. The case that has seen the fork must still report it. The tests of marks still pin the exact sets. |
 | `17e78a48`, the tests of advances | Nine scenarios, 120 seeds and seven planted bugs went with the sender. Three seeds in `failed-seeds.txt` now run without advances. | **Gentler at first, and now mended.** Nothing showed any more that a frozen leader lends nothing, declines reads, keeps no gift and says that it is stuck. Seeds 104000000067 and 106315886988 are other runs now, so they cannot be relied on to guard their fixes. Four unit tests now do, and each fails with its rule taken out. The rule of 100500073170 had one already. The freeze is no longer tried under random faults. |
 | `17e78a48`, `a_leader_that_has_gone_back_advances_no_old_value` | The expected failure must pass, and tells the recording's check what the node forgets. | **As strict.** Its assertion and the check of the history are unchanged. The excuse covers only that node's forgotten stretch, which is the open [resumed-recording](bugs/resumed-recording.md), and that has its own expected failure. |
-| `check_recording`, `Record::copies` | The check of recordings goes by the node that each copy of a task was sent to, not by the connection that its session had dialled last (seed 200428705756). | **The old judge was wrong, and the new one is as strict.** After a move was given up, a task went to the old node, in a hole that was reported, and the judge looked for a hole at the spare's node. It could also have excused a task by a hole at a node that was never sent it. The task must still be overtaken and counted as missing. |
+| `check_recording`, `Record::copies` | The check of recordings goes by the node that each copy of a task was sent to, not by the connection that its session had dialled last (seed 200428705756). | **The old judge was wrong, and the new one is as strict.** After a move was given up, a task went to the old node, in a hole that was reported, and the judge looked for a hole at the spare's node. It could also have excused a task by a hole at a node that was never sent it. The task must still be overtaken and counted as missing. A second reader, who did not write it, agrees: every send notes its time and its connection's node in one place, only the choice of node has changed, and the seed passes. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.

@@ -24,3 +24,13 @@ A leader holds one older copy of the books for a replica that is offered snapsho
 ## Wrong guesses
 
 The seed passes on 9a756a1, so the newer rules for holders and learners were suspected. They play no part: the learners never got a byte.
+
+## Attempts to break it
+
+By someone who did not write the fix. No bug was found. The first two are staged in `a_replica_catches_up_though_its_first_pull_comes_after_many_checkpoints`, with the history checked.
+
+- **A snapshot whose log is gone.** The first pull waits for 100 writes. The old snapshot is installed, the replica is not counted, and the next snapshot brings it up to date.
+  The books are chosen by the offer's index and the objects are scanned after them, as when a checkpoint follows the first pull.
+- **Books that are replaced.** There is one copy for each node. If a replica is silent for four election timeouts, the newer offer is lost, and another checkpoint follows, then the books that it asks for are gone.
+  Its pull is ignored, nothing is installed, and the next offer that arrives starts it over. By reading, this can now also end a pull that is partway through the books, as the lost offer would have.
+- **Books that are swept before the first pull** (read, not staged). An offer counts as activity. The sweep waits 30 election timeouts, and the offer is withdrawn after four.

@@ -142,3 +142,32 @@ fn a_snapshot_can_be_pulled_though_a_checkpoint_has_followed_its_offer() {
         assert_eq!(counts[0], counts[1], "a snapshot was begun and not installed");
     });
 }
+
+/// The first pull waits while the log runs on, and later offers are lost. If there are any before the last checkpoint,
+/// their books replace those that it asks for. If not, it installs a snapshot whose log is gone.
+#[test]
+fn a_replica_catches_up_though_its_first_pull_comes_after_many_checkpoints() {
+    for (rounds, installs) in [(1, 1), (3, 0)] {
+        play_with(cramped(), 3, 3, |stage| {
+            let (player, list, node) = fill(stage);
+            let links = Cut::between(&[node], &stage.others(node));
+            let pulls = stage.cut(Cut { only: Some("PullBooks".into()), holds: true, ..links.clone() });
+            stage.apply(Fault::Damage(node, Damage::Empty));
+            stage.apply(Fault::Start(node));
+            let count = |world: &World, it| world.coverage().times(&format!("snapshots_{it}"));
+            stage.until("an offer", |world| count(world, "started") > 0);
+            stage.run_for(200 * MS);
+            let offers = stage.cut(Cut { only: Some("MsgSnapshot".into()), ..links });
+            for round in 0..rounds {
+                stage.run_for(if round == 0 { 0 } else { 2 * SECOND });
+                (0..100).for_each(|_| stage.commit(player, &[], &[&list]));
+            }
+            stage.apply(Fault::Heal(pulls));
+            stage.run_for(20 * SECOND);
+            assert_eq!(count(stage, "installed"), installs);
+            assert!(!is_counted(stage, node), "it passes for ready, and needs a snapshot");
+            stage.apply(Fault::Heal(offers));
+            stage.until("it to catch up", |world| is_counted(world, node));
+        });
+    }
+}
