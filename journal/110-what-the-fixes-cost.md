@@ -34,7 +34,7 @@ The same was done again for 68a0bd0, which has nearly all the fixes. Both builds
 
 So a task cost 7% more CPU, and the slowest 1% took about half as long again. **At that rate the fixed build missed the tick, where fc20509 kept it.** Every run passed its check and its audit.
 
-And again for c1445e6, which has all the fixes.
+And again for c1445e6.
 
 | | fc20509 | c1445e6 |
 |---|---|---|
@@ -45,7 +45,20 @@ And again for c1445e6, which has all the fixes.
 | log for each task, bytes | 1,868, 1,871, 1,888 | 1,889, 1,891, 1,896 |
 | within the tick | 3 of 3 | 3 of 3 |
 
-**So in the end a task costs 14% more CPU,** and the slowest 1% take about a quarter longer, by the medians. Every run passed its check and its audit.
+So a task cost 14% more CPU, and the slowest 1% took about a quarter longer, by the medians. Every run passed its check and its audit.
+
+And last for 2fa1639, which has all the fixes.
+
+| | fc20509 | 2fa1639 |
+|---|---|---|
+| tasks a second, of 50,000 offered | all | all |
+| CPU for each task, µs | 194, 204, 190 | 239, 227, 227 |
+| median, ms | 6.3, 6.3, 6.1 | 7.4, 7.1, 7.3 |
+| slowest 1%, ms | 20.3, 15.0, 14.6 | 25.5, 21.2, 24.2 |
+| log for each task, bytes | 1,883, 1,876, 1,864 | 1,879, 1,868, 1,863 |
+| within the tick | 3 of 3 | 3 of 3 |
+
+**So in the end a task costs 17% more CPU,** and the slowest 1% take 24 ms against 15, by the medians. Every run passed its check and its audit.
 
 Measured once each, on a crowded machine:
 
