@@ -41,6 +41,8 @@ The last two were reasoned about, and not built. Nor is the vigil a proof agains
 
 So whoever restores etcd must make it known, by deleting the cluster's keys before the nodes reach it. That makes it a wipe, which is always noticed.
 
+Once commits are lost so, nodes may also stop, since other cells' mail no longer fits the books. Two did in the independent check's seed 95116.
+
 ## Tests
 
 In the simulator, unless it says otherwise.

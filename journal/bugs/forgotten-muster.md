@@ -24,6 +24,8 @@ If etcd is not wiped, but restored from a backup of before the muster, and [no r
 Take the backup when n2 leaves its first machine. In another run n2 only stops at that moment, n1 dies for good, etcd is restarted, and n2 and n3 come back. The two nodes, their machines and etcd hold the same in both runs. In the second, a majority
 has whole disks, etcd has lost nothing, and the cell [must go on](../../docs/guarantees.md). No rule can wait in one and go on in the other. To delete the cluster's keys after a restore makes it a wipe.
 
+Once commits are lost so, nodes may also stop, since other cells' mail no longer fits the books. Two did in the independent check's seed 95240.
+
 ## What it cost
 
 - The wipe has such a twin too: n3 is off the roll, n1 dies, etcd is wiped, and n3 returns. That cell used to go on. Now it says that it waits for n1, and `recover` ends the wait and loses nothing. The same holds if n3 returns first, and n1 dies before n2 has
