@@ -159,6 +159,8 @@ impl Marks {
     fn worth_keeping(&self, before: u64, acknowledged: &[u64]) -> VecDeque<Mark> {
         let from = self.kept.back().map_or(0, |it| it.at.index + 1);
         let dropped = self.log.iter().take_while(|it| it.at.index < before).filter(|it| it.at.index >= from);
+        // From a restart until the first heartbeat, it has heard from nobody.
+        let acknowledged = if acknowledged.is_empty() { &[0] } else { acknowledged };
         let starts = acknowledged.iter().map(|&it| if it == 0 { self.inherited_at } else { it });
         let is_needed = |index| starts.clone().any(|it| (it..it + KEPT_FOR_EACH).contains(&index));
         let mut kept = self.kept.clone();
@@ -342,6 +344,13 @@ mod tests {
         let third = after_a_restart(&second, 90_000, &[90_000, 0]);
         let recalled = (0..90_000).filter_map(|index| third.recall(index));
         assert!(recalled.eq([0].into_iter().chain(49_990..50_000 + KEPT_FOR_EACH).map(mark)));
+    }
+
+    #[test]
+    fn so_they_do_a_checkpoint_before_the_first_heartbeat() {
+        let first = Marks { log: (0..100).map(mark).collect(), ..Marks::default() };
+        let third = after_a_restart(&after_a_restart(&first, 50, &[40]), 90, &[]);
+        assert_eq!(third.recall(80), Some(mark(80)));
     }
 
     #[test]
