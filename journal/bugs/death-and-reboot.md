@@ -57,6 +57,7 @@ Seed 791735125019, at 637fa11, is much the same. A muster had done without the d
 It could then not vouch for that voter, so no second muster could do without the dead node. Seed 791536277323, at 517444c, is the same in every step.
 So is seed 791806054110, at 78f1028: n1 founded all six cells without the dead n3 by 7.33 s, and a cut held back its `Found` from n2 until 11.18 s.
 So is seed 791717701612, at 62336cb6: n2 founded all six cells without the dead n1 at 6.6 s, and a cut held its `Found` back from n3, which had an empty disk, until 33.5 s.
+So is seed 791068996814, at d951118b: n1 founded all three cells without the dead n2 by 6.76 s, and a cut kept its `Found` from n3 until 13.42 s.
 
 ## What it cost
 
