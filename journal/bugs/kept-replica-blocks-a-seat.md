@@ -8,7 +8,8 @@ In the simulator, in an attempt to break the first of those fixes. A leader died
 The cell then lost its majority, was recovered without that replica, and gave its node a seat. The replica stopped again, and the seat stayed vacant. After a reboot of the cell's nodes, the muster waited for it, and the cell served nobody.
 
 Random runs find it too, as `no progress: cell 0 should be on …`. In seed 107389972605, node 1 led until 0.2 s after its successor's election, lost its seat, and kept its data when it was dismissed.
-`recover` later went on from node 4 alone, and node 1 got a seat, which stayed vacant. The trace does not show whether its last entry had committed.
+`recover` later went on from node 4 alone, and node 1 got a seat, which stayed vacant. So it went for node 5 in seed 314258989859, which was paused as a leader until it had lost its seat.
+Neither trace shows whether the last entry had committed.
 Seed 7363673361 ended likewise, but its replica was kept for [a reason that is cured](marks-dropped-after-a-restart.md).
 
 ## Cause
