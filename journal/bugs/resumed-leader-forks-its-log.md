@@ -47,7 +47,7 @@ Three more ways of losing that last copy were then staged, and each did lose it.
 **A branch of an earlier term is still replaced in silence if its replica [does not know that it committed](fork-across-terms.md#what-is-left).**
 
 **A branch of the same term that no kept mark overlaps is replaced by a snapshot,** if its node has a seat in the cell or gets one again. The expected failure is `a_branch_that_nobody_can_compare_is_kept_though_its_node_gets_a_seat_again`.
-There, three later moves push its marks out of the 65,536 that are kept. By reading, they are also missing if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
+There, three later moves push its marks out of the 65,536 that are kept. [Four restarts](marks-dropped-after-a-restart.md#attempts-to-break-it) can do so too. By reading, they are also missing if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
 or before they had saved any for a replica that had already lost its seat. Such a replica is [no longer erased](erased-without-proof.md) when it is dismissed or its cell is retired.
 But in a small cluster the planner gives a node that returns its seats back at once.
 
