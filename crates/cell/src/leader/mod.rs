@@ -61,7 +61,7 @@ use crate::request::Work;
 use crate::state::books::Books;
 use crate::wire::errand::Errand;
 use crate::wire::mail::{Dateline, Forward, Hint, Load, Unnumbered};
-use crate::{CellId, Event, NodeId, Now, Time, Wish};
+use crate::{CellId, Event, NodeId, Now, Time};
 
 /// How often timeouts are looked for, and ops that nobody waits for are committed.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(25);
@@ -177,14 +177,8 @@ impl Leader {
         Inbox(self.dispatch(cx)).handle_news(news);
     }
 
-    /// The teller's fellows may be dead. Then so is any cell that needs them, which may have nobody left to say so.
-    pub fn handle_leaderless(&mut self, cx: &Context, (cell, teller): (CellId, NodeId), lasted: Duration) {
-        let is_fellow = |node: &&NodeId| **node != teller && cx.layout.replicas(cell).contains(node);
-        for (&other, Wish { seats, .. }) in &cx.layout.cells {
-            if other == cell || 2 * seats.iter().filter(is_fellow).count() >= seats.len().max(1) {
-                self.peers.suspect(cx, other, lasted);
-            }
-        }
+    pub fn handle_leaderless(&mut self, cx: &Context, word: (CellId, NodeId), lasted: Duration) {
+        self.peers.handle_leaderless(cx, word, lasted);
     }
 
     pub fn handle_loaded(

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use unzoned_cell::{CellId, Config, NodeId, Status};
 use unzoned_check::Answer;
-use unzoned_sim::{Cut, Damage, Fault, Latency, MS, Micros, SECOND};
+use unzoned_sim::{Cut, Damage, Fault, Latency, MS, Micros, SECOND, Setup};
 
-use crate::stage::{A, B, C, Stage, play, play_with};
+use crate::stage::{A, B, C, Stage, play, play_on, play_with};
 
 #[test]
 fn only_tasks_that_need_a_cell_without_a_majority_fail() {
@@ -99,9 +99,7 @@ fn the_first_task_to_need_a_cell_with_no_replica_left_is_rejected_at_once_withou
     });
 }
 
-/// A known bug: `journal/bugs/not-rejected-at-once.md`.
 #[test]
-#[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
 fn nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either() {
     play(12, 3, |stage| {
         stage.apply(Fault::EtcdDown(true));
@@ -110,6 +108,39 @@ fn nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_re
         let close = layout.cells.values().filter(|wish| wish.seats.iter().filter(is_shared).count() >= 2);
         let dead = BTreeSet::from_iter(close.flat_map(|wish| wish.seats.iter().copied()));
         first_need_after_the_death_of(stage, &Vec::from_iter(dead), 8 * SECOND, false);
+    });
+}
+
+#[test]
+fn a_lost_cell_in_the_midst_of_nine_dead_nodes_is_known_after_a_second_and_a_half() {
+    play(16, 3, |stage| {
+        stage.apply(Fault::EtcdDown(true));
+        let nodes = stage.cluster.node_ids();
+        // The nodes stand in a ring, and A has the first three.
+        let dead = [&nodes[13..], &nodes[..6]].concat();
+        first_need_after_the_death_of(stage, &dead, 1500 * MS, false);
+    });
+}
+
+/// A known bug: `journal/bugs/not-rejected-at-once.md`.
+#[test]
+#[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
+fn the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living() {
+    let setup = |seed| {
+        let mut setup = Setup::quiet(seed, 6, 3);
+        (setup.policy.nodes, setup.shares) = (3, vec![1; 3]);
+        setup
+    };
+    play_on(setup, |stage| {
+        // Three nodes that join together get cells of their own.
+        for node in (4..=6).map(NodeId) {
+            stage.apply(Fault::Resize(node, 1));
+            stage.apply(Fault::Start(node));
+        }
+        stage.until("six cells", |world| world.cluster.layout().open_cells().count() == 6);
+        stage.settle();
+        stage.apply(Fault::EtcdDown(true));
+        first_need_of_a_lost_cell(stage, 3, 8 * SECOND, false);
     });
 }
 

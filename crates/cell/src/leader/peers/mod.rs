@@ -10,7 +10,7 @@ use crate::packet::{Body, CellMessage, Input, LeaderNews, Packet};
 use crate::request::{Request, Response};
 use crate::state::books::{Letter, LetterNo};
 use crate::wire::mail::{Dateline, Hint, Load, Mail, Parcel, Unnumbered};
-use crate::{CellId, Event, GatewayId, Layout, Routes, Stage, Takeover, Time, Wish};
+use crate::{CellId, Event, GatewayId, Layout, NodeId, Routes, Stage, Takeover, Time, Wish};
 
 const FIRST_RESEND: Duration = Duration::from_millis(150);
 const LAST_RESEND: Duration = Duration::from_millis(1200);
@@ -43,6 +43,8 @@ pub(crate) struct Peers {
     unsettled: BTreeSet<CellId>,
     /// The cells that have left something unanswered, and not written since: how often each has been probed, and when last.
     doubted: BTreeMap<CellId, (u32, Time)>,
+    /// The cells that have been suspected since the last hint, and whether each has yet to miss a probe.
+    suspected: BTreeMap<CellId, bool>,
     /// The mail that the next [`Peers::send`] sends, even if it is empty.
     bags: BTreeMap<CellId, Bag>,
     responses: BTreeMap<GatewayId, Vec<Response>>,
@@ -93,8 +95,9 @@ impl Peers {
         );
         let (routes, peers) = (cx.routes.fork(seed), BTreeMap::from_iter(peers));
         let unsettled = peers.keys().copied().collect();
-        let (doubted, bags, responses) = Default::default();
-        let mut peers = Peers { here, takeover: None, routes, peers, unsettled, doubted, bags, responses };
+        let (takeover, doubted, suspected, bags, responses) = Default::default();
+        let mut peers =
+            Peers { here, takeover, routes, peers, unsettled, doubted, suspected, bags, responses };
         peers.suspect_the_lost(cx, None);
         peers
     }
@@ -103,6 +106,7 @@ impl Peers {
         let (layout, before) = (cx.layout.clone(), self.routes.layout().clone());
         self.peers.retain(|&cell, _| !layout.is_gone(cell));
         self.doubted.retain(|&cell, _| !layout.is_gone(cell));
+        self.suspected.retain(|&cell, _| !layout.is_gone(cell));
         self.routes.set_layout(layout);
         self.suspect_the_lost(cx, Some(&before));
     }
@@ -199,6 +203,7 @@ impl Peers {
     pub fn note_mail(&mut self, now: Time, mail: &Mail) {
         if !mail.load.stuck {
             self.doubted.remove(&mail.from.cell);
+            self.suspected.entry(mail.from.cell).and_modify(|is_fresh| *is_fresh = false);
         }
         let peer = self.peers.entry(mail.from.cell).or_default();
         peer.heard = Some((now, mail.load));
@@ -235,8 +240,18 @@ impl Peers {
         }
     }
 
+    /// The teller's fellows may be dead. Then so is any cell that needs them, which may have nobody left to say so.
+    pub fn handle_leaderless(&mut self, cx: &Context, (cell, teller): (CellId, NodeId), lasted: Duration) {
+        self.suspected.retain(|_, is_fresh| *is_fresh);
+        self.suspect(cx, cell, lasted);
+        let fellows = cx.layout.replicas(cell).iter().copied().filter(|&node| node != teller);
+        for other in cx.layout.cells_lost_with(&fellows.collect()).filter(|&other| other != cell) {
+            self.suspect(cx, other, lasted);
+        }
+    }
+
     /// The cell is said to have been out of service for this long. Probes it, as if we had been doing so all along.
-    pub fn suspect(&mut self, cx: &Context, cell: CellId, lasted: Duration) {
+    fn suspect(&mut self, cx: &Context, cell: CellId, lasted: Duration) {
         if [cell, self.here.cell].iter().any(|&it| cx.layout.stage(it) <= Some(Stage::Founding)) {
             return;
         }
@@ -244,6 +259,7 @@ impl Peers {
         if let Some((probes, _)) = self.doubted.get_mut(&cell) {
             let missed = lasted.div_duration_f32(cx.config.election_timeout / 3) as u32;
             *probes = missed.min(PROBES_TO_SILENCE + 1 - OWN_PROBES).max(*probes);
+            self.suspected.insert(cell, true);
             // If it is well it answers this, and no other replica need be tried.
             self.hint(cell, Hint::HowBusy);
         }
@@ -292,6 +308,7 @@ impl Peers {
     /// Probes the cells that we doubt, resends letters that are overdue, and sends the receipts that found no mail to go with.
     pub fn sweep(&mut self, cx: &mut Context, objects: &Objects) {
         let now = cx.now.time;
+        let (mut unheard, mut most_probes) = (BTreeSet::new(), 0);
         for (&cell, (probes, at)) in &mut self.doubted {
             if now - *at >= cx.config.election_timeout / 3 {
                 if self
@@ -303,6 +320,10 @@ impl Peers {
                     self.routes.doubt(now, cell);
                 }
                 (*probes, *at) = (probes.saturating_add(1), now);
+                if self.suspected.get_mut(&cell).is_some_and(std::mem::take) {
+                    unheard.extend(cx.layout.replicas(cell));
+                    most_probes = most_probes.max(*probes);
+                }
                 // A letter goes along, so that whichever replica answers has had it.
                 let unanswered = self.peers.get_mut(&cell).and_then(|peer| peer.unanswered.as_mut());
                 unanswered
@@ -311,6 +332,9 @@ impl Peers {
                     .for_each(|it| it.resend_at = now);
                 self.bags.entry(cell).or_default().unnumbered.push(Unnumbered::Hint(Hint::HowBusy));
             }
+        }
+        if !unheard.is_empty() {
+            self.suspect_further(cx, &unheard, (cx.config.election_timeout / 3).saturating_mul(most_probes));
         }
         let mut overdue = Vec::new();
         self.unsettled.retain(|&cell| {
@@ -328,6 +352,16 @@ impl Peers {
             }
             // A cell that is only slow must not be sent everything again. One that lacks letters says so.
             self.resend_from(cx, objects, cell, self.peers[&cell].sent);
+        }
+    }
+
+    /// Suspects on these nodes have not answered, so the dead may reach further than any survivor can tell.
+    /// A hint reaches each cell only once, or slow cells would keep each other under suspicion.
+    fn suspect_further(&mut self, cx: &Context, unheard: &BTreeSet<NodeId>, lasted: Duration) {
+        for cell in cx.layout.cells_lost_with(unheard) {
+            if !self.suspected.contains_key(&cell) {
+                self.suspect(cx, cell, lasted);
+            }
         }
     }
 
@@ -427,7 +461,7 @@ fn take_packetful<T>(items: &mut Vec<T>, size: impl Fn(&T) -> usize) -> Vec<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::leader::testing::{B, Bench, x};
+    use crate::leader::testing::{A, B, Bench, C, x};
 
     fn letters(bench: &mut Bench) -> usize {
         bench.sent().iter().map(|(_, mail)| mail.parcels.len()).sum()
@@ -447,10 +481,10 @@ mod tests {
     #[test]
     fn only_a_probe_tries_another_replica_of_a_cell_that_is_doubted() {
         let mut bench = Bench::owner("value");
-        let seats = vec![[1, 2, 3].map(crate::NodeId).to_vec(); 3];
+        let seats = vec![[1, 2, 3].map(NodeId).to_vec(); 3];
         bench.cx.layout = std::sync::Arc::new(crate::Layout::founded(Vec::new(), seats, true));
         bench.peers.handle_layout(&bench.cx);
-        bench.peers.note_news(LeaderNews { cell: B, leader: crate::NodeId(2), term: 9 });
+        bench.peers.note_news(LeaderNews { cell: B, leader: NodeId(2), term: 9 });
         let target = |bench: &mut Bench| bench.peers.routes.address(B).unwrap().0.0;
         bench.peers.doubt(bench.cx.now.time, B);
         assert_eq!(target(&mut bench), 2);
@@ -467,7 +501,28 @@ mod tests {
             bench.pass(100);
         }
         assert!(bench.peers.is_silent(B));
-        bench.peers.note_news(LeaderNews { cell: B, leader: crate::NodeId(2), term: 9 });
+        bench.peers.note_news(LeaderNews { cell: B, leader: NodeId(2), term: 9 });
         assert!(!bench.peers.is_silent(B));
+    }
+
+    #[test]
+    fn cells_that_are_slow_to_answer_do_not_keep_each_other_under_suspicion() {
+        let mut bench = Bench::new(A);
+        let seats = [[1, 2, 3], [4, 5, 6], [5, 6, 7]].map(|seats| seats.map(NodeId).to_vec());
+        bench.cx.layout = std::sync::Arc::new(Layout::founded(Vec::new(), seats.to_vec(), true));
+        bench.peers.handle_layout(&bench.cx);
+        bench.peers.handle_leaderless(&bench.cx, (B, NodeId(5)), Duration::from_secs(1));
+        let mut probed = Vec::new();
+        for _ in 0..4 {
+            // Each answers only when it has missed a probe, and the other has not been heard for a while.
+            let due = Vec::from_iter(bench.peers.doubted.keys().copied());
+            bench.pass(QUIET_AFTER.as_millis() as u64);
+            for (cell, mut mail) in bench.sent().into_iter().filter(|(cell, _)| due.contains(cell)) {
+                mail.from.cell = cell;
+                bench.peers.note_mail(bench.cx.now.time, &mail);
+                probed.push(cell);
+            }
+        }
+        assert_eq!(probed, [B, C]);
     }
 }
