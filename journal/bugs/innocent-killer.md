@@ -16,6 +16,9 @@ the first whole run of the very same call on that node.
 
 None yet. All that a node can know is the same for this call as for one that has its own process killed, which must be barred after two deaths.
 
+The expected failure shows why no rule can do both. Its handler writes a file, and the test kills the node when it sees that file. So that handler does get its process killed, twice, and nothing on the node
+says whether the killer will stop there. If it would not, the call must be barred now. If it would, the call must run. Only a third run can tell, and that is the third death.
+
 One cure was built, run on a real node, and thrown away: a call that has been convicted is tried in a forked process, and runs in earnest if that ends. The innocent call was then answered, and two timers that kill their own
 process still did so only twice each. But a fork does not contain a killer that reaches further, as one does when a container is killed as a whole for its memory. A timer that kills the node by its process id stood in for that.
 

@@ -1,6 +1,6 @@
 # not-rejected-at-once: each cell waited anew for one that was lost long ago
 
-**Fixed while any replica runs of the lost cell, or of one that shares a majority of its nodes, or the map shows its nodes as away. Open otherwise:** see the end.
+**Fixed if the deaths leave some replica running without a leader, and a chain of lost cells leads from it to this one, or the map shows the nodes as away. [Open otherwise](#what-is-still-open).**
 
 ## How it showed
 
@@ -19,17 +19,26 @@ A leader now also probes a cell that is said to be lost, and counts the time tha
   The leader then also probes each cell that has half or more of its seats on that replica's fellows, since such a cell may have nobody left to tell.
 - The map shows that half or more of the cell's nodes are away.
 
-Both are hints. The cell must still miss four of the leader's own probes, so a replica that is merely cut from its fellows gets no task rejected.
+A suspect that misses its first probe makes suspects of the cells that have half or more of their seats on its nodes, and they inherit its time (`Peers::suspect_further`). So the search crosses a stretch of dead nodes, and ends at
+the cells that answer. Each hint reaches a cell only once.
+
+All of these are hints. The cell must still miss four of the leader's own probes, so a replica that is merely cut from its fellows gets no task rejected.
 
 ## What it cost
 
 A new message between nodes, `Leaderless`. While a cell is lost, every leader probes it ten times a second, and not only those that have needed it. Its neighbours get a probe at each such message.
 Two leaders that a partial cut keeps apart may now find each other silent before either needs the other. A new leader takes 0.4 s to confirm what it is told.
+The search gives each hint one more round of probes for each step, so the early rejections [below](#attempts-to-break-it) can meet the living neighbours of any lost cell. It changed no message.
 
 ## Tests
 
 In `sim/tests/scenarios/outages.rs`, the first task to need a lost cell must be rejected within 50 ms: 1.5 s after the loss with etcd down, under a new leader, and
 with no replica left. Both tests failed before the fix. So did the one with neither a replica nor etcd, until neighbours were probed. Another cuts one replica from its cell, and demands that every task commits.
+
+`nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` and `a_lost_cell_in_the_midst_of_nine_dead_nodes_is_known_after_a_second_and_a_half` fail without the search.
+`cells_that_are_slow_to_answer_do_not_keep_each_other_under_suspicion`, in `peers/mod.rs`, fails if a hint may reach a cell twice.
+
+In a simulated ring of 20 nodes without etcd, a task for the middle of a dead stretch was sent 1.5 s after the deaths. With 5, 7 or 9 dead it waited 2 ms, and 1.7 s without the search. With 13 it waited up to 0.1 s.
 
 The first case was run again on five real nodes: of 300 tasks, the slowest took 0.03 s.
 
@@ -39,13 +48,25 @@ The first plan was for each leader to keep probing the next cell, in a ring. Tha
 
 ## What is still open
 
-If every replica is down of a cell, and of all that share a majority of its nodes, nobody is left to tell. With three replicas in a row of nodes, that takes five neighbours dead at once. Until etcd has missed their nodes, which takes about 5 s, or for as long as etcd is down too, each cell's first task for it still waits 1.7 s.
-`nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` shows that, and is expected to fail.
+A cell can die without any survivor losing its leader. Three deaths are enough: when a world grows from three nodes to six, the new cells have all their seats on the new nodes, so either three can die unnoticed.
+Until etcd has missed them, which takes about 5 s, or for as long as etcd is down too, each cell's first task for such a cell waits 1.7 s. The answer is still right.
+`the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living` shows that, and is expected to fail.
 
-Wider hints would only move this edge. A group of nodes that shares no cell with the others can die without any of them missing a message, so a full cure needs traffic between idle cells, which `sim/tests/scale.rs` forbids.
+**That case cannot be cured while idle nodes send only their cells' heartbeats,** which [scale.md](../../docs/scale.md) promises and `sim/tests/scale.rs` demands. Take an idle world whose nodes are two groups that share no cell, with etcd down, and two runs of it.
 
-Two more were thought through, and not built. A ring of probes would not be enough by itself: whoever misses its neighbour must then probe every cell, to find the rest of the dead, and tell every leader, who must each confirm it.
-That barely fits in 1.5 s, and not at all if the prober has lost its own leader too. And a leader could ask all of a cell's replicas at its first need, and reject if none answers. That would shorten the wait, but not end it.
+1. The first group dies. Later a task in the second needs one of its cells.
+2. Nobody dies. The same task comes at the same time, but from just then the packets between the groups are a second late.
+
+No packet passes between the groups before the task, in either run. So the second group sees the very same in both, until a second after the task has come. To reject at once in the first run is to reject in the second,
+where no cell is lost. Asking all of the cell's replicas does not help, since the packets of each are late. So one of three must give: the quiet of an idle cluster, patience with a sound cell, or this one wait. We keep the wait, which each pair of cells meets once.
+
+Two lesser gaps could be closed without idle traffic, and are not:
+
+- The dead shared cells with the living, but each of those kept its majority, or had lost it earlier. Leaders would have to search whenever they miss a follower, and go on probing the edge of what is dead. Every crash of one node would pay for that.
+- The search takes 0.1 s a step, so far inside a long stretch of dead nodes it arrives after the 1.5 s.
+
+A ring of probes would give up the quiet, and not be enough by itself: whoever misses its neighbour must then probe every cell, to find the rest of the dead, and tell every leader, who must each confirm it.
+That barely fits in 1.5 s, and not at all if the prober has lost its own leader too. A planner that kept the groups joined would not be enough either, since earlier deaths can part them.
 
 ## Attempts to break it
 
@@ -58,3 +79,5 @@ Can a hint get the tasks of a sound cell rejected?
 That is a cost of the fix, and was left: the error is explicit, and with more probes the rejections could not begin within 1.5 s of a real loss. The guarantee, which had been given an exception, reads as it did before.
 
 Once neighbours were probed too, that was tried in 64 simulated runs, with 3 or 5 replicas. One replica was cut from its fellows, and in 48 runs a neighbouring cell's leader lost power 0.9 or 2.5 s later. No task that needed the neighbour was rejected.
+
+The search was tried in 96 simulated runs, with 3 or 5 replicas. One cell was lost, and tasks kept needing a sound one beside it. In half of the runs that one's leader lost power too, 0.3 to 3 s later. None of 5,760 tasks was rejected.
