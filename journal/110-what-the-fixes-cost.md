@@ -95,7 +95,7 @@ Measured once each, on a crowded machine:
 - A follower that is [96 MiB ahead of its log](bugs/follower-outruns-its-log.md) takes no entries until that write is done.
 - A newcomer at a node that is out of files [may hold up the door](bugs/strangers-keep-players-out.md) for 2.5 s, until strangers are closed.
 - A timer or a hook that the runtime refuses [waits](bugs/hooks-used-up.md), and a waiting hook holds up its player's resume or logout.
-- A failover that takes over 1.2 s, or at worst half a second, [has tasks rejected](bugs/not-rejected-at-once.md) that would have waited. At each word of a lost cell, every leader also probes the living cells around the dead nodes once.
+- A failover that takes over 1.2 s, or at worst half a second, [has tasks rejected](bugs/not-rejected-at-once.md) that would have waited. At each word of a lost cell, every leader also probes the living cells around the dead nodes once, so one of those that stalls for half a second may have tasks rejected too. With round trips over 0.1 s, a crash costs about twenty times the probes.
 - A node that leads over eight cells gives each [a smaller window](bugs/feed-storm.md) for its watchers.
 - One that leads over 16 [may queue 1 MiB more](bugs/feed-storm.md#with-hundreds-of-cells) for each, on each link, and other mail waits behind that.
 - Large idle objects [drift home more slowly](bugs/drift-storm.md). A lookup in the books' [large tables](bugs/slot-stalls-its-leader.md#tables-in-pieces) takes about half as long again.

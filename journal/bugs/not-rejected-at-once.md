@@ -20,7 +20,7 @@ A leader now also probes a cell that is said to be lost, and counts the time tha
 - The map shows that half or more of the cell's nodes are away.
 
 A suspect that misses its first probe makes suspects of the cells that have half or more of their seats on its nodes, and they inherit its time (`Peers::suspect_further`). So the search crosses a stretch of dead nodes, and ends at
-the cells that answer. Each hint reaches a cell only once.
+the cells that answer within 0.1 s. Each hint reaches a cell only once.
 
 All of these are hints. The cell must still miss four of the leader's own probes, so a replica that is merely cut from its fellows gets no task rejected.
 
@@ -29,6 +29,7 @@ All of these are hints. The cell must still miss four of the leader's own probes
 A new message between nodes, `Leaderless`. While a cell is lost, every leader probes it ten times a second, and not only those that have needed it. Its neighbours get a probe at each such message.
 Two leaders that a partial cut keeps apart may now find each other silent before either needs the other. A new leader takes 0.4 s to confirm what it is told.
 The search gives each hint one more round of probes for each step, so the early rejections [below](#attempts-to-break-it) can meet the living neighbours of any lost cell. It changed no message.
+Where a round trip takes over 0.1 s, every cell misses its first probe, and the search goes on through the sound ones.
 
 ## Tests
 
@@ -81,3 +82,25 @@ That is a cost of the fix, and was left: the error is explicit, and with more pr
 Once neighbours were probed too, that was tried in 64 simulated runs, with 3 or 5 replicas. One replica was cut from its fellows, and in 48 runs a neighbouring cell's leader lost power 0.9 or 2.5 s later. No task that needed the neighbour was rejected.
 
 The search was tried in 96 simulated runs, with 3 or 5 replicas. One cell was lost, and tasks kept needing a sound one beside it. In half of the runs that one's leader lost power too, 0.3 to 3 s later. None of 5,760 tasks was rejected.
+
+A second reader ran the same seeds with and without the search. There were 12 nodes and 24 cells, and tasks went to random cells.
+
+| fault | tasks | rejected without | with |
+|---|---|---|---|
+| one crash, a rolling restart, one node paused or cut off for up to 1.3 s, or lagging nodes with or without a crash | 64,272 | 0 | 0 |
+| a crash, with 2% or 5% of packets lost, or with disks that take 50 ms | 90,720 | 0 | 0 |
+| a crash, with 10% or 20% lost | 60,480 | 107 | 117 |
+| a crash, with disks that take 100 or 200 ms | 36,288 | 131 | 174 |
+| one node cut from half of the others, with no relays | 8,448 | 69 | 72 |
+| a split in halves for 1.2 s | 3,360 | 12 | 20 |
+| two nodes of a cell down for 1.2 s | 3,360 | 166 | 199 |
+| 12 cells, two nodes dead, and a neighbouring cell stopped for 0.7 s by the pause of a third. No task needs a dead cell | 8,640 | 16 | 81 |
+
+So the search costs tasks only where a cell is already out of service, or out of reach, for about half a second. With 96 cells, or with five replicas, the single faults got nothing rejected either, but for the partial cut, where the counts were as close.
+
+In idle worlds of 200 and 400 cells, a crash or a cut-off node cost no more packets than before, and two deaths up to 1.6 times as many. A split of the ring in halves cost 6 times as many. A crash with round trips of 120 to 300 ms cost 14 to 23 times as many:
+at the peak 900 to 4,000 a second for each node, and no more with 200 nodes than with 100. `suspected` has at most one entry for each cell, and an old one holds up the search only until the next `Leaderless`.
+
+The expected failure fails for the reason given. Its groups share no cell, and the task is rejected after 1.7 s, or after 5 ms if etcd is up. The argument above holds for such groups, and says nothing of the two lesser gaps, which have no test.
+
+The first case was run again with the search, on five real nodes: of 300 tasks, the slowest took 0.03 s.
