@@ -1,6 +1,6 @@
 //! Goes on after cells have lost their majority for good.
 //!
-//! 1. [`survey`] finds those cells and their survivors, and changes nothing.
+//! 1. [`survey`] finds those cells and their survivors, and changes nothing. Each leader only commits an empty note.
 //! 2. The survivors found each cell again. It is then *held*: it commits notes, and runs nothing.
 //! 3. Every cell is asked how far it has come with every held one. If any has acted on something that the
 //!    survivors lack, the world cannot go on as it is, and the cells stay held, for a salvage.
@@ -21,12 +21,15 @@ use crate::Reach;
 use crate::reach::{AT_ONCE, Cluster, RETRY};
 use crate::tears::tears;
 
-/// A leader that has just lost its majority needs a moment to notice.
-const STEP_DOWN: Duration = Duration::from_secs(2);
+/// A cell that was founded just before the loss needs a moment to come into the layout.
+const NEWBORN_SHOWS_IN: Duration = Duration::from_secs(2);
 /// How long a cell must have had no leader. That is ample for an election, or for a muster that has all its seats.
 const LEADERLESS_FOR: Duration = Duration::from_secs(6);
 /// How long the map gets to show a new era. If etcd is down, it never will.
 const MAP_FOLLOWS_IN: Duration = Duration::from_secs(3);
+
+/// Has no effect. But only a leader with a majority can commit it, and one without may stay for two election timeouts.
+const PROOF: Order = Order::Fence(Vec::new());
 
 /// A cell that cannot go on by itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,15 +55,15 @@ pub enum Verdict {
 /// Fails if a cell may yet recover by itself, or waits for a node that is not among the `lost`.
 pub async fn survey(reach: &impl Reach, lost: &[NodeId], patience: Duration) -> Result<Vec<Wreck>> {
     let cluster = Cluster::find(reach, patience).await?;
-    reach.sleep(STEP_DOWN).await;
-    // A cell that was founded just before the loss may come into the layout only now.
+    reach.sleep(NEWBORN_SHOWS_IN).await;
+    // More may come into it while the others are watched.
     let (mut watched, mut suspects) = (BTreeSet::new(), Vec::new());
     loop {
         let new: Vec<CellId> = cluster.cells().into_iter().filter(|&cell| watched.insert(cell)).collect();
         if new.is_empty() {
             break;
         }
-        suspects.extend(leaderless(&cluster, new).await);
+        suspects.extend(leaderless(&cluster, new).await?);
         cluster.refresh().await;
     }
     suspects.retain(|&cell| cluster.has(cell));
@@ -69,7 +72,10 @@ pub async fn survey(reach: &impl Reach, lost: &[NodeId], patience: Duration) -> 
         let began = reach.now();
         loop {
             let (looked, busy) = look(&cluster, cell, &layout.nodes).await;
-            if let Some(node) = busy.filter(|_| !has_leader(&looked)) {
+            if has_leader(&looked) {
+                return cluster.order(cell, PROOF).await.map(|_| None);
+            }
+            if let Some(node) = busy {
                 ensure!(
                     reach.now() < began + LEADERLESS_FOR,
                     "{} answers, but cannot say yet what it has of cell {cell}. Try again",
@@ -78,8 +84,8 @@ pub async fn survey(reach: &impl Reach, lost: &[NodeId], patience: Duration) -> 
                 reach.sleep(RETRY).await;
                 continue;
             }
-            match looked.values().flatten().find_map(|looks| looks.leader).filter(|_| !has_leader(&looked)) {
-                None => return judge(reach, cell, &looked, lost, &layout),
+            match looked.values().flatten().find_map(|looks| looks.leader) {
+                None => return judge(reach, cell, &looked, lost, &layout).map(Some),
                 Some(_) if reach.now() < began + LEADERLESS_FOR => reach.sleep(RETRY).await,
                 Some(node) => {
                     bail!("cell {cell} has a leader, {}, whose admin port does not answer", reach.name(node))
@@ -90,18 +96,36 @@ pub async fn survey(reach: &impl Reach, lost: &[NodeId], patience: Duration) -> 
     stream::iter(&suspects).map(judge).buffered(AT_ONCE).try_filter_map(async |it| Ok(it)).try_collect().await
 }
 
-/// Those of these cells that show no leader for [`LEADERLESS_FOR`].
-async fn leaderless<R: Reach>(cluster: &Cluster<'_, R>, mut cells: Vec<CellId>) -> Vec<CellId> {
-    let until = cluster.reach.now() + LEADERLESS_FOR;
-    while !cells.is_empty() && cluster.reach.now() < until {
-        let look = async |&cell: &CellId| {
-            let (looks, _) = look(cluster, cell, &cluster.replicas(cell)).await;
-            (!has_leader(&looks)).then_some(cell)
+/// Those of these cells that show no leader for [`LEADERLESS_FOR`]. A leader must commit, or else step down.
+async fn leaderless<R: Reach>(cluster: &Cluster<'_, R>, mut cells: Vec<CellId>) -> Result<Vec<CellId>> {
+    let reach = cluster.reach;
+    let (mut until, give_up) = (reach.now() + LEADERLESS_FOR, reach.now() + cluster.patience);
+    while !cells.is_empty() && reach.now() < until {
+        // Unless the cell commits: it, and any node that claims to lead it.
+        let probe = async |&cell: &CellId| {
+            let (looked, _) = look(cluster, cell, &cluster.replicas(cell)).await;
+            for node in leaders(&looked) {
+                if let Some(Reply::Done(_)) = cluster.ask(node, cell, &Query::Order(PROOF)).await {
+                    return None;
+                }
+            }
+            Some((cell, leaders(&looked).next()))
         };
-        cells = stream::iter(&cells).map(look).buffered(AT_ONCE).filter_map(future::ready).collect().await;
-        cluster.reach.sleep(RETRY).await;
+        let left: Vec<_> =
+            stream::iter(&cells).map(probe).buffered(AT_ONCE).filter_map(future::ready).collect().await;
+        if let Some((cell, node)) = left.iter().find_map(|&(cell, node)| Some((cell, node?))) {
+            ensure!(
+                reach.now() < give_up,
+                "{} leads cell {cell}, but has neither committed nor stepped down in {} s. Try again",
+                reach.name(node),
+                cluster.patience.as_secs()
+            );
+            until = reach.now() + LEADERLESS_FOR;
+        }
+        cells = left.into_iter().map(|(cell, _)| cell).collect();
+        reach.sleep(RETRY).await;
     }
-    cells
+    Ok(cells)
 }
 
 /// What each node that answers has of the cell.
@@ -127,8 +151,12 @@ async fn look<R: Reach>(
 }
 
 /// Only a leader's own word counts. A follower may have heard a packet that outlived its sender.
+fn leaders(looked: &Looked) -> impl Iterator<Item = NodeId> {
+    looked.iter().filter_map(|(&node, looks)| looks.as_ref()?.leader.filter(|&leader| leader == node))
+}
+
 fn has_leader(looked: &Looked) -> bool {
-    looked.iter().any(|(&node, looks)| looks.as_ref().is_some_and(|looks| looks.leader == Some(node)))
+    leaders(looked).next().is_some()
 }
 
 fn judge(
@@ -137,10 +165,7 @@ fn judge(
     looked: &Looked,
     lost: &[NodeId],
     layout: &Layout,
-) -> Result<Option<Wreck>> {
-    if has_leader(looked) {
-        return Ok(None);
-    }
+) -> Result<Wreck> {
     let wish = layout.cells.get(&cell);
     let wished =
         &Vec::from_iter(wish.into_iter().flat_map(|it| it.seats.iter().chain(&it.roll.nodes)).copied());
@@ -192,7 +217,7 @@ fn judge(
     let after = wish.iter().flat_map(|it| it.past_eras.iter().copied().chain([it.era])).collect();
     let mut origin = Origin { era, after, at: reach.uptime() };
     origin.give_up(lost);
-    Ok(Some(Wreck { cell, survivors, is_whole, is_doubted: doubted.is_some(), origin }))
+    Ok(Wreck { cell, survivors, is_whole, is_doubted: doubted.is_some(), origin })
 }
 
 /// Gives up the other replicas of these cells for good. It also finishes what an earlier run began.
@@ -312,7 +337,7 @@ mod tests {
             let wrecks = survey(&reach, &[NodeId(3)], LEADERLESS_FOR).now_or_never().unwrap();
             wrecks.map(|wrecks| wrecks[0].survivors.clone()).map_err(|error| error.to_string())
         };
-        assert_eq!(survivors(2 * STEP_DOWN + LEADERLESS_FOR), Ok(vec![NodeId(1), NodeId(2)]));
+        assert_eq!(survivors(2 * NEWBORN_SHOWS_IN + LEADERLESS_FOR), Ok(vec![NodeId(1), NodeId(2)]));
         assert!(survivors(Duration::MAX).unwrap_err().contains("n2 answers, but cannot say"));
     }
 }

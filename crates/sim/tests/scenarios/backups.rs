@@ -6,7 +6,7 @@ use unzoned_cell::{CellId, Era, NodeId, Role, Stage::Closing, Stage::Open, Statu
 use unzoned_sim::{Cut, Damage, Fault, MS, SECOND, Setup};
 
 use crate::one_death::{N1, N2, N3, N4, all, must_go_on};
-use crate::stage::{A, B, D, Stage, play};
+use crate::stage::{A, B, C, D, Stage, play};
 
 fn grow(stage: &mut Stage) {
     stage.apply(Fault::Resize(NodeId(3), 2));
@@ -76,6 +76,22 @@ fn survivors_that_lack_what_another_cell_has_read_remotely_do_not_go_on_in_place
         lost.iter().for_each(|&node| stage.apply(Fault::PowerCut(node)));
         stage.apply(Fault::Heal(lag));
         assert_eq!(stage.recovers_in_place(lost), !is_read);
+    }
+}
+
+#[test]
+fn a_recovery_includes_a_cell_whose_leader_is_slow_to_step_down() {
+    for seconds in [3, 10] {
+        let mut setup = Setup::quiet(0, 3, 3);
+        setup.cell.election_timeout = Duration::from_secs(seconds);
+        let mut stage = Stage::new(setup);
+        let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+        stage.commit(player, &[], &[x]);
+        let lost = stage.others(stage.leader(A));
+        lost.iter().for_each(|&node| stage.apply(Fault::PowerCut(node)));
+        let wrecks = stage.surveys(lost.clone()).unwrap();
+        assert_eq!(Vec::from_iter(wrecks.iter().map(|it| it.cell)), [A, B, C], "a cell was passed over");
+        assert!(stage.recovers_in_place(lost));
     }
 }
 
