@@ -45,4 +45,4 @@ By somebody who did not write the fix.
 - With real processes under load (`cluster/dormant.rs`), it took a seat again and made a majority, and `recover` did not wait for it. One of a retired cell was started once by each process, and held up neither readiness, a backup nor a drain.
 - Three nodes with four cells each grew to five under load, and two were then drained. All 39 dismissed replicas were erased. That was one run, and the test was not kept.
 - By reading, two kept replicas that are restarted after all the cell's real ones are lost count as most of their old seats, so `recover` would say that a majority is left. So did two that were down while their seats moved.
-- With `--election-timeout-ms 1500`, `recover` missed a cell whose leader had not yet stepped down after the 2 s that it allows, and asked to be run again. That has nothing to do with this fix.
+- With `--election-timeout-ms 1500`, `recover` missed a cell whose leader had not yet stepped down after the 2 s that it allows, and asked to be run again. That is [a bug of its own](recover-misses-a-leader.md).

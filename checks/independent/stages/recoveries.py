@@ -127,3 +127,12 @@ class Recoveries(Stage):
         await self.kill_these([survivor])
         await self.must_go_on(f"{survivor.name} was stopped")
         await self.bring_back([survivor], any_disk=False)
+
+    async def hasty_recover(self, how):
+        """Needs a long election timeout. Two nodes die, and `recover` is asked at once what it would do. It must name every cell."""
+        survivor, *lost = self.pick(3)
+        cells = sorted(replica["cell"] for replica in (await self.status(survivor))["replicas"])
+        await self.kill_these(lost)
+        _, said = await self.tool("recover", "--lost", ",".join(node.name for node in lost), seconds=100)
+        self.expect("cells that `recover` passed over", [cell for cell in cells if f"cell {cell}: a minority is left" not in said], [])
+        await self.bring_back(lost, any_disk=False)

@@ -340,4 +340,45 @@ mod tests {
         assert_eq!(survivors(2 * NEWBORN_SHOWS_IN + LEADERLESS_FOR), Ok(vec![NodeId(1), NodeId(2)]));
         assert!(survivors(Duration::MAX).unwrap_err().contains("n2 answers, but cannot say"));
     }
+
+    /// One cell. n2 and n3 are dead, and n1 takes itself for the leader until this time.
+    struct Bereft(Busy);
+
+    impl Reach for Bereft {
+        async fn layout(&self) -> Option<Layout> {
+            self.0.layout().await
+        }
+
+        async fn ask(&self, node: NodeId, _: CellId, _: &Query) -> Option<Reply> {
+            let (last, seats) = (Position { term: 1, index: 9 }, [1, 2, 3].map(NodeId).into());
+            let leader = (self.now() < self.0.until).then_some(node);
+            (node == NodeId(1)).then_some(Reply::Looks(Looks { leader, term: 1, last, seats }))
+        }
+
+        async fn sleep(&self, time: Duration) {
+            self.0.sleep(time).await;
+        }
+
+        fn now(&self) -> Duration {
+            self.0.now()
+        }
+
+        fn name(&self, node: NodeId) -> String {
+            self.0.name(node)
+        }
+
+        fn tell(&self, _: &str) {}
+    }
+
+    /// See journal/bugs/recover-misses-a-leader.md.
+    #[test]
+    #[should_panic(expected = "the cell was passed over")]
+    fn a_cell_is_found_though_its_leader_takes_three_seconds_to_step_down() {
+        let wrecks = |seconds| {
+            let reach = Bereft(Busy { until: Duration::from_secs(seconds), now: Cell::default() });
+            survey(&reach, &[NodeId(2), NodeId(3)], LEADERLESS_FOR).now_or_never().unwrap().unwrap().len()
+        };
+        assert_eq!(wrecks(1), 1);
+        assert_eq!(wrecks(3), 1, "the cell was passed over");
+    }
 }
