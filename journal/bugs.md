@@ -19,7 +19,6 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md) | `a_cell_that_was_recovered_without_it_needs_no_operator_after_a_reboot` |
 | [waits-for-a-map](bugs/waits-for-a-map.md) | `a_leader_that_lost_etcd_before_the_others_gives_a_rebooted_node_its_vote`, `a_node_that_has_had_no_map_since_a_muster_helps_its_cell_to_outlive_a_death` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `a_disk_that_was_given_up_is_not_missed_again_though_a_muster_has_kept_a_vote_for_it` |
-| [recover-misses-a-leader](bugs/recover-misses-a-leader.md) | `a_cell_is_found_though_its_leader_takes_three_seconds_to_step_down` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |

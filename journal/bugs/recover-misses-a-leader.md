@@ -1,4 +1,4 @@
-# recover-misses-a-leader: `recover` passes over a cell whose leader has not yet stepped down (open)
+# recover-misses-a-leader: `recover` passes over a cell whose leader has not yet stepped down
 
 Nothing is lost by it.
 
@@ -10,13 +10,28 @@ and fails with "run this again to finish it". The second run does finish it, in 
 
 ## Cause
 
-`survey` in `backup/src/recover.rs` gives leaders a fixed 2 s to step down, and then drops any cell in which it sees one. A leader without a majority stays for up to two election timeouts.
-So it takes a timeout of over 1 s, where 300 ms is the default, and a `recover` within two timeouts of the loss.
+`survey` in `backup/src/recover.rs` gave leaders a fixed 2 s to step down, and then dropped any cell in which it saw one. A leader without a majority stays for up to two election timeouts.
+So it took a timeout of over 1 s, where 300 ms is the default, and a `recover` within two timeouts of the loss.
 
 ## Fix
 
-None yet. The wait could follow the nodes' timeout, or a leader could be believed only once its majority has answered it.
+The survey believes a leader only once it has committed an order with no effect: the empty fence that `recover` itself begins with. A leader that cannot is waited for,
+and the six seconds without a leader count from the last sight of one. If it neither commits nor steps down within the tool's patience, the survey fails and names it.
+The 2 s remain only for a newborn cell to come into the map. No node and no encoding has changed.
+
+It is safe because giving a cell up takes all that it took before. The new test can only keep a cell under watch for longer, and a cell in which any node claims to lead is still never a wreck.
+
+Counting the followers that name the leader was considered, and not built. It would block a sound cell whose followers' admin ports are out of reach, and a replica's `seats` do not show a joint quorum.
+
+`refound` still takes a leader's word. It runs only on cells that had none, so that leader has just been elected, and the next step has it commit.
+
+## What it cost
+
+The survey, even for a preview, adds an empty note to the log of each cell that has a leader. It waits up to two election timeouts longer.
+A leader that cannot commit for another reason, such as a stalled disk, now fails the preview too. It used to fail only the real run, after other cells had been held.
 
 ## Tests
 
-`a_cell_is_found_though_its_leader_takes_three_seconds_to_step_down` is expected to fail, and so is the independent check's stage `hasty_recover`.
+- The simulator's `a_recovery_includes_a_cell_whose_leader_is_slow_to_step_down`, with timeouts of 3 and 10 s.
+- `a_cell_is_found_though_its_leader_takes_three_seconds_to_step_down` and `a_leader_that_neither_commits_nor_steps_down_is_an_error`.
+- The independent check's stage `hasty_recover`.

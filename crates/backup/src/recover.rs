@@ -372,7 +372,6 @@ mod tests {
 
     /// See journal/bugs/recover-misses-a-leader.md.
     #[test]
-    #[should_panic(expected = "the cell was passed over")]
     fn a_cell_is_found_though_its_leader_takes_three_seconds_to_step_down() {
         let wrecks = |seconds| {
             let reach = Bereft(Busy { until: Duration::from_secs(seconds), now: Cell::default() });
@@ -380,5 +379,12 @@ mod tests {
         };
         assert_eq!(wrecks(1), 1);
         assert_eq!(wrecks(3), 1, "the cell was passed over");
+    }
+
+    #[test]
+    fn a_leader_that_neither_commits_nor_steps_down_is_an_error() {
+        let reach = Bereft(Busy { until: Duration::MAX, now: Cell::default() });
+        let wrecks = survey(&reach, &[NodeId(2), NodeId(3)], LEADERLESS_FOR).now_or_never().unwrap();
+        assert!(wrecks.unwrap_err().to_string().contains("n1 leads cell 0, but has neither committed nor"));
     }
 }
