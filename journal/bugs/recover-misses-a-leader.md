@@ -34,4 +34,6 @@ A leader that cannot commit for another reason, such as a stalled disk, now fail
 
 - The simulator's `a_recovery_includes_a_cell_whose_leader_is_slow_to_step_down`, with timeouts of 3 and 10 s.
 - `a_cell_is_found_though_its_leader_takes_three_seconds_to_step_down` and `a_leader_that_neither_commits_nor_steps_down_is_an_error`.
-- The independent check's stage `hasty_recover`.
+- The independent check's stage `hasty_recover`. With the fix it passed at 1,500, 3,000, 5,000 and 6,000 ms.
+
+The first three were seen to fail without the fix.
