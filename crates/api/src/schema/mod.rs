@@ -5,13 +5,14 @@
 //! | just what the type has | one pass, as fast as plain serde | `reader` |
 //! | just that, but in another order | one more walk | `glance` |
 //! | fewer fields | they are filled in | `fields`, `variants`, `zero` |
-//! | more fields | they are kept, or the write is refused | `unknown`, `offsets`, `sifting` |
+//! | more fields | they are kept, or the write is refused | `unknown`, `offsets`, `sifting`, `blend` |
 //! | fewer and more, as after a rename | `wrong_type` | `fields`, `misread`, `doubts`, `trials` |
 //! | an untagged variant that has changed, and fits a later one | `wrong_type` | `complaints`, `trials` |
 //! | a number that does not fit | `wrong_type` | `numbers`, `misread`, `rounding` |
 //! | an older version | the game's upgrade function runs | here |
 //! | a newer version | `outdated` | here |
 
+mod blend;
 mod complaints;
 mod doubts;
 mod excerpt;

@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 use std::mem::replace;
 use std::ops::Range;
-use std::rc::Rc;
 
 use rmpv::Value;
 
+use super::blend::blend;
 use super::complaints::{Complaint, listen};
 use super::offsets::{digest, is_collection, is_plain, turn};
 use super::trials::Reread;
@@ -49,7 +49,7 @@ struct Part<'a> {
 
 /// Parts that the same steps lead to are in the same place of the type.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Step {
+pub(super) enum Step {
     Item,
     Key,
     Value,
@@ -57,10 +57,14 @@ enum Step {
     Field(u64),
 }
 
+impl Step {
+    pub fn is_of_collection(self) -> bool {
+        matches!(self, Step::Item | Step::Key | Step::Value)
+    }
+}
+
 struct Group<'a> {
     structs: Vec<usize>,
-    /// All the structs in their place. `None` if the type may have made more there, out of something else.
-    neighbours: Option<Rc<[usize]>>,
     /// Those of their names that another struct in that place lacks, and so may have gained.
     names: Vec<&'a str>,
     /// Those names that some struct which the type has written in that place, under no other tag, has no field for.
@@ -70,15 +74,13 @@ struct Group<'a> {
 
 /// What becomes of the stored value, besides the chosen parts and those that they are in.
 #[derive(Clone, Copy, PartialEq)]
-enum Mesh<'a> {
+enum Mesh {
     /// No collection has any other item. That is quick, but those items may decide on an untagged variant.
     Fine,
     /// Only the collections around the chosen parts have none.
     Coarse,
     /// All is left, and the chosen parts are replaced by nonsense.
     Spoiling,
-    /// All is left, and the chosen structs are also given this field.
-    Adding(&'a str, &'a Value),
 }
 
 impl<'a> Sieve<'a> {
@@ -92,75 +94,49 @@ impl<'a> Sieve<'a> {
         survey.groups.iter().find_map(|group| {
             let steps = survey.steps_to(group.structs[0]);
             field.is_none_or(|field| steps.first() == Some(&Step::Field(turn(field)))).then_some(())?;
-            let loss = |mesh| self.read(survey, &group.structs, mesh).map(|read| group.loss(&read, &steps));
+            let loss = |mesh| group.loss(&self.read(survey, &group.structs, mesh)?, &steps);
             match loss(Mesh::Fine) {
                 Some(None) => None,
-                _ => loss(Mesh::Coarse).unwrap_or_else(|| self.ignored(survey, group)),
+                _ => loss(Mesh::Coarse).unwrap_or_else(|| self.ignored(survey, group, &steps)),
             }
         })
     }
 
-    /// For a type that cannot do without the other items: a name whose values make no difference to it.
-    fn ignored(&self, survey: &Survey, group: &Group<'a>) -> Option<&'a str> {
+    /// For a type that cannot do without the other items: a name whose value makes no difference to it in some struct.
+    /// That may also be a field which it writes and never reads, but only a [blend](super::blend) can show that.
+    fn ignored(&self, survey: &Survey, group: &Group<'a>, steps: &[Step]) -> Option<&'a str> {
         group.names.iter().copied().find(|name| {
             let values = survey.values(group, name);
-            if self.ignores(survey, &values) {
-                return true;
-            }
-            let is_mixed =
-                values.len() > 1 && group.uneven.contains(name) && self.may_be_gained(survey, group, name);
-            let count = if is_mixed { self.count_ignored(survey, &values) } else { 0 };
-            count > 0 && count > self.count_ignored_of_its_own(&survey.steps_to(group.structs[0]), name)
+            let is_all_ignored = self.ignores(survey, &values);
+            (is_all_ignored || values.len() > 1 && group.uneven.contains(name))
+                && !self.is_cleared(steps, name)
+                && (is_all_ignored || self.ignores_any(survey, &values))
         })
     }
 
-    /// Whether some struct in the group's place would read this name, and is stored without it. If none is, a loss
-    /// has no gain to hide behind, which spares the reads of each item.
-    fn may_be_gained(&self, survey: &Survey, group: &Group, name: &str) -> bool {
-        let Some(neighbours) = &group.neighbours else { return true };
-        let lacks = |fields: &[(Value, Value)]| fields.iter().all(|it| it.0.as_str() != Some(name));
-        let is_lacking = |part: &&usize| survey.parts[**part].value.as_map().is_some_and(|it| lacks(it));
-        let lacking = Vec::from_iter(neighbours.iter().filter(is_lacking).copied());
-        let minds = |value: &Value| !self.is_unmoved(survey, &lacking, Mesh::Adding(name, value));
-        // One that falls back on its default ignores nonsense, but not a value that the type is known to read.
-        minds(&nonsense()) || minds(self.one_that_is_read(survey, &survey.values(group, name)))
-    }
-
-    /// Among `values` that the type does not all ignore.
-    fn one_that_is_read<'s>(&self, survey: &Survey<'s>, mut values: &[usize]) -> &'s Value {
-        while values.len() > 1 {
-            let (first, second) = values.split_at(values.len() / 2);
-            values = if self.ignores(survey, first) { second } else { first };
+    fn is_cleared(&self, steps: &[Step], name: &str) -> bool {
+        let innermost = steps.iter().rposition(|it| it.is_of_collection()).unwrap_or(0);
+        // One variant may have a tuple where another has a set. A tuple's items are read by their places.
+        if follow(self.noted, &steps[..innermost]).iter().any(|it| it.is_array() && !is_collection(it)) {
+            return false;
         }
-        survey.parts[values[0]].value
-    }
-
-    /// A type may write a field that it never reads. Those are ignored too, but not lost.
-    fn count_ignored_of_its_own(&self, steps: &[Step], name: &str) -> usize {
-        let Some(noted) = self.reread(self.understood).and_then(|noted| parse(&noted).ok()) else { return 0 };
-        let own = Sieve::new(self.understood, self.understood, &noted, self.reread);
-        let survey = Survey::of(self.understood, &noted);
-        let groups = survey
-            .groups
-            .iter()
-            .filter(|it| it.names.contains(&name) && survey.steps_to(it.structs[0]) == steps);
-        groups.map(|group| own.count_ignored(&survey, &survey.values(group, name))).sum()
+        let read = blend(self.stored, self.understood, steps, name).and_then(|it| self.reread(&it));
+        self.is_as_before(read.and_then(|it| parse(&it).ok()))
     }
 
     /// Whether the type makes the same of the whole with nonsense for these `values`.
     fn ignores(&self, survey: &Survey, values: &[usize]) -> bool {
-        self.is_unmoved(survey, values, Mesh::Spoiling)
+        self.is_as_before(self.read(survey, values, Mesh::Spoiling))
     }
 
-    fn is_unmoved(&self, survey: &Survey, chosen: &[usize], mesh: Mesh) -> bool {
-        let read = self.read(survey, chosen, mesh);
+    fn is_as_before(&self, read: Option<Value>) -> bool {
         read.is_some_and(|read| digest(&read, &mut drop) == digest(self.noted, &mut drop))
     }
 
     /// Structs with the same names may be different variants, and one that minds nonsense hides that another does not.
     /// To read the whole for each would take too long. But a struct that is given alone is read before its collection is
     /// found too short, so the complaints show which are read alike.
-    fn count_ignored(&self, survey: &Survey, values: &[usize]) -> usize {
+    fn ignores_any(&self, survey: &Survey, values: &[usize]) -> bool {
         let (mut alike, mut unheard) = (BTreeMap::<_, Vec<usize>>::new(), Vec::new());
         for &value in values {
             let [before, after] = [survey.parts[value].value.clone(), nonsense()]
@@ -171,11 +147,9 @@ impl<'a> Sieve<'a> {
                 false => alike.entry((before.len(), after.len(), in_common)).or_default().push(value),
             }
         }
-        let count =
-            |values: &[usize]| (!values.is_empty() && self.ignores(survey, values)).then_some(values.len());
-        // If one of those minds after all, their collection has been counted before any item was read.
-        let unheard = count(&unheard).unwrap_or_else(|| unheard.chunks(1).filter_map(count).sum());
-        unheard + alike.values().filter_map(|values| count(values)).sum::<usize>()
+        let ignores = |values: &[usize]| !values.is_empty() && self.ignores(survey, values);
+        // If one of the unheard minds after all, their collection has been counted before any item was read.
+        ignores(&unheard) || alike.values().any(|it| ignores(it)) || unheard.chunks(1).any(ignores)
     }
 
     fn complaints(&self, trial: &Value) -> Vec<Complaint> {
@@ -200,20 +174,16 @@ impl<'a> Sieve<'a> {
 }
 
 impl<'a> Group<'a> {
-    /// A set may merge items that have become equal, and a list may be padded with others.
-    fn loss(&self, read: &Value, steps: &[Step]) -> Option<&'a str> {
-        let parts = steps.iter().fold(vec![read], |parts, step| {
-            let is_collection = matches!(step, Step::Item | Step::Key | Step::Value);
-            let inside = parts.into_iter().flat_map(|part| inside(part, is_collection));
-            inside.filter(|it| it.0 == *step).map(|it| it.1).collect()
-        });
-        let structs = Vec::from_iter(parts.into_iter().filter_map(Value::as_map));
+    /// `None` if there is no telling, since the type has merged the items, dropped some, or padded them with others.
+    fn loss(&self, read: &Value, steps: &[Step]) -> Option<Option<&'a str>> {
+        let structs = Vec::from_iter(follow(read, steps).into_iter().filter_map(Value::as_map));
         let mut counts = BTreeMap::<&str, usize>::new();
         for name in structs.iter().copied().flatten().filter_map(|(key, _)| key.as_str()) {
             *counts.entry(name).or_default() += 1;
         }
         let least = structs.len().min(self.structs.len());
-        self.names.iter().copied().find(|name| counts.get(name).unwrap_or(&0) < &least)
+        let loss = self.names.iter().copied().find(|name| counts.get(name).unwrap_or(&0) < &least);
+        (loss.is_some() || structs.len() == self.structs.len()).then_some(loss)
     }
 }
 
@@ -255,8 +225,6 @@ impl<'a> Survey<'a> {
         }
         let common =
             groups.keys().map(|it| it.0.clone()).reduce(|one, other| &one & &other).unwrap_or_default();
-        let neighbours = Some(Rc::<[_]>::from_iter(groups.values().flatten().copied()))
-            .filter(|it| it.len() == noted.iter().filter(|it| it.is_map()).count());
         let kinds = LazyCell::new(|| BTreeSet::from_iter(noted.iter().filter_map(|it| kind(it))));
         for ((names, tag), structs) in groups.into_iter().filter(|((names, _), _)| *names != common) {
             // A tag that is not written again has been read through an alias, and may now be any.
@@ -265,7 +233,7 @@ impl<'a> Survey<'a> {
             let names = Vec::from_iter(&names - &common);
             let uneven =
                 names.iter().copied().filter(|name| kinds.clone().any(|it| !it.1.contains(name))).collect();
-            self.groups.push(Group { structs, neighbours: neighbours.clone(), names, uneven });
+            self.groups.push(Group { structs, names, uneven });
         }
         for (step, part) in noted.iter().flat_map(|it| inside(it, has_items(it))) {
             further.entry(step).and_modify(|(_, noted)| noted.push(part));
@@ -318,7 +286,7 @@ impl<'a> Survey<'a> {
 
     fn sift(&self, number: usize, kept: &BTreeSet<usize>, mesh: Mesh) -> Value {
         let Part { value, ref inside, is_collection, .. } = self.parts[number];
-        let places = |width: usize| match is_collection && matches!(mesh, Mesh::Fine | Mesh::Coarse) {
+        let places = |width: usize| match is_collection && mesh != Mesh::Spoiling {
             true => Vec::from_iter(kept.range(inside.clone()).map(|it| it - (it - inside.start) % width)),
             false => inside.clone().step_by(width).collect(),
         };
@@ -327,9 +295,6 @@ impl<'a> Survey<'a> {
         match (value, mesh) {
             _ if mesh != Mesh::Fine && !kept.contains(&number) => value.clone(),
             (_, Mesh::Spoiling) if is_chosen() => nonsense(),
-            (Value::Map(fields), Mesh::Adding(name, added)) if is_chosen() => {
-                Value::Map(fields.iter().cloned().chain([(name.into(), added.clone())]).collect())
-            }
             (Value::Array(_), _) => Value::Array(places(1).into_iter().map(sift).collect()),
             (Value::Map(_), _) => {
                 Value::Map(places(2).into_iter().map(|at| (sift(at), sift(at + 1))).collect())
@@ -337,6 +302,14 @@ impl<'a> Survey<'a> {
             (plain, _) => plain.clone(),
         }
     }
+}
+
+/// All the parts that these steps lead to.
+pub(super) fn follow<'a>(whole: &'a Value, steps: &[Step]) -> Vec<&'a Value> {
+    steps.iter().fold(vec![whole], |parts, step| {
+        let inside = parts.into_iter().flat_map(|part| inside(part, step.is_of_collection()));
+        inside.filter(|it| it.0 == *step).map(|it| it.1).collect()
+    })
 }
 
 /// The items of a part, or its keys and values in turn, and the step to each.

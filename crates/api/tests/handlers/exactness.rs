@@ -376,9 +376,7 @@ fn nor_is_one_whose_items_cannot_be_read_alone() {
     assert!(decodings_of_own_gear(None) < 50);
 }
 
-/// A known bug: `journal/bugs/comparison-runs-away.md`.
 #[test]
-#[should_panic(expected = "the whole is read again for each item")]
 fn nor_is_one_of_those_in_which_an_item_is_stored_without_a_field() {
     let cape = Gear::Cape { is: Cape::Cloak, id: Id(0), level: None };
     assert!(decodings_of_own_gear(Some(cape)) < 50, "the whole is read again for each item");
@@ -436,16 +434,12 @@ fn a_field_that_one_variant_reads_and_another_only_writes_is_not_taken_for_lost(
     assert!(can_change_trinkets(Some(Trinket::Belt { is: Belt::Sash, id: Id(2), level: 1 })));
 }
 
-/// A known bug: `journal/bugs/loss-offset-by-a-gain.md`.
 #[test]
-#[should_panic(expected = "a field that is written and never read is taken for lost")]
 fn nor_is_one_that_no_variant_reads() {
     assert!(can_change_trinkets(None), "a field that is written and never read is taken for lost");
 }
 
-/// A known bug: `journal/bugs/loss-offset-by-a-gain.md`.
 #[test]
-#[should_panic(expected = "a field is lost where another variant writes one of its name")]
 fn an_unknown_field_is_kept_though_another_variant_is_given_one_that_it_never_reads() {
     let gear = json!([{"is": "Cape", "id": 2000}, {"is": "Belt", "id": 1, "level": 1}, {"is": "Ring", "id": 2, "level": 9}]);
     LEAST.set(3);
@@ -470,11 +464,12 @@ fn an_unknown_field_is_kept_in_a_hash_map_beside_a_default() {
     assert!(is_frozen::<Hall>(guild(json!({"id": 9, "level": 1, "rank": 1})), |it| it.gear = None));
 }
 
+fn or_zero<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u8, D::Error> {
+    Ok(u8::deserialize(from).unwrap_or(0))
+}
+
 #[test]
 fn an_unknown_field_is_kept_though_the_variant_that_gains_one_falls_back_on_a_default() {
-    fn or_zero<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u8, D::Error> {
-        Ok(u8::deserialize(from).unwrap_or(0))
-    }
     parts! {
         #[serde(untagged)]
         enum Lenient { Ring { is: Ring, id: Id }, Belt { is: Belt, id: Id, #[serde(default, deserialize_with = "or_zero")] level: u8 } }
@@ -506,6 +501,145 @@ fn an_unknown_field_is_kept_though_the_variant_that_gains_one_falls_back_on_a_de
         ]
     });
     assert_eq!(outcomes, [[true; 2], [false; 2]]);
+}
+
+parts! {
+    /// Each but the ring has a level, and treats it in its own way.
+    #[serde(untagged)]
+    enum Loot {
+        Ring { is: Ring, id: Id },
+        Belt { is: Belt, id: Id, level: u16 },
+        Cape { is: Cape, id: Id, #[serde(default, deserialize_with = "or_zero")] level: u8 },
+        Charm { is: Charm, id: Id, #[serde(skip_deserializing)] level: u8 },
+    }
+    enum Charm { #[serde(alias = "Charm")] Amulet }
+    struct Hoard(#[serde(deserialize_with = "fails")] BTreeSet<Loot>);
+}
+
+heroes! {
+    struct Hoarder { gear: Option<Hoard> }
+    struct Hoards { gear: Vec<Hoard> }
+}
+
+/// The cape falls back on its default for a level that is too high for it, and for one that is the default.
+#[test]
+fn an_unknown_field_is_kept_though_a_third_variant_gains_one_and_would_ignore_the_seconds() {
+    LEAST.set(3);
+    let outcomes = [json!({"is": "Ring", "id": 2, "level": 9}), json!({"is": "Ring", "id": 2})].map(|ring| {
+        [300, 0].map(|level| {
+            let gear = json!([{"is": "Cape", "id": 2000}, {"is": "Belt", "id": 1, "level": level}, ring]);
+            is_frozen::<Hoarder>(gear, |it| it.gear = None)
+        })
+    });
+    assert_eq!(outcomes, [[true; 2], [false; 2]]);
+}
+
+#[test]
+fn an_unknown_field_is_kept_though_the_item_that_gains_one_would_ignore_any() {
+    parts! {
+        #[serde(untagged)]
+        enum Stored { Ring { is: Ring, id: Id }, Belt { is: Belt, id: Id, #[serde(default, deserialize_with = "or_zero")] level: u8 } }
+        #[serde(from = "Stored")] struct Worn(Gear);
+    }
+    impl From<Stored> for Worn {
+        fn from(stored: Stored) -> Worn {
+            Worn(match stored {
+                Stored::Ring { is, id } => Gear::Ring { is, id },
+                Stored::Belt { is, id: id @ Id(1000), .. } => Gear::Belt { is, id, level: 0 },
+                Stored::Belt { is, id, level } => Gear::Belt { is, id, level },
+            })
+        }
+    }
+    heroes! { struct Outfit { #[serde(deserialize_with = "fails")] gear: BTreeSet<Worn> } }
+    let gear = json!([{"is": "Belt", "id": 2000}, {"is": "Belt", "id": 1, "level": 1}, {"is": "Ring", "id": 2, "level": 9}]);
+    LEAST.set(3);
+    assert!(is_frozen::<Outfit>(gear, |it| it.gear.extend([Worn(spare())])));
+}
+
+#[test]
+fn an_unknown_field_is_kept_in_a_set_that_is_padded_or_emptied_when_it_is_read_in_part() {
+    fn padded<'de, D: serde::Deserializer<'de>>(from: D) -> Result<BTreeSet<Gear>, D::Error> {
+        let mut gear = BTreeSet::deserialize(from)?;
+        gear.extend((gear.len()..3).map(|id| Gear::Belt { is: Belt::Sash, id: Id(id as u16), level: 0 }));
+        Ok(gear)
+    }
+    fn emptied<'de, D: serde::Deserializer<'de>>(from: D) -> Result<BTreeSet<Gear>, D::Error> {
+        BTreeSet::deserialize(from).map(|it| if it.len() < 3 { BTreeSet::new() } else { it })
+    }
+    heroes! {
+        struct Padded { #[serde(deserialize_with = "padded")] gear: BTreeSet<Gear> }
+        struct Emptied { #[serde(deserialize_with = "emptied")] gear: BTreeSet<Gear> }
+    }
+    let outcomes = [json!({"is": "Ring", "id": 2, "level": 9}), json!({"is": "Ring", "id": 2})].map(|ring| {
+        let gear = json!([{"is": "Belt", "id": 2000}, {"is": "Belt", "id": 8, "level": 1}, ring]);
+        [
+            is_frozen::<Padded>(gear.clone(), |it| it.gear.extend([spare()])),
+            is_frozen::<Emptied>(gear, |it| it.gear.extend([spare()])),
+        ]
+    });
+    assert_eq!(outcomes, [[true; 2], [false; 2]]);
+}
+
+fn hoards() -> impl Strategy<Value = Vec<Vec<(usize, Option<u16>)>>> {
+    vec(vec((0..4usize, proptest::option::of(0..2u16)), 3..6), 1..3)
+}
+
+proptest! {
+    #[test]
+    fn no_level_is_lost_however_the_other_variants_treat_theirs(hoards in hoards()) {
+        let item = |(id, &(is, level)): (u16, &(usize, Option<u16>))| {
+            let mut item = json!({"is": (["Ring", "Belt", "Cape", "Charm"][is]), "id": id});
+            let level = level.or((is == 1).then_some(300));
+            item.as_object_mut().unwrap().extend(level.map(|it| ("level".into(), it.into())));
+            item
+        };
+        let gear = Json::from_iter(hoards.iter().map(|it| Json::from_iter(ids().zip(it).map(item))));
+        let has_loss = |hoard: &Vec<(usize, Option<u16>)>| hoard.iter().any(|it| it.0 == 0 && it.1.is_some());
+        LEAST.set(hoards.iter().map(Vec::len).min().unwrap());
+        assert!(!has_loss(&hoards[0]) || is_frozen::<Hoarder>(gear[0].clone(), |it| it.gear = None));
+        assert!(!hoards.iter().any(has_loss) || is_frozen::<Hoards>(gear, |it| it.gear.clear()));
+    }
+
+    #[test]
+    fn nor_are_such_sets_frozen_if_the_build_has_written_them_itself(hoards in hoards()) {
+        let item = |(id, &(is, level)): (u16, &(usize, Option<u16>))| match (is, Id(id), level.unwrap_or(0)) {
+            (0, id, _) => Loot::Ring { is: Ring::Band, id },
+            (1, id, level) => Loot::Belt { is: Belt::Sash, id, level },
+            (2, id, level) => Loot::Cape { is: Cape::Cloak, id, level: level as u8 },
+            (_, id, level) => Loot::Charm { is: Charm::Amulet, id, level: level as u8 },
+        };
+        let gear = Vec::from_iter(hoards.iter().map(|it| Hoard(ids().zip(it).map(item).collect())));
+        LEAST.set(hoards.iter().map(Vec::len).min().unwrap());
+        change::<Hoarder>(&mut written(Hoarder { gear: Some(gear[0].clone()) }).unwrap(), |it| it.gear = None).unwrap();
+        change::<Hoards>(&mut written(Hoards { gear }).unwrap(), |it| it.gear.clear()).unwrap();
+    }
+}
+
+/// A known bug: `journal/bugs/loss-offset-by-a-gain.md`.
+#[test]
+#[should_panic(expected = "a field that is written and never read is taken for lost")]
+fn nor_is_one_in_a_list_whose_item_has_another_converted_value() {
+    heroes! { struct Chests { gear: Vec<(Id, Hoard)> } }
+    let hoard = [
+        Loot::Ring { is: Ring::Band, id: Id(1) },
+        Loot::Belt { is: Belt::Sash, id: Id(2), level: 1 },
+        Loot::Charm { is: Charm::Amulet, id: Id(3), level: 0 },
+    ];
+    LEAST.set(3);
+    let world = &mut written(Chests { gear: vec![(Id(2000), Hoard(hoard.into()))] }).unwrap();
+    let outcome = change::<Chests>(world, |it| it.gear.clear());
+    assert!(outcome.is_ok(), "a field that is written and never read is taken for lost");
+}
+
+/// A known bug: `journal/bugs/comparison-runs-away.md`.
+#[test]
+#[should_panic(expected = "the whole is read again for each item")]
+fn a_set_that_is_counted_first_is_not_read_again_for_each_item_though_one_gains_a_field() {
+    let belts = (2..100).map(|id| json!({"is": "Belt", "id": id, "level": 1}));
+    let gear = Json::from_iter(belts.chain([json!({"is": "Belt", "id": 0}), json!({"is": "Ring", "id": 1})]));
+    LEAST.set(100);
+    read::<CountsFirst>(&mut world_with(json!({"gear": gear}))).unwrap();
+    assert!(DECODINGS.take() < 100 * 50, "the whole is read again for each item");
 }
 
 /// A known bug: `journal/bugs/narrowed-float.md`.
