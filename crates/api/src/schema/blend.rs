@@ -11,15 +11,29 @@ use rmpv::Value;
 use super::offsets::{digest, turn};
 use super::sifting::{Step, follow};
 
+/// Which of the two gives the items their places. A list may be read by those, so both must be tried.
+#[derive(Clone, Copy)]
+pub(super) enum Places {
+    Stored,
+    Understood,
+}
+
 /// For a `name` of the structs that `steps` lead to. `None` if some collection has gained or lost it, or cannot be
 /// matched with what has become of it.
-pub(super) fn blend(stored: &Value, understood: &Value, steps: &[Step], name: &str) -> Option<Value> {
-    Blender { name, may_have_moved: false }.blend(stored, understood, steps)
+pub(super) fn blend(
+    stored: &Value,
+    understood: &Value,
+    steps: &[Step],
+    name: &str,
+    places: Places,
+) -> Option<Value> {
+    Blender { name, places, may_have_moved: false }.blend(stored, understood, steps)
 }
 
 #[derive(Clone, Copy)]
 struct Blender<'a> {
     name: &'a str,
+    places: Places,
     /// The two are in items that were matched by their order. So they must agree in all that could decide on a variant.
     may_have_moved: bool,
 }
@@ -40,12 +54,12 @@ impl Blender<'_> {
         };
         match (stored, understood, step) {
             (Value::Array(had), Value::Array(has), Step::Item) if is_innermost => {
-                Some(Value::Array(exchange(had, has, |item| self.count(item, rest) > 0)))
+                Some(Value::Array(self.exchange(had, has, |item| self.count(item, rest) > 0)))
             }
             (Value::Map(had), Value::Map(has), Step::Key | Step::Value) if is_innermost => {
                 let has_name =
                     |it: &(_, _)| self.count(if step == Step::Key { &it.0 } else { &it.1 }, rest) > 0;
-                Some(Value::Map(exchange(had, has, has_name)))
+                Some(Value::Map(self.exchange(had, has, has_name)))
             }
             (Value::Array(had), Value::Array(has), _) if had.len() == has.len() => {
                 let is_on_the_way = |at| step == Step::Item || step == Step::OfTuple(at);
@@ -68,14 +82,18 @@ impl Blender<'_> {
         let fields = follow(whole, steps).into_iter().filter_map(Value::as_map).flatten();
         fields.filter(|(key, _)| key.as_str() == Some(self.name)).count()
     }
-}
 
-/// The stored items that have the name keep their places.
-fn exchange<T: Clone>(stored: &[T], understood: &[T], has_name: impl Fn(&T) -> bool) -> Vec<T> {
-    let mut others = understood.iter().filter(|it| !has_name(it));
-    let items =
-        Vec::from_iter(stored.iter().filter_map(|it| if has_name(it) { Some(it) } else { others.next() }));
-    items.into_iter().chain(others).cloned().collect()
+    fn exchange<T: Clone>(self, stored: &[T], understood: &[T], has_name: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut with = stored.iter().filter(|it| has_name(it));
+        let mut without = understood.iter().filter(|it| !has_name(it));
+        let pattern = match self.places {
+            Places::Stored => stored,
+            Places::Understood => understood,
+        };
+        let next = |it| if has_name(it) { with.next() } else { without.next() };
+        let items = Vec::from_iter(pattern.iter().filter_map(next));
+        items.into_iter().chain(without).cloned().collect()
+    }
 }
 
 fn summary(value: &Value) -> u64 {

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use rmpv::Value;
 
-use super::blend::blend;
+use super::blend::{Places, blend};
 use super::complaints::{Complaint, listen};
 use super::offsets::{digest, is_collection, is_plain, turn};
 use super::trials::Reread;
@@ -94,12 +94,23 @@ impl<'a> Sieve<'a> {
         survey.groups.iter().find_map(|group| {
             let steps = survey.steps_to(group.structs[0]);
             field.is_none_or(|field| steps.first() == Some(&Step::Field(turn(field)))).then_some(())?;
-            let loss = |mesh| group.loss(&self.read(survey, &group.structs, mesh)?, &steps);
+            let loss = |mesh| {
+                let loss = group.loss(&self.read(survey, &group.structs, mesh)?, &steps)?;
+                (loss.is_some() || !self.makes_up_items(survey, group, &steps, mesh)).then_some(loss)
+            };
             match loss(Mesh::Fine) {
                 Some(None) => None,
                 _ => loss(Mesh::Coarse).unwrap_or_else(|| self.ignored(survey, group, &steps)),
             }
         })
+    }
+
+    /// Whether there are structs in the group's place even if its collection is empty. Those that have come back may
+    /// then be the type's own.
+    fn makes_up_items(&self, survey: &Survey, group: &Group, steps: &[Step], mesh: Mesh) -> bool {
+        let collection = survey.around(group.structs[0]).find(|part| survey.parts[*part].is_collection);
+        let read = collection.and_then(|part| self.read(survey, &[part], mesh));
+        read.is_some_and(|read| follow(&read, steps).into_iter().any(Value::is_map))
     }
 
     /// For a type that cannot do without the other items: a name whose value makes no difference to it in some struct.
@@ -120,8 +131,11 @@ impl<'a> Sieve<'a> {
         if follow(self.noted, &steps[..innermost]).iter().any(|it| it.is_array() && !is_collection(it)) {
             return false;
         }
-        let read = blend(self.stored, self.understood, steps, name).and_then(|it| self.reread(&it));
-        self.is_as_before(read.and_then(|it| parse(&it).ok()))
+        [Places::Stored, Places::Understood].into_iter().all(|places| {
+            let read =
+                blend(self.stored, self.understood, steps, name, places).and_then(|it| self.reread(&it));
+            self.is_as_before(read.and_then(|it| parse(&it).ok()))
+        })
     }
 
     /// Whether the type makes the same of the whole with nonsense for these `values`.

@@ -1165,6 +1165,59 @@ fn a_map_inside_a_tagged_enum_may_drop_keys_on_purpose() {
     assert!(cast.is_ok(), "a build's own object is frozen");
 }
 
+/// Stands for a clock, or for a table that the game has loaded.
+#[test]
+fn a_conversion_may_let_keys_lapse_that_it_kept_when_they_were_written() {
+    thread_local! { static TODAY: Cell<u8> = const { Cell::new(1) }; }
+    fn unexpired<'de, D: serde::Deserializer<'de>>(from: D) -> Result<BTreeMap<String, u8>, D::Error> {
+        let spells = BTreeMap::<String, u8>::deserialize(from)?;
+        Ok(spells.into_iter().filter(|(_, last_day)| *last_day >= TODAY.get()).collect())
+    }
+    heroes! {
+        struct Bag { gold: u8, #[serde(deserialize_with = "unexpired")] spells: BTreeMap<String, u8> }
+    }
+    let mut world = written(Bag { gold: 0, spells: [("haste".into(), 1)].into() });
+    world.objects.insert("hero".into(), Value::new(bytes(&world)));
+    TODAY.set(2);
+    change::<Bag>(&mut world, |bag| bag.gold += 1).unwrap();
+    assert_eq!(stored(&world), json!({"gold": 1, "spells": {}}));
+}
+
+#[test]
+fn a_field_may_be_added_to_json_in_a_string() {
+    fn parse<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Blade, D::Error> {
+        serde_json::from_str(&String::deserialize(from)?).map_err(serde::de::Error::custom)
+    }
+    fn print<S: serde::Serializer>(sword: &Blade, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(&json!(sword))
+    }
+    parts! { struct Blade { edge: u8, #[serde(default)] level: u8 } }
+    heroes! {
+        struct Old { gold: u8, sword: String }
+        struct New { gold: u8, #[serde(deserialize_with = "parse", serialize_with = "print")] sword: Blade }
+    }
+    let mut world = written(Old { gold: 0, sword: r#"{"edge":1}"#.into() });
+    change::<New>(&mut world, |bag| bag.gold += 1).unwrap();
+    assert_eq!(stored(&world), json!({"gold": 1, "sword": r#"{"edge":1,"level":0}"#}));
+}
+
+#[test]
+fn a_string_may_become_an_enum_whose_alias_is_read_by_hand() {
+    parts! { #[serde(from = "String")] enum Metal { Gold, Tin } }
+    impl From<String> for Metal {
+        fn from(name: String) -> Metal {
+            if matches!(&*name, "Gold" | "Orichalcum") { Metal::Gold } else { Metal::Tin }
+        }
+    }
+    heroes! {
+        struct Old { gold: u8, of: String }
+        struct New { gold: u8, of: Metal }
+    }
+    let mut world = written(Old { gold: 0, of: "Orichalcum".into() });
+    change::<New>(&mut world, |bag| bag.gold += 1).unwrap();
+    assert_eq!(stored(&world), json!({"gold": 1, "of": "Gold"}));
+}
+
 #[test]
 fn what_a_conversion_has_set_aside_is_paid_out_once() {
     heroes! {

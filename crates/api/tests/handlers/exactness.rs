@@ -580,6 +580,46 @@ fn an_unknown_field_is_kept_in_a_set_that_is_padded_or_emptied_when_it_is_read_i
     assert_eq!(outcomes, [[true; 2], [false; 2]]);
 }
 
+#[test]
+fn so_it_is_in_one_that_falls_back_on_a_default_of_one_item() {
+    fn or_belt<'de, D: serde::Deserializer<'de>>(from: D) -> Result<BTreeSet<Gear>, D::Error> {
+        Ok(fails(from).unwrap_or_else(|_| [Gear::Belt { is: Belt::Sash, id: Id(1000), level: 0 }].into()))
+    }
+    heroes! { struct Outfit { #[serde(deserialize_with = "or_belt")] gear: BTreeSet<Gear> } }
+    LEAST.set(2);
+    let outcomes = [json!({"is": "Ring", "id": 2, "level": 9}), json!({"is": "Ring", "id": 2})].map(|ring| {
+        is_frozen::<Outfit>(json!([{"is": "Belt", "id": 2000}, ring]), |it| it.gear.extend([spare()]))
+    });
+    assert_eq!(outcomes, [true, false]);
+}
+
+/// Whether the second item's level is kept, in a list that is read as a pair. Only the first has a field for it.
+fn pair_keeps(level: u8) -> bool {
+    parts! {
+        #[serde(untagged)] enum Blade { Keen(Keen), Dull(Dull) }
+        #[serde(from = "(Keen, Dull)")] struct Blades(Vec<Blade>);
+    }
+    impl From<(Keen, Dull)> for Blades {
+        fn from((keen, dull): (Keen, Dull)) -> Blades {
+            Blades(vec![Blade::Keen(keen), Blade::Dull(dull)])
+        }
+    }
+    heroes! { struct Armed { gear: Blades } }
+    is_frozen::<Armed>(json!([{"id": 1}, {"id": 1, "level": level}]), |it| it.gear.0.reverse())
+}
+
+#[test]
+fn an_unknown_field_is_kept_in_a_list_that_is_read_as_a_tuple() {
+    assert!(pair_keeps(9));
+}
+
+/// A known bug: `journal/bugs/loss-offset-by-a-gain.md`.
+#[test]
+#[should_panic(expected = "a list that is read as a tuple is taken for a set in another order")]
+fn so_it_is_if_its_item_is_just_what_another_comes_back_as() {
+    assert!(pair_keeps(0), "a list that is read as a tuple is taken for a set in another order");
+}
+
 fn hoards() -> impl Strategy<Value = Vec<Vec<(usize, Option<u16>)>>> {
     vec(vec((0..4usize, proptest::option::of(0..2u16)), 3..6), 1..3)
 }
