@@ -26,10 +26,10 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
 | [converted-by-hand](bugs/converted-by-hand.md) | `an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map`, `an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string`, `an_unknown_key_is_kept_though_the_map_that_it_is_in_changes`, `a_map_inside_a_tagged_enum_may_drop_keys_on_purpose` |
-| [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `an_unknown_field_is_kept_though_another_variant_is_given_one_that_it_never_reads`, `nor_is_one_that_no_variant_reads` |
+| [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `so_it_is_if_its_item_is_just_what_another_comes_back_as`, `nor_is_one_in_a_list_whose_item_has_another_converted_value` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
 | [narrowed-float](bugs/narrowed-float.md#what-is-left) | `an_integer_that_the_game_caps_is_read_beside_a_new_float_of_just_its_rounding` |
-| [comparison-runs-away](bugs/comparison-runs-away.md) | `a_widened_float_in_a_tagged_enum_takes_no_careful_pass`, `nor_is_one_of_those_in_which_an_item_is_stored_without_a_field` |
+| [comparison-runs-away](bugs/comparison-runs-away.md) | `a_widened_float_in_a_tagged_enum_takes_no_careful_pass`, `a_set_that_is_counted_first_is_not_read_again_for_each_item_though_one_gains_a_field` |
 
 **Suspected, and not staged.** Each is from reading, and the page that is named says more.
 

@@ -33,8 +33,8 @@ The rest still takes 0.4 to 1 ms a KB in a debug build, so an object of some hun
 - one that has a tagged, untagged or flattened part, and both gains a field and has a set that comes back in another order;
 - one that has such a part, and whose values change as they are read, as when an `f32` has been widened. That took 1.1 ms a KB.
 
-**One shape takes the square of its size,** so some hundreds of items are enough. It came with [the cure for a lost field](loss-offset-by-a-gain.md#attempts-to-break-it). A collection refuses to be read in part, a value in it changes as it is read, and an item is stored without a field that it would read.
-And either the game's visitor counts the items before it reads any, or two such collections share a tuple. `nor_is_one_of_those_in_which_an_item_is_stored_without_a_field`, in `exactness.rs`, is expected to fail.
+**One shape takes the square of its size,** so some hundreds of items are enough. It came with [the cure for a lost field](loss-offset-by-a-gain.md#attempts-to-break-it). A collection refuses to be read in part, a value in it changes as it is read, and [no blend](loss-offset-by-a-gain.md#fix) clears it, as when an item gains a field that others have.
+And either the game's visitor counts the items before it reads any, or two such collections share a tuple. `a_set_that_is_counted_first_is_not_read_again_for_each_item_though_one_gains_a_field`, in `exactness.rs`, is expected to fail.
 
 ## What it cost
 

@@ -1,6 +1,6 @@
 # `converted-by-hand`: what a game's own conversion ignores is lost
 
-**Open.** [Each cure has a worse fault](#why-it-stays). One was merged, paid gold twice, and was undone.
+**Open.** [Each cure has a worse fault](#why-it-stays). One was merged, paid gold twice, and was undone. A mark from the writer [was built too](#a-mark-from-the-writer-was-built-and-failed).
 
 ## How it showed
 
@@ -44,8 +44,39 @@ To make gold without end in a game that never changed its types is worse than a 
 **For what is stored without a mark, no cure is possible.** Take one type, which reads a map and keeps only `might`, and the bytes `{"might": 1, "poison": 0}`. If a newer build wrote them, the key must be kept or the write refused.
 If this build wrote them, to let the poison lapse or to pay it out, the write must go through and drop the key. The reader has the same type and the same bytes both times.
 
-A mark could tell the two apart in what is written from now on: the writer would say that its own conversion drops nothing, and a reader that then drops something would refuse. **That was not built.** It changes the encoding of every object that has a map or a string,
-adds an encoding to each of their reads, and helps no object that is stored already. A string that a newer build has only tidied would be frozen by it.
+## A mark from the writer was built, and failed
+
+A mark might tell the two apart in what is written from now on. It was built in about 55 lines, for objects and for the values in collections.
+
+The reader noted each string that the type took as a string, key or value. A value *dropped* something if one of those was not written again, with its bytes in any order, since JSON may come from a `HashMap`.
+A writer whose own value dropped nothing put three bytes after it. A reader that found them, and dropped something, refused every change as `outdated`. It put nothing back, so nothing could be paid twice.
+
+It passed the 222 tests that `crates/api/tests/handlers` had, and was then tried on these. Wrong outcomes are in bold. Those of today are from the tests below, or else from reading.
+
+| the writer | the reader | today | with the mark |
+|---|---|---|---|
+| stores `luck` beside `might` | picks `might`, and changes that or another field | **lost** | refused |
+| adds a field to JSON in a string | does not know it | **lost** | refused |
+| has renamed `might` | falls back on zero | **misread, and stored** | **misread**, and not stored |
+| adds that field inside a tagged enum | does not know it | **lost** | **lost** |
+| stores `luck`, and lets a key lapse in another field | picks `might` | **lost** | **lost** |
+| has an enum for its keys | reads one through an alias | written | written |
+| drops each spell after its last day | *the same build*, a day later | written | **frozen** |
+| an older build, with JSON in a string | a newer one, which adds a field to it | written | **frozen** |
+| an older build, with a string | a newer one, which reads an old name by hand | written | **frozen** |
+| an older build, with a plain map | a newer one, which lets zeros lapse | written | **frozen** |
+
+**It is worse than the bug.** Frozen means that the whole object takes no change until the game is given a new version of it, and no later build is on its way to end that.
+
+- The mark says that the conversion dropped nothing *when the value was written*. One that looks at a clock, or at a table of the items that still exist, may drop something later. The reader then has the same marked bytes from itself as from a newer build.
+- It does not say which build is the newer. So a change of a conversion stops the build that has come to stay, for every object that it touches. Today such a change harms only those that an older build writes after a newer one.
+
+Marks for each field, and a look inside tagged enums, might have mended the two losses, but neither of these. By argument, to name the build in the mark would spare only that build: the next release, with the same conversion, would be frozen instead.
+The mark would have to say which of two conversions is the later. Only the game knows that, and an object's version is how it says so.
+
+From reading only: it adds an encoding to each read and write of every object that has a string. The console and `get` would show marked objects as raw bytes, so it needs a new `FORMAT`. And it does nothing for what is stored already.
+
+None of it was kept, and we know of nothing else to try.
 
 ## Tests
 
@@ -58,3 +89,5 @@ In `crates/api/tests/handlers/changing_types.rs`. These are expected to fail:
 
 `what_a_conversion_has_set_aside_is_paid_out_once` and `a_retired_field_that_is_read_but_not_written_is_paid_out_once` failed with the fix that was undone, and pass without it.
 They and `what_a_conversion_has_moved_or_an_alias_has_renamed_is_not_kept` guard against keeping too much. Two tests of what only that fix did went with it.
+
+The mark failed `a_conversion_may_let_keys_lapse_that_it_kept_when_they_were_written`, `a_field_may_be_added_to_json_in_a_string` and `a_string_may_become_an_enum_whose_alias_is_read_by_hand`. They pass without it, and guard against freezing too much.

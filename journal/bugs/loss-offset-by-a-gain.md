@@ -18,15 +18,21 @@ Where that leaves a doubt, as when a value was converted, the type is asked (`sc
 If it cannot read a group alone, it is given the whole with nonsense under one of the group's names, and must mind that.
 
 One struct that minds could hide another that does not. So each is also given alone, with and without the nonsense. That read fails, but only after the item has been read, so the type's complaints show which items are read alike.
-Each such class then gets the nonsense in the whole. A name is lost if more structs ignore it than do in what the type itself writes.
-All that is spared if the structs that are stored without the name ignore both nonsense under it and a value that the type is known to read, since none of them can then have gained it. The type must also have written as many structs there as are stored.
+Each such class then gets the nonsense in the whole. A name that any struct ignores is taken for lost.
+The same goes for a collection that comes back with more or fewer items when it is read in part, or has items even when it is given none.
+
+Only a *blend* clears such a name (`schema/blend.rs`). The items that are stored without it make way for those that the type has written without it, and the type must make the same of that as of what is stored.
+Those items have nothing more to gain, so every name that comes back is one that was stored. That holds however a variant treats its field. The blend is tried in the stored order and in the written one.
+There is none if the collection has gained the name, is a tuple in another variant, or is in an item of a list whose other parts differ from what came back in its place. Then the doubt stays, and the field is frozen.
 
 ## What it cost
 
 Six more walks over such a part, only when it differs from what the type writes. A type that converts its maps into another shape may have a field frozen that has lost nothing.
 
-A collection that cannot be read in part takes two small reads for each item, and each of its fields that only some variants have, if some item is stored without a field that it would read. To change 500 such items took 25 to 34 ms in a debug build, against 11 to 14, in two runs each.
-If the game's own visitor then counts the items before it reads any, or two such collections share a tuple, the whole is read for each item. With hundreds of them that may be [a runaway](comparison-runs-away.md), even for a build's own object if a value in it changes as it is read.
+One more small read for each group. A collection that cannot be read in part is read twice more for each field that only some variants have. If that does not clear it, it takes two small reads for each item. To change 500 such items took 25 to 34 ms in a debug build, against 11 to 14, before there were blends.
+If the game's own visitor then counts the items before it reads any, or two such collections share a tuple, the whole is read for each item. With hundreds of them that may be [a runaway](comparison-runs-away.md).
+
+Some collections are now [frozen that have lost nothing](#what-is-left), and could be changed before. No encoding changed.
 
 ## Tests
 
@@ -97,16 +103,30 @@ The first form of that shortcut lost a field: `an_unknown_field_is_kept_though_a
 
 **So did its second form,** which somebody else broke. A belt that falls back on its default ignores nonsense, and so seemed unable to gain a level. That takes a field that swallows errors, or an older form of the variant behind `#[serde(from)]`.
 It is now also given a level that the type is known to read. To find one takes a read for each halving of the group, so seven for 100 items. `an_unknown_field_is_kept_though_the_variant_that_gains_one_falls_back_on_a_default` failed with the shortcut, in both shapes, and passes without it too.
-By reading, the level is still lost if a third variant gains it, and falls back on its default for that value too. Nobody else has tried to break this form.
+
+**An eighth attempt broke that form (`65ebcb87`),** by somebody who had not written it. The level was lost in each of these, whose tests failed before:
+
+- A third variant gains it, and falls back on its default for the value that was tried: one that is too large for it, or is the default. `an_unknown_field_is_kept_though_a_third_variant_gains_one_and_would_ignore_the_seconds`
+- With two variants, the belt that gains it is one whose level the game resets. `an_unknown_field_is_kept_though_the_item_that_gains_one_would_ignore_any`
+- The set does not fail when it is read in part, but pads itself, comes back empty, or falls back on a default of one item. That did not depend on the shortcut.
+  `an_unknown_field_is_kept_in_a_set_that_is_padded_or_emptied_when_it_is_read_in_part`, `so_it_is_in_one_that_falls_back_on_a_default_of_one_item`
+
+No value that is put to an item shows that it cannot gain a field. So the shortcut went, and so did the allowance for what the type's own output ignores. The type is now refused in doubt, and the blend came in.
+To refuse in doubt had been built before, and was left out because it froze the set of `a_field_that_one_variant_reads_and_another_only_writes_is_not_taken_for_lost`. The blend clears that one.
+
+Three expected failures now pass: `an_unknown_field_is_kept_though_another_variant_is_given_one_that_it_never_reads`, `nor_is_one_that_no_variant_reads` and `nor_is_one_of_those_in_which_an_item_is_stored_without_a_field`.
+Two new property tests failed before, within 20 cases: `no_level_is_lost_however_the_other_variants_treat_theirs` and `nor_are_such_sets_frozen_if_the_build_has_written_them_itself`. They and the two older ones passed 10,000 cases each.
+
+The blend as first built lost a level twice, where items are read by their places: in a tuple that another variant has as a set, and in `an_unknown_field_is_kept_in_a_list_that_is_read_as_a_tuple`. Only its author has tried to break it.
 
 ## What is left
 
-Both shapes take a collection that cannot be read in part, a converted value, and a field that is written but not read, as with `skip_deserializing`. A field that swallows errors should do the same, by reading.
-Nonsense under such a field is ignored just as under an unknown one, and we cannot follow an item through the set to see which it was.
+Both tests are in `exactness.rs`, and are expected to fail.
 
-- If the struct that is given a level never reads it, the type's own output has as many ignored levels as what is stored, and the ring's is lost. A new version of the object avoids it.
-  `an_unknown_field_is_kept_though_another_variant_is_given_one_that_it_never_reads` is expected to fail.
-- If no struct of a group reads the field, a build's own collection is frozen. Nothing is lost. `nor_is_one_that_no_variant_reads` is expected to fail, and failed before the last fix too.
+**A loss.** The game's own function reads a list by its places, as a tuple, and writes it as a collection. One item is stored with a level that it does not know, and is *exactly* what another comes back as, once that has been given its default level.
+That is just what a set in another order looks like, so the first glance passes it. It did before the blend too: `so_it_is_if_its_item_is_just_what_another_comes_back_as`.
+No cure was built. The reader is not told that a list is read by its places if that happens inside a tagged enum, or in the game's own visitor. To doubt every such list would have each `HashSet` of variants compared name by name, which [ran away](comparison-runs-away.md).
+Write the list as a tuple too, or give the object a new version.
 
-**To freeze whenever any struct ignores the name was built,** and kept that level. But it froze for good a build's own set that could be changed before, and so was left out:
-`a_field_that_one_variant_reads_and_another_only_writes_is_not_taken_for_lost` failed with it.
+**A false refusal.** It takes a collection that cannot be read in part, a converted value, and an item that ignores its field: one that is written but not read, or that swallows errors and holds its default. If there is [no blend](#fix), the collection is frozen. Nothing is lost, and a new version frees it.
+That can be a build's own object: `nor_is_one_in_a_list_whose_item_has_another_converted_value`. **Its case could be changed before the blend.** The cure was kept, since a lost field is worse, and the same set outside a list is no longer frozen.
