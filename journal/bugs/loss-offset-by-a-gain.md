@@ -125,7 +125,9 @@ Both tests are in `exactness.rs`, and are expected to fail.
 
 **A loss.** The game's own function reads a list by its places, as a tuple, and writes it as a collection. One item is stored with a level that it does not know, and is *exactly* what another comes back as, once that has been given its default level.
 That is just what a set in another order looks like, so the first glance passes it. It did before the blend too: `so_it_is_if_its_item_is_just_what_another_comes_back_as`.
-No cure was built. The reader is not told that a list is read by its places if that happens inside a tagged enum, or in the game's own visitor. To doubt every such list would have each `HashSet` of variants compared name by name, which [ran away](comparison-runs-away.md).
+**To doubt every list whose items have changed places was built,** with no blend for a name that a whole group ignores. That kept the level. But it froze a build's own sets again, so that `nor_is_one_that_no_variant_reads` and the property test of such sets failed.
+And each `HashSet` of variants was compared name by name, which has [run away](comparison-runs-away.md) before: `small_hash_sets_of_different_variants_take_no_careful_pass` failed. So it was left out.
+The reader cannot pick out the lists to doubt: it is not told that one is read by its places, if that happens inside a tagged enum or in the game's own visitor.
 Write the list as a tuple too, or give the object a new version.
 
 **A false refusal.** It takes a collection that cannot be read in part, a converted value, and an item that ignores its field: one that is written but not read, or that swallows errors and holds its default. If there is [no blend](#fix), the collection is frozen. Nothing is lost, and a new version frees it.
