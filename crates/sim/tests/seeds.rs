@@ -140,6 +140,12 @@ fn the_first_seeds_with_a_death_beside_a_reboot_pass() {
     assert!(coverage.times("sim_deaths_beside_a_reboot") >= 10);
 }
 
+/// See journal/bugs/found-comes-late.md and journal/bugs/late-hello-ends-a-stand-in.md.
+#[test]
+fn seeds_in_which_packets_of_a_muster_with_a_stand_in_came_late_pass() {
+    all_pass([791_806_054_110, 791_717_701_612, 791_068_996_814, 791_932_808_461].into_iter());
+}
+
 #[test]
 fn the_first_seeds_with_refusals_pass() {
     // Alone, with talk and with watchers.

@@ -2,8 +2,11 @@
 //!
 //! See journal/bugs/found-comes-late.md and journal/bugs/late-hello-ends-a-stand-in.md.
 
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use unzoned_cell::{NodeId, Role};
-use unzoned_sim::{Cut, Fault, MS, SECOND};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup};
 
 use crate::one_death::{N1, N2, N3, all, must_go_on, status};
 use crate::restarts::await_strike;
@@ -117,4 +120,59 @@ fn a_replica_that_has_joined_otherwise_ignores_a_late_founding() {
         assert_ne!(status(stage, N2, A).unwrap().role, Role::Recovering);
         stage.apply(Fault::Start(N3));
     });
+}
+
+/// Only n1 took up the first muster's term, and its disk forgets that. n3 has heard of that muster's membership.
+///
+/// See journal/bugs/two-musters-one-term.md.
+#[test]
+fn a_voter_that_has_heard_of_a_forgotten_muster_takes_up_the_next() {
+    play(3, 3, |stage| {
+        stage.apply(Fault::BackUp(N1));
+        stage.cut(Cut { holds: false, ..only("Found", N1, N2) });
+        stage.cut(Cut { holds: false, ..only("Raft", N1, N3) });
+        stand_in_for_n3(stage, N1);
+        let term = status(stage, N2, A).unwrap().term;
+        stage.until("a muster", |world| status(world, N1, A).is_some_and(|it| it.term > term));
+        stage.apply(Fault::Start(N3));
+        stage.run_for(SECOND);
+        all(stage, [Fault::Damage(N1, Damage::OldCopy), Fault::Start(N1)]);
+        stage.run_for(100 * MS);
+        stage.heal_all();
+        must_go_on(stage, A, N1);
+        assert_ne!(status(stage, N3, A).unwrap().role, Role::Recovering);
+    });
+}
+
+/// n3 returns at times, links are cut, and one disk may go back. The word arrives at some point among all that.
+#[test]
+fn a_late_founding_loses_no_commit_among_other_faults() {
+    for seed in 0..20 {
+        let (dice, nodes) = (&mut SmallRng::seed_from_u64(seed), [N1, N2, N3]);
+        let stage = &mut Stage::new(Setup::quiet(seed, 3, 3));
+        let (x, harmed) = (&stage.list_in(A, "x"), *nodes.choose(dice).unwrap());
+        let found = hold_found(stage, if dice.random() { N1 } else { N2 });
+        stage.apply(Fault::BackUp(harmed));
+        stage.run_for(dice.random_range(2 * SECOND..5 * SECOND));
+        let arrives_in = dice.random_range(0..6);
+        for step in 0..10 {
+            all(stage, (step == arrives_in).then_some(Fault::Heal(found)));
+            let [node, other] = [(); 2].map(|()| *nodes.choose(dice).unwrap());
+            match dice.random_range(0..8) {
+                0 | 1 => stage.apply(Fault::Start(N3)),
+                2 => all(stage, [Fault::Crash(node), Fault::Start(node)]),
+                3 => all(stage, [Fault::Damage(harmed, Damage::OldCopy), Fault::Start(harmed)]),
+                4 => _ = stage.cut(Cut { holds: dice.random(), ..Cut::one_way(&[node], &[other]) }),
+                5 => _ = stage.cut(Cut::between(&[node], &[ETCD])),
+                _ => (found + 1..found + 10).for_each(|cut| stage.apply(Fault::Heal(cut))),
+            }
+            let player = stage.add_player(Some(other));
+            stage.send(player, &[x], &[x], None);
+            stage.run_for(dice.random_range(0..2 * SECOND));
+        }
+        stage.heal_all();
+        stage.apply(Fault::Start(N3));
+        stage.run_for(5 * SECOND);
+        stage.finish();
+    }
 }
