@@ -50,14 +50,8 @@ then need etcd to be counted again. That trades a rare stop for a commoner one, 
 The cell also still waits if the third node has restarted, been paused for five seconds or lost touch with etcd since the cell last had a leader: a folder that has gone back, or a restored etcd, looks the same.
 The same goes for a newcomer that has a vote. And it waits if the stand-in reboots a second time before it has caught up, or if etcd has lost its data. With an even number of replicas the old voter cannot be removed first, so a stand-in does not count while it catches up.
 
-Seed 791079584967, at 848d000, found one more way, which has no fix and no test of its own. A muster had done without the dead node, and cuts then kept the two others from electing a leader for nine seconds. The stand-in called a second muster,
-for an identity that the other no longer had. That ended its own, and the cell waited for the dead node. Nothing was lost.
-
-Seed 791735125019, at 637fa11, is much the same. A muster had done without the dead node, and a cut held back its `Found` from the stand-in for 4.7 s. After three seconds the stand-in gave up the identity that the muster had made a voter.
-It could then not vouch for that voter, so no second muster could do without the dead node. Seed 791536277323, at 517444c, is the same in every step.
-So is seed 791806054110, at 78f1028: n1 founded all six cells without the dead n3 by 7.33 s, and a cut held back its `Found` from n2 until 11.18 s.
-So is seed 791717701612, at 62336cb6: n2 founded all six cells without the dead n1 at 6.6 s, and a cut held its `Found` back from n3, which had an empty disk, until 33.5 s.
-So is seed 791068996814, at d951118b: n1 founded all three cells without the dead n2 by 6.76 s, and a cut kept its `Found` from n3 until 13.42 s.
+Seeds found two more ways, in which a muster had done without the dead node, and the stand-in then gave up the vote that it had got. Both are cured: [found-comes-late](found-comes-late.md) and [late-hello-ends-a-stand-in](late-hello-ends-a-stand-in.md).
+The cell still waits if a restart cuts such a muster short. With five replicas it may also wait if a second muster is joined by some and refused by others.
 
 ## What it cost
 

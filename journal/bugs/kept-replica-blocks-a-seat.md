@@ -10,6 +10,8 @@ The cell then lost its majority, was recovered without that replica, and gave it
 Random runs find it too, as `no progress: cell 0 should be on …`. In seed 107389972605, node 1 led until 0.2 s after its successor's election, lost its seat, and kept its data when it was dismissed.
 `recover` later went on from node 4 alone, and node 1 got a seat, which stayed vacant. So it went for node 5 in seed 314258989859, which was paused as a leader until it had lost its seat.
 Neither trace shows whether the last entry had committed.
+In seed 8272611444, node 4 lost its seat while it was down, and returned with an old copy of its disk. That log ended at entry 43, and the leader's nearest mark was that of entry 1, so nothing could be compared.
+`recover` later went on from node 5, and node 4 got a seat.
 Seed 7363673361 ended likewise, but its replica was kept for [a reason that is cured](marks-dropped-after-a-restart.md).
 
 ## Cause
