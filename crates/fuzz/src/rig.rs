@@ -212,6 +212,7 @@ impl Disk {
                 (self.objects, *checkpoint) = (std::mem::take(&mut self.staged), Some(installed));
                 DiskReply::Installed
             }
+            DiskRequest::Preserve { .. } => DiskReply::Preserved,
         })
     }
 }

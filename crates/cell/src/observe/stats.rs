@@ -192,6 +192,8 @@ pub enum Event {
     SnapshotsStarted,
     /// A replica caught up from a snapshot.
     SnapshotsInstalled,
+    /// A replica copied its data to `store/preserved/` before it gave it up, since it may have commits that its cell lacks.
+    ReplicasPreserved,
 }
 
 impl From<Event> for usize {

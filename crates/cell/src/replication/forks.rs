@@ -13,7 +13,8 @@
 //! [knows](Group::known_commit) that its own has committed.
 //!
 //! Not every fork is seen. So a replica that is dismissed is erased only if it has been shown that the cell has committed
-//! its whole log. Otherwise it stops, and its data stays.
+//! its whole log. Otherwise it stops, and its data stays. And unless a snapshot shows that the cell has all that this replica
+//! knows to have committed, the old data is *preserved*: copied to where only an operator deletes it.
 
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
@@ -105,6 +106,29 @@ impl Group {
     /// The commit of another branch that keeps this replica from taking a snapshot, if there is one.
     pub(super) fn stranded_by(&self) -> Option<Mark> {
         self.log().state.stranded.filter(|it| it.last == self.marks.last()).map(|it| it.theirs)
+    }
+
+    /// Whether a log with this mark has all that this one knows to have committed, in whatever era.
+    pub(super) fn has_its_commits_in(&self) -> impl Fn(Mark) -> bool {
+        let known = self.commit_in_log();
+        move |mark| mark.at.index >= known && self.marks.at(mark.at.index) == Some(mark)
+    }
+
+    pub(super) fn take_snapshot(&mut self, now: Time, offer: eraftpb::Message) {
+        let is_harmless = self.commit_in_log() == 0
+            || Marks::in_snapshot(offer.get_snapshot()).any(self.has_its_commits_in());
+        let last = self.marks.last();
+        self.step(now, offer);
+        if self.has_snapshot_to_take() && !is_harmless {
+            self.preserve(last);
+        }
+    }
+
+    /// The copy is named after the log's `last` mark, so a crash does not lead to a second one.
+    pub(super) fn preserve(&mut self, last: Mark) {
+        // A truncation has no answer. It is done when the write that follows it is.
+        self.save_state();
+        self.writer.preserve(format!("term-{}-entry-{}-{:016x}", last.at.term, last.at.index, last.digest));
     }
 }
 

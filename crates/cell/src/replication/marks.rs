@@ -189,8 +189,13 @@ impl Marks {
 
     /// The last entry of a snapshot's past that is known to differ from this log's.
     pub fn fork_in(&self, snapshot: &Snapshot, undoes_commit: impl Fn(&Mark) -> bool) -> Option<Mark> {
-        let (checkpoint, _) = decode_snapshot(&snapshot.data).ok()?;
-        Mark::saved_in(&checkpoint).0.into_iter().rfind(|mark| self.contradicts(*mark) || undoes_commit(mark))
+        Marks::in_snapshot(snapshot).rfind(|mark| self.contradicts(*mark) || undoes_commit(mark))
+    }
+
+    /// Those of its past that it brings along.
+    pub fn in_snapshot(snapshot: &Snapshot) -> impl DoubleEndedIterator<Item = Mark> {
+        let decoded = decode_snapshot(&snapshot.data).ok();
+        decoded.into_iter().flat_map(|(checkpoint, _)| Mark::saved_in(&checkpoint).0)
     }
 
     /// Who led that term, if the snapshot says.

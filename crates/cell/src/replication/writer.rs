@@ -24,6 +24,7 @@ pub(crate) struct Writer {
 enum Write {
     Append(Append),
     Install(Checkpoint),
+    Preserve(String),
 }
 
 /// What may happen once a write is on disk.
@@ -32,7 +33,7 @@ pub(crate) struct Synced {
     /// The last of Raft's readies that is now durable.
     pub ready: Option<u64>,
     pub messages: Vec<(NodeId, Message)>,
-    /// The write held a state or a snapshot.
+    /// The write held a state or a snapshot, or made a copy.
     unsettling: bool,
 }
 
@@ -60,6 +61,11 @@ impl Writer {
     pub fn install(&mut self, checkpoint: Checkpoint) {
         self.queued.push_back((Write::Install(checkpoint), Synced { unsettling: true, ..Synced::default() }));
         self.reset_log();
+    }
+
+    /// The copy has all that was queued before, and nothing that is queued later.
+    pub fn preserve(&mut self, name: String) {
+        self.queued.push_back((Write::Preserve(name), Synced { unsettling: true, ..Synced::default() }));
     }
 
     /// What waits for everything written so far.
@@ -93,6 +99,7 @@ impl Writer {
         Some(match write {
             Write::Append(append) => DiskRequest::Append(append),
             Write::Install(checkpoint) => DiskRequest::Install(checkpoint),
+            Write::Preserve(name) => DiskRequest::Preserve { name },
         })
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Requests of different kinds may be served in any order and at the same time, except that `Append` and
 //! `Truncate` keep their order. A replica has at most one `Append` outstanding, and at most one of
-//! `Checkpoint`, `Stage` and `Install`. There is no error reply: a node whose disk fails stops.
+//! `Checkpoint`, `Stage`, `Install` and `Preserve`. There is no error reply: a node whose disk fails stops.
 
 use std::ops::Range;
 
@@ -38,6 +38,9 @@ pub enum DiskRequest {
     /// Atomically and durably replace all objects by the staged ones, and the checkpoint by this one.
     /// Answered by `Installed`.
     Install(Checkpoint),
+    /// Durably copy the log, the state, the checkpoint and the objects to where only an operator deletes them, unless the cell
+    /// has a copy of this name. No write of any kind is outstanding meanwhile. Answered by `Preserved`.
+    Preserve { name: String },
     /// Drop this, on a thread that no task is waiting for. Has no answer.
     Free(Garbage),
 }
@@ -82,6 +85,7 @@ pub enum DiskReply {
     },
     Staged,
     Installed,
+    Preserved,
 }
 
 #[derive(Debug, Default)]
