@@ -7,6 +7,7 @@
 //! identity, identity.copy    whose folder this is
 //! data/log/, data/objects/   the two engines
 //! damaged/                   the last `data/` that failed its checks, and any before it that may be the only copy
+//! preserved/                 copies of replicas that may have had commits which their cells lack, each a store of its own
 //! ```
 //!
 //! **A store comes back as it once was, or empty, and never as a mixture.** Both are safe for a replica.
@@ -29,6 +30,7 @@ mod identity;
 mod lineage;
 mod log;
 mod objects;
+mod preserved;
 mod progress;
 mod record;
 mod scrub;

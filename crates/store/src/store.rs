@@ -16,7 +16,7 @@ use crate::disk::Tenant;
 use crate::engines::Engines;
 use crate::folder::Folder;
 use crate::workers::{self, Queues, Thread};
-use crate::{DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError};
+use crate::{DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError, preserved};
 
 /// Where a store is, and how much it may use. The sizes are for all of its cells together.
 #[derive(Clone, Debug)]
@@ -98,10 +98,20 @@ impl Store {
         options: Options,
         on_fault: impl Fn(Fault) + Send + Sync + 'static,
     ) -> Result<Store, OpenError> {
+        let store = Store::open_quietly(options, on_fault)?;
+        store.engines.verdict.log();
+        Ok(store)
+    }
+
+    /// Says nothing of its lineage.
+    pub(crate) fn open_quietly(
+        options: Options,
+        on_fault: impl Fn(Fault) + Send + Sync + 'static,
+    ) -> Result<Store, OpenError> {
         let folder = Arc::new(Folder::claim(&options.dir, &options.identity)?);
+        preserved::take_stock(folder.root()).map_err(|error| OpenError::io(folder.root(), error))?;
         let engines =
             Engines::open(&folder, &options).map_err(|error| OpenError::io(folder.root(), error))?;
-        engines.verdict.log();
         let engines = Arc::new(engines);
         let alarm = Arc::new(Alarm::new(folder.clone(), engines.synced.clone(), on_fault));
         let (queues, threads) = workers::start(&engines, &alarm, &options)

@@ -19,6 +19,7 @@ use crate::alarm::Alarm;
 use crate::disk::Caller;
 use crate::engines::Engines;
 use crate::log::Change;
+use crate::preserved::preserve;
 use crate::progress::{self, Progress};
 use crate::scrub::Scrub;
 use crate::turns::Turns;
@@ -41,6 +42,7 @@ enum Write {
     Checkpoint(Box<CheckpointJob>),
     Stage { first: bool, objects: Vec<(Key, Stored)> },
     Install(Checkpoint),
+    Preserve { name: String },
 }
 
 /// The threads end when every clone of this has been dropped.
@@ -77,6 +79,7 @@ impl Queues {
                 send(&self.writes, caller, Write::Stage { first, objects })
             }
             DiskRequest::Install(checkpoint) => send(&self.writes, caller, Write::Install(checkpoint)),
+            DiskRequest::Preserve { name } => send(&self.writes, caller, Write::Preserve { name }),
             DiskRequest::Free(garbage) => drop(self.garbage.send(garbage)),
         }
     }
@@ -144,12 +147,10 @@ pub(crate) fn start(
         })?,
     ];
     for _ in 0..options.writers.max(1) {
-        let (writes, chores) = (waiting_writes.clone(), queues.chores.clone());
-        threads.push(
-            worker.spawn("store-write", Some("writing objects"), move |worker| {
-                worker.write(&writes, &chores)
-            })?,
-        );
+        let (writes, chores, options) = (waiting_writes.clone(), queues.chores.clone(), options.clone());
+        threads.push(worker.spawn("store-write", Some("writing objects"), move |worker| {
+            worker.write(&writes, &chores, &options)
+        })?);
     }
     for _ in 0..options.readers.max(1) {
         let (loads, scans) = (waiting_loads.clone(), waiting_scans.clone());
@@ -244,7 +245,12 @@ impl Worker {
         })
     }
 
-    fn write(&self, writes: &Receiver<(Caller, Write)>, chores: &Chores) -> Result<(), Fault> {
+    fn write(
+        &self,
+        writes: &Receiver<(Caller, Write)>,
+        chores: &Chores,
+        options: &Options,
+    ) -> Result<(), Fault> {
         let store = &self.engines.objects;
         for (caller, write) in writes {
             progress::advance();
@@ -255,6 +261,9 @@ impl Worker {
                     store.stage(cell, first, &objects).map(|()| DiskReply::Staged)
                 }
                 Write::Install(checkpoint) => store.install(cell, &checkpoint).map(|()| DiskReply::Installed),
+                Write::Preserve { name } => {
+                    preserve(&self.engines, options, cell, &name).map(|()| DiskReply::Preserved)
+                }
             })?;
             self.reply(caller, reply)?;
             chores.wake();

@@ -18,6 +18,7 @@ use support::power;
 use support::workload::Workload;
 use support::{Node, append, checkpoint, entries, options};
 use tempfile::tempdir;
+use unzoned_cell::disk::DiskRequest;
 use unzoned_store::{Fault, OpenError, Options};
 
 /// For an instant a new child shares every file lock of its parent, so these tests take turns.
@@ -161,6 +162,35 @@ fn a_failed_write_or_sync_is_fatal_and_never_acknowledged() {
         let recovered = Node::open(dir.path()).replica(1).unwrap().recovered;
         assert_eq!((recovered.entries, recovered.checkpoint), (entries(1..=20, 1), None));
     }
+}
+
+#[test]
+fn a_copy_for_which_there_is_no_room_stops_the_store_and_leaves_only_the_original() {
+    let _turn = TURN.lock();
+    let (dir, launcher) = (tempdir().unwrap(), ["sh", "-c", r#"trap "" XFSZ && exec "$0" "$@""#]);
+    let output = child(&launcher, "child_preserves_in_small_files", dir.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+#[ignore = "run as a child"]
+fn child_preserves_in_small_files() {
+    let Some(dir) = childs_dir() else { return };
+    let (usual, node) =
+        (getrlimit(Resource::Fsize), Node::with(Options::new(&dir, options(&dir).identity)).unwrap());
+    let value = Vec::from_iter(rand::random_iter().take(100_000));
+    node.replica(1).unwrap().ask(checkpoint(1, &["a"], &value)).unwrap();
+    let (before, preserve) = (node.contents().unwrap(), || DiskRequest::Preserve { name: "x".into() });
+    setrlimit(Resource::Fsize, Rlimit { current: Some(50_000), ..usual }).unwrap();
+    let fault = node.replica(1).unwrap().ask(preserve()).unwrap_err();
+    assert!(matches!(&fault, Fault::Io { cause, .. } if cause.contains("needs room for a copy")), "{fault}");
+    assert_eq!(fs::read_dir(dir.join("preserved")).unwrap().count(), 0);
+    drop(node);
+    setrlimit(Resource::Fsize, usual).unwrap();
+    let node = Node::open(&dir);
+    assert!(node.contents().unwrap() == before);
+    node.replica(1).unwrap().ask(preserve()).unwrap();
+    assert!(Node::open(&dir.join("preserved/cell-1-x")).contents().unwrap() == before);
 }
 
 /// A user namespace may mount a small file system without being root. Where there are none, files are kept small instead.

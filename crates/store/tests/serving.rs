@@ -25,6 +25,37 @@ fn install(index: u64) -> DiskRequest {
     DiskRequest::Install(Checkpoint { index, term: 1, books: "books".into() })
 }
 
+fn preserve(name: &str) -> DiskRequest {
+    DiskRequest::Preserve { name: name.into() }
+}
+
+#[test]
+fn a_preserved_replica_is_a_store_of_its_own_that_outlasts_the_original() {
+    let (dir, proofs) = (tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let open = || Node::with(Options { proof_dir: proofs.path().into(), ..options(dir.path()) }).unwrap();
+    let node = open();
+    let (lineage, replica) = (node.store.lineage(), node.replica(1).unwrap());
+    // Both the log and the objects take several pieces.
+    replica.ask(append(1..=8000, 1)).unwrap();
+    replica.ask(DiskRequest::Append(Append { state: Some("state".into()), ..Append::default() })).unwrap();
+    replica.ask(checkpoint(9, &["a", "b", "c", "d", "e"], &[7; 600_000])).unwrap();
+    let before = node.contents().unwrap();
+    node.replica(2).unwrap().ask(append(1..=3, 1)).unwrap();
+
+    let replica = node.replica(1).unwrap();
+    for request in [stage(true, ["new".into()], 9000), preserve("x"), install(9000), preserve("x")] {
+        replica.ask(request).unwrap();
+    }
+    assert_eq!(Vec::from_iter(replica.objects().unwrap().into_keys()), ["new".into()]);
+    node.store.erase(CellId(1)).unwrap();
+    drop((replica, node));
+    let cut_short = dir.path().join("preserved/cell-2-y.unfinished");
+    fs::create_dir_all(cut_short.join("data")).unwrap();
+    assert_eq!(open().store.lineage(), lineage, "the copy has cost the node its proof");
+    assert!(!cut_short.exists());
+    assert!(Node::open(&dir.path().join("preserved/cell-1-x")).contents().unwrap() == before);
+}
+
 #[test]
 fn a_small_change_to_a_large_object_does_not_write_the_object_again() {
     let dir = tempdir().unwrap();
