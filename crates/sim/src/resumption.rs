@@ -95,6 +95,14 @@ impl Cluster {
         entries.map(|it| (it.index, it.data.to_vec())).collect()
     }
 
+    /// The same for each copy that the node has preserved.
+    pub fn preserved_logs(&self, id: NodeId, cell: CellId) -> Vec<Vec<(u64, Vec<u8>)>> {
+        let copies = self.node(id).machine.disk.preserved.iter().filter(|((of, _), _)| *of == cell);
+        copies
+            .map(|(_, copy)| copy.entries().iter().map(|it| (it.index, it.data.to_vec())).collect())
+            .collect()
+    }
+
     /// Stands for a great many elections. The node must be down.
     pub fn set_term(&mut self, id: NodeId, cell: CellId, term: u64) {
         self.node_mut(id).machine.disk.volumes.get_mut(&cell).expect("it has the cell").set_term(term);

@@ -463,7 +463,7 @@ fn return_after_three_more_moves(gets_a_seat: bool) {
         if gets_a_seat {
             stage.until("a seat", |world| world.cluster.map().cells[&A].needs(second));
             stage.run_for(20 * SECOND);
-            assert!(stage.cluster.log_on_disk(second, A) == old_branch, "a snapshot has replaced the branch");
+            must_have_preserved(stage, second, old_branch);
         }
         let nodes = stage.cluster.node_ids();
         all(stage, nodes.into_iter().map(Fault::Crash));
@@ -475,11 +475,49 @@ fn a_replica_that_the_cell_cannot_compare_with_its_own_past_is_dismissed_and_kee
     return_after_three_more_moves(false);
 }
 
-/// It looks like any old disk, and takes a snapshot. See resumed-leader-forks-its-log.md in journal/bugs.
+/// The node needs no operator, and the one copy outlasts a power cut.
+fn must_have_preserved(stage: &mut Stage, node: NodeId, branch: Vec<(u64, Vec<u8>)>) {
+    assert!(status(stage, node, A).is_some_and(|it| it.is_counted), "it has not caught up");
+    reboot(stage, node);
+    stage.run_for(5 * SECOND);
+    assert!(stage.cluster.preserved_logs(node, A) == [branch], "a snapshot has replaced the branch");
+}
+
+/// It looks like any old disk, and takes a snapshot.
 #[test]
-#[should_panic(expected = "a snapshot has replaced the branch")]
 fn a_branch_that_nobody_can_compare_is_kept_though_its_node_gets_a_seat_again() {
     return_after_three_more_moves(true);
+}
+
+/// After each restart the others keep more marks for the absent voter, and those push out the ones that show the fork.
+#[test]
+fn so_it_is_though_four_restarts_have_pushed_out_its_marks() {
+    let checkpoints = Some((20_000, 0));
+    let plot = Plot { third_misses: Some("Raft"), checkpoints, no_heir: true, seeds: 1, ..LONGER };
+    fork(plot, |stage, nodes @ [leader, second, third], cuts| {
+        stage.cluster.expect_a_fork();
+        keep_other_cells_from_telling(stage, leader, &[second, third]);
+        stage.lose_players();
+        all(stage, [Fault::Crash(second), Fault::Heal(cuts[0]), Fault::Heal(cuts[1])]);
+        let old_branch = stage.cluster.log_on_disk(second, A);
+        for restarts in 0..=4 {
+            if restarts > 0 {
+                [leader, third].into_iter().for_each(|node| restart(stage, node));
+                stage.run_for(2 * SECOND);
+            }
+            let player = stage.add_player(Some(leader));
+            for round in 0..170 {
+                let list = stage.list_in(A, &format!("z{restarts}-{round}"));
+                (0..100).for_each(|_| stage.commit(player, &[], &[&list]));
+            }
+            stage.lose_players();
+        }
+        stage.heal_all();
+        stage.apply(Fault::Start(second));
+        stage.run_for(20 * SECOND);
+        must_have_preserved(stage, second, old_branch);
+        all(stage, nodes.map(Fault::Crash));
+    });
 }
 
 fn retire_a_forked_cell(has_seen_the_fork: bool) {
