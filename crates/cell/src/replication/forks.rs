@@ -100,6 +100,11 @@ impl Sample {
     pub fn outgrows(&self, last: Mark) -> Option<Era> {
         self.commit.filter(|&(commit, _)| commit == last).map(|(_, term)| Era::of(term))
     }
+
+    /// A commit of its sender's, if that is in a later era than this.
+    pub fn commit_after(&self, era: Era) -> Option<Mark> {
+        self.commit.filter(|&(_, term)| Era::of(term) > era).map(|(commit, _)| commit)
+    }
 }
 
 impl Group {
@@ -108,15 +113,11 @@ impl Group {
         self.log().state.stranded.filter(|it| it.last == self.marks.last()).map(|it| it.theirs)
     }
 
-    /// Whether a log with this mark has all that this one knows to have committed, in whatever era.
-    pub(super) fn has_its_commits_in(&self) -> impl Fn(Mark) -> bool {
-        let known = self.commit_in_log();
-        move |mark| mark.at.index >= known && self.marks.at(mark.at.index) == Some(mark)
-    }
-
+    /// Preserves the old data first, unless the snapshot has all that this replica knows to have committed, in whatever era.
     pub(super) fn take_snapshot(&mut self, now: Time, offer: eraftpb::Message) {
-        let is_harmless = self.commit_in_log() == 0
-            || Marks::in_snapshot(offer.get_snapshot()).any(self.has_its_commits_in());
+        let known = self.commit_in_log();
+        let has_all = |mark: Mark| mark.at.index >= known && self.marks.at(mark.at.index) == Some(mark);
+        let is_harmless = known == 0 || Marks::in_snapshot(offer.get_snapshot()).any(has_all);
         let last = self.marks.last();
         self.step(now, offer);
         if self.has_snapshot_to_take() && !is_harmless {

@@ -8,7 +8,8 @@
 //! first be shown to have acted on nothing that it has lost. A replica of an earlier era that turns up stops,
 //! and asks. Its log may differ from ours in entries that both call committed. From the release on, it erases itself if
 //! the era's [`Origin`](crate::Origin) has given up its node, or the cell shows that it has its whole log. Any other may
-//! have commits that the operator has never heard of, since `recover` may have gone by an old map. It stays as it is.
+//! have commits that the operator has never heard of, since `recover` may have gone by an old map. It stays as it is,
+//! unless the cell wants its seat filled, and its known commits seem to be the cell's. It then preserves its data, and makes way.
 //!
 //! A replica that has been through a recovery of its own may have the later work, whatever the eras' numbers say. Unless
 //! the other era's origin proves that it came after, that one stops too.
@@ -16,6 +17,7 @@
 use std::collections::BTreeSet;
 
 use super::forks::{Dismissal, Sample};
+use super::marks::Mark;
 use super::recovery::is_leaderless;
 use super::{Message, Position, Replication, Setting};
 use crate::planted::{self, Bug};
@@ -79,11 +81,32 @@ impl Replication {
         }
     }
 
-    pub(super) fn handle_rivals_sample(&mut self, sample: Sample) {
+    pub(super) fn handle_rivals_sample(&mut self, setting: &Setting, sample: Sample) {
         if sample.outgrows(self.group.marks.last()).is_some_and(|era| era > Era::of(self.term())) {
             tracing::info!("the cell has gone on in a later era, from all that this replica has");
             self.dismissal = Some(Dismissal::Erase);
+        } else if let Some(own) = self.last_commit_if_in_the_way(setting)
+            && let Some(theirs) = sample.commit_after(Era::of(self.term()))
+            // It may be an earlier mark, if ours is gone there. The first of each term is kept.
+            && theirs.at.term >= own.at.term
+            && !self.group.marks.differs_from(theirs)
+        {
+            self.download.abandon();
+            // If the store is busy, another sample will come.
+            let is_idle = self.is_store_free() && !self.download.is_active() && !self.group.has_work();
+            if is_idle && !self.makes_way {
+                self.group.preserve(self.group.marks.last());
+                self.makes_way = true;
+            }
         }
+    }
+
+    /// It is in the way if a later era has given its node a seat. One that has seen a fork is left to an operator.
+    fn last_commit_if_in_the_way(&self, &Setting { wish, .. }: &Setting) -> Option<Mark> {
+        let has_seat = wish.era > Era::of(self.term()) && wish.seats.contains(&self.group.id.node());
+        // Entry 0 would pass for an empty log, which is erased.
+        let commit = self.group.marks.at(self.group.commit_in_log().max(1));
+        commit.filter(|_| has_seat && self.group.stranded_by().is_none())
     }
 
     /// Two eras need share no member, and then Raft would never have them meet.
@@ -112,11 +135,18 @@ impl Replication {
     }
 
     /// Repeated for as long as this replica has a rival.
-    pub(super) fn contest(&mut self, rival: NodeId) {
+    pub(super) fn contest(&mut self, setting: &Setting, rival: NodeId) {
+        if self.makes_way && self.group.writer.is_settled() {
+            self.dismissal = Some(Dismissal::Erase);
+            return;
+        }
         let (era, origin) = (Era::of(self.term()), &self.group.membership().origin);
         let at = origin.at.clone().filter(|_| origin.era == era);
         let last = self.group.stranded_by().is_none().then(|| self.group.log().last());
-        self.group.outbox.push((rival, Message::Contest(era, at, last)));
+        self.group.outbox.push((rival, Message::Contest(era, at.clone(), last)));
+        if let Some(commit) = self.last_commit_if_in_the_way(setting).filter(|it| Some(it.at) != last) {
+            self.group.outbox.push((rival, Message::Contest(era, at, Some(commit.at))));
+        }
     }
 
     pub(super) fn handle_contest(
