@@ -64,7 +64,10 @@ impl Trap {
             Bait::Snapshot => asks(|request| {
                 matches!(
                     request,
-                    DiskRequest::Scan { .. } | DiskRequest::Stage { .. } | DiskRequest::Install(_)
+                    DiskRequest::Scan { .. }
+                        | DiskRequest::Stage { .. }
+                        | DiskRequest::Install(_)
+                        | DiskRequest::Preserve { .. }
                 )
             }),
         };
@@ -80,7 +83,9 @@ fn choose_bait(cluster: &mut Cluster) -> Bait {
     let done: Vec<&str> =
         processes.flat_map(|p| p.counters()).filter(|&(_, n)| n > 0).map(|(name, _)| name).collect();
     let anything = cluster.env.dice.chance(0.3);
-    let events = Event::iter().filter(|&event| anything || done.contains(&event.into())).map(Bait::Counted);
+    // `Bait::Snapshot` covers that one. Another bait would change what every seed that has ever failed does.
+    let events = Event::iter().filter(|event| !matches!(event, Event::ReplicasPreserved));
+    let events = events.filter(|&event| anything || done.contains(&event.into())).map(Bait::Counted);
     let on_disk = [Bait::Append, Bait::Checkpoint, Bait::Snapshot];
     cluster.env.dice.pick(&events.chain(on_disk).chain(on_disk).collect::<Vec<_>>())
 }

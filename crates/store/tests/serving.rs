@@ -11,10 +11,10 @@ use support::growth::Growth;
 use support::image::Image;
 use support::workload::Workload;
 use support::{Node, append, checkpoint, entries, options};
-use tempfile::tempdir;
+use tempfile::{tempdir, tempdir_in};
 use unzoned_cell::CellId;
 use unzoned_cell::disk::{Append, Checkpoint, CheckpointJob, Delta, DiskReply, DiskRequest, Stored};
-use unzoned_store::Options;
+use unzoned_store::{DEFAULT_PROOF_DIR, Options};
 
 fn stage(first: bool, keys: impl IntoIterator<Item = String>, stamp: u64) -> DiskRequest {
     let objects = keys.into_iter().map(|key| (key.as_str().into(), Stored { stamp, bytes: "staged".into() }));
@@ -31,7 +31,7 @@ fn preserve(name: &str) -> DiskRequest {
 
 #[test]
 fn a_preserved_replica_is_a_store_of_its_own_that_outlasts_the_original() {
-    let (dir, proofs) = (tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let (dir, proofs) = (tempdir().unwrap(), tempdir_in(DEFAULT_PROOF_DIR).unwrap());
     let open = || Node::with(Options { proof_dir: proofs.path().into(), ..options(dir.path()) }).unwrap();
     let node = open();
     let (lineage, replica) = (node.store.lineage(), node.replica(1).unwrap());

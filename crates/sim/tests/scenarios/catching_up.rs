@@ -168,6 +168,7 @@ fn a_replica_catches_up_though_its_first_pull_comes_after_many_checkpoints() {
             assert!(!is_counted(stage, node), "it passes for ready, and needs a snapshot");
             stage.apply(Fault::Heal(offers));
             stage.until("it to catch up", |world| is_counted(world, node));
+            assert_eq!(stage.coverage().times("replicas_preserved"), 0, "it has kept a copy of a snapshot");
         });
     }
 }

@@ -66,28 +66,22 @@ fn it_survives_a_recovery_that_finds_it_running() {
     });
 }
 
-/// It looks like a disk with commits that the survivors never had. The cell goes on with that seat vacant, until it
-/// needs a muster.
+/// Its last entry might be a commit that the survivors never had.
 #[test]
-fn after_a_recovery_without_it_it_takes_a_seat_only_once_its_folder_is_emptied() {
+fn after_a_recovery_without_it_it_takes_a_seat_and_its_data_is_preserved() {
     with_a_dormant_replica(|stage, [first, second, third]| {
         let kept = stage.cluster.log_on_disk(first, A);
         all(stage, [second, third].map(|it| Fault::Damage(it, Damage::Empty)));
         recover_and_seat(stage, [first, second, third]);
-        let trouble = status(stage, first, A).and_then(|it| it.trouble).unwrap_or_default();
-        assert!(trouble.contains("keeps its data"), "{trouble}");
-        [first, second, N4].into_iter().for_each(|node| reboot(stage, node));
-        stage.run_for(20 * SECOND);
-        let trouble = status(stage, N4, A).and_then(|it| it.trouble).unwrap_or_default();
-        assert!(trouble.contains(&format!("waits for the nodes with ids [{first}]")), "{trouble}");
-        assert!(stage.cluster.log_on_disk(first, A) == kept);
-        all(stage, [Fault::Damage(first, Damage::Empty), Fault::Start(first), Fault::Start(third)]);
+        stage.until("its vote", |world| status(world, first, A).is_some_and(|it| it.is_counted));
+        reboot(stage, first);
+        assert!(stage.cluster.preserved_logs(first, A) == [kept], "its data is gone");
+        stage.apply(Fault::Start(third));
     });
 }
 
-/// A known bug: `journal/bugs/kept-replica-blocks-a-seat.md`. No machine has gone back, and `recover` has lost nothing.
+/// No machine has gone back, and `recover` has lost nothing.
 #[test]
-#[should_panic(expected = "the cell waits for a replica that was kept in doubt")]
 fn a_cell_that_was_recovered_without_it_needs_no_operator_after_a_reboot() {
     with_a_dormant_replica(|stage, [first, second, third]| {
         all(stage, [second, third].map(|it| Fault::Damage(it, Damage::Empty)));
@@ -98,6 +92,28 @@ fn a_cell_that_was_recovered_without_it_needs_no_operator_after_a_reboot() {
         let waits = trouble.contains(&format!("waits for the nodes with ids [{first}]"));
         assert!(!waits, "the cell waits for a replica that was kept in doubt: {trouble}");
         must_go_on(stage, A, N4);
+        stage.apply(Fault::Start(third));
+    });
+}
+
+/// A known bug: `journal/bugs/kept-replica-blocks-a-seat.md`. A cell compares only the logs of the era before its own.
+#[test]
+#[should_panic(expected = "a replica that was kept in doubt blocks its seat")]
+fn it_takes_a_seat_though_it_has_missed_two_recoveries() {
+    with_a_dormant_replica(|stage, [first, second, third]| {
+        let lose_two = [second, third].map(|it| Fault::Damage(it, Damage::Empty));
+        stage.apply(Fault::Crash(first));
+        all(stage, lose_two.clone());
+        assert!(stage.recovers_in_place(vec![second, third]));
+        all(stage, [second, third].map(Fault::Start));
+        stage.run_for(20 * SECOND);
+        all(stage, lose_two);
+        assert!(stage.recovers_in_place(vec![second, third]));
+        all(stage, [first, second].map(Fault::Start));
+        stage.until("a seat", |world| world.cluster.layout().replicas(A).contains(&first));
+        stage.run_for(20 * SECOND);
+        let trouble = status(stage, first, A).and_then(|it| it.trouble).unwrap_or_default();
+        assert!(!trouble.contains("keeps its data"), "a replica that was kept in doubt blocks its seat");
         stage.apply(Fault::Start(third));
     });
 }
