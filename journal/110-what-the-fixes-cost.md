@@ -109,7 +109,8 @@ Measured once each, on a crowded machine:
 - `--advances` [has no effect](bugs/advance-of-an-old-value.md#what-it-cost). It took the median `bid` from 26 ms to 20 in one short run, and gained less than the noise in later ones. While builds are mixed, loans from an old leader that has it on are often made twice.
 - After a build with advances, [a hail and its answer](bugs/hail-comes-late.md) are sent again every 150 ms until they get through.
 - Logs that have [forked across terms](bugs/fork-across-terms.md) now wait for an operator too, where the later term used to win. Each entry is a byte or two longer, and a hello has one more mark. `recover` fails while two survivors report a fork with each other.
-- A dismissed replica that [cannot be shown to be part of its cell's past](bugs/erased-without-proof.md) keeps its disk space, until it gets a seat again or its folder is emptied. After a later `recover` of that cell it takes no seat until an operator has emptied its folder, and the cell's musters wait for that: [an open bug](bugs/kept-replica-blocks-a-seat.md). A checkpoint has [a mark for each election](bugs/marks-pushed-out.md). One that follows a restart [may have more](bugs/marks-dropped-after-a-restart.md), and those of a cell of one replica grow by 0.2 to 0.8 MB.
+- A replica whose commits cannot be shown to be its cell's is [copied before it is replaced](bugs/snapshot-without-proof.md#what-it-cost). It catches up later by the time that takes, and the copy takes room until an operator deletes it. That is usual for a disk that is an old copy.
+- A dismissed replica that [cannot be shown to be part of its cell's past](bugs/erased-without-proof.md) keeps its disk space, until it gets a seat again or its folder is emptied. After two later runs of `recover` on that cell it takes no seat until an operator has emptied its folder, and the cell's musters wait for that: [an open bug](bugs/kept-replica-blocks-a-seat.md). A checkpoint has [a mark for each election](bugs/marks-pushed-out.md). One that follows a restart [may have more](bugs/marks-dropped-after-a-restart.md), and those of a cell of one replica grow by 0.2 to 0.8 MB.
 - A node that `recover` has given up [is erased only once it reaches etcd](bugs/recover-erases-by-position.md). An old disk that was not named needs an operator unless the cell still has the mark of its last entry. Survivors [must all hear each other](bugs/recover-chooses-after-restarts.md).
 - A replica with the last copy of [a forked log](bugs/resumed-leader-forks-its-log.md) is not erased when it loses its seat. Each entry is a few bytes longer, and a replica keeps up to 1.5 MB of marks for absent voters and those whose seats have moved, which also go into each checkpoint and snapshot, with the leader of each of their terms. A resumed leader that has been restarted waits for an operator if no other replica can name it.
 

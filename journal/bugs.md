@@ -7,7 +7,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | bug | its test |
 |---|---|
 | [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` |
-| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed` and `nor_does_recover_give_up_such_a_branch_of_one_commit`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left), `a_branch_that_nobody_can_compare_is_kept_though_its_node_gets_a_seat_again` |
+| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed` and `nor_does_recover_give_up_such_a_branch_of_one_commit`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left) |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [forgotten-muster](bugs/forgotten-muster.md#what-is-left-and-why-it-stays) | `identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
@@ -16,7 +16,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [resumed-recording](bugs/resumed-recording.md) | `a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once` |
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`, `a_newcomer_that_was_blank_when_a_doubt_ended_is_not_taken_for_a_lost_disk` |
-| [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md) | `a_cell_that_was_recovered_without_it_needs_no_operator_after_a_reboot` |
+| [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md#what-is-left) | `it_takes_a_seat_though_it_has_missed_two_recoveries` |
 | [waits-for-a-map](bugs/waits-for-a-map.md) | `a_leader_that_lost_etcd_before_the_others_gives_a_rebooted_node_its_vote`, `a_node_that_has_had_no_map_since_a_muster_helps_its_cell_to_outlive_a_death` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `a_disk_that_was_given_up_is_not_missed_again_though_a_muster_has_kept_a_vote_for_it` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |

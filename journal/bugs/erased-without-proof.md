@@ -1,6 +1,6 @@
 # erased-without-proof: a replica that nobody could compare was erased, with the last copy of commits
 
-Fixed. A snapshot [can still replace](resumed-leader-forks-its-log.md#what-is-left) such a replica.
+Fixed. A snapshot [could still replace](snapshot-without-proof.md) such a replica.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ Any other stops, keeps its data, and logs a warning. It is in no `status`, and n
 ## What it cost
 
 Disk space, [until an operator empties the folder](../../docs/operations.md#data-that-is-kept-in-doubt). Honest replicas are kept too: one that was away at a retirement, one whose log ends in entries that never committed, and one whose leader's mark was lost on the way, or whose leader is of an older build.
-If `recover` later goes on without such a replica, it takes no seat until its folder is emptied, which is [an open bug](kept-replica-blocks-a-seat.md).
+If `recover` later goes on without such a replica, it [may block a seat](kept-replica-blocks-a-seat.md).
 The mark is a packet that existed already, so the wire is the same. In 100 seeds with no fault, 270 of 2,129 dismissed replicas were kept. Of eight that were looked at, only those whose network reorders packets had any, which a connection does not do.
 
 ## Tests
@@ -39,8 +39,8 @@ We hoped that this would keep any branch that has lost its seat. But in that sce
 By somebody who did not write the fix.
 
 - **A kept replica needs an operator after a later `recover`.** It was dismissed with an entry that never committed. The cell then lost its majority, was recovered, and gave that node a seat. The replica stopped as one of an earlier era, and the seat stayed vacant
-  until its folder was emptied: `after_a_recovery_without_it_it_takes_a_seat_only_once_its_folder_is_emptied`. It used to be erased long before. After a reboot of all, the cell waited for that too. Nothing is lost, and `status` says why.
-  That is [open](kept-replica-blocks-a-seat.md), since nothing tells that replica from [one with the last copy of a commit](recover-erases-by-position.md).
+  until its folder was emptied. It used to be erased long before. After a reboot of all, the cell waited for that too. Nothing is lost, and `status` says why.
+  That is [kept-replica-blocks-a-seat](kept-replica-blocks-a-seat.md).
 - It took a seat again, also through a reboot of all, and was a survivor of a `recover` that found it running: `scenarios/dormant.rs`.
 - With real processes under load (`cluster/dormant.rs`), it took a seat again and made a majority, and `recover` did not wait for it. One of a retired cell was started once by each process, and held up neither readiness, a backup nor a drain.
 - Three nodes with four cells each grew to five under load, and two were then drained. All 39 dismissed replicas were erased. That was one run, and the test was not kept.

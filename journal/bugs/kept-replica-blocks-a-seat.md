@@ -1,6 +1,6 @@
 # kept-replica-blocks-a-seat: after `recover`, an honest replica that was kept in doubt needs an operator
 
-**Open.** Nothing is lost, and no answer is wrong. It is the price of [erased-without-proof](erased-without-proof.md) and [recover-erases-by-position](recover-erases-by-position.md).
+Fixed, but for a replica that has missed two recoveries, which is [open](#what-is-left). Nothing is lost, and no answer is wrong. It is the price of [erased-without-proof](erased-without-proof.md) and [recover-erases-by-position](recover-erases-by-position.md).
 
 ## How it showed
 
@@ -17,10 +17,27 @@ Seed 7363673361 ended likewise, but its replica was kept for [a reason that is c
 A replica of an earlier era is erased only if `recover` gave it up, or the cell can show that its whole log is part of its own. This one's node was healthy, so nobody named it, and its last entry is not the cell's.
 A node has room for one copy of a cell, so the seat cannot be filled while that one stays.
 
-## Why it stays
+## Fix
 
-Nothing tells it from a replica with [the last copy of a commit](recover-erases-by-position.md) that the survivors never had. It used to be erased when it lost its seat, and so were such copies, which is worse.
-No cure was built. The data could be set aside, but the store has no place for a second copy of a cell. Or the planner could pass over that node, which does not help a cluster that has no other.
+In `replication/survivors.rs`. Nothing tells its last entry from [the last copy of a commit](recover-erases-by-position.md), so the replica [preserves](snapshot-without-proof.md) its data, and is erased once that copy is durable. It does so only if:
+
+- its map is of a later era, and gives its node a seat;
+- it has not seen a fork;
+- it has asked the cell about its last known commit, and the cell's mark is its own. If the cell has dropped that mark, an earlier one of the same term must not differ. The cell answers only once it is released, is proved to be the later, and the survivors' log reached that far.
+
+So a replica that can be seen to have commits which the cell lacks still stops, and waits for an operator to choose.
+
+It is safe for the cell because the replica had stopped for good, and had no vote in the new era. It is then erased as one that `recover` has given up is, so musters and memberships see nothing new.
+
+## What it cost
+
+A copy of the replica, until an operator deletes it. One more small packet in each tick while it is in the way. The wire is the same.
+A branch that cannot be recognised is now reported by a warning and a counter, where the node used to be not ready.
+
+## What is left
+
+A cell compares only logs of the era before its own. So a replica that has missed two recoveries gets no answer, and blocks its seat as before.
+To make way without an answer would also dissolve the side that an operator may want to keep, into copies of one cell each. That was not built.
 
 The node is not ready, and `status` says why. [Start it with an empty folder](../../docs/operations.md#data-that-is-kept-in-doubt).
 
@@ -28,5 +45,6 @@ The node is not ready, and `status` says why. [Start it with an empty folder](..
 
 In `sim/tests/scenarios/dormant.rs`:
 
-- `a_cell_that_was_recovered_without_it_needs_no_operator_after_a_reboot` is expected to fail.
-- `after_a_recovery_without_it_it_takes_a_seat_only_once_its_folder_is_emptied` passes. It shows that the data is kept, that both stalls give their reasons, and that the remedy works.
+- `a_cell_that_was_recovered_without_it_needs_no_operator_after_a_reboot` was an expected failure, and passes unchanged. So do the two seeds and 8272611444, each with one copy.
+- `after_a_recovery_without_it_it_takes_a_seat_and_its_data_is_preserved` replaces a test which demanded the stall.
+- **Expected to fail:** `it_takes_a_seat_though_it_has_missed_two_recoveries`.

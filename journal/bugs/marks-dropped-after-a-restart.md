@@ -32,6 +32,6 @@ By somebody who did not write the fix. The numbers are from a test of `Marks` al
 - The unit test fails without the fix, and passes with it.
 - **The checkpoints of a cell of one replica grow.** With 20,000 entries between restarts, their marks took 180 kB, 377 kB, 573 kB, 770 kB and then stayed at 786 kB, which is the bound of 65,536 marks. Without the fix they took 12 bytes.
 - **It can push out marks that matter more,** since the oldest go first. Those saved for an absent replica outlasted three restarts, each with 20,000 entries and a checkpoint before any heartbeat, and were gone after the fourth. Without the fix they stayed.
-  With 1,000 entries each time, five restarts added 5,000 marks and pushed out none. A replica whose marks are gone is kept in doubt, or [replaced by a snapshot](resumed-leader-forks-its-log.md#what-is-left) if it has a seat.
+  With 1,000 entries each time, five restarts added 5,000 marks and pushed out none. A replica whose marks are gone is kept in doubt, or [preserved and then replaced](snapshot-without-proof.md) if it has a seat: `so_it_is_though_four_restarts_have_pushed_out_its_marks`.
   While the absent replica is still a voter, the same four restarts push them out with or without the fix. So this is new only for one that has lost its seat, in a cell that has one replica left or that keeps checkpointing before its first heartbeat.
 - By reading, the first marks of terms are not pushed out, and a learner is like a follower: every heartbeat tells of all voters, whoever it is sent to.

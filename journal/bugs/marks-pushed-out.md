@@ -1,6 +1,6 @@
 # marks-pushed-out: three moves of seats made a cell forget what would have shown a fork
 
-Fixed for branches of different terms. [Those of one term](resumed-leader-forks-its-log.md#what-is-left) are open.
+Fixed for branches of different terms. Those of one term are not recognised, but are [preserved](snapshot-without-proof.md).
 
 ## How it showed
 

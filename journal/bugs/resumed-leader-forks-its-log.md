@@ -46,18 +46,13 @@ Three more ways of losing that last copy were then staged, and each did lose it.
 
 **A branch of an earlier term is still replaced in silence if its replica [does not know that it committed](fork-across-terms.md#what-is-left).**
 
-**A branch of the same term that no kept mark overlaps is replaced by a snapshot,** if its node has a seat in the cell or gets one again. The expected failure is `a_branch_that_nobody_can_compare_is_kept_though_its_node_gets_a_seat_again`.
-There, three later moves push its marks out of the 65,536 that are kept. [Four restarts](marks-dropped-after-a-restart.md#attempts-to-break-it) can do so too. By reading, they are also missing if the others were restarted before they had saved any, more than 16,384 entries after their last checkpoint,
-or before they had saved any for a replica that had already lost its seat. Such a replica is [no longer erased](erased-without-proof.md) when it is dismissed or its cell is retired.
-But in a small cluster the planner gives a node that returns its seats back at once.
+A branch of the same term that no kept mark overlaps is not recognised. It is [not erased](erased-without-proof.md) when it is dismissed, and is [preserved](snapshot-without-proof.md) before a snapshot replaces it.
 
 **No cure is complete.**
 
 - *A branch of an earlier term* looks like any tail that a deposed leader has left, [unless something says that it committed](fork-across-terms.md).
 - *A fork can begin at any entry that the others did not see acknowledged,* and the resumed process does not know that it has begun one. So a record of terms, proposers or processes is the same on both branches.
   It takes a digest for each such entry, and any bound on those leaves a branch that is not recognised.
-- To refuse every snapshot that cannot be shown to be harmless would need an operator for each honest node that was long away. To set the old data aside instead would double the disk that each such node needs, and a bound on
-  that would lose the branch at a later snapshot. These two were not built. The store has no place for a second copy of a cell, and no tool could read one.
 
 ## What it cost
 
