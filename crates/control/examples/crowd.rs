@@ -70,6 +70,7 @@ async fn join(settings: Settings) -> Control {
             cell,
             term: 1,
             voters: wish.seats.clone(),
+            unfilled: Vec::new(),
             roll: Some(wish.roll.clone()),
             estate: None,
         };

@@ -446,7 +446,7 @@ mod tests {
         let is_released = |map: &ClusterMap| {
             let led = |(&cell, wish): (&CellId, &Wish)| {
                 let (voters, roll) = (wish.seats.clone(), Some(wish.roll.clone()));
-                LedCell { cell, term: 1, voters, roll, estate: None }
+                LedCell { cell, term: 1, voters, unfilled: Vec::new(), roll, estate: None }
             };
             let report = Report { led: saved.cells.iter().map(led).collect(), ..Report::default() };
             let health = Health::from([1, 2, 3].map(|id| (NodeId(id), report.clone())));

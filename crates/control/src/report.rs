@@ -40,6 +40,9 @@ pub struct LedCell {
     /// When two nodes claim a cell, the higher term is the newer news.
     pub term: u64,
     pub voters: Vec<NodeId>,
+    /// See [`Status::unfilled`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unfilled: Vec<(NodeId, u64)>,
     /// The one that the cell has committed. `None` until the leader knows it.
     pub roll: Option<Roll>,
     /// `None` until the leader is at work.
@@ -80,6 +83,7 @@ impl Report {
                 cell: status.cell,
                 term: status.term,
                 voters: status.voters.clone(),
+                unfilled: status.unfilled.clone(),
                 roll: status.roll.clone(),
                 estate: status.estate.clone(),
             })

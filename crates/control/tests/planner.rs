@@ -78,6 +78,7 @@ impl World {
                     cell,
                     term: 1,
                     voters: voters.clone(),
+                    unfilled: Vec::new(),
                     roll: self.map.cells.get(&cell).map(|wish| Roll {
                         edition: wish.roll.edition,
                         nodes: voters
@@ -596,6 +597,21 @@ fn a_muster_is_granted_only_for_the_present_edition_of_the_roll_and_only_once() 
     let (_, edition) = ask(1, u64::MAX);
     assert_eq!(ask(2, edition), (Some(2), edition + 1));
     assert_eq!(ask(3, edition), (Some(2), edition + 1));
+}
+
+#[test]
+fn a_new_era_makes_no_holder_of_an_unfilled_vote_unless_a_later_muster_may_have_filled_it() {
+    for (said_in, holders) in [(7, &[1, 2][..]), (6, &[1, 2, 3])] {
+        let (mut world, cell) = (World::opened("aaa", 3), CellId(0));
+        let wish = world.map.cells.get_mut(&cell).unwrap();
+        (wish.roll.edition, wish.mustered) = (7, 7);
+        let mut health = world.health();
+        let led = health.values_mut().flat_map(|it| &mut it.led).find(|it| it.cell == cell).unwrap();
+        (led.term, led.roll) = (u64::from(u32::MAX), None);
+        led.unfilled.push((NodeId(3), said_in));
+        let next = world.planner.plan(world.now, &world.map, &health).unwrap();
+        assert_eq!(Vec::from_iter(next.cells[&cell].holders.iter().map(|it| it.0)), holders);
+    }
 }
 
 #[test]

@@ -38,6 +38,10 @@ pub struct Status {
     /// Those of them that cast no vote for now: they are off the roll, or a muster found their disks empty.
     #[serde(skip)]
     pub vacant: Vec<NodeId>,
+    /// Those of the voters for which a muster has only kept a vote, each with the edition that says so. No replica has ever
+    /// cast such a vote, so no commit rests on it.
+    #[serde(skip)]
+    pub unfilled: Vec<(NodeId, u64)>,
     /// From a leader: the roll that the cell has committed.
     #[serde(skip)]
     pub roll: Option<Roll>,

@@ -212,7 +212,8 @@ fn map() {
     let mut map = planner.plan(Time(0), &map, &health).unwrap();
     for (cell, Wish { seats: voters, .. }) in map.cells.clone() {
         let estate = Some(Estate { slots: map.homes.runs_of(cell).collect(), ..Estate::default() });
-        health.entry(voters[0]).or_default().led.push(LedCell { cell, term: 1, voters, roll: None, estate });
+        let led = LedCell { cell, term: 1, voters, unfilled: Vec::new(), roll: None, estate };
+        health.entry(led.voters[0]).or_default().led.push(led);
     }
     map.opened = true;
     health.pop_last();
