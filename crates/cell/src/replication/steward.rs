@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Setting;
 use super::group::{Group, Progress};
+use super::listing::Listing;
 use super::membership::{Health, Membership, ReplicaId};
 use super::standing::Counted;
 use super::vigil::Answer;
@@ -49,6 +50,15 @@ impl Survey<'_> {
         let (group, lately) = (self.group, self.election_timeout / 2);
         group.membership().is_quorum(|id| id == group.id || group.silent_for(self.now, id) <= lately)
     }
+
+    /// Its disk would not be missed, so it must not get a vote.
+    fn is_unlisted_learner(&self, id: ReplicaId) -> bool {
+        let (membership, listings) = (self.group.membership(), &self.group.listings);
+        let listing = Listing::of(id.node(), membership);
+        membership.learners.contains(&id)
+            && !listing.is_shown_by(self.wish)
+            && !listings.show(listing, self.wish)
+    }
 }
 
 impl Steward {
@@ -68,7 +78,9 @@ impl Steward {
             let is_quiet = id != group.id && group.silent_for(survey.now, id) > lately;
             let at_best = match is_quiet {
                 true => Health::Silent,
-                false if self.must_vouch_first(survey, id) => Health::Behind,
+                false if survey.is_unlisted_learner(id) || self.must_vouch_first(survey, id) => {
+                    Health::Behind
+                }
                 false => Health::CaughtUp,
             };
             self.health(survey, id).clamp(at_best, at_worst)
