@@ -232,6 +232,8 @@ pub enum Rule {
     AwaitACurrentWish,
     /// On a doubted roll, a holder counts only if it is a voter in the best log.
     DoubtTheHolders,
+    /// The end of a doubt makes no holder of a node for which a muster has only kept a vote.
+    SkipTheUnfilled,
     /// The end of a doubt keeps only the leader's voters as holders.
     SiftTheHolders,
     /// It makes all of them holders.

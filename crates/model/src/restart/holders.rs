@@ -44,7 +44,7 @@ pub fn is_sure(model: &Restart, world: &World, node: NodeId, best: Log) -> bool 
         world
             .memberships(node, log)
             .take(known)
-            .all(|(_, it)| it.voters.has(node) && it.edition <= copy.edition)
+            .all(|(_, it)| (it.voters - it.vacant).has(node) && it.edition <= copy.edition)
     };
     log == best
         && model.extras.holders

@@ -109,7 +109,8 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
         PlannerStep::Confirm(report) => {
             let confirmed = world.logs[report].change.expect("it was offered");
             (wish.roll, wish.doubted) = (confirmed.roll, false);
-            let voters = confirmed.voters | confirmed.outgoing;
+            let unfilled = if model.has(Rule::SkipTheUnfilled) { confirmed.vacant } else { Nodes::NONE };
+            let voters = (confirmed.voters | confirmed.outgoing) - unfilled;
             if model.has(Rule::SiftTheHolders) {
                 wish.holders = wish.holders & voters;
             }

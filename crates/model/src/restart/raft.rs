@@ -7,7 +7,7 @@
 use super::action::RaftStep;
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
-use super::world::{Role, World};
+use super::world::{Role, Wish, World};
 use super::{Restart, holders, trust};
 use crate::rules::Rule;
 
@@ -209,10 +209,10 @@ fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut
             if !(leaving & old.alive & copy.seats).is_empty() || !(copy.seats | old.roll).covers(joining) {
                 continue;
             }
-            // A leader whose own copy is older than its log leaves the roll as it is.
-            let older =
-                world.wishes.iter().filter(|it| it.edition < old.edition && copy.edition == old.edition);
-            let mut own = older.filter(|_| !model.has(Rule::PromoteOnCurrentWish)).chain([copy]);
+            // A leader whose own copy is older than its log leaves the roll as it is, and asks what the others' copies say.
+            let others = world.wishes.iter().filter(|_| copy.edition == old.edition);
+            let is_heeded = |it: &&Wish| it.edition >= old.edition || !model.has(Rule::PromoteOnCurrentWish);
+            let mut own = others.filter(is_heeded).chain([copy]);
             if !own.any(|it| holders::may_promote(model, it, joining)) {
                 continue;
             }

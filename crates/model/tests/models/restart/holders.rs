@@ -60,8 +60,8 @@ fn two_empty_disks_are_noticed_however_the_newcomer_gets_its_vote() {
     holds(with_a_stand_in(Rules::ALL, SHORT, ""), expect!["237855 states"]);
     holds(with_a_stand_in(Rules::ALL, Size { lapses: 2, ..SHORT }, AWAY_AND_BACK), expect!["10286 states"]);
     holds(with_a_learner(Rules::ALL), expect!["7422 states"]);
-    holds(after_a_wipe(Rules::ALL, PROMOTING), expect!["20411 states"]);
-    holds(after_a_wipe(Rules::ALL, MUSTERING), expect!["28333 states"]);
+    holds(after_a_wipe(Rules::ALL, PROMOTING), expect!["26360 states"]);
+    holds(after_a_wipe(Rules::ALL, MUSTERING), expect!["28363 states"]);
 }
 
 #[test]
@@ -234,6 +234,39 @@ fn it_is_not_if_the_doubt_ends_before_it_is_listed_again() {
         n4 gets an empty disk
         n1+n2+n4 hold a muster
         n2 is elected by n1, and appends entry 6
+    "#]],
+    );
+}
+
+/// A muster has kept a vote for n4, which is blank. No disk has been damaged, and the next report ends a doubt.
+fn beside_an_unfilled_vote(rules: Rules) -> Restart {
+    let two_voters = TWO_VOTERS.replace("n3 gets an empty disk", "n3 reboots");
+    let doubted = "
+        n1+n2+n4 hold a muster
+        n1 is elected by n2, and appends entry 3
+        n2 acknowledges entry 3
+        etcd is wiped, and edition 4 is put back
+        n1 proposes entry 4: voters n1+n2+n4, roll n1+n2+n4, edition 5
+        n2 acknowledges entry 4
+    ";
+    let size = Size { reboots: true, elections: 2, disk_faults: 2, ..MUSTERING };
+    with_holders(rules, size, Extras { wipe: true, ..Extras::default() }, &[&two_voters, doubted])
+}
+
+#[test]
+fn a_vote_that_was_only_kept_neither_stops_a_cell_after_a_wipe_nor_hides_a_loss() {
+    holds(beside_an_unfilled_vote(Rules::ALL), expect!["252960 states"]);
+}
+
+#[test]
+fn a_blank_node_that_is_listed_for_such_a_vote_makes_one_empty_disk_look_like_two() {
+    finds(
+        beside_an_unfilled_vote(Rules::ALL.without(Rule::SkipTheUnfilled)),
+        NO_FALSE_ALARM,
+        &[],
+        expect![[r#"
+        the planner takes the roll from a report of entry 4
+        n1 gets an empty disk
     "#]],
     );
 }
