@@ -84,9 +84,8 @@ Measured once each, on a crowded machine:
 - With one node of three dead and a second one's disk lost, the cell [waits](bugs/etcd-goes-back-unnoticed.md) if the third has restarted or lost touch with etcd too.
 - [A drain ends](bugs/released-on-an-old-map.md) only while every cell has a leader, which has confirmed its roll.
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up. If a muster gives it one, nothing commits with its help until etcd has heard that it has data.
-- A replica that is cut off from etcd [helps to commit nothing after a muster](bugs/holder-by-an-old-map.md#what-it-cost), unless it came as a voter with the best log. A leader whose map is older than its log, or than the last `recover`, promotes nobody. Those stalls are [an open bug](bugs/waits-for-a-map.md).
-- If a muster follows `recover` before etcd has heard of the new era, a blank node may count as a holder, and one more lost disk then stops the cell. That is [an open bug](bugs/refused-again-after-recover.md#what-is-left).
-  After a wipe, a blank newcomer that has a vote counts as a lost disk.
+- A replica that is cut off from etcd [helps to commit nothing after a muster](bugs/holder-by-an-old-map.md#what-it-cost), unless it came as a voter with the best log. A leader whose map is older than its log, or than the last `recover`, promotes nobody. Both now [ask the other replicas](bugs/waits-for-a-map.md), twelve times in an election timeout, and wait only if none has a later map. That stall is an open bug.
+- A leader's report to etcd has [a new field](bugs/refused-again-after-recover.md#a-second-case), which older builds pass over.
 - A node that `recover` [had never heard of](bugs/unasked-node-erased.md) stops when it returns, and needs an operator. So does any replica that the last `recover` did not name in `--lost`, unless the survivors had all its commits.
 - After etcd has lost its data, a learner gets its vote only [a round trip after the doubt has ended](bugs/erased-holder-taken-for-a-lost-disk.md#what-it-cost).
 - A node whose map cannot be joined with etcd's [stops](bugs/forked-map.md), and needs an operator. So does a lone node with [a damaged log](bugs/damage-cuts-the-log.md).

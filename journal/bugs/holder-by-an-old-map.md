@@ -30,10 +30,9 @@ The rules took a node's copy of the holders for etcd's. But a copy may be of any
 - After a muster, a replica that is cut off from etcd helps to commit nothing if it was a learner, was behind, or has restarted since. If the cell needs it, or it alone has the best log, the cell waits until it has etcd again.
 - A leader that has missed a change of the roll, and is cut off from etcd, gives a rebooted node no vote until it has etcd again. If etcd is down and a second node then reboots, the cell waits for etcd.
 - After `recover`, no learner gets a vote until etcd has heard of the new era, and the leader has that map.
-- If a doubt ends while a blank newcomer has a vote from a muster, or one is kept vacant for it, that node counts as a holder. Should another disk be emptied before it has data, the cell waits for `recover`. That is a case of [waits-after-a-wipe](waits-after-a-wipe.md), which is open.
-- So does a blank node, if a muster has kept a vote for it before etcd hears of a new era. That reopens [refused-again-after-recover](refused-again-after-recover.md#what-is-left).
+- A blank node for which a muster had kept a vote counted as a holder, after a doubt or in a new era. That is [fixed](refused-again-after-recover.md#a-second-case).
 
-The first two are an open bug, [waits-for-a-map](waits-for-a-map.md). No encoding has changed.
+The first two are [waits-for-a-map](waits-for-a-map.md), and now hold only if no other replica has a later map. No encoding has changed.
 
 ## Tests
 

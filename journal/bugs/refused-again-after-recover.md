@@ -1,6 +1,4 @@
-# refused-again-after-recover: a reboot just after `recover` stopped the cell again (narrowed)
-
-**[One case is open](#what-is-left).** Nothing is lost in it.
+# refused-again-after-recover: a reboot just after `recover` stopped the cell again
 
 ## How it showed
 
@@ -22,19 +20,31 @@ If the survivor reboots before etcd has heard of the new era, the cell still ref
 At first the planner forgot all holders, for fear that an emptied disk might be among the voters. A survivor that was cut off from etcd then stayed unlisted, and [that could hide a loss](holder-by-an-old-map.md#attempts-to-break-it).
 A leader now promotes nobody until etcd has heard of its era. A muster still may, so that fear was right.
 
-## What is left
+## A second case
 
-The survivor is cut off from etcd during `recover`. One of the nodes that were given up gets its data, and the other is still blank. The survivor reboots, and the muster keeps a vacant vote for the blank node.
-etcd first hears of the era from that group's leader, and so lists all three as holders. If one disk is emptied before the blank node has data, the cell says that two are, and waits for `recover`, though a disk with every commit is left.
+The survivor is cut off from etcd during `recover`. One of the nodes that were given up gets its data, and the other is still blank. The survivor reboots, and the muster keeps a vote for the blank node.
+etcd first heard of the era from that group's leader, and so listed all three as holders. If one disk was emptied before the blank node had data, the cell said that two were, though a disk with every commit was left.
+That came with 4939d211, which made the voters holders. The end of a doubt [did the same](waits-after-a-wipe.md).
 
-This came with 4939d211, which made the voters holders. The same run goes on without it. That change stays, since a refusal is better than the silent loss that it ended.
-A cure would leave out the votes that no replica has ever held. A leader's report does not say which those are, so it changes an encoding, and has not been tried. A node's own word that it is blank will not do: an emptied disk says the same.
+Now a leader's report says which votes are *unfilled*: a muster has kept them, and no replica has ever cast them. The planner makes no holder of those (`holders_by`). Such a node is then a newcomer like any other, and gets a vote only once it is listed.
+
+**Why that is safe.** A leader reports only after its group has committed, and an unfilled vote is no part of any majority. So every commit is on a majority that is listed. The vote can be filled in two ways:
+
+- By a leader, which promotes nobody during a doubt or before etcd has heard of its era, and afterwards only a holder.
+- By a later muster. If etcd has granted one since the reporter's edition, the planner lists all voters, as before. If it grants one afterwards, the node waits to be listed.
+  It is no longer excused from that for having come as a voter, if that vote was unfilled (`is_sure_holder`).
+
+**The cost** is a new field in a leader's report, which is JSON. Older builds pass over it, and list all voters.
 
 ## Tests
 
-`disks_that_an_operator_has_given_up_are_not_missed_again_when_the_survivor_reboots` (simulator) failed before the fix.
+In the simulator. Each fails without its rule.
 
-**Expected to fail:** `a_disk_that_was_given_up_is_not_missed_again_though_a_muster_has_kept_a_vote_for_it`, in `old_maps.rs`.
+- `disks_that_an_operator_has_given_up_are_not_missed_again_when_the_survivor_reboots`
+- `a_disk_that_was_given_up_is_not_missed_again_though_a_muster_has_kept_a_vote_for_it`
+- `a_node_whose_vote_was_unfilled_when_a_doubt_ended_comes_to_no_muster_as_a_sure_holder`, which loses a commit without the last rule. The model cannot show that one: it has no learner on a node that has a vote.
+
+The planner has a test of the report that is older than a muster. The model has the rule `skip-the-unfilled`, and finds the false refusal without it.
 
 ## Attempts to break it
 
@@ -46,4 +56,4 @@ so a muster hears every node that the best log names. If both maps have been thr
 
 `what_an_operator_has_given_up_does_not_come_back_with_a_map_of_an_earlier_era` failed before. It tests the join alone: the simulator does not join maps.
 
-**Making the voters holders broke it,** as is [told above](#what-is-left). A `recover` that names no node, and so has the two blank ones among its survivors, did not: only the one that got data was listed.
+**Making the voters holders broke it,** as is [told above](#a-second-case). A `recover` that names no node, and so has the two blank ones among its survivors, did not: only the one that got data was listed.

@@ -25,8 +25,10 @@ The independent check has shown it too.
 - `blackout` with `--rebuild`, with [seeds 91019](../../docs/independent-check.md#on-b4a63c8), [92041, 92052](../../docs/independent-check.md#on-b4e5069), [93041 and 93052](../../docs/independent-check.md#on-517444c), and probably 80019.
   A node got a disk from before a replica was rebuilt on it, and so was empty for that cell, and the others rebooted. That is the case that stays.
 
-It can also strike after the doubt has ended. [Every voter is then a holder](holder-by-an-old-map.md#what-it-cost), even a blank newcomer whose vote a muster has kept vacant. If another disk is emptied before that one has data, the cell says that two are empty.
-A leader's report does not tell etcd which votes are vacant. To add that was not tried.
+It could also strike after the doubt had ended. [Every voter was then a holder](holder-by-an-old-map.md#what-it-cost), even a blank newcomer for which a muster had only kept a vote. If another disk was emptied before that one had data, the cell said that two were empty.
+That is [fixed](refused-again-after-recover.md#a-second-case).
+
+The two seeds that fail in the table, and 767000000478, have since taken other courses, and pass. Their causes remain.
 
 ## Cause
 
@@ -69,15 +71,22 @@ Start every node that the cluster has had. If the cell still waits, [`recover`](
 **To believe only a strike that some disk has applied.** etcd strikes a node off only when a majority knows of the commit, so that looked safe. It was built, and the scenarios of wipes and rollbacks all passed, but for a new one.
 A follower says that it knows before its disk does. If it crashes then, it takes for a proposal what etcd has acted on, and the cell goes on without its last commit.
 
-So this last wait is not forced in principle: etcd could wait until a majority has *synced* that knowledge. That was not built. It would loosen a check whose earlier, looser forms each lost commits, and the model cannot judge it, since it does not keep what each replica knows to have committed.
+**To have etcd wait until a majority has *synced* that knowledge.** That was built too. A replica told of no commit while its state was on its way to disk. On a doubted roll, a voter whose strike was only proposed counted again, and was proof against a move.
+
+It loses commits with five replicas. Three have synced that n5 is struck off, and n4 has only logged the strike. n3 and n4 move to other machines, and the cell holds a muster and commits. They go back, n1 and n2 are down, and etcd is wiped.
+n4 now counts n5. n3 knows better, but what it knows is not in its log, so it votes for n4 as well. They elect a leader that lacks the commit.
+
+The knowledge would have to be a second entry, before every strike. That was not built, for it gains little: the same faults 50 ms later find the strike committed, and the cell must wait anyway.
 
 ## Tests
 
 In the simulator's `wipes.rs`:
 
 - `a_leader_that_has_lost_its_majority_proposes_no_strike_that_would_stop_the_cell_after_a_wipe` and `a_returning_node_leaves_no_room_for_a_stranger_when_its_old_vote_goes` failed first. Each rule also has a unit test.
-- `nor_beside_one_whose_strike_that_machine_takes_for_a_mere_proposal` fails with the wrong guess.
-- **Expected to fail:** `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` and `a_newcomer_that_was_blank_when_a_doubt_ended_is_not_taken_for_a_lost_disk`.
+- `nor_beside_one_whose_strike_that_machine_takes_for_a_mere_proposal` fails with the second wrong guess.
+- `a_strike_that_is_only_proposed_is_heeded_though_a_majority_has_synced_that_it_committed` fails with the last one.
+- `a_newcomer_that_was_blank_when_a_doubt_ended_is_not_taken_for_a_lost_disk`, in `old_maps.rs`, failed first.
+- **Expected to fail:** `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`.
 
 The five seeds that pass are in `failed-seeds.txt`. In each, the cell's history is the same as before up to the entry that the table names. In 744962515473 a cell still needs `recover`, for a reason that the judge allows.
 

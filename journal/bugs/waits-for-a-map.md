@@ -1,10 +1,10 @@
-# waits-for-a-map: a sound majority waits for etcd, because one node's map is old
+# waits-for-a-map: a sound majority waits for etcd, because one node's map is old (narrowed)
 
-**Open.** Nothing is lost, and the cell goes on once that node has etcd again.
+**[One case is open](#what-is-left).** Nothing is lost, and the cell goes on once a node has etcd again.
 
 ## How it showed
 
-It was staged in the simulator, as the cost of fixing [holder-by-an-old-map](holder-by-an-old-map.md). Failover, and reboots of a minority, are meant to need no etcd. They do need it if one node lost etcd before the others:
+It was staged in the simulator, as the cost of fixing [holder-by-an-old-map](holder-by-an-old-map.md). Failover, and reboots of a minority, are meant to need no etcd. They did need it if one node lost etcd before the others:
 
 - That node comes to lead, and etcd is down. A node that reboots gets no vote. If a second one reboots or dies, the cell waits.
 - The cell has a muster meanwhile, to which that node comes as a learner, or behind, or with a map that is older than its log, or after which it restarts. It helps to commit nothing. If another node dies, the cell waits.
@@ -12,15 +12,34 @@ It was staged in the simulator, as the cost of fixing [holder-by-an-old-map](hol
 ## Cause
 
 No commit may rest on a disk that etcd does not list as a holder, or its loss could go unnoticed. A wipe of etcd takes learners off that list, and `recover` all but its survivors.
-So a node whose map is older than the roll in its log, or than the last `recover`, cannot tell who is listed. It takes the safe side.
+So a node whose map is older than the roll in its log, or than the last `recover`, cannot tell who is listed. It took the safe side, though its neighbour's map could tell.
 
-## Why it stays
+## Fix
 
-Believing the old map loses commits, in the ways that the other page lists. The other nodes have a later map, and could pass it on, or the log could carry the holders. Either changes an encoding and the rule for restarts. Neither has been tried.
+Such a node asks the other members (`cell/src/replication/listing.rs`): a leader about its learners, and a voter that a muster has made about itself. The question names a node, and the edition and era of the asker's membership.
+A replica answers only if its own map is at least that late, is not doubted, and lists that node. The answer counts only for that edition and era, and only until the asker's own map is late enough.
+
+**Why that is safe.** The asker does what it would do if that map were its own, and it might have been: maps reach nodes at any time and in any number. The test is the one that a leader makes of its own map, and is stricter than a mustered voter's.
+An answer says only that such a map has existed, so it does not matter how late it comes. Nothing else is taken from the other map, and no answer is passed on.
+
+## What it cost
+
+While it waits, a replica sends each other member a small packet twelve times in an election timeout. The packet is a Raft message of an unused kind, addressed to no replica. By reading, older builds pass over that, so the wire's number is the same. No mixed cluster was run.
+
+## What is left
+
+If no replica that can be heard has a late enough map, the wait is as before. That takes two nodes of three which lost etcd before the third, and then the third's death. After a muster, the third must die before the next change of membership has committed, and either before it has answered or beside a restart.
+A leader could not tell that from a run in which etcd has dropped the node, and that [loses commits](holder-by-an-old-map.md). To keep an answer across a restart would change what is stored, and was not tried.
 
 ## Tests
 
-Both are in the simulator's `old_maps.rs`, and are expected to fail:
+In the simulator's `old_maps.rs`. These fail if nobody asks:
 
 - `a_leader_that_lost_etcd_before_the_others_gives_a_rebooted_node_its_vote`
 - `a_node_that_has_had_no_map_since_a_muster_helps_its_cell_to_outlive_a_death`
+- `nor_does_it_need_a_leader_to_learn_that_it_is_a_holder`
+
+**Expected to fail:** `two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart`.
+
+The older tests there guard the answer. If an old map may answer, four fail, and if a map that does not list the node may, five. Each time a commit is lost in at least one. That a doubted map may not has only a unit test.
+In the model a mustered voter could always go by any map that is late enough. Now a leader may too, while it leaves its roll as it is.

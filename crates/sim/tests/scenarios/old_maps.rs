@@ -190,7 +190,6 @@ fn a_cell_goes_on_though_every_map_has_gone_back_to_before_its_muster() {
 
 /// See waits-after-a-wipe.md in journal/bugs.
 #[test]
-#[should_panic(expected = "2 of its 3 replicas have empty disks")]
 fn a_newcomer_that_was_blank_when_a_doubt_ended_is_not_taken_for_a_lost_disk() {
     let stage = &mut Stage::new(with_a_spare(0));
     let slow = keep_blank(stage, N4, A);
@@ -206,6 +205,32 @@ fn a_newcomer_that_was_blank_when_a_doubt_ended_is_not_taken_for_a_lost_disk() {
     stage.run_for(5 * SECOND);
     stage.apply(Fault::Heal(slow));
     must_go_on(stage, A, N2);
+}
+
+/// The fourth node has all the data, but only an unfilled vote. Its last map is the doubted one, and names it as a holder.
+#[test]
+fn a_node_whose_vote_was_unfilled_when_a_doubt_ended_comes_to_no_muster_as_a_sure_holder() {
+    let stage = &mut Stage::new(with_a_spare(0));
+    let slow = keep_blank(stage, N4, A);
+    shrink_to_two_voters(stage);
+    stage.await_new_layout(N3);
+    stage.run_for(2 * SECOND);
+    reboot(stage, N1);
+    stage.run_for(5 * SECOND);
+    stage.apply(Fault::Heal(slow));
+    stage.until("its data", |world| status(world, N4, A).is_some_and(|it| it.has_data));
+    let acks = stage.cut(Cut::one_way(&[N4], &[N1, N2]));
+    stage.until("a new holder", |world| wish(world).holders.contains(&N4));
+    stage.run_for(500 * MS);
+    let no_commits = cut_only(stage, "MsgAppendResponse ", &[N1, N2], &[N1, N2]);
+    stage.cluster.wipe_etcd();
+    stage.run_for(SECOND);
+    let from_etcd = stage.cut(Cut::between(&[N4], &[ETCD]));
+    all(stage, [no_commits, acks].map(Fault::Heal));
+    stage.until("the end of the doubt", |world| !wish(world).doubted);
+    stage.run_for(100 * MS);
+    assert!(status(stage, N2, A).is_some_and(|it| it.unfilled.len() == 1));
+    muster_the_learner(stage, from_etcd);
 }
 
 /// The survivor's map is of the era before, and names the lost disks as holders.
@@ -333,9 +358,8 @@ fn a_leader_that_can_commit_nothing_tells_etcd_of_the_muster_that_it_has_lost() 
     });
 }
 
-/// See waits-for-a-map.md in journal/bugs, as for the next.
+/// See waits-for-a-map.md in journal/bugs, as for the next three.
 #[test]
-#[should_panic(expected = "the rebooted node gets no vote")]
 fn a_leader_that_lost_etcd_before_the_others_gives_a_rebooted_node_its_vote() {
     let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
     let [first, second, third] = seats(stage, A);
@@ -353,7 +377,6 @@ fn a_leader_that_lost_etcd_before_the_others_gives_a_rebooted_node_its_vote() {
 }
 
 #[test]
-#[should_panic(expected = "two nodes of three commit nothing")]
 fn a_node_that_has_had_no_map_since_a_muster_helps_its_cell_to_outlive_a_death() {
     let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
     let [first, second, third] = seats(stage, A);
@@ -366,10 +389,38 @@ fn a_node_that_has_had_no_map_since_a_muster_helps_its_cell_to_outlive_a_death()
     assert!(commits(stage, player), "two nodes of three commit nothing");
 }
 
+/// The second node restarts, and so must ask again. It alone has the best log, so there is no leader to ask.
+#[test]
+fn nor_does_it_need_a_leader_to_learn_that_it_is_a_holder() {
+    let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
+    let [first, second, third] = seats(stage, A);
+    keep_from_etcd(stage, second);
+    [first, third].into_iter().for_each(|node| reboot(stage, node));
+    must_go_on(stage, A, third);
+    stage.apply(Fault::EtcdDown(true));
+    let (player, behind) = (stage.add_player(Some(first)), stage.isolate(third));
+    assert!(commits(stage, player), "two nodes of three commit nothing");
+    all(stage, [Fault::PowerCut(first), Fault::Crash(second), Fault::Start(second), Fault::Heal(behind)]);
+    must_go_on(stage, A, second);
+}
+
+/// Only the first node sees the grant. It dies before any change of membership, and the third forgets what it was told.
+#[test]
+#[should_panic(expected = "no replica that is left has the muster's map")]
+fn two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart() {
+    let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
+    stage.cut(Cut::between(&[N2, N3], &[ETCD]));
+    [N1, N3].into_iter().for_each(|node| reboot(stage, node));
+    stage.until("a leader", |world| world.cluster.leader(A).is_some());
+    all(stage, [Fault::PowerCut(N1), Fault::Crash(N3), Fault::Start(N3)]);
+    stage.run_for(20 * SECOND);
+    let player = stage.add_player(Some(N2));
+    assert!(commits(stage, player), "no replica that is left has the muster's map");
+}
+
 /// A muster comes before etcd has heard of the era, and keeps a vote vacant for the blank third node. Then one disk is
 /// emptied. See refused-again-after-recover.md in journal/bugs.
 #[test]
-#[should_panic(expected = "2 of its 3 replicas have empty disks")]
 fn a_disk_that_was_given_up_is_not_missed_again_though_a_muster_has_kept_a_vote_for_it() {
     let mut setup = with_a_spare(0);
     setup.policy.replace_after = Duration::from_secs(600);

@@ -300,6 +300,35 @@ fn nor_beside_one_whose_strike_that_machine_takes_for_a_mere_proposal() {
     });
 }
 
+/// Of five, three have synced that the fifth is struck off. The fourth has logged the strike, and takes it for a proposal.
+/// It and the third go back to the machines that they left then, which is after a muster.
+#[test]
+fn a_strike_that_is_only_proposed_is_heeded_though_a_majority_has_synced_that_it_committed() {
+    let stage = &mut Stage::new(Setup::quiet(0, 5, 5));
+    let (x, wish) = (&stage.list_in(A, "x"), |world: &World| world.cluster.map().cells[&A].clone());
+    let knows = |world: &World, node| status(world, node, A).is_some_and(|it| it.vacant == [N5]);
+    stage.apply(Fault::Crash(N5));
+    stage.until("its absence", |world| wish(world).away.contains(&N5));
+    stage.run_for(500 * MS);
+    let acks = stage.cut(Cut { only: Some("MsgAppendResponse ".into()), ..Cut::one_way(&[N3], &[N1]) });
+    stage.run_while(10, |world| (!knows(world, N1)).then(|| "no strike".into()));
+    assert!(!knows(stage, N4));
+    all(stage, [Fault::Crash(N4), Fault::Heal(acks)]);
+    stage.run_while(10, |world| wish(world).roll.nodes.contains(&N5).then(|| "on the roll".into()));
+    stage.apply(Fault::Crash(N3));
+    let old_machines = [N3, N4].map(|node| (node, stage.cluster.copy_machine(node)));
+    [N1, N2, N3, N4].into_iter().for_each(|node| reboot(stage, node));
+    must_go_on(stage, A, N1);
+
+    all(stage, [N1, N2].map(Fault::Crash));
+    old_machines.into_iter().for_each(|(node, copy)| stage.cluster.go_back_to(node, copy));
+    stage.cluster.expect_two_leaders_in_a_term();
+    all(stage, [N3, N4, N5].map(Fault::Start));
+    stage.cluster.wipe_etcd();
+    must_wait(stage, "three of the five elect a leader that lacks the last commit");
+    read_back(stage, &[N1, N2], x);
+}
+
 #[test]
 fn nor_beside_one_that_has_joined_a_muster_and_never_heard_the_outcome() {
     forget_a_muster_and_its_witness(|stage| {
