@@ -14,16 +14,16 @@ use crate::rollbacks::must_wait;
 use crate::stage::{A, Stage, play};
 use crate::wipes::{put_back, shrink_to_two_voters};
 
-fn wish(world: &World) -> Wish {
+pub fn wish(world: &World) -> Wish {
     world.cluster.map().cells[&A].clone()
 }
 
-fn cut_only(stage: &mut Stage, packets: &str, from: &[NodeId], to: &[NodeId]) -> u64 {
+pub fn cut_only(stage: &mut Stage, packets: &str, from: &[NodeId], to: &[NodeId]) -> u64 {
     stage.cut(Cut { only: Some(packets.into()), ..Cut::one_way(from, to) })
 }
 
 /// Sends a task, and says whether it commits.
-fn commits(stage: &mut Stage, player: usize) -> bool {
+pub fn commits(stage: &mut Stage, player: usize) -> bool {
     let x = &stage.list_in(A, "x");
     let mark = stage.send(player, &[], &[x], None);
     stage.run_for(3 * SECOND);
