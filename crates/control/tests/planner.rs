@@ -622,3 +622,27 @@ fn a_new_planner_does_not_wait_again_for_a_node_that_the_last_had_given_up() {
     world.pass(2);
     assert!(!world.rebuilds().is_empty());
 }
+
+/// A muster may have given them votes since, and a voter that its map names as a holder does not say so again.
+#[test]
+fn the_first_report_of_a_new_era_drops_no_holder_if_it_is_from_before_a_muster() {
+    let holders = |editions_ago: u64| {
+        let mut world = World::opened("abc", 3);
+        let wish = world.map.cells.get_mut(&CellId(0)).unwrap();
+        wish.roll.edition += 1;
+        (wish.mustered, wish.holders) = (wish.roll.edition, wish.roll.nodes.clone());
+        let roll = Some(Roll { edition: wish.mustered - editions_ago, ..wish.roll.clone() });
+        // The high bits of a term are its era.
+        let (term, voters) = (1 << 40, vec![NodeId(1)]);
+        let mut health = world.health();
+        health.get_mut(&NodeId(1)).unwrap().led.push(LedCell {
+            cell: CellId(0),
+            term,
+            voters,
+            roll,
+            estate: None,
+        });
+        world.planner.plan(world.now, &world.map, &health).unwrap().cells[&CellId(0)].holders.len()
+    };
+    assert_eq!((holders(0), holders(1)), (1, 3));
+}
