@@ -236,6 +236,27 @@ pub enum Rule {
     SiftTheHolders,
     /// It makes all of them holders.
     ListTheVoters,
+    /// A voter that waits to be listed does not stand for election.
+    StandOnceListed,
+    /// Replicas without a leader tell etcd of an edition that it has lost, even if an election could be won.
+    ObjectThoughElectable,
+    /// So does a leader that has yet to commit.
+    ObjectAsLeader,
+
+    /// A leader promotes nobody while its copy of the wish is from before `recover`.
+    PromoteInTheEra,
+    /// When etcd hears of the new era, the leader's voters become the holders. Otherwise it forgets them all.
+    ListTheSurvivors,
+    /// A voter that a later muster has made waits to be listed, though its copy is from before `recover`.
+    AwaitInANewEra,
+    /// A leader that can commit on a minority of the seats proposes nothing behind a change of membership, until that is in force.
+    ChangeBeforeTasks,
+    /// A muster of such a group makes a node with the best log the outgoing voter, and the next refuses if its disk is empty.
+    KeepTheBestDisk,
+    /// A log does not show that a recovered cell is still short of voters, if etcd has granted a muster since.
+    ShortUntilMustered,
+    /// etcd drops no holder for the new era on a report from before a muster that it has granted.
+    DropHoldersOnFreshWord,
 
     /// A muster with a stand-in relies on a node that has a voter of its present lineage only if that node vouches.
     VotersVouch,

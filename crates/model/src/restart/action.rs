@@ -62,6 +62,10 @@ pub enum PlannerStep {
     List(NodeId),
     /// These are named in the best log, and are not on a doubted roll.
     Object(Nodes),
+    /// This node's log has an edition that a restored etcd has lost.
+    Doubt(NodeId),
+    /// A leader's report is the first of the new era.
+    NoticeEra(Log),
     /// A leader's report ends the doubt.
     Confirm(Log),
     /// It sees this node's report from another machine.
@@ -75,6 +79,12 @@ pub enum MusterStep {
         heard: Nodes,
         missed_by: Nodes,
         nonce: Nonce,
+    },
+    /// The same by `recover`, whose caller has this edition.
+    Decree {
+        survivors: Nodes,
+        missed_by: Nodes,
+        edition: Edition,
     },
     Call(Nonce, Edition),
     Report(NodeId, Nonce),
@@ -119,6 +129,9 @@ impl fmt::Display for Action {
 impl fmt::Display for RaftStep {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            RaftStep::Elect { candidate, voters: Nodes::NONE, entry } => {
+                write!(f, "{candidate} elects itself, and appends {entry}")
+            }
             RaftStep::Elect { candidate, voters, entry } => {
                 write!(f, "{candidate} is elected by {voters}, and appends {entry}")
             }
@@ -156,6 +169,10 @@ impl fmt::Display for PlannerStep {
             PlannerStep::Restore(edition) => write!(f, "etcd is restored to edition {edition} in silence"),
             PlannerStep::List(node) => write!(f, "the planner lists {node} as a holder"),
             PlannerStep::Object(nodes) => write!(f, "the planner adds {nodes} to the roll, on an objection"),
+            PlannerStep::Doubt(node) => write!(f, "{node} tells etcd of an edition that it has lost"),
+            PlannerStep::NoticeEra(report) => {
+                write!(f, "the planner hears of the new era, on a report of {report}")
+            }
             PlannerStep::Notice(node) => write!(f, "the planner sees {node} on its other machine"),
             PlannerStep::Confirm(report) => write!(f, "the planner takes the roll from a report of {report}"),
         }
@@ -169,6 +186,13 @@ impl fmt::Display for MusterStep {
             MusterStep::Whole { heard, missed_by, .. } => {
                 write!(f, "{heard} hold a muster, and {missed_by} misses the outcome")
             }
+            MusterStep::Decree { survivors, missed_by: Nodes::NONE, edition } => {
+                write!(f, "the cell is recovered from {survivors}, on edition {edition}")
+            }
+            MusterStep::Decree { survivors, missed_by, edition } => write!(
+                f,
+                "the cell is recovered from {survivors}, on edition {edition}, and {missed_by} misses the outcome"
+            ),
             MusterStep::Call(nonce, edition) => {
                 write!(f, "muster {} is called on edition {edition}", nonce + 1)
             }

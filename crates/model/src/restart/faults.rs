@@ -5,7 +5,7 @@
 
 use super::Restart;
 use super::action::Fault;
-use super::logs::Log;
+use super::logs::{Log, Membership};
 use super::muster::leave_rounds;
 use super::nodes::NodeId;
 use super::world::{Machine, Node, Role, Twin, Wish, World};
@@ -81,6 +81,10 @@ pub fn take(model: &Restart, world: &mut World, id: NodeId, fault: Fault) {
         world.spent.disk_faults += 1;
         world.damaged = world.damaged | id;
         world.has_lost_a_majority |= 2 * world.damaged.len() >= model.size.replicas;
+        // After `recover` fewer can be a majority.
+        let are_a_quorum = |(_, it): (Log, Membership)| it.is_quorum(world.damaged);
+        world.has_lost_a_majority |=
+            world.spent.recovered && world.logs.changes(world.acknowledged).take(2).any(are_a_quorum);
     }
     if matches!(fault, Fault::Reboot | Fault::Damage(_) | Fault::Replace) {
         world.trusted = world.trusted - id;

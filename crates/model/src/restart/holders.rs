@@ -2,11 +2,10 @@
 //!
 //! To lose a majority of the disks is beyond the promise, but if they are empty the cell must stop, and not forget.
 
-use super::Restart;
 use super::logs::{Log, Membership};
-use super::muster;
 use super::nodes::{NodeId, Nodes};
 use super::world::{Muster, Wish, World};
+use super::{Restart, eras, muster};
 use crate::rules::Rule;
 
 /// The nodes that may tell etcd that they have data.
@@ -26,10 +25,11 @@ pub fn list(model: &Restart, world: &mut World, node: NodeId) {
 }
 
 /// Whether a leader that has this copy of the wish may give these learners a vote.
-pub fn may_promote(model: &Restart, copy: &Wish, learners: Nodes) -> bool {
+pub fn may_promote(model: &Restart, world: &World, copy: &Wish, learners: Nodes) -> bool {
     let is_listed = copy.holders.covers(learners) || !model.has(Rule::PromoteHolders);
     let is_believed = !copy.doubted || !model.has(Rule::PromoteAfterDoubt);
-    !model.extras.holders || learners.is_empty() || is_listed && is_believed
+    let is_of_the_era = copy.is_recovered == world.spent.recovered || !model.has(Rule::PromoteInTheEra);
+    !model.extras.holders || learners.is_empty() || is_listed && is_believed && is_of_the_era
 }
 
 /// Whether a node that is about to adopt a roster may rely on an earlier copy of the wish that names it as a holder.
@@ -66,7 +66,8 @@ pub fn is_unrecorded(model: &Restart, world: &World, node: NodeId) -> bool {
         copy.edition >= roster.edition || copy.needs().has(node) && !model.has(Rule::AwaitACurrentWish)
     };
     let is_excused =
-        world.wishes.iter().filter(is_heeded).any(|it| it.holders.has(node) || !it.roll.has(node));
+        world.wishes.iter().filter(is_heeded).any(|it| it.holders.has(node) || !it.roll.has(node))
+            || world.wishes.iter().any(|it| it.needs().has(node) && eras::is_exempt(model, world, node, it));
     !is_excused && world.committed_membership(node).is_some_and(|(_, it)| it == roster)
 }
 
@@ -82,7 +83,11 @@ pub fn are_emptied(model: &Restart, world: &World, heard: Nodes) -> bool {
     let is_sifted = wish.doubted && model.has(Rule::DoubtTheHolders);
     let holders = if is_sifted { wish.holders & voters } else { wish.holders };
     could_commit(world.newest_in_force(heard)) && could_commit(world.surely_in_force(heard))
-        || (holders & blank).len() > model.size.replicas / 2 && model.has(Rule::CountTheHolders)
+        || (holders & blank).len() > model.size.replicas / 2
+            && model.has(Rule::CountTheHolders)
+            && !(world.spent.recovered && eras::has_not_regrown(model, world, heard))
+        || eras::newest_logged(world, heard)
+            .is_some_and(|(_, it)| it.outgoing.len() == 1 && blank.covers(it.outgoing))
         || blank == heard
 }
 

@@ -5,12 +5,14 @@
 //! roll, and goes ahead only if the roll is still the same when they have all stopped.
 
 mod action;
+mod eras;
 mod faults;
 mod guess;
 mod holders;
 mod logs;
 mod muster;
 mod nodes;
+mod objections;
 mod planner;
 mod raft;
 mod roster;
@@ -32,6 +34,9 @@ pub const NOT_LOST: &str = "every acknowledged entry is on a disk, and in every 
 /// A leader makes one entry at each index, so no two entries have the same term and index.
 pub const ONE_LEADER: &str = "no term has two leaders";
 pub const NO_FALSE_ALARM: &str = "a cell stops for its empty disks only if half of them have been lost";
+pub const NO_IDLE_LEADER: &str = "no replica that may commit nothing keeps the lead from a majority that may";
+pub const NO_SILENT_WAIT: &str =
+    "if a voter waits for an edition that etcd has lost, some replica tells etcd";
 
 /// How many of each an execution may have.
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -120,6 +125,9 @@ pub struct Extras {
     /// etcd may go back to any earlier wish once, and nobody notices.
     #[arg(long, requires = "vigil", conflicts_with = "wipe")]
     pub restore: bool,
+    /// An operator may run `recover` once, with any survivors. That counts as a muster.
+    #[arg(long, requires = "holders", conflicts_with_all = ["old_disks", "erasures", "vigil"])]
+    pub recover: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -160,7 +168,7 @@ impl Restart {
 
     /// The fence only withholds steps, so what holds without it holds with it. It is put up where ids outlive a muster.
     fn is_fenced(&self) -> bool {
-        self.has(Rule::Fence) && (self.extras.stand_ins || self.extras.switches > 0)
+        self.has(Rule::Fence) && (self.extras.stand_ins || self.extras.switches > 0 || self.extras.recover)
     }
 
     /// Whether any rule asks under which lineage a member has joined.
@@ -188,6 +196,7 @@ impl Model for Restart {
             faults::offer(self, world, node, &mut |fault| actions.push(Action::Fault(node, fault)));
         }
         muster::offer(self, world, &mut |step| actions.push(Action::Muster(step)));
+        eras::offer(self, world, &mut |step| actions.push(Action::Muster(step)));
     }
 
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
@@ -218,8 +227,18 @@ impl Model for Restart {
             }),
             Property::always(ONE_LEADER, |_, world: &World| !world.reused_a_term),
         ];
-        // A stray is no fault, but may be a holder.
-        if self.extras.holders && !self.size.strays {
+        if self.extras.holders {
+            properties.push(Property::always(NO_IDLE_LEADER, |model, world| {
+                !objections::is_idle_leader(model, world)
+            }));
+        }
+        if self.extras.restore {
+            properties.push(Property::always(NO_SILENT_WAIT, |model, world| {
+                !objections::is_silent_wait(model, world)
+            }));
+        }
+        // A stray is no fault, but may be a holder. So may a disk that an operator has given up.
+        if self.extras.holders && !self.size.strays && !self.extras.recover {
             properties.push(Property::always(NO_FALSE_ALARM, |model, world| {
                 !holders::is_false_alarm(model, world)
             }));

@@ -11,7 +11,7 @@ use super::action::MusterStep;
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Muster, Nonce, Role, Round, Wish, World};
-use super::{Restart, holders, roster, trust, vigil};
+use super::{Restart, eras, holders, roster, trust, vigil};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep)) {
@@ -73,6 +73,9 @@ pub fn take(model: &Restart, world: &mut World, step: MusterStep) {
             take(model, world, MusterStep::Call(nonce, world.wish().edition));
             heard.iter().for_each(|node| take(model, world, MusterStep::Report(node, nonce)));
             take(model, world, MusterStep::Found(heard - missed_by, nonce));
+        }
+        MusterStep::Decree { survivors, missed_by, edition } => {
+            eras::decree(model, world, survivors, missed_by, edition)
         }
         MusterStep::Call(_, edition) => {
             let copy = world.wishes.iter().rfind(|copy| copy.edition == edition).expect("it was offered");
@@ -141,6 +144,7 @@ fn may_have_forgotten_a_move(model: &Restart, world: &World) -> bool {
         // Only a muster with a stand-in can give a vote to a node that no log names.
         let is_short = it.voters.len() < model.size.replicas
             && model.extras.stand_ins
+            && !world.spent.recovered
             && model.has(Rule::CountTheStrangers);
         let strangers = if is_short { model.size.replicas.saturating_sub(mustered.len()) } else { 0 };
         let is_suspect = has_blank(mustered) || strangers > 0 && !unproved.is_empty();

@@ -4,7 +4,7 @@ use super::action::PlannerStep;
 use super::logs::{Edition, Log};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Wish, World};
-use super::{Restart, holders, muster, trust};
+use super::{Restart, eras, holders, muster, objections, trust};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(PlannerStep)) {
@@ -33,6 +33,10 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(PlannerStep)
     if model.extras.restore && !world.spent.wiped {
         world.wishes.iter().for_each(|copy| offer(PlannerStep::Restore(copy.edition)));
     }
+    if model.extras.restore && world.spent.wiped {
+        let objectors = model.nodes().iter().filter(|&node| objections::later(world, node).is_some());
+        objectors.for_each(|node| offer(PlannerStep::Doubt(node)));
+    }
     holders::unlisted(model, world).iter().for_each(|node| offer(PlannerStep::List(node)));
     if let Some(twin) = world.twin.filter(|twin| model.extras.stand_ins && !twin.has_been_seen) {
         offer(PlannerStep::Notice(twin.id));
@@ -46,7 +50,11 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(PlannerStep)
     for report in world.logs.all() {
         let Some(membership) = world.logs[report].change else { continue };
         let nodes = wish.roll - membership.roll - wish.enrolled();
-        if wish.doubted {
+        if eras::is_new(world.logs[report].term) && !wish.is_recovered {
+            if world.has_committed(report) {
+                offer(PlannerStep::NoticeEra(report));
+            }
+        } else if wish.doubted {
             if membership.edition == wish.edition && world.has_committed(report) {
                 offer(PlannerStep::Confirm(report));
             }
@@ -103,6 +111,11 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
                 wish.dismissed = wish.dismissed - it.members() - it.roll;
                 wish.dismissed_under = Some(it.edition).filter(|_| !wish.dismissed.is_empty());
             }
+        }
+        PlannerStep::Doubt(node) => objections::doubt(world, &mut wish, node),
+        PlannerStep::NoticeEra(report) => {
+            eras::notice(model, &mut wish, world.logs[report].change.expect("it was offered"));
+            raises_edition = false;
         }
         PlannerStep::Notice(_) => trust::notice(world, &mut wish),
         PlannerStep::Object(nodes) => wish.roll = wish.roll | nodes,

@@ -7,13 +7,15 @@
 use super::action::RaftStep;
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
-use super::world::{Role, World};
-use super::{Restart, holders, trust};
+use super::world::{Role, Wish, World};
+use super::{Restart, eras, holders, trust};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(RaftStep)) {
     for node in model.nodes().iter().filter(|&node| !matches!(world[node].role, Role::Pledged(_))) {
-        offer_elections(model, world, node, offer);
+        if !model.has(Rule::StandOnceListed) || !holders::is_unrecorded(model, world, node) {
+            offer_elections(model, world, node, offer);
+        }
         if world[node].role == Role::Leader && world.spent.proposals < model.size.proposals {
             offer(RaftStep::RunTask { leader: node, entry: world.logs.next() });
             offer_memberships(model, world, node, offer);
@@ -22,6 +24,13 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(RaftStep)) {
             offer(RaftStep::Acknowledge { follower: node, entry });
         }
     }
+}
+
+/// Whether some replica would win an election, if it stood.
+pub fn could_elect(model: &Restart, world: &World) -> bool {
+    let mut could = false;
+    model.nodes().iter().for_each(|node| offer_elections(model, world, node, &mut |_| could = true));
+    could
 }
 
 pub fn take(model: &Restart, world: &mut World, step: RaftStep) {
@@ -63,7 +72,8 @@ pub fn take(model: &Restart, world: &mut World, step: RaftStep) {
 pub fn commit(model: &Restart, world: &mut World) {
     for entry in world.logs.all() {
         let acks = world.logs[entry].acks;
-        if acks.is_empty() {
+        // Only after `recover` can a leader be a quorum by itself.
+        if acks.is_empty() && !world.spent.recovered {
             continue;
         }
         let leader = world.leader_of(world.logs[entry].term).filter(|_| !world.has_committed(entry));
@@ -73,7 +83,13 @@ pub fn commit(model: &Restart, world: &mut World) {
                 false => acks & counts(model, world, leader, entry, Rule::AcksOnRoll),
             };
             let counted = heeded | leader;
-            if !in_force(model, world, leader, entry).any(|it| it.is_quorum(counted)) {
+            let is_superseded = |it: &Membership| {
+                let changed = world.memberships(leader, world.logs[entry].previous).next();
+                eras::is_minority(model, it)
+                    && changed.is_some_and(|(_, changed)| changed.voters != it.voters)
+            };
+            let may_commit = |it: &Membership| !is_superseded(it) || !model.has(Rule::ChangeBeforeTasks);
+            if !in_force(model, world, leader, entry).filter(may_commit).any(|it| it.is_quorum(counted)) {
                 continue;
             } else if world.logs.holds(entry, world.acknowledged) {
                 world.acknowledged = entry;
@@ -204,7 +220,9 @@ fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut
     let itself = if model.has(Rule::LeaderOnRoll) { leader.into() } else { old.roll & leader.into() };
 
     for voters in removals.chain(promotions).chain(swaps).chain([old.voters]) {
-        for copy in world.wishes.iter().filter(|it| it.edition >= old.edition && it.mustered <= old.edition) {
+        // A lone voter passes the fence, since `recover` may have made it on an old copy.
+        let is_ended = |copy: &Wish| copy.mustered > old.edition && old.voters.len() > 1;
+        for copy in world.wishes.iter().filter(|it| it.edition >= old.edition && !is_ended(it)) {
             let (leaving, joining) = (old.voters - voters, voters - old.voters);
             if !(leaving & old.alive & copy.seats).is_empty() || !(copy.seats | old.roll).covers(joining) {
                 continue;
@@ -213,7 +231,7 @@ fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut
             let older =
                 world.wishes.iter().filter(|it| it.edition < old.edition && copy.edition == old.edition);
             let mut own = older.filter(|_| !model.has(Rule::PromoteOnCurrentWish)).chain([copy]);
-            if !own.any(|it| holders::may_promote(model, it, joining)) {
+            if !own.any(|it| holders::may_promote(model, world, it, joining)) {
                 continue;
             }
             let is_joint = !leaving.is_empty() && !joining.is_empty() && model.has(Rule::BothMajorities);

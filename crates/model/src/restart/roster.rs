@@ -1,9 +1,9 @@
 //! Who has a vote in the group that a muster founds.
 
-use super::Restart;
 use super::logs::{Log, Membership};
 use super::nodes::Nodes;
 use super::world::World;
+use super::{Restart, eras};
 use crate::rules::Rule;
 
 /// Even empty disks vote. Former voters, and then dead ids, make up the number.
@@ -30,7 +30,8 @@ pub fn as_the_runtime_chooses(model: &Restart, world: &World, heard: Nodes, adop
     let (wish, former) = (world.wish(), world.newest_in_force(heard).unwrap_or_default());
     let (electors, replicas) = (former.voters | former.outgoing, model.size.replicas);
     let (blank, with_data) = (heard & world.blank(), heard - world.blank());
-    let size = replicas.max(with_data.len());
+    // Only after `recover` can a minority be heard, and it then gives the other seats no votes.
+    let size = if 2 * heard.len() > replicas { replicas.max(with_data.len()) } else { heard.len() };
     let casting = fill(with_data, size / 2 + 1, &[blank & electors, blank]);
     let (kept, unheard) = (electors - former.vacant - heard, wish.seats - heard);
     let mut voters = fill(casting, size, &[kept & unheard, kept, blank, unheard]);
@@ -41,7 +42,16 @@ pub fn as_the_runtime_chooses(model: &Restart, world: &World, heard: Nodes, adop
     let vacant = voters - casting - kept;
     let unproved =
         if model.knows_lineages() { vacant | (kept & voters & former.unproved) } else { Nodes::NONE };
-    Membership { voters, alive, vacant, unproved, ..Membership::default() }
+    let outgoing = eras::anchor(model, world, heard);
+    Membership { voters, outgoing, alive, vacant, unproved, ..Membership::default() }
+}
+
+/// Only the survivors have votes.
+pub fn by_decree(model: &Restart, world: &World, survivors: Nodes, adopters: Nodes) -> Membership {
+    let casting = fill(survivors - world.blank(), survivors.majority(), &[survivors]);
+    let vacant = survivors - casting;
+    let unproved = if model.knows_lineages() { vacant } else { Nodes::NONE };
+    Membership { voters: survivors, alive: casting & adopters, vacant, unproved, ..Membership::default() }
 }
 
 /// Adds nodes, in this order of preference, until there are so many.

@@ -6,7 +6,7 @@
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Machine, Wish, World};
-use super::{Restart, vigil};
+use super::{Restart, eras, vigil};
 use crate::rules::Rule;
 
 pub fn vouch(model: &Restart, world: &mut World) {
@@ -84,6 +84,8 @@ pub fn suffices(model: &Restart, world: &World, roll: Nodes, heard: Nodes, trust
     model.extras.stand_ins
         && (ends_the_group || !model.has(Rule::EndTheGroup))
         && !world.wish().doubted
+        && !eras::is_short(model, world, best)
+        && (eras::is_new(world.logs[world[best].log].term) || !world.wish().is_recovered)
         && vigil::allows_a_stand_in(model, world, heard)
         && heard.len() >= majority
         && (roll - sound).len() < majority

@@ -4,6 +4,7 @@ use std::ops::{Index, IndexMut};
 
 use tinyvec::ArrayVec;
 
+use super::eras;
 use super::logs::{Edition, Log, Logs, Membership, Term};
 use super::nodes::{MAX_NODES, NodeId, Nodes};
 
@@ -59,6 +60,8 @@ pub struct Wish {
     pub machine: Option<Machine>,
     /// Only with `--holders`: the nodes that have been seen to have data.
     pub holders: Nodes,
+    /// etcd has heard of the era that `recover` began.
+    pub is_recovered: bool,
     /// For the old guesses only: the membership that the seats were planned from.
     pub since: Log,
 }
@@ -131,6 +134,7 @@ pub struct Spent {
     pub lapses: u8,
     pub disk_faults: u8,
     pub wiped: bool,
+    pub recovered: bool,
     pub switches: u8,
 }
 
@@ -218,6 +222,19 @@ impl World {
         logged.chain(roster.map(|(roster, _)| (Log::EMPTY, roster)))
     }
 
+    /// Orders the memberships of different nodes. This one is `at` that entry, or is the node's roster.
+    pub fn version(&self, node: NodeId, at: Log) -> (Term, u8) {
+        match self[node].roster.map(|nonce| self.musters[usize::from(nonce)]) {
+            Some(Muster::Founded { term, .. }) if at == Log::EMPTY => (term, 0),
+            _ => self.logs.rank(at),
+        }
+    }
+
+    /// By era first, since a decree raises no edition.
+    fn age(&self, node: NodeId, (at, it): (Log, Membership)) -> (bool, Edition, (Term, u8)) {
+        (eras::is_new(self.version(node, at).0), it.edition, self.logs.rank(at))
+    }
+
     /// The newest of those that it may have applied.
     pub fn committed_membership(&self, node: NodeId) -> Option<(Log, Membership)> {
         self.memberships(node, self[node].log).find(|&(at, _)| self.has_committed(at))
@@ -225,14 +242,14 @@ impl World {
 
     /// The newest that any of these nodes may have applied.
     pub fn newest_in_force(&self, nodes: Nodes) -> Option<Membership> {
-        let known = nodes.iter().filter_map(|node| self.committed_membership(node));
-        known.max_by_key(|&(at, it)| (it.edition, self.logs.rank(at))).map(|(_, it)| it)
+        let known = nodes.iter().filter_map(|node| Some((node, self.committed_membership(node)?)));
+        known.max_by_key(|&(node, it)| self.age(node, it)).map(|(_, (_, it))| it)
     }
 
     /// The newest that one of them must have applied: all but the last in its log.
     pub fn surely_in_force(&self, nodes: Nodes) -> Option<Membership> {
-        let known = nodes.iter().filter_map(|node| self.memberships(node, self[node].log).take(2).last());
-        known.max_by_key(|&(at, it)| (it.edition, self.logs.rank(at))).map(|(_, it)| it)
+        let applied = |node| Some((node, self.memberships(node, self[node].log).take(2).last()?));
+        nodes.iter().filter_map(applied).max_by_key(|&(node, it)| self.age(node, it)).map(|(_, (_, it))| it)
     }
 
     pub fn is_in_office(&self, leader: NodeId) -> bool {

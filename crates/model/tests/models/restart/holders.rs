@@ -1,7 +1,7 @@
 //! Two disks of three are emptied, and the cell must notice. One is emptied, and it must not stop for that.
 
 use expect_test::expect;
-use unzoned_model::restart::{Extras, NO_FALSE_ALARM, NOT_LOST, Restart, Size};
+use unzoned_model::restart::{Extras, NO_FALSE_ALARM, NO_IDLE_LEADER, NOT_LOST, Restart, Size};
 use unzoned_model::rules::{Rule, Rules};
 
 use super::newcomers::{DRAIN, TWO_VOTERS};
@@ -33,7 +33,7 @@ const AWAY_AND_BACK: &str = "
     n4 is enrolled again
 ";
 
-fn with_holders(rules: Rules, size: Size, extras: Extras, opening: &[&str]) -> Restart {
+pub fn with_holders(rules: Rules, size: Size, extras: Extras, opening: &[&str]) -> Restart {
     let extras = Extras { kept_ids: true, newcomers: true, holders: true, ..extras };
     after(&opening.concat(), Restart::new(size, rules).with(extras))
 }
@@ -57,11 +57,11 @@ fn after_a_wipe(rules: Rules, size: Size) -> Restart {
 
 #[test]
 fn two_empty_disks_are_noticed_however_the_newcomer_gets_its_vote() {
-    holds(with_a_stand_in(Rules::ALL, SHORT, ""), expect!["237855 states"]);
+    holds(with_a_stand_in(Rules::ALL, SHORT, ""), expect!["235647 states"]);
     holds(with_a_stand_in(Rules::ALL, Size { lapses: 2, ..SHORT }, AWAY_AND_BACK), expect!["10286 states"]);
     holds(with_a_learner(Rules::ALL), expect!["7422 states"]);
     holds(after_a_wipe(Rules::ALL, PROMOTING), expect!["20411 states"]);
-    holds(after_a_wipe(Rules::ALL, MUSTERING), expect!["28333 states"]);
+    holds(after_a_wipe(Rules::ALL, MUSTERING), expect!["27920 states"]);
 }
 
 #[test]
@@ -289,5 +289,19 @@ fn so_does_one_that_outlives_the_doubt() {
         the planner takes the roll from a report of entry 6
         n1 gets an empty disk
     "#]],
+    );
+}
+
+#[test]
+fn a_newcomer_that_stands_before_it_is_listed_keeps_the_lead_from_the_others() {
+    let (rules, size) = (Rules::ALL.without(Rule::StandOnceListed), Size { elections: 1, ..SHORT });
+    finds(
+        with_holders(rules, size, Extras::default(), &[TWO_VOTERS, LEARNING]),
+        NO_IDLE_LEADER,
+        &[],
+        expect![[r#"
+            n1+n2+n4 hold a muster
+            n4 is elected by n1, and appends entry 4
+        "#]],
     );
 }

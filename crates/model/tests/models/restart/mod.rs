@@ -1,6 +1,7 @@
 //! Restarts, the roll and musters, with every rule in.
 
 mod edges;
+mod eras;
 mod guesses;
 mod holders;
 mod musters;

@@ -1,7 +1,7 @@
 //! A folder or etcd goes back unnoticed, and a muster does without a node that has the last commit.
 
 use expect_test::expect;
-use unzoned_model::restart::{Extras, NOT_LOST, Restart, Size};
+use unzoned_model::restart::{Extras, NO_SILENT_WAIT, NOT_LOST, Restart, Size};
 use unzoned_model::rules::{Rule, Rules};
 
 use super::edges::STRUCK;
@@ -72,7 +72,7 @@ fn it_does_if_nobody_need_vouch() {
 
 #[test]
 fn an_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_nothing() {
-    holds(with_the_vigil(Rules::ALL, EMPTY_DISK, true), expect!["534866 states"]);
+    holds(with_the_vigil(Rules::ALL, EMPTY_DISK, true), expect!["936871 states"]);
 }
 
 #[test]
@@ -129,5 +129,42 @@ fn with_an_old_disk_no_rule_prevents_that() {
         n1+n2 hold a muster
         n2 is elected by n1, and appends entry 4
     "#]],
+    );
+}
+
+/// n3 lags, and so waits for the muster's edition, which etcd then loses.
+fn after_a_forgotten_muster(rules: Rules) -> Restart {
+    let opening = "
+        n3 is enrolled again
+        n1+n2+n3 hold a muster
+        etcd is restored to edition 3 in silence
+    ";
+    after(opening, with_the_vigil(rules, Size { musters: 2, ..EMPTY_DISK }, true))
+}
+
+#[test]
+fn etcd_is_told_of_a_muster_that_it_has_lost_and_nothing_is_lost_by_that() {
+    holds(after_a_forgotten_muster(Rules::ALL), expect!["4291 states"]);
+}
+
+#[test]
+fn replicas_that_expect_an_election_do_not_tell_it() {
+    finds(
+        after_a_forgotten_muster(Rules::ALL.without(Rule::ObjectThoughElectable)),
+        NO_SILENT_WAIT,
+        &[],
+        expect![[""]],
+    );
+}
+
+#[test]
+fn nor_does_a_leader_that_has_yet_to_commit() {
+    finds(
+        after_a_forgotten_muster(Rules::ALL.without(Rule::ObjectAsLeader)),
+        NO_SILENT_WAIT,
+        &[],
+        expect![[r#"
+            n1 is elected by n3, and appends entry 3
+        "#]],
     );
 }
