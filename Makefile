@@ -20,7 +20,7 @@ test:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	RUSTDOCFLAGS="-D warnings" cargo doc --no-deps --locked -p unzoned -p unzoned-api -p unzoned-client
-	scripts/tools.sh --strace cargo test --workspace --locked --no-fail-fast
+	scripts/tools.sh --etcdctl --strace cargo test --workspace --locked --no-fail-fast
 	@$(MAKE) --no-print-directory test-web
 	@$(MAKE) --no-print-directory test-deploy
 

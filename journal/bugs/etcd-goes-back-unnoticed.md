@@ -21,6 +21,18 @@ A muster that hears an emptied disk, and no majority with data, does without an 
 
 The first draft took any word from a leader for enough. The scenario still failed: a heartbeat of the dead leader's can reach n2 after it has restarted. Now the leader must have counted the replica as caught up.
 
+## Fix, for etcd's own snapshots
+
+The argument [below](#what-is-left-and-why-it-stays) holds for a copy of etcd's folder. But `snapshot restore`, which is how etcd's manual restores it, leaves a sign. It begins etcd's own log afresh, and keeps the revision.
+Each revision takes an entry of that log, so a revision that is higher than the log's index shows a restore, and their difference is no later than the snapshot.
+
+A node asks for both whenever it gets in touch, before it reports or plans (`control/src/etcd/restores.rs`). Unless the key `restored` was written after that difference, it doubts the map as after a wipe, and then writes the key. So this only turns some silent restores into wipes.
+
+The sign is missed if the node may not ask for etcd's status, if other users have meanwhile logged as many entries without a revision as the snapshot has revisions, or if the snapshot was taken within a few writes after the key.
+It costs one more call at each contact. A cluster whose etcd was restored before this build is doubted once, and [may wait](waits-after-a-wipe.md) as after a wipe. Its test needs `etcdctl`.
+
+`a_restored_etcd_is_doubted_once_each_time_and_a_restarted_one_is_not` (`control`) failed without it. It has a real etcd 3.4 of one member, and a node's control plane, but no cells. No other version of etcd was tried.
+
 ## What it cost
 
 With one node of three dead and a second one's disk lost, the cell used to go on from the third in any case. Now it waits for the first, or for `recover`, if the third has also restarted, been paused for five seconds, or lost touch with
@@ -28,7 +40,7 @@ etcd since the cell last had a leader. A muster's reports are one byte longer.
 
 ## What is left, and why it stays
 
-If n1's disk is an old copy and not empty, commits are still lost. Take the copy and etcd's backup at the moment when n2 stops. What then starts is, byte for byte, what starts after a power cut at that moment which takes n1, n2
+If n1's disk is an old copy and not empty, and etcd was started from a copy of its folder, commits are still lost. Take the copy and etcd's backup at the moment when n2 stops. What then starts is, byte for byte, what starts after a power cut at that moment which takes n1, n2
 and etcd, with n3 dead for good. There the cell [promises](../../docs/guarantees.md) to go on. No rule can wait in one and go on in the other.
 
 - **To ask every muster for a replica that vouches was tried.** It cures the scenario. But then a cell with one dead node needs an operator after every power cut, and

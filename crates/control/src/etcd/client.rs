@@ -171,6 +171,16 @@ impl Client {
         Ok((number(&status["dbSizeInUse"]), Revision(number(&status["header"]["revision"]))))
     }
 
+    /// If etcd shows that it has been restored from a snapshot, a revision that is no later than that snapshot's.
+    ///
+    /// Each revision takes an entry of etcd's own log. A restore begins that log afresh, and keeps the revision.
+    pub async fn restored_at(&self) -> Option<Revision> {
+        // Not every user is allowed to ask.
+        let status = self.call("maintenance/status", json!({})).await.ok()?;
+        let (revision, entries) = (number(&status["header"]["revision"]), number(&status["raftIndex"]));
+        (1..revision).contains(&entries).then_some(Revision(revision - entries))
+    }
+
     /// Drops the history of every key, whoever's it is, from before this revision.
     pub async fn compact(&self, before: Revision) -> Result<(), Hiccup> {
         self.call("kv/compaction", json!({"revision": before.0})).await.map(drop)

@@ -5,6 +5,7 @@
 //! PREFIX/live/NAME  a node's presence and report, under its lease
 //! PREFIX/planner    the name of the node that plans, under the same lease
 //! PREFIX/disk/NAME  how far a node's disk had got. It outlives the lease
+//! PREFIX/restored   written once the map has been doubted, after etcd was restored from a snapshot
 //! ```
 //!
 //! A node does all this under one lease. After any hiccup it takes a new lease and starts from the top, so
@@ -20,6 +21,7 @@ mod packing;
 mod planning;
 pub(crate) mod presence;
 mod registry;
+mod restores;
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -51,6 +53,7 @@ struct Etcd {
     live_prefix: String,
     planner_key: String,
     milestone_prefix: String,
+    restore_key: String,
 }
 
 impl Etcd {
@@ -86,6 +89,7 @@ pub(crate) async fn run(
         live_prefix: format!("{prefix}/live/"),
         planner_key: format!("{prefix}/planner"),
         milestone_prefix: format!("{prefix}/disk/"),
+        restore_key: format!("{prefix}/restored"),
     };
     let milestones = link.milestones.clone();
     tokio::select! {
@@ -157,6 +161,7 @@ async fn attend(
     let work = async {
         // No report and no plan may meet a map that this node knows to be old.
         let id = registry.register(link).await?;
+        restores::doubt_the_map(etcd).await?;
         info!(%id, "registered in etcd");
         let wait = HEAD_START * std::mem::take(failures).min(LONGEST_HEAD_START) as u32;
         link.contact.send_replace(Some(rand::random()));
