@@ -86,6 +86,8 @@ Measured once each, on a crowded machine:
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up. If a muster gives it one, nothing commits with its help until etcd has heard that it has data.
 - A replica that is cut off from etcd [helps to commit nothing after a muster](bugs/holder-by-an-old-map.md#what-it-cost), unless it came as a voter with the best log. A leader whose map is older than its log, or than the last `recover`, promotes nobody. Those stalls are [an open bug](bugs/waits-for-a-map.md).
 - If a muster follows `recover` before etcd has heard of the new era, a blank node may count as a holder, and one more lost disk then stops the cell. That is [an open bug](bugs/refused-again-after-recover.md#what-is-left).
+- While a recovered cell grows again, [its tasks wait at each change of voters, and a muster leaves it depending on one node](bugs/empty-disks-while-regrowing.md#what-it-cost) for one more commit. Disks that were given up are missed again in two more cases.
+- An etcd that was brought back with `snapshot restore` is [taken for a wiped one](bugs/etcd-goes-back-unnoticed.md#fix-for-etcds-own-snapshots), once, even if that was before this build. Each contact with etcd takes one more call.
   After a wipe, a blank newcomer that has a vote counts as a lost disk.
 - A node that `recover` [had never heard of](bugs/unasked-node-erased.md) stops when it returns, and needs an operator. So does any replica that the last `recover` did not name in `--lost`, unless the survivors had all its commits.
 - After etcd has lost its data, a learner gets its vote only [a round trip after the doubt has ended](bugs/erased-holder-taken-for-a-lost-disk.md#what-it-cost).

@@ -38,6 +38,8 @@ The first two are an open bug, [waits-for-a-map](waits-for-a-map.md). No encodin
 ## Tests
 
 The first four in the simulator's `old_maps.rs` follow the rows above, and each lost the commit without its rule. The model has the rules `await-a-current-wish`, `promote-on-current-wish` and `list-the-voters`, each with a test that takes it out.
+So it has for the cures below: `promote-in-the-era`, `list-the-survivors` and `await-in-a-new-era` against the losses, and `stand-once-listed`, `object-though-electable` and `object-as-leader` against the stops.
+To add them found [four more ways](empty-disks-while-regrowing.md).
 
 ## Wrong guesses
 
@@ -45,7 +47,7 @@ At first every voter of a muster waited for a later map. Then a cell with one no
 
 ## Attempts to break it
 
-Its author used the model and new seeds. A second person saw the four tests fail without the fix, and found these in the simulator. Each test failed first. The model has none of the three cures.
+Its author used the model and new seeds. A second person saw the four tests fail without the fix, and found these in the simulator. Each test failed first.
 
 - **A fifth way to the loss,** which is older than the fix. The survivor of a `recover` was cut off from etcd, and promoted a node that its map of the era before named as a holder. etcd then heard of the new era, and forgot its holders.
   `a_leader_whose_map_is_from_before_recover_promotes_nobody`.
@@ -58,7 +60,7 @@ etcd was also stopped 0 to 300 ms after it had granted the muster that followed 
 
 Of 2,000 new seeds one failed, 767000000478. It is a case of [waits-after-a-wipe](waits-after-a-wipe.md), and fails alike without the fix.
 
-A third person staged two cases that the second had only read, and attacked the second's cures. Each of these tests failed without its own cure. The model has none of them.
+A third person staged two cases that the second had only read, and attacked the second's cures. Each of these tests failed without its own cure.
 
 - **A sixth way to the loss.** A survivor had been cut off from etcd since before a `recover`, and so was no holder. A seat moved, and its disk and the newcomer's were emptied unnoticed.
   Now the leader's voters become the holders when etcd hears of a new era. `a_survivor_is_a_holder_though_it_has_had_no_etcd_since_before_recover`.

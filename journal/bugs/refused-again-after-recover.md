@@ -30,6 +30,8 @@ etcd first hears of the era from that group's leader, and so lists all three as 
 This came with 4939d211, which made the voters holders. The same run goes on without it. That change stays, since a refusal is better than the silent loss that it ended.
 A cure would leave out the votes that no replica has ever held. A leader's report does not say which those are, so it changes an encoding, and has not been tried. A node's own word that it is blank will not do: an emptied disk says the same.
 
+The cures of [empty-disks-while-regrowing](empty-disks-while-regrowing.md#what-it-cost) add two more cases, for the same reason.
+
 ## Tests
 
 `disks_that_an_operator_has_given_up_are_not_missed_again_when_the_survivor_reboots` (simulator) failed before the fix.
