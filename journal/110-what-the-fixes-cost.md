@@ -86,6 +86,8 @@ Measured once each, on a crowded machine:
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up. If a muster gives it one, nothing commits with its help until etcd has heard that it has data.
 - A replica that is cut off from etcd [helps to commit nothing after a muster](bugs/holder-by-an-old-map.md#what-it-cost), unless it came as a voter with the best log. A leader whose map is older than its log, or than the last `recover`, promotes nobody. Both now [ask the other replicas](bugs/waits-for-a-map.md), twelve times in an election timeout, and wait only if none has a later map. That stall is an open bug.
 - A leader's report to etcd has [a new field](bugs/refused-again-after-recover.md#a-second-case), which older builds pass over.
+- While a recovered cell grows again, [its tasks wait at each change of voters, and a muster leaves it depending on one node](bugs/empty-disks-while-regrowing.md#what-it-cost) for one more commit. Disks that were given up are missed again in two more cases.
+- An etcd that was brought back with `snapshot restore` is [taken for a wiped one](bugs/etcd-goes-back-unnoticed.md#fix-for-etcds-own-snapshots), once, even if that was before this build. Each contact with etcd takes one more call.
 - A node that `recover` [had never heard of](bugs/unasked-node-erased.md) stops when it returns, and needs an operator. So does any replica that the last `recover` did not name in `--lost`, unless the survivors had all its commits.
 - After etcd has lost its data, a learner gets its vote only [a round trip after the doubt has ended](bugs/erased-holder-taken-for-a-lost-disk.md#what-it-cost).
 - A node whose map cannot be joined with etcd's [stops](bugs/forked-map.md), and needs an operator. So does a lone node with [a damaged log](bugs/damage-cuts-the-log.md).

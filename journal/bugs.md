@@ -18,6 +18,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
 | [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md) | `a_cell_that_was_recovered_without_it_needs_no_operator_after_a_reboot` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
+| [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |

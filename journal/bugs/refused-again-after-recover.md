@@ -1,4 +1,6 @@
-# refused-again-after-recover: a reboot just after `recover` stopped the cell again
+# refused-again-after-recover: a reboot just after `recover` stopped the cell again (narrowed)
+
+**[One case is open](#what-is-left).** Nothing is lost in it.
 
 ## How it showed
 
@@ -36,6 +38,15 @@ Now a leader's report says which votes are *unfilled*: a muster has kept them, a
 
 **The cost** is a new field in a leader's report, which is JSON. Older builds pass over it, and list all voters.
 
+## What is left
+
+It is the price of [empty-disks-while-regrowing](empty-disks-while-regrowing.md). etcd has not heard of the era, or only from a report that is older than a muster, so it still lists the disks that were given up.
+It grants a muster whose outcome the survivor misses. The next muster finds those disks blank, and cannot tell that they did not commit in between. `recover` ends the wait.
+
+A report with no roll would have done the same, and a new leader's first report often has none. So the planner takes a new era only from one that has a roll, about a heartbeat later.
+
+**Expected to fail:** `disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing`, in `old_maps.rs`.
+
 ## Tests
 
 In the simulator. Each fails without its rule.
@@ -44,7 +55,7 @@ In the simulator. Each fails without its rule.
 - `a_disk_that_was_given_up_is_not_missed_again_though_a_muster_has_kept_a_vote_for_it`
 - `a_node_whose_vote_was_unfilled_when_a_doubt_ended_comes_to_no_muster_as_a_sure_holder`, which loses a commit without the last rule. The model cannot show that one: it has no learner on a node that has a vote.
 
-The planner has a test of the report that is older than a muster. The model has the rule `skip-the-unfilled`, and finds the false refusal without it.
+The planner has tests of a report that is older than a muster, and of one with no roll. The model has the rule `skip-the-unfilled`, and finds the false refusal without it.
 
 ## Attempts to break it
 

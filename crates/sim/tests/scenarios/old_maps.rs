@@ -14,16 +14,16 @@ use crate::rollbacks::must_wait;
 use crate::stage::{A, Stage, play};
 use crate::wipes::{put_back, shrink_to_two_voters};
 
-fn wish(world: &World) -> Wish {
+pub fn wish(world: &World) -> Wish {
     world.cluster.map().cells[&A].clone()
 }
 
-fn cut_only(stage: &mut Stage, packets: &str, from: &[NodeId], to: &[NodeId]) -> u64 {
+pub fn cut_only(stage: &mut Stage, packets: &str, from: &[NodeId], to: &[NodeId]) -> u64 {
     stage.cut(Cut { only: Some(packets.into()), ..Cut::one_way(from, to) })
 }
 
 /// Sends a task, and says whether it commits.
-fn commits(stage: &mut Stage, player: usize) -> bool {
+pub fn commits(stage: &mut Stage, player: usize) -> bool {
     let x = &stage.list_in(A, "x");
     let mark = stage.send(player, &[], &[x], None);
     stage.run_for(3 * SECOND);
@@ -439,6 +439,22 @@ fn a_disk_that_was_given_up_is_not_missed_again_though_a_muster_has_kept_a_vote_
     all(stage, [Fault::Damage(N2, Damage::Empty), Fault::Start(N2)]);
     stage.run_for(5 * SECOND);
     stage.apply(Fault::Heal(slow));
+    must_go_on(stage, A, N1);
+}
+
+/// etcd has not heard of the era. It grants a muster, and the survivor reboots again before it learns of that.
+#[test]
+#[should_panic(expected = "2 of its 3 replicas have empty disks")]
+fn disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing() {
+    let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
+    all(stage, [N2, N3].map(|it| Fault::Damage(it, Damage::Empty)));
+    stage.apply(Fault::EtcdDown(true));
+    assert!(stage.recovers_in_place(vec![N2, N3]));
+    let granted = wish(stage).granted;
+    all(stage, [Fault::PowerCut(N1), Fault::EtcdDown(false)]);
+    all(stage, [N1, N2, N3].map(Fault::Start));
+    stage.run_while(10, |world| (wish(world).granted == granted).then(|| "no muster".into()));
+    reboot(stage, N1);
     must_go_on(stage, A, N1);
 }
 
