@@ -100,8 +100,9 @@ impl Planner {
             self.tend(now, &survey, &mut next);
         }
         for (cell, wish) in &mut next.cells {
-            if let Some(era) = survey.led.get(cell).map(|led| Era::of(led.term)).filter(|&era| era > wish.era)
-            {
+            // A new era sifts the holders, once. Only a report with a roll shows whether that may be done.
+            let led = survey.led.get(cell).filter(|led| led.roll.is_some());
+            if let Some(era) = led.map(|led| Era::of(led.term)).filter(|&era| era > wish.era) {
                 wish.past_eras.insert(std::mem::replace(&mut wish.era, era));
             }
         }
