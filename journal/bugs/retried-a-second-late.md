@@ -17,8 +17,23 @@ The longest pause is 23 s (`leader/tasks/ringer.rs`). So a timer that stays stuc
 ## Tests
 
 `an_alarm_that_is_put_off_rings_again_within_30_s_of_its_last_try` found 30.999 s before the fix. It works out the pauses, and runs no cell.
+`stuck_timers_are_tried_every_30_s` runs cells in the simulator, and found 30.7 s with the old pause.
 
 ## Attempts to break it
 
-Somebody else only read it. The longest pause is now 29.75 s, whether a try gets no answer or is refused. That is counted from the refusal, so two tries can begin up to 30.75 s apart if the first took nearly a second to be refused.
+Somebody else read it. The longest pause is now 29.75 s, whether a try gets no answer or is refused. That is counted from the refusal, so two tries can begin up to 30.75 s apart if the first took nearly a second to be refused.
 The promise is about the pauses, and holds. The test does not cover how late a busy leader rings an alarm.
+
+Somebody who did not write it then ran it in the simulator, with four seeds for each row, and watched each timer's tries for 100 s.
+
+| stuck timers | longest time between two tries |
+|---|--:|
+| 100 and 1,000 that are refused, with their alarms in memory or on sheets | 29.75 s |
+| 200, on disks that take 100 ms | 29.75 s |
+| 40, some of which are tried in another cell than their alarms' | 29.75 s |
+| 200 that need a lost cell. All ran within 29.6 s of its nodes' start | 29.75 s |
+| 200, with the leader crashed every 20 s | 29.85 s |
+
+The last row at first showed 55 s in two seeds. That went away when the leader was asked just before each crash: its list of tries dies with it. A leader that is short of processor time was not staged.
+
+**One attempt broke the promise,** by another cause: [a clock that was ahead for a moment](pause-outlasts-a-clock.md).

@@ -7,7 +7,7 @@ use smol_str::SmolStr;
 use unzoned_api::Key;
 
 use crate::leader::SHEET_KIND;
-use crate::state::books::{Alarm, Books};
+use crate::state::books::{Alarm, Books, Ring};
 use crate::{CellId, Now};
 
 /// How many one replica remembers. Beyond that it has as many places again, one for each account, so that one
@@ -126,10 +126,13 @@ impl StuckTasks {
         let put_off = put_off.map(|(it, _)| it);
         self.put_off = put_off.clone().map(|it| (it.key.clone(), it.due_ms)).collect();
         let unlisted = put_off.filter(|it| !self.by_anchor.contains_key(&it.key));
-        let sheet = books.alarms().keys().filter(|it| it.key.kind() == SHEET_KIND).min_by_key(|it| it.due_ms);
+        let sheets = books.alarms().iter().filter(|(it, _)| it.key.kind() == SHEET_KIND);
+        // A sheet may be due long before it is opened.
+        let opens_ms = |it: &Alarm, ring: &Ring| if ring.tries == 0 { ring.at_ms } else { it.due_ms };
+        let sheet = sheets.map(|(it, ring)| Alarm { due_ms: opens_ms(it, ring), key: it.key.clone() }).min();
         let lost_ms = self.lost_ms.filter(|ms| ms.abs_diff(now.wall_ms()) < LAPSES_MS);
         let loss = lost_ms.map(|ms| Alarm { due_ms: ms + REFILL_MS, key: LOSS.into() });
-        all.extend(unlisted.chain(sheet).chain(&loss).map(|Alarm { due_ms, key }| {
+        all.extend(unlisted.chain(&sheet).chain(&loss).map(|Alarm { due_ms, key }| {
             let ((task, caller), why) = (Default::default(), UNLISTED.into());
             Stuck { anchor: key.clone(), task, caller, due_ms: *due_ms, cell: books.here(), tried_ms: 0, why }
         }));

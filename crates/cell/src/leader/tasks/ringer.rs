@@ -31,6 +31,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const FIRST_PAUSE_MS: u64 = 100;
 /// With its jitter and [`PATIENCE`], it is under the 30 s that are promised.
 const LONGEST_PAUSE_MS: u64 = 23_000;
+/// An alarm that is put off for longer than this was put off by a clock that was ahead.
+const PROMISED_MS: u64 = 30_000;
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Ringer {
@@ -39,12 +42,13 @@ pub(super) struct Ringer {
     unanswered: VecDeque<(Time, Alarm)>,
     /// What is left of the window.
     room: usize,
+    reviewed_at: Time,
 }
 
 impl Ringer {
     pub fn new(draft: &Draft) -> Ringer {
         let upcoming = draft.books().alarms().iter().map(|(alarm, &ring)| (ring, alarm.clone())).collect();
-        Ringer { upcoming, unanswered: VecDeque::new(), room: 0 }
+        Ringer { upcoming, unanswered: VecDeque::new(), room: 0, reviewed_at: Time::default() }
     }
 
     pub fn poll(&mut self, now: Now, draft: &Draft) -> Option<Alarm> {
@@ -75,7 +79,12 @@ impl Ringer {
         while let Some((_, alarm)) = self.unanswered.pop_front_if(|(at, _)| now - *at >= PATIENCE) {
             put_off(cx, draft, alarm, 0);
         }
-        if draft.books().alarms().len() > limit && draft.books().slots() > 0 {
+        let is_full = draft.books().alarms().len() > limit && draft.books().slots() > 0;
+        if is_full || now - self.reviewed_at >= REVIEW_INTERVAL {
+            self.reviewed_at = now;
+            bring_forward(cx.now, draft);
+        }
+        if is_full {
             fill_sheets(cx, objects, mint);
         }
         let draft = &mut objects.draft;
@@ -104,6 +113,17 @@ fn put_off(cx: &mut Context, draft: &mut Draft, alarm: Alarm, extra_ms: u64) {
     draft.ring_at(Ring { at_ms, tries: tries.saturating_add(1) }, alarm);
 }
 
+/// Ends the pauses that have become too long because the clock has gone back.
+fn bring_forward(now: Now, draft: &mut Draft) {
+    let earliest_ms = |alarm: &Alarm| now.wall_ms().max(alarm.due_ms);
+    let alarms = draft.books().alarms().iter();
+    let late = alarms.filter(|(alarm, ring)| ring.at_ms.saturating_sub(earliest_ms(alarm)) > PROMISED_MS);
+    for (alarm, ring) in Vec::from_iter(late.map(|(alarm, &ring)| (alarm.clone(), ring))) {
+        draft.ring_at(Ring { at_ms: earliest_ms(&alarm), ..ring }, alarm);
+        draft.seal_if_full();
+    }
+}
+
 fn pause_ms(alarm: &Alarm, tries: u8) -> u64 {
     let least_ms = (FIRST_PAUSE_MS << tries.min(16)).min(LONGEST_PAUSE_MS);
     // Alarms that a busy cell has refused together must not come back together.
@@ -129,7 +149,11 @@ fn fill_sheets(cx: &mut Context, objects: &mut Objects, mint: &mut Mint) {
         let draft = &mut objects.draft;
         sheet.iter().for_each(|(_, alarm)| draft.record(Op::ClearAlarm(alarm.clone())));
         // After its first alarm, so that this rings before the next sheet is opened, even if all are due together.
-        draft.set_alarm(Alarm { due_ms: sheet[0].0.at_ms.saturating_add(1), key });
+        let at_ms = sheet[0].0.at_ms.saturating_add(1);
+        // It is due with those of its alarms that have been put off, so that it is brought forward as they would be.
+        let put_off = sheet.iter().filter(|(ring, alarm)| ring.at_ms > alarm.due_ms);
+        let due_ms = put_off.map(|(_, alarm)| alarm.due_ms).fold(at_ms, u64::min);
+        draft.ring_at(Ring { at_ms, tries: 0 }, Alarm { due_ms, key });
         objects.draft.seal_if_full();
     }
 }
