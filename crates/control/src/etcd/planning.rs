@@ -1,8 +1,10 @@
 //! Runs the planner on one node at a time: whichever holds the planner's key.
 
 use std::convert::Infallible;
+use std::panic::resume_unwind;
 use std::time::{Duration, Instant};
 
+use tokio::task::spawn_blocking;
 use tracing::{info, warn};
 use unzoned_cell::{Move, Time};
 
@@ -33,7 +35,16 @@ async fn plan(etcd: &Etcd, settings: &Settings, lease: Lease) -> Result<Infallib
         tokio::time::sleep(SHORTEST_PAUSE).await;
         let Some(Sight { map, map_seen, health, health_seen }) = mirror.look(etcd).await? else { continue };
         let now = Time::default() + started.elapsed();
-        if let Some(next) = planner.plan(now, &map.value, &health) {
+        // In a large cluster a plan can take longer than the lease lasts, which this task must go on renewing.
+        let current = map.value.clone();
+        let planning = spawn_blocking(move || (planner.plan(now, &current, &health), planner));
+        let next;
+        (next, planner) = match planning.await {
+            Ok(planned) => planned,
+            Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+            Err(_) => return Err(Hiccup("the node is stopping".into())),
+        };
+        if let Some(next) = next {
             let guards =
                 [Guard::LastChanged(&etcd.map_key, map.changed), Guard::HeldBy(&etcd.planner_key, lease)];
             if etcd.put_map(&guards, &next, map.value.births).await? {
