@@ -112,6 +112,7 @@ Measured once each, on a crowded machine:
 - A dismissed replica that [cannot be shown to be part of its cell's past](bugs/erased-without-proof.md) keeps its disk space, until it gets a seat again or its folder is emptied. After a later `recover` of that cell it takes no seat until an operator has emptied its folder, and the cell's musters wait for that: [an open bug](bugs/kept-replica-blocks-a-seat.md). A checkpoint has [a mark for each election](bugs/marks-pushed-out.md). One that follows a restart [may have more](bugs/marks-dropped-after-a-restart.md), and those of a cell of one replica grow by 0.2 to 0.8 MB.
 - A node that `recover` has given up [is erased only once it reaches etcd](bugs/recover-erases-by-position.md). An old disk that was not named needs an operator unless the cell still has the mark of its last entry. Survivors [must all hear each other](bugs/recover-chooses-after-restarts.md).
 - A replica with the last copy of [a forked log](bugs/resumed-leader-forks-its-log.md) is not erased when it loses its seat. Each entry is a few bytes longer, and a replica keeps up to 1.5 MB of marks for absent voters and those whose seats have moved, which also go into each checkpoint and snapshot, with the leader of each of their terms. A resumed leader that has been restarted waits for an operator if no other replica can name it.
+- A plan is [made on another thread](bugs/planner-loses-its-lease.md#what-it-cost), from one more copy of the map. A leader [reads through its alarms](bugs/pause-outlasts-a-clock.md#what-it-cost) once a second. Neither was timed.
 
 ## Compatibility
 

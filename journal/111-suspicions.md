@@ -55,19 +55,47 @@ That a node which is off the roll cannot then stand in has the same cause.
 **A node with no replicas and no etcd routes to a cell that has gone.** It cannot tell that from a cell that is down. Its players get `unavailable` and go elsewhere:
 `the_players_of_a_node_that_never_heard_that_a_cell_has_gone_are_served_elsewhere`.
 
+## Staged as well as one machine allows
+
+All runs are release builds without LTO, on 32 cores with a load average of 30 to 150. Each was made once.
+
+### Overload that lasts
+
+Cold starts of 18,000 players on six machines, and of 48,000 on 24, never got through, and the second [committed less and less](106-fewer-cells-and-wider-admission.md). To miss a rate is no bug, but not to recover would be.
+So `peak` was started cold on real nodes of one cell each, held to far too few cores with `taskset`. Its players never give up a task.
+
+| nodes, cores | offered a second | committed a second, sampled every 5 s | afterwards |
+|---|--:|---|---|
+| 6, 1 | 10,000 for 100 s | 1,900 to 2,900, with no trend in 230 s | Stopped by hand with tasks left, as the nodes' caches had grown to 6 GB in all |
+| 6, 1, with `--memory 256MiB` | 5,000 for 90 s | 1,000 to 2,400, and more as the backlog ended | All 454,152 tasks were answered by 262 s, 226 of them `unavailable`. Check and audit passed. No election. Memory stayed at 1.2 GB in all |
+| 24, 2, with `--memory 256MiB` | 6,000 for 60 s | 220 at first, and from 25 s on about 900 to 2,100, with no trend | All 364,997 tasks were answered by 271 s, 7,975 of them `unavailable`. Check and audit passed. No election |
+
+**None committed less and less.**
+
+**Rude players who did not recover were the measuring tool's own doing.** In `overload cheap` at ten times, commits fell to 3% of the capacity, and stayed below 10% at half load, with answers 100 s late. In a run like it the nodes used a third of their core,
+while the tool spent 88% of its time in its players' loop. That searched all of a player's unanswered tasks at each `busy`. With the search gone (`e2e/src/crowd.rs`), 50 s at twenty times left answers 40 s late.
+The nodes then answered over a million a second, and 24 s later all was as before, with no election and no player lost. During those 50 s commits still fell, from 28% to 4%. We did not find out how much of that was the tool, which had two cores.
+At ten times, when the nodes kept up, commits stayed at 55 to 60% for 40 s. `--rows` and `--rows-after` show such trends.
+
+### Leases at 1,000 nodes
+
+999 nodes [took 322 s to get one map](../docs/scale.md#on-a-real-etcd), but they all parsed and saved it on the same four cores. `bench/crowd.sh 999 leases` takes that out. A few real nodes, one of which plans, share a real etcd with
+mimics, which make a node's calls at a node's times and do not parse the map. etcd took about 1.6 cores while the map changed.
+
+| | leases lost | |
+|---|--:|---|
+| 60 changes of the map in 60 s | 0 | |
+| etcd is stopped for 10 s, and then the changes go on | each node's, once | All were back within 20 s, and no node was given up |
+| A zone of 333 is lost, with 8 cells on each node | 0 | All 7,992 seats were given out within 40 s of the planner's minute |
+| The same, but one node of the zone stays | 0 | That node is [given every seat](../docs/operations.md), four at a time |
+
+**So a change of the map cost no lease at 999 nodes.** But the planner's own lease had little to spare, and at 3,000 nodes [it lost it with every plan](bugs/planner-loses-its-lease.md). That is fixed.
+Earlier, in a test that is not kept, 999 nodes each went without a lease for up to 50 s, two in five of them at a time, and no seat or lead was moved.
+
 ## Not settled
 
 These are in [the list of suspicions](bugs.md#open).
 
-- **Overload that lasts.** Cold starts of 18,000 players on six machines, and of 48,000 on 24, never got through, and the second [committed less and less](106-fewer-cells-and-wider-admission.md).
-  One run of [`cheap`](../docs/overload.md#what-is-still-missed) had not recovered. To miss a rate is no bug, but not to recover would be. The simulator does not model processor time, and a machine that is shared cannot tell the two apart.
-  We ran `overload cheap --seconds 10` once more, in a debug build at a load average of 48. Commits went on in every phase, with no election and no player lost. But 68% of the tasks got `busy` at half load
-  after the rude phase, against 23% before any overload, so that run settles nothing.
-
-  Three runs of `cheap --seconds 60`, in a release build at a load average of 60 to 90, point to a cause. Rude players send more than one core can even refuse. The rest waits in their own connections, and each of those tasks is owed an answer, in order.
-  They committed 14%, 42% and 74% of the capacity, the last two with the nodes' priority raised. In the first two their answers were 60 and 35 s late when the run ended. In the third that backlog was gone within 8 s, and commits were back at 100%.
-  Three other players, who joined only that run, committed throughout: their median stayed under 180 ms, and was 9 ms straight after the rude phase. A minute of polite overload committed 111%, and the next phase was normal.
-  We did not see the longer backlogs to their end, or stage the cold starts again.
-- **999 nodes** [took 322 s to get one map](../docs/scale.md), all in one process on four cores. Large maps have [since been compressed](bugs/map-too-large.md), and it was not measured again. A replica that is moved needlessly loses nothing.
-  The planner's part was staged once, in a test that is not kept: 999 nodes each went without a lease for up to 50 s, two in five of them at a time, and no seat or lead was moved. So a node must stay out of touch for all of `--replace-after-ms`.
+- **The cold start on 24 machines** has not been run again, and why it committed less and less is not known. Ours had a fortieth of its players, and no network.
+- **1,000 real nodes** have never run. The mimics had one etcd member, over loopback and without TLS. An etcd with much less processor time or bandwidth was not tried.
 - **Seen once.** Three elections at half load, with the test suite running beside ([overload.md](../docs/overload.md)), and stalls of 1.6, 6 and 3 s in entries 97, 100 and 27. We have nothing to stage them from.

@@ -5,7 +5,7 @@
 ## How it showed
 
 While [staging lost leases](../111-suspicions.md#leases-at-1000-nodes) at 999 nodes, where it does not happen. A real node was then run on a real etcd, with the records of 3,000 nodes of two cells each, and one zone of three lost.
-It became the planner, lost its lease, came back, and lost it again. In 120 s no replica was given to another node.
+It became the planner, and lost its lease three times in a row. In 120 s no replica was given to another node.
 
 ## Cause
 

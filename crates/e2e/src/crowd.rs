@@ -1,7 +1,7 @@
 //! Players who send at a set rate, however the cluster is doing. The client library would back off, and the
 //! cluster would never see the load that is meant. A task that gets `busy` is given up.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -170,9 +170,18 @@ struct Player {
 struct Line {
     last_sent: u64,
     ack: u64,
-    /// Each task's number, and when it was sent.
-    unanswered: VecDeque<(u64, Instant)>,
+    /// How many tasks have been sent. Their numbers may be used again.
+    sent: u64,
+    /// When each task was sent, by its number and how many went before it. A rude player may have tens of thousands.
+    unanswered: BTreeMap<(u64, u64), Instant>,
     paused_until: Option<Instant>,
+}
+
+impl Line {
+    /// The earliest task of this number that has had no answer.
+    fn awaiting(&self, seq: u64) -> Option<(u64, u64)> {
+        self.unanswered.range((seq, 0)..=(seq, u64::MAX)).next().map(|(&task, _)| task)
+    }
 }
 
 impl Player {
@@ -227,10 +236,11 @@ impl Player {
 
     fn frames(&self, count: usize, now: Instant, is_deaf: bool) -> Vec<Message> {
         self.tally.lock().unwrap().sent += count as u64;
-        let Line { last_sent, ack, unanswered, .. } = &mut *self.line.lock().unwrap();
+        let Line { last_sent, ack, sent, unanswered, .. } = &mut *self.line.lock().unwrap();
         let next = |_| {
             *last_sent = (*last_sent).max(*ack) + 1;
-            unanswered.push_back((*last_sent, now));
+            unanswered.insert((*last_sent, *sent), now);
+            *sent += 1;
             let ack = if is_deaf { *last_sent - 1 } else { *ack };
             frame(&ClientMessage::Task(Task { seq: *last_sent, ack, ..self.task.clone() }))
         };
@@ -248,15 +258,15 @@ impl Player {
                 continue;
             };
             let (mut line, mut tally) = (self.line.lock().unwrap(), self.tally.lock().unwrap());
-            let at = line.unanswered.iter().position(|task| task.0 == seq).expect("it answers what was sent");
-            let (_, sent_at) = line.unanswered.remove(at)?;
+            let task = line.awaiting(seq).expect("it answers what was sent");
+            let sent_at = line.unanswered.remove(&task)?;
             let waited_us = sent_at.elapsed().as_micros() as u64;
             match message {
                 ServerMessage::Busy { retry_after_ms, .. } => {
                     tally.busy.record(waited_us).unwrap();
                     line.paused_until = Some(Instant::now() + Duration::from_millis(retry_after_ms));
                     // If the number has been used again already, this is old news.
-                    if seq <= line.last_sent && line.unanswered.iter().all(|task| task.0 != seq) {
+                    if seq <= line.last_sent && line.awaiting(seq).is_none() {
                         line.last_sent = seq - 1;
                     }
                 }

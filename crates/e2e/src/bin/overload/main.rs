@@ -25,6 +25,12 @@ struct Args {
     /// How players take `busy` [default: one way, then the other]
     #[arg(long)]
     manners: Option<Manners>,
+    /// Measure each overload this many times in a row, to show a trend
+    #[arg(long, default_value_t = 1)]
+    rows: u32,
+    /// And the half load after it this many times, to follow a backlog to its end
+    #[arg(long, default_value_t = 1)]
+    rows_after: u32,
     /// Also print what the nodes counted in each phase
     #[arg(long)]
     counters: bool,
@@ -87,8 +93,12 @@ async fn run(args: &Args, scenario: Scenario) {
     } else {
         for manners in args.manners.map_or(vec![Manners::Polite, Manners::Rude], |manners| vec![manners]) {
             let name = format!("{manners:?}").to_lowercase();
-            trial.measure(&name, Pace::Rate { per_s: capacity * args.times, manners }, long).await;
-            trial.measure("half", half, short).await;
+            for _ in 0..args.rows {
+                trial.measure(&name, Pace::Rate { per_s: capacity * args.times, manners }, long).await;
+            }
+            for _ in 0..args.rows_after {
+                trial.measure("half", half, short).await;
+            }
         }
     }
     // A machine that others use may have become faster or slower meanwhile.
