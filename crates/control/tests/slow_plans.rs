@@ -116,7 +116,7 @@ async fn the_thread_that_renews_the_planners_lease_does_not_make_its_plans() {
         };
         let worker_ticks = async || tokio::spawn(async { ticks() }).await.unwrap();
         let joining = async { (Control::join(settings).await.unwrap(), ticks()) };
-        let (control, before) = tokio::spawn(joining).await.unwrap();
+        let (_control, before) = tokio::spawn(joining).await.unwrap();
         while etcd.map().await.is_none_or(|next| next.cells == map.cells) {
             sleep(Duration::from_millis(100)).await;
         }
