@@ -126,7 +126,14 @@ fn come_true(map: &ClusterMap, is_running: impl Fn(NodeId) -> bool) -> Health {
         for (place, &id) in wish.seats.iter().filter(|&&id| is_running(id)).enumerate() {
             let (report, voters, roll) =
                 (health.entry(id).or_default(), wish.seats.clone(), Some(wish.roll.clone()));
-            report.led.extend((place == 0).then_some(LedCell { cell, term: 1, voters, roll, estate: None }));
+            report.led.extend((place == 0).then_some(LedCell {
+                cell,
+                term: 1,
+                voters,
+                unfilled: Vec::new(),
+                roll,
+                estate: None,
+            }));
             report.voting.push(cell);
         }
     }

@@ -85,7 +85,14 @@ fn world_without_a_zone() -> (ClusterMap, Health) {
     }
     for (&cell, wish) in &map.cells {
         let leader = wish.seats.iter().find(|id| health.contains_key(id)).unwrap();
-        let led = LedCell { cell, term: 1, voters: wish.seats.clone(), roll: None, estate: None };
+        let led = LedCell {
+            cell,
+            term: 1,
+            voters: wish.seats.clone(),
+            unfilled: Vec::new(),
+            roll: None,
+            estate: None,
+        };
         health.get_mut(leader).unwrap().led.push(led);
     }
     (map, health)
