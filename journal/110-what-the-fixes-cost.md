@@ -81,12 +81,14 @@ Measured once each, on a crowded machine:
 - A survivor that `recover` holds [stays out](bugs/survivor-forgets-release.md) of its cell when the lost majority returns, until its folder is moved away.
 - A returning node is enrolled only [once its store is open](bugs/death-and-reboot.md). The map has a lineage for each replica, and a reboot makes one more edition of a roll.
 - That fix [can lose a commit](bugs/death-and-reboot.md#what-it-cost) where the cell used to wait, if a process is resumed from a snapshot within seconds.
+- A muster that a stand-in calls takes [up to 75 ms and one sync longer](bugs/late-hello-ends-a-stand-in.md#what-it-cost). The outcome of one that does without a node [is repeated](bugs/found-comes-late.md#what-it-cost) until the cell has a leader.
 - With one node of three dead and a second one's disk lost, the cell [waits](bugs/etcd-goes-back-unnoticed.md) if the third has restarted or lost touch with etcd too.
 - [A drain ends](bugs/released-on-an-old-map.md) only while every cell has a leader, which has confirmed its roll.
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up. If a muster gives it one, nothing commits with its help until etcd has heard that it has data.
-- A replica that is cut off from etcd [helps to commit nothing after a muster](bugs/holder-by-an-old-map.md#what-it-cost), unless it came as a voter with the best log. A leader whose map is older than its log, or than the last `recover`, promotes nobody. Those stalls are [an open bug](bugs/waits-for-a-map.md).
-- If a muster follows `recover` before etcd has heard of the new era, a blank node may count as a holder, and one more lost disk then stops the cell. That is [an open bug](bugs/refused-again-after-recover.md#what-is-left).
-  After a wipe, a blank newcomer that has a vote counts as a lost disk.
+- A replica that is cut off from etcd [helps to commit nothing after a muster](bugs/holder-by-an-old-map.md#what-it-cost), unless it came as a voter with the best log. A leader whose map is older than its log, or than the last `recover`, promotes nobody. Both now [ask the other replicas](bugs/waits-for-a-map.md), twelve times in an election timeout, and wait only if none has a later map. That stall is an open bug.
+- A leader's report to etcd has [a new field](bugs/refused-again-after-recover.md#a-second-case), which older builds pass over.
+- While a recovered cell grows again, [its tasks wait at each change of voters, and a muster leaves it depending on one node](bugs/empty-disks-while-regrowing.md#what-it-cost) for one more commit. Disks that were given up are missed again in two more cases.
+- An etcd that was brought back with `snapshot restore` is [taken for a wiped one](bugs/etcd-goes-back-unnoticed.md#fix-for-etcds-own-snapshots), once, even if that was before this build. Each contact with etcd takes one more call.
 - A node that `recover` [had never heard of](bugs/unasked-node-erased.md) stops when it returns, and needs an operator. So does any replica that the last `recover` did not name in `--lost`, unless the survivors had all its commits.
 - After etcd has lost its data, a learner gets its vote only [a round trip after the doubt has ended](bugs/erased-holder-taken-for-a-lost-disk.md#what-it-cost).
 - A node whose map cannot be joined with etcd's [stops](bugs/forked-map.md), and needs an operator. So does a lone node with [a damaged log](bugs/damage-cuts-the-log.md).
@@ -109,10 +111,12 @@ Measured once each, on a crowded machine:
 - `--advances` [has no effect](bugs/advance-of-an-old-value.md#what-it-cost). It took the median `bid` from 26 ms to 20 in one short run, and gained less than the noise in later ones. While builds are mixed, loans from an old leader that has it on are often made twice.
 - After a build with advances, [a hail and its answer](bugs/hail-comes-late.md) are sent again every 150 ms until they get through.
 - Logs that have [forked across terms](bugs/fork-across-terms.md) now wait for an operator too, where the later term used to win. Each entry is a byte or two longer, and a hello has one more mark. `recover` fails while two survivors report a fork with each other.
-- A dismissed replica that [cannot be shown to be part of its cell's past](bugs/erased-without-proof.md) keeps its disk space, until it gets a seat again or its folder is emptied. After a later `recover` of that cell it takes no seat until an operator has emptied its folder, and the cell's musters wait for that: [an open bug](bugs/kept-replica-blocks-a-seat.md). A checkpoint has [a mark for each election](bugs/marks-pushed-out.md). One that follows a restart [may have more](bugs/marks-dropped-after-a-restart.md), and those of a cell of one replica grow by 0.2 to 0.8 MB.
+- A replica whose commits cannot be shown to be its cell's is [copied before it is replaced](bugs/snapshot-without-proof.md#what-it-cost). It catches up later by the time that takes, and the copy takes room until an operator deletes it. That is usual for a disk that is an old copy.
+- A dismissed replica that [cannot be shown to be part of its cell's past](bugs/erased-without-proof.md) keeps its disk space, until it gets a seat again or its folder is emptied. After two later runs of `recover` on that cell it takes no seat until an operator has emptied its folder, and the cell's musters wait for that: [an open bug](bugs/kept-replica-blocks-a-seat.md). A checkpoint has [a mark for each election](bugs/marks-pushed-out.md). One that follows a restart [may have more](bugs/marks-dropped-after-a-restart.md), and those of a cell of one replica grow by 0.2 to 0.8 MB.
 - A node that `recover` has given up [is erased only once it reaches etcd](bugs/recover-erases-by-position.md). An old disk that was not named needs an operator unless the cell still has the mark of its last entry. Survivors [must all hear each other](bugs/recover-chooses-after-restarts.md).
 - A replica with the last copy of [a forked log](bugs/resumed-leader-forks-its-log.md) is not erased when it loses its seat. Each entry is a few bytes longer, and a replica keeps up to 1.5 MB of marks for absent voters and those whose seats have moved, which also go into each checkpoint and snapshot, with the leader of each of their terms. A resumed leader that has been restarted waits for an operator if no other replica can name it.
 - `recover`, and its preview, have [each leader commit an empty note](bugs/recover-misses-a-leader.md#what-it-cost). They wait for one that cannot, and fail if it neither commits nor steps down.
+- A plan is [made on another thread](bugs/planner-loses-its-lease.md#what-it-cost), from one more copy of the map. A leader [reads through its alarms](bugs/pause-outlasts-a-clock.md#what-it-cost) once a second. Neither was timed.
 
 ## Compatibility
 
@@ -140,6 +144,7 @@ Measured once each, on a crowded machine:
 - A value with an integer beyond 2^24 in an untagged enum, or as the name of a `Ref`, is [encoded once more](bugs/narrowed-float.md#what-it-cost) at each read and write. It is decoded once more too if it also has that number's rounding, and does not come back as it is stored. To read 160 KB of that kind took 64 ms in a debug build, against 13.
   A large integer that an earlier float variant would round is now `bad_value` when it is written, and `wrong_type` if it is stored already, until the variants change places.
 - In a collection that refuses to be read in part, and whose values change as they are read, [each item may be read twice more](bugs/loss-offset-by-a-gain.md#what-it-cost) for each field that only some variants have. In [two rare shapes](bugs/comparison-runs-away.md#what-is-left) the whole is read for each item, which can be a runaway.
+  Such a collection is [frozen in doubt](bugs/loss-offset-by-a-gain.md#what-is-left) if an item ignores a field that it writes, which can stop changes to a build's own object until it has a new version.
 - An older build refuses a field that was added to a struct which is [made from JSON](bugs/untagged-falls-through.md#attempts-to-break-it).
 - Errors in a node [carry no backtraces](bugs/runaway-holds-backtrace.md), even with `RUST_BACKTRACE=1`. With that, a game that makes an `anyhow` error before it starts its node is refused until `RUST_LIB_BACKTRACE=0` is set too.
 - A game with an allocator of its own [must wrap it](bugs/runaway-holds-allocator.md), or its nodes do not start.

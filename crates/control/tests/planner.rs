@@ -78,6 +78,7 @@ impl World {
                     cell,
                     term: 1,
                     voters: voters.clone(),
+                    unfilled: Vec::new(),
                     roll: self.map.cells.get(&cell).map(|wish| Roll {
                         edition: wish.roll.edition,
                         nodes: voters
@@ -599,6 +600,21 @@ fn a_muster_is_granted_only_for_the_present_edition_of_the_roll_and_only_once() 
 }
 
 #[test]
+fn a_new_era_makes_no_holder_of_an_unfilled_vote_unless_a_later_muster_may_have_filled_it() {
+    for (said_in, holders) in [(7, &[1, 2][..]), (6, &[1, 2, 3])] {
+        let (mut world, cell) = (World::opened("aaa", 3), CellId(0));
+        let wish = world.map.cells.get_mut(&cell).unwrap();
+        (wish.roll.edition, wish.mustered) = (7, 7);
+        let mut health = world.health();
+        let led = health.values_mut().flat_map(|it| &mut it.led).find(|it| it.cell == cell).unwrap();
+        (led.term, led.roll.as_mut().unwrap().edition) = (u64::from(u32::MAX), said_in);
+        led.unfilled.push((NodeId(3), said_in));
+        let next = world.planner.plan(world.now, &world.map, &health).unwrap();
+        assert_eq!(Vec::from_iter(next.cells[&cell].holders.iter().map(|it| it.0)), holders);
+    }
+}
+
+#[test]
 fn a_node_that_is_away_leaves_the_rolls_in_two_writes_and_returns_in_one() {
     let mut world = World::opened("abc", 3);
     let rolls =
@@ -621,4 +637,44 @@ fn a_new_planner_does_not_wait_again_for_a_node_that_the_last_had_given_up() {
     world.join('c', SPARE);
     world.pass(2);
     assert!(!world.rebuilds().is_empty());
+}
+
+/// A muster may have given them votes since, and a voter that its map names as a holder does not say so again.
+#[test]
+fn the_first_report_of_a_new_era_drops_no_holder_if_it_is_from_before_a_muster() {
+    let holders = |editions_ago: u64| {
+        let mut world = World::opened("abc", 3);
+        let wish = world.map.cells.get_mut(&CellId(0)).unwrap();
+        wish.roll.edition += 1;
+        (wish.mustered, wish.holders) = (wish.roll.edition, wish.roll.nodes.clone());
+        let roll = Some(Roll { edition: wish.mustered - editions_ago, ..wish.roll.clone() });
+        // The high bits of a term are its era.
+        let (term, voters) = (1 << 40, vec![NodeId(1)]);
+        let mut health = world.health();
+        health.get_mut(&NodeId(1)).unwrap().led.push(LedCell {
+            cell: CellId(0),
+            term,
+            voters,
+            unfilled: Vec::new(),
+            roll,
+            estate: None,
+        });
+        world.planner.plan(world.now, &world.map, &health).unwrap().cells[&CellId(0)].holders.len()
+    };
+    assert_eq!((holders(0), holders(1)), (1, 3));
+}
+
+/// The holders are sifted only once, and a report with no roll does not say whether it is from before a muster.
+#[test]
+fn a_new_era_drops_the_old_holders_though_its_leader_reports_before_it_knows_its_roll() {
+    let (mut world, cell) = (World::opened("abc", 3), CellId(0));
+    let wish = world.map.cells.get_mut(&cell).unwrap();
+    wish.holders = wish.roll.nodes.clone();
+    for roll in [None, Some(wish.roll.clone())] {
+        let mut health = world.health();
+        let led = health.values_mut().flat_map(|it| &mut it.led).find(|it| it.cell == cell).unwrap();
+        (led.term, led.voters, led.roll) = (1 << 40, vec![NodeId(1), NodeId(2)], roll);
+        world.map = world.planner.plan(world.now, &world.map, &health).unwrap_or(world.map.clone());
+    }
+    assert_eq!(world.map.cells[&cell].holders, [NodeId(1), NodeId(2)].into());
 }
