@@ -103,6 +103,9 @@ pub struct Extras {
     /// A muster may do without a minority of the roll, if etcd trusts the disks of all the others.
     #[arg(long, requires = "kept_ids")]
     pub stand_ins: bool,
+    /// Word of a founding may come after a node has given up waiting, and has said hello under another id.
+    #[arg(long, requires = "stand_ins")]
+    pub late_founds: bool,
     /// Only the learners that a membership names catch up. A muster gives its votes as the runtime does, and one node may
     /// miss the outcome.
     #[arg(long, requires = "kept_ids", conflicts_with_all = ["slow_musters", "learners", "switches"])]
@@ -271,6 +274,14 @@ impl Model for Restart {
                     _ => false,
                 };
                 world.musters.iter().any(kept)
+            },
+        );
+        reachable(
+            self.extras.late_founds,
+            "a leader removes an id that is yet to be taken up",
+            |model, world| {
+                let last = world.logs.changes(world.acknowledged).next().unwrap_or_default().1;
+                !((muster::may_be_late(model, world) & world.wish().seats) - last.voters).is_empty()
             },
         );
         reachable(swaps, "a joint membership commits", |_, world| {

@@ -186,6 +186,16 @@ pub fn tidy(model: &Restart, world: &mut World) {
     }
 }
 
+/// Those that have a vote from a muster, and have not used it. Each may be yet to get the word. Until then it says hello
+/// under another id, so a leader takes its voter for dead.
+pub fn may_be_late(model: &Restart, world: &World) -> Nodes {
+    let is_unused = |&node: &NodeId| {
+        let muster = world[node].roster.map(|nonce| world.musters[usize::from(nonce)]);
+        matches!(muster, Some(Muster::Founded { roster, term }) if roster.alive.has(node) && term == world[node].term)
+    };
+    model.nodes().iter().filter(|_| model.extras.late_founds).filter(is_unused).collect()
+}
+
 /// Those who are awaited, and whose logs are as the call says.
 fn unchanged(model: &Restart, world: &World, round: &Round) -> Nodes {
     round

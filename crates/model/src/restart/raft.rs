@@ -8,7 +8,7 @@ use super::action::RaftStep;
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Role, World};
-use super::{Restart, holders, trust};
+use super::{Restart, holders, muster, trust};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(RaftStep)) {
@@ -186,14 +186,13 @@ fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut
             edition,
         });
     }
-    let replicas = model.size.replicas;
+    let (replicas, running) = (model.size.replicas, old.alive - muster::may_be_late(model, world));
     let removals = (old.voters - leader).iter().map(|node| old.voters - node);
     let removals = removals.filter(|voters| voters.majority() > replicas / 2 && voters.len() + 1 >= replicas);
     // The runtime does not go below its seats by removing a voter that runs. That matters only if the voter can be
     // counted again, by a replica that has not applied the change.
     let is_exact = model.extras.newcomers || model.extras.wipe && model.size.erasures;
-    let removals =
-        removals.filter(|&voters| !is_exact || voters.len() >= replicas || voters.covers(old.alive));
+    let removals = removals.filter(|&voters| !is_exact || voters.len() >= replicas || voters.covers(running));
     let learners = (model.nodes() - old.voters).iter().filter(|&node| world[node].role == Role::Follower);
     let learners: Nodes = learners.collect();
     let learners = if model.extras.newcomers { (learners & old.learners) - world.blank() } else { learners };
@@ -206,7 +205,7 @@ fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut
     for voters in removals.chain(promotions).chain(swaps).chain([old.voters]) {
         for copy in world.wishes.iter().filter(|it| it.edition >= old.edition && it.mustered <= old.edition) {
             let (leaving, joining) = (old.voters - voters, voters - old.voters);
-            if !(leaving & old.alive & copy.seats).is_empty() || !(copy.seats | old.roll).covers(joining) {
+            if !(leaving & running & copy.seats).is_empty() || !(copy.seats | old.roll).covers(joining) {
                 continue;
             }
             // A leader whose own copy is older than its log leaves the roll as it is.

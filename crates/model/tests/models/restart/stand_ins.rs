@@ -139,6 +139,16 @@ fn a_muster_can_do_without_a_node_if_the_others_are_trusted() {
 }
 
 #[test]
+fn an_id_that_a_leader_has_taken_for_dead_can_be_taken_up_on_late_word_of_its_muster() {
+    let extras = Extras { kept_ids: true, stand_ins: true, late_founds: true, ..Extras::default() };
+    let size = Size { proposals: 2, elections: 2, old_disks: true, ..FIXED };
+    holds(
+        after("n1+n2 hold a muster", Restart::new(size, Rules::ALL).with(extras)),
+        expect!["115565 states"],
+    );
+}
+
+#[test]
 fn a_disk_that_is_not_trusted_may_have_lost_the_last_commit() {
     finds(
         with_stand_ins(Rules::ALL.without(Rule::HearTheTrusted), FIXED, 0),
