@@ -1,6 +1,6 @@
 # death-and-reboot: a death and a reboot need an operator (narrowed)
 
-Fixed if the rebooted node was away long enough to leave the roll, and the third has run all along. Open otherwise, where no fix is possible.
+Fixed if the rebooted node was away long enough to leave the roll, and the third has run all along, unless a further fault spoils the muster. Open otherwise, and for the main case no fix is possible.
 **The fix widened [memory-goes-back](memory-goes-back.md),** which loses commits: see [below](#what-it-cost).
 
 ## How it showed
@@ -51,7 +51,7 @@ The cell also still waits if the third node has restarted, been paused for five 
 The same goes for a newcomer that has a vote. And it waits if the stand-in reboots a second time before it has caught up, or if etcd has lost its data. With an even number of replicas the old voter cannot be removed first, so a stand-in does not count while it catches up.
 
 Seeds found two more ways, in which a muster had done without the dead node, and the stand-in then gave up the vote that it had got. Both are cured: [found-comes-late](found-comes-late.md) and [late-hello-ends-a-stand-in](late-hello-ends-a-stand-in.md).
-The cell still waits if a restart cuts such a muster short. With five replicas it may also wait if a second muster is joined by some and refused by others.
+The cell still waits if a restart cuts such a muster short. With five replicas it also waits if an old hello starts a second muster, which the stand-in joins and another refuses. Neither loses anything, and no cure was tried.
 
 ## What it cost
 
@@ -69,6 +69,7 @@ We built the undoing of the fix, and kept the fix. An ordinary failover loses x 
 ## Tests
 
 - **Expected to fail:** `a_cell_outlives_a_death_and_a_reboot_at_once`. `a_death_and_an_old_disk_at_once_lose_nothing` is the run that it cannot be told from, and passes.
+- **Expected to fail** too: `a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding` and `five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster`.
 - `a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies` was an expected failure, and passes unchanged. `a_node_that_was_off_the_roll_can_stand_in_with_any_disk_at_any_moment_of_its_return` varies it.
 - `a_node_that_has_been_counted_since_its_return_cannot_stand_in_with_an_old_disk` and `a_stand_in_that_goes_back_to_its_first_machine_elects_no_leader_with_the_node_that_was_left_out`. Each fails with its rule taken out.
 - `no_cell_needs_an_operator_after_a_death_beside_a_node_that_rebooted_off_the_roll` aims random faults at it. The seeds from 791,000,000,000 do so under load, and most draw the death. In half of them the rebooted node returns first. Other seeds withhold it, since a crash could follow.

@@ -20,7 +20,7 @@ A caller that does without a node, and does not vouch for etcd, summons itself o
 
 Such a muster takes up to 75 ms and one sync longer. No encoding has changed.
 
-It protects only the caller. With five replicas, another member can still join a muster that a third refuses, and the cell may then [wait for the dead node](death-and-reboot.md#what-is-left). That is from reading.
+It protects only the caller. With five replicas, another member can still join a muster that a third refuses, and the cell may then [wait for the dead node](death-and-reboot.md#what-is-left). That is an expected failure there, and is older than this fix.
 
 ## Tests
 
@@ -29,3 +29,7 @@ It protects only the caller. With five replicas, another member can still join a
 ## Wrong guesses
 
 At first every caller that does without a node joined last. That is more than is needed, since a later muster can rely on one that vouches.
+
+## Attempts to break it
+
+Somebody else read it, and the model: a slow muster offers each awaited node's report at any time, so the caller's may be the last. Its test failed on the code from before. The random tests of [found-comes-late](found-comes-late.md#attempts-to-break-it) have it in.

@@ -22,3 +22,8 @@ Nothing.
 ## Tests
 
 `a_voter_that_has_heard_of_a_forgotten_muster_takes_up_the_next` failed before.
+
+## Attempts to break it
+
+Somebody else read it, and saw its test fail on the code from before. The new term cannot carry a muster into a later era: a replica hears only of memberships in which it votes, and a decree gives votes only to those who have joined it.
+The model gives a muster the lowest term that the reports allow, which is the likeliest to have been used.

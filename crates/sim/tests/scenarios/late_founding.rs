@@ -6,11 +6,13 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use unzoned_cell::{NodeId, Role};
-use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup};
+use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, Weather, World};
 
-use crate::one_death::{N1, N2, N3, all, must_go_on, status};
+use crate::one_death::{N1, N2, N3, N4, all, must_go_on, status};
 use crate::restarts::await_strike;
 use crate::stage::{A, Stage, play};
+
+const N5: NodeId = NodeId(5);
 
 /// The stand-in misses a commit while it is off the roll, and returns as n3 stops.
 fn stand_in_for_n3(stage: &mut Stage, stand_in: NodeId) {
@@ -174,5 +176,180 @@ fn a_late_founding_loses_no_commit_among_other_faults() {
         stage.apply(Fault::Start(N3));
         stage.run_for(5 * SECOND);
         stage.finish();
+    }
+}
+
+/// The word arrives when the pledge has lapsed, just ahead of the summons to a second muster.
+fn hold_all_until_a_second_muster(stage: &mut Stage, found: u64, caller: NodeId, to: NodeId) {
+    await_packet(stage, found);
+    let summons = stage.cut(only("Muster", caller, to));
+    await_packet(stage, summons);
+    stage.run_for(200 * MS);
+    stage.apply(Fault::Heal(found));
+    stage.run_for(10 * MS);
+    stage.apply(Fault::Heal(summons));
+}
+
+fn strike_off(stage: &mut Stage, node: NodeId) {
+    stage.run_for(SECOND);
+    stage.apply(Fault::PowerCut(node));
+    await_strike(stage, node);
+    stage.run_for(SECOND);
+    assert_eq!(stage.leader(A), N1);
+}
+
+/// n1 dies. n3 is a learner that cannot vouch yet, and has an entry that n2 lacks. So a second muster is possible.
+#[test]
+fn a_stand_in_with_the_best_log_does_not_leave_a_second_muster_for_a_late_founding() {
+    play(3, 3, |stage| {
+        let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+        strike_off(stage, N3);
+        let slow = stage.cut(Cut { holds: false, ..only("Raft(msg_type: MsgHeartbeatResponse", N3, N1) });
+        stage.apply(Fault::Start(N3));
+        stage.until("a learner", |world| world.cluster.log_end(N3, A) == world.cluster.log_end(N1, A));
+        stage.cut(Cut { holds: false, ..only("Raft", N1, N2) });
+        stage.send(player, &[], &[x], None);
+        stage.until("an entry", |world| world.cluster.log_end(N3, A) > world.cluster.log_end(N2, A));
+        let found = stage.cut(only("Found", N2, N3));
+        all(stage, [Fault::Crash(N1), Fault::Heal(slow)]);
+        hold_all_until_a_second_muster(stage, found, N2, N3);
+        must_go_on(stage, A, N2);
+    });
+}
+
+/// n1 and n2 die, and n5 stands in. n3 calls the muster, and only n4 has the last commit.
+fn stand_in_among_five(stage: &mut Stage) {
+    let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+    strike_off(stage, N5);
+    let behind = stage.cut(Cut { holds: false, ..only("Raft", N1, N3) });
+    stage.commit(player, &[], &[x]);
+    all(stage, [Fault::Crash(N1), Fault::Crash(N2)]);
+    stage.run_for(10 * MS);
+    all(stage, [Fault::Heal(behind), Fault::Start(N5)]);
+}
+
+#[test]
+fn nor_does_the_only_one_of_five_replicas_that_has_the_best_log() {
+    play(5, 5, |stage| {
+        let found = stage.cut(only("Found", N3, N4));
+        stand_in_among_five(stage);
+        hold_all_until_a_second_muster(stage, found, N3, N4);
+        must_go_on(stage, A, N3);
+    });
+}
+
+/// See journal/bugs/death-and-reboot.md. The pledge was in memory only.
+#[test]
+#[should_panic(expected = "it has lost its majority, and waits for the nodes")]
+fn a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding() {
+    play(3, 3, |stage| {
+        let found = hold_found(stage, N2);
+        all(stage, [Fault::Crash(N2), Fault::Start(N2), Fault::Heal(found)]);
+        must_go_on(stage, A, N1);
+    });
+}
+
+/// See journal/bugs/death-and-reboot.md. An old hello of n4 makes n3 call it. n5 joins it, and n4 does not.
+#[test]
+#[should_panic(expected = "it has lost its majority, and waits for the nodes")]
+fn five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster() {
+    play(5, 5, |stage| {
+        let summons = stage.cut(only("Muster", N3, N4));
+        stand_in_among_five(stage);
+        await_packet(stage, summons);
+        let old_hellos = stage.cut(only("Hello", N4, N3));
+        await_packet(stage, old_hellos);
+        let silence = Fault::Cut(0, Cut { holds: false, ..only("Hello", N4, N3) });
+        stage.cut(Cut { holds: false, ..only("Raft", N4, N3) });
+        all(stage, [silence.clone(), Fault::Heal(summons)]);
+        stage.run_for(5 * SECOND);
+        assert!(status(stage, N3, A).unwrap().term > 1, "the first muster has not founded the cell");
+
+        all(stage, [Fault::Heal(0), Fault::Heal(old_hellos)]);
+        stage.run_for(2 * MS);
+        stage.apply(silence);
+        stage.run_for(SECOND);
+        stage.apply(Fault::Heal(0));
+        stage.heal_all();
+        must_go_on(stage, A, N3);
+    });
+}
+
+/// Each packet behind the cut arrives at a time of its own, within a minute.
+fn scatter(world: &mut World, cut: u64) {
+    let faults = [
+        Fault::Weather(Weather { late: 1.0, ..Weather::FAIR }),
+        Fault::Heal(cut),
+        Fault::Weather(Weather::FAIR),
+    ];
+    faults.into_iter().for_each(|fault| world.cluster.apply(fault));
+}
+
+/// The copies arrive one by one among other faults, and so after votes, restarts and other musters.
+#[test]
+fn copies_of_a_late_founding_lose_no_commit_with_three_or_five_replicas() {
+    for seed in 0..16 {
+        let dice = &mut SmallRng::seed_from_u64(seed);
+        let size = if seed % 2 == 0 { 3 } else { 5 };
+        let stage = &mut Stage::new(Setup::quiet(seed, size, size));
+        let (x, nodes) = (&stage.list_in(A, "x"), &stage.cluster.node_ids());
+        let harmed = *nodes.choose(dice).unwrap();
+        stage.apply(Fault::BackUp(harmed));
+        let late = match size {
+            3 => &[N2][..],
+            _ => *[&[N4][..], &[N5], &[N4, N5]].choose(dice).unwrap(),
+        };
+        let caller = if size == 3 { N1 } else { N3 };
+        let found = Cut { holds: true, only: only("Found", N1, N2).only, ..Cut::one_way(&[caller], late) };
+        stage.apply(Fault::Cut(0, found));
+        match size {
+            3 => stand_in_for_n3(stage, *[N1, N2].choose(dice).unwrap()),
+            _ => stand_in_among_five(stage),
+        }
+        await_packet(stage, 0);
+        stage.run_for(dice.random_range(2500 * MS..5 * SECOND));
+        stage.apply(Fault::BackUp(harmed));
+        for _ in 0..16 {
+            let [node, other] = [(); 2].map(|()| *nodes.choose(dice).unwrap());
+            match dice.random_range(0..14) {
+                0..4 => scatter(stage, 0),
+                4 | 5 => all(stage, [Fault::Start(node), Fault::Start(other)]),
+                6 => all(stage, [Fault::Crash(node), Fault::Start(node)]),
+                7 => all(stage, [Fault::Damage(harmed, Damage::OldCopy), Fault::Start(harmed)]),
+                8 => _ = stage.cut(Cut { holds: dice.random(), ..Cut::one_way(&[node], &[other]) }),
+                9 => _ = stage.cut(Cut::between(&[node], &[ETCD])),
+                10 => _ = stage.isolate(node),
+                11 => {
+                    stage.heal_all();
+                    stage.cluster.wipe_etcd()
+                }
+                _ => stage.heal_all(),
+            }
+            let player = stage.add_player(Some(other));
+            stage.send(player, &[x], &[x], None);
+            stage.run_for(dice.random_range(0..2 * SECOND));
+        }
+        stage.heal_all();
+        all(stage, nodes.iter().map(|&node| Fault::Start(node)).chain([Fault::Heal(0)]));
+        stage.run_for(5 * SECOND);
+        stage.finish();
+    }
+}
+
+#[test]
+fn a_late_founding_does_no_harm_before_during_or_after_a_decree() {
+    for delay_ms in [0, 20, 50, 100, 150, 200, 400, 1500] {
+        play(3, 3, |stage| {
+            let found = hold_found(stage, N2);
+            stage.run_for(4 * SECOND);
+            let verdict = stage.tries_to_recover_while(vec![N3], |world| {
+                world.run_for(delay_ms * MS);
+                scatter(world, found);
+            });
+            verdict.unwrap();
+            must_go_on(stage, A, N1);
+            stage.apply(Fault::Start(N3));
+            must_go_on(stage, A, N2);
+        });
     }
 }
