@@ -81,7 +81,7 @@ Measured once each, on a crowded machine:
 - A survivor that `recover` holds [stays out](bugs/survivor-forgets-release.md) of its cell when the lost majority returns, until its folder is moved away.
 - A returning node is enrolled only [once its store is open](bugs/death-and-reboot.md). The map has a lineage for each replica, and a reboot makes one more edition of a roll.
 - That fix [can lose a commit](bugs/death-and-reboot.md#what-it-cost) where the cell used to wait, if a process is resumed from a snapshot within seconds.
-- A muster that a stand-in calls takes [up to 75 ms and one sync longer](bugs/late-hello-ends-a-stand-in.md#what-it-cost). The outcome of one that does without a node [is repeated](bugs/found-comes-late.md#what-it-cost) until the cell has a leader.
+- A muster that a stand-in calls takes [up to 75 ms and one sync longer](bugs/late-hello-ends-a-stand-in.md#what-it-cost). The outcome of one that does without a node [is repeated](bugs/found-comes-late.md#what-it-cost) until the cell has a leader. A replica with the best log [may need one more copy](bugs/late-found-bars-a-second-muster.md#what-it-cost).
 - With one node of three dead and a second one's disk lost, the cell [waits](bugs/etcd-goes-back-unnoticed.md) if the third has restarted or lost touch with etcd too.
 - [A drain ends](bugs/released-on-an-old-map.md) only while every cell has a leader, which has confirmed its roll.
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up. If a muster gives it one, nothing commits with its help until etcd has heard that it has data.
