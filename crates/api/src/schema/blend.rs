@@ -53,6 +53,11 @@ impl Blender<'_> {
             false => (!self.may_have_moved || has.map(summary) == Some(summary(had))).then(|| had.clone()),
         };
         match (stored, understood, step) {
+            // An item that the type has made up may stand in for one that has lost the name.
+            (Value::Array(had), Value::Array(has), _) if had.len() != has.len() => None,
+            (Value::Map(had), Value::Map(has), _) if step.is_of_collection() && had.len() != has.len() => {
+                None
+            }
             (Value::Array(had), Value::Array(has), Step::Item) if is_innermost => {
                 Some(Value::Array(self.exchange(had, has, |item| self.count(item, rest) > 0)))
             }
@@ -61,7 +66,7 @@ impl Blender<'_> {
                     |it: &(_, _)| self.count(if step == Step::Key { &it.0 } else { &it.1 }, rest) > 0;
                 Some(Value::Map(self.exchange(had, has, has_name)))
             }
-            (Value::Array(had), Value::Array(has), _) if had.len() == has.len() => {
+            (Value::Array(had), Value::Array(has), _) => {
                 let is_on_the_way = |at| step == Step::Item || step == Step::OfTuple(at);
                 let items = had.iter().enumerate().map(|(at, it)| part(is_on_the_way(at), it, has.get(at)));
                 items.collect::<Option<_>>().map(Value::Array)

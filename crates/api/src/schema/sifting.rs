@@ -4,7 +4,7 @@
 //! So the structs in each place of the type are sorted into *groups* by their stored names and tags, and the type is
 //! given one group at a time. Each struct that comes back must have all those names.
 
-use std::cell::{LazyCell, OnceCell};
+use std::cell::{LazyCell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 use std::mem::replace;
@@ -30,6 +30,8 @@ pub(super) struct Sieve<'a> {
     noted: &'a Value,
     reread: Reread<'a>,
     survey: OnceCell<Survey<'a>>,
+    /// Whether a blend clears a name in a place. That is the same for every group there.
+    cleared: RefCell<BTreeMap<(Vec<Step>, &'a str), bool>>,
 }
 
 /// Every stored part, of which the first is the whole. The others are known by their numbers here.
@@ -85,7 +87,7 @@ enum Mesh {
 
 impl<'a> Sieve<'a> {
     pub fn new(stored: &'a Value, understood: &'a Value, noted: &'a Value, reread: Reread<'a>) -> Sieve<'a> {
-        Sieve { stored, understood, noted, reread, survey: OnceCell::new() }
+        Sieve { stored, understood, noted, reread, survey: OnceCell::new(), cleared: RefCell::default() }
     }
 
     /// In a `field` of the outermost struct, or else in the whole value.
@@ -94,13 +96,18 @@ impl<'a> Sieve<'a> {
         survey.groups.iter().find_map(|group| {
             let steps = survey.steps_to(group.structs[0]);
             field.is_none_or(|field| steps.first() == Some(&Step::Field(turn(field)))).then_some(())?;
-            let loss = |mesh| {
-                let loss = group.loss(&self.read(survey, &group.structs, mesh)?, &steps)?;
+            let read = |mesh| self.read(survey, &group.structs, mesh);
+            let loss = |read: Value, mesh| {
+                let loss = group.loss(&read, &steps)?;
                 (loss.is_some() || !self.makes_up_items(survey, group, &steps, mesh)).then_some(loss)
             };
-            match loss(Mesh::Fine) {
-                Some(None) => None,
-                _ => loss(Mesh::Coarse).unwrap_or_else(|| self.ignored(survey, group, &steps)),
+            if read(Mesh::Fine).and_then(|it| loss(it, Mesh::Fine)) == Some(None) {
+                return None;
+            }
+            let ignored = |names| self.ignored(survey, group, &steps, names);
+            match read(Mesh::Coarse) {
+                Some(read) => loss(read, Mesh::Coarse).unwrap_or_else(|| ignored(&group.uneven)),
+                None => ignored(&group.names),
             }
         })
     }
@@ -115,17 +122,20 @@ impl<'a> Sieve<'a> {
 
     /// For a type that cannot do without the other items: a name whose value makes no difference to it in some struct.
     /// That may also be a field which it writes and never reads, but only a [blend](super::blend) can show that.
-    fn ignored(&self, survey: &Survey, group: &Group<'a>, steps: &[Step]) -> Option<&'a str> {
-        group.names.iter().copied().find(|name| {
+    fn ignored(&self, survey: &Survey, group: &Group, steps: &[Step], names: &[&'a str]) -> Option<&'a str> {
+        names.iter().copied().filter(|name| !self.is_cleared(steps, name)).find(|name| {
             let values = survey.values(group, name);
-            let is_all_ignored = self.ignores(survey, &values);
-            (is_all_ignored || values.len() > 1 && group.uneven.contains(name))
-                && !self.is_cleared(steps, name)
-                && (is_all_ignored || self.ignores_any(survey, &values))
+            self.ignores(survey, &values)
+                || values.len() > 1 && group.uneven.contains(name) && self.ignores_any(survey, &values)
         })
     }
 
-    fn is_cleared(&self, steps: &[Step], name: &str) -> bool {
+    fn is_cleared(&self, steps: &[Step], name: &'a str) -> bool {
+        let mut cleared = self.cleared.borrow_mut();
+        *cleared.entry((steps.to_vec(), name)).or_insert_with(|| self.reads_blends_alike(steps, name))
+    }
+
+    fn reads_blends_alike(&self, steps: &[Step], name: &str) -> bool {
         let innermost = steps.iter().rposition(|it| it.is_of_collection()).unwrap_or(0);
         // One variant may have a tuple where another has a set. A tuple's items are read by their places.
         if follow(self.noted, &steps[..innermost]).iter().any(|it| it.is_array() && !is_collection(it)) {

@@ -593,6 +593,85 @@ fn so_it_is_in_one_that_falls_back_on_a_default_of_one_item() {
     assert_eq!(outcomes, [true, false]);
 }
 
+/// Whether a ring's level is kept, in a set to which the game adds a belt as it is read.
+fn keeps_beside_a_free_belt(least: usize, other_ring: u16) -> bool {
+    fn belted<'de, D: serde::Deserializer<'de>>(from: D) -> Result<BTreeSet<Nest>, D::Error> {
+        let mut gear = fails(from)?;
+        gear.insert(Nest::Sash { inside: Keen { id: Id(1000), level: 0 } });
+        Ok(gear)
+    }
+    heroes! { struct Outfit { #[serde(deserialize_with = "belted")] gear: BTreeSet<Nest> } }
+    let gear = json!([
+        {"is": "Ring", "inside": {"id": 3, "level": 9}},
+        {"is": "Ring", "inside": {"id": other_ring}},
+        {"is": "Belt", "inside": {"id": 7, "level": 1}},
+        {"is": "Ring", "inside": {"id": 2000}},
+    ]);
+    LEAST.set(least);
+    is_frozen::<Outfit>(gear, |it| it.gear.extend([Nest::Band { inside: Dull { id: Id(999) } }]))
+}
+
+#[test]
+fn an_unknown_field_is_kept_though_the_game_adds_an_item_that_has_one_of_its_name() {
+    assert_eq!([0, 3].map(|least| keeps_beside_a_free_belt(least, 4)), [true; 2]);
+}
+
+/// A known bug: `journal/bugs/loss-offset-by-a-gain.md`.
+#[test]
+#[should_panic(expected = "an added item stands in for one that was merged")]
+fn so_it_is_if_its_own_item_is_merged_with_another() {
+    let outcomes = [0, 3].map(|least| keeps_beside_a_free_belt(least, 3));
+    assert_eq!(outcomes, [true; 2], "an added item stands in for one that was merged");
+}
+
+parts! {
+    #[serde(tag = "is")]
+    enum Slot {
+        Empty,
+        #[serde(alias = "Blade")]
+        Sword { id: Id, #[serde(skip_deserializing)] worth: u8 },
+        #[serde(alias = "Flask")]
+        Potion {
+            id: Id,
+            #[serde(skip_serializing_if = "Option::is_none")] a: Option<u8>,
+            #[serde(skip_serializing_if = "Option::is_none")] b: Option<u8>,
+            #[serde(skip_serializing_if = "Option::is_none")] c: Option<u8>,
+            #[serde(skip_serializing_if = "Option::is_none")] d: Option<u8>,
+            #[serde(skip_serializing_if = "Option::is_none")] e: Option<u8>,
+        },
+    }
+    struct Bag { of: Ring, #[serde(deserialize_with = "three_or_more")] slots: Vec<Slot> }
+}
+
+heroes! { struct Bags { gear: Vec<Bag> } }
+
+fn three_or_more<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Slot>, D::Error> {
+    let mut slots = Vec::deserialize(from)?;
+    slots.resize(slots.len().max(3), Slot::Empty);
+    Ok(slots)
+}
+
+#[test]
+fn a_padded_list_with_a_field_that_is_only_written_is_not_frozen_by_an_alias_beside_it() {
+    let slots = json!([{"is": "Sword", "id": 1, "worth": 5}, {"is": "Empty"}, {"is": "Empty"}]);
+    assert!(!is_frozen::<Bags>(json!([{"of": "Ring", "slots": slots}]), |it| it.gear.clear()));
+}
+
+#[test]
+fn a_padded_list_is_not_read_again_for_each_set_of_optional_fields() {
+    for (is, of) in [("Flask", "Band"), ("Potion", "Ring")] {
+        let potion = |id: u8| {
+            let names = (0..).zip(["a", "b", "c", "d", "e"]).filter(|(bit, _)| id >> bit & 1 == 1);
+            let fields = names.map(|(_, name)| (name, json!(1)));
+            Json::from_iter([("is", json!(is)), ("id", json!(id))].into_iter().chain(fields))
+        };
+        let slots =
+            Json::from_iter([0; 68].into_iter().chain(0..32).map(potion).chain([json!({"is": "Empty"})]));
+        read::<Bags>(&mut world_with(json!({"gear": [{"of": of, "slots": slots}]}))).unwrap();
+        assert!(DECODINGS.take() < 100 * 30, "{is}");
+    }
+}
+
 /// Whether the second item's level is kept, in a list that is read as a pair. Only the first has a field for it.
 fn pair_keeps(level: u8) -> bool {
     parts! {
