@@ -35,6 +35,7 @@ The rest still takes 0.4 to 1 ms a KB in a debug build, so an object of some hun
 
 **One shape takes the square of its size,** so some hundreds of items are enough. It came with [the cure for a lost field](loss-offset-by-a-gain.md#attempts-to-break-it). A collection refuses to be read in part, a value in it changes as it is read, and [no blend](loss-offset-by-a-gain.md#fix) clears it, as when an item gains a field that others have.
 And either the game's visitor counts the items before it reads any, or two such collections share a tuple. `a_set_that_is_counted_first_is_not_read_again_for_each_item_though_one_gains_a_field`, in `exactness.rs`, is expected to fail.
+By reading, a list that pads itself and has no blend is also read whole for each name of each set of optional fields, if its variants are untagged or read through an alias.
 
 ## What it cost
 

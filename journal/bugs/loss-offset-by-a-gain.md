@@ -1,6 +1,6 @@
 # `loss-offset-by-a-gain`: a write dropped an unknown field, if a field of that name was filled in nearby
 
-**Narrowed.** [One rare shape](#what-is-left) still loses the field.
+**Narrowed.** [Two rare shapes](#what-is-left) still lose the field.
 
 ## How it showed
 
@@ -19,11 +19,11 @@ If it cannot read a group alone, it is given the whole with nonsense under one o
 
 One struct that minds could hide another that does not. So each is also given alone, with and without the nonsense. That read fails, but only after the item has been read, so the type's complaints show which items are read alike.
 Each such class then gets the nonsense in the whole. A name that any struct ignores is taken for lost.
-The same goes for a collection that comes back with more or fewer items when it is read in part, or has items even when it is given none.
+The same goes for a collection that comes back with more or fewer items when it is read in part, or has items even when it is given none. There, only the names that some struct of the same tag is written without are tried.
 
 Only a *blend* clears such a name (`schema/blend.rs`). The items that are stored without it make way for those that the type has written without it, and the type must make the same of that as of what is stored.
-Those items have nothing more to gain, so every name that comes back is one that was stored. That holds however a variant treats its field. The blend is tried in the stored order and in the written one.
-There is none if the collection has gained the name, is a tuple in another variant, or is in an item of a list whose other parts differ from what came back in its place. Then the doubt stays, and the field is frozen.
+Those items have nothing more to gain, so every name that comes back is one that was stored, unless the type adds items of its own. That holds however a variant treats its field. The blend is tried in the stored order and in the written one.
+There is none if the collection has gained the name, has changed its length, is a tuple in another variant, or is in an item of a list whose other parts differ from what came back in its place. Then the doubt stays, and the field is frozen.
 
 ## What it cost
 
@@ -117,11 +117,20 @@ To refuse in doubt had been built before, and was left out because it froze the 
 Three expected failures now pass: `an_unknown_field_is_kept_though_another_variant_is_given_one_that_it_never_reads`, `nor_is_one_that_no_variant_reads` and `nor_is_one_of_those_in_which_an_item_is_stored_without_a_field`.
 Two new property tests failed before, within 20 cases: `no_level_is_lost_however_the_other_variants_treat_theirs` and `nor_are_such_sets_frozen_if_the_build_has_written_them_itself`. They and the two older ones passed 10,000 cases each.
 
-The blend as first built lost a level twice, where items are read by their places: in a tuple that another variant has as a set, and in `an_unknown_field_is_kept_in_a_list_that_is_read_as_a_tuple`. Only its author has tried to break it.
+The blend as first built lost a level twice, where items are read by their places: in a tuple that another variant has as a set, and in `an_unknown_field_is_kept_in_a_list_that_is_read_as_a_tuple`.
+
+**A ninth attempt, by somebody else, was aimed at the blend and at ordinary games.** Each case was also run as it was before the blend.
+
+- A list that pads itself, or has a default when empty, was read whole for each name of each group, once it had an alias or a capped number. 500 items with six optional fields took 120 ms, against 7.
+  Names that every such struct has are now passed over, and a name's blend is read once for all groups. They take 13 to 44 ms: `a_padded_list_is_not_read_again_for_each_set_of_optional_fields`.
+- Such a list with a `skip_deserializing` field was frozen by an alias beside it, and had not been before: `a_padded_list_with_a_field_that_is_only_written_is_not_frozen_by_an_alias_beside_it`. It still is if the variant's own tag is read through an alias too.
+- A belt that the game adds as it reads stood in for a ring's lost level, before the blend and with it. A collection that has changed its length now has no blend: `an_unknown_field_is_kept_though_the_game_adds_an_item_that_has_one_of_its_name`.
+
+Nobody else has tried to break these three changes.
 
 ## What is left
 
-Both tests are in `exactness.rs`, and are expected to fail.
+The tests are in `exactness.rs`, and are expected to fail.
 
 **A loss.** The game's own function reads a list by its places, as a tuple, and writes it as a collection. One item is stored with a level that it does not know, and is *exactly* what another comes back as, once that has been given its default level.
 That is just what a set in another order looks like, so the first glance passes it. It did before the blend too: `so_it_is_if_its_item_is_just_what_another_comes_back_as`.
@@ -130,5 +139,8 @@ And each `HashSet` of variants was compared name by name, which has [run away](c
 The reader cannot pick out the lists to doubt: it is not told that one is read by its places, if that happens inside a tagged enum or in the game's own visitor.
 Write the list as a tuple too, or give the object a new version.
 
-**A false refusal.** It takes a collection that cannot be read in part, a converted value, and an item that ignores its field: one that is written but not read, or that swallows errors and holds its default. If there is [no blend](#fix), the collection is frozen. Nothing is lost, and a new version frees it.
+**Another loss.** The game's own function adds an item with a level as it reads a set, and the item that loses its level is merged with another. The length and the count of levels are then as stored, and the blend clears it: `so_it_is_if_its_own_item_is_merged_with_another`.
+By reading, a set of that kind which also refuses to be read in part was frozen before the blend. The cure was kept, since the losses that it ended take less. To find the added item in such a set would take a read of the whole without each item in turn. That was not built.
+
+**A false refusal.** It takes a collection that cannot be read in part, or pads itself or has a default when it is, a converted value, and an item that ignores its field: one that is written but not read, or that swallows errors and holds its default. If there is [no blend](#fix), the collection is frozen. Nothing is lost, and a new version frees it.
 That can be a build's own object: `nor_is_one_in_a_list_whose_item_has_another_converted_value`. **Its case could be changed before the blend.** The cure was kept, since a lost field is worse, and the same set outside a list is no longer frozen.
