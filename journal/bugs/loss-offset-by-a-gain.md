@@ -140,7 +140,7 @@ The reader cannot pick out the lists to doubt: it is not told that one is read b
 Write the list as a tuple too, or give the object a new version.
 
 **Another loss.** The game's own function adds an item with a level as it reads a set, and the item that loses its level is merged with another. The length and the count of levels are then as stored, and the blend clears it: `so_it_is_if_its_own_item_is_merged_with_another`.
-By reading, a set of that kind which also refuses to be read in part was frozen before the blend. The cure was kept, since the losses that it ended take less. To find the added item in such a set would take a read of the whole without each item in turn. That was not built.
+The cases of that test lost it before too. **But one case was frozen before the blend, and now loses it:** a set of that kind which also refuses to be read in part, and in which no stored item reads a level. The cure was kept, since the losses that it ended need fewer of these conditions. To find the added item in such a set would take a read of the whole without each item in turn. That was not built.
 
 **A false refusal.** It takes a collection that cannot be read in part, or pads itself or has a default when it is, a converted value, and an item that ignores its field: one that is written but not read, or that swallows errors and holds its default. If there is [no blend](#fix), the collection is frozen. Nothing is lost, and a new version frees it.
 That can be a build's own object: `nor_is_one_in_a_list_whose_item_has_another_converted_value`. **Its case could be changed before the blend.** The cure was kept, since a lost field is worse, and the same set outside a list is no longer frozen.
