@@ -42,7 +42,6 @@ enum Write {
     Checkpoint(Box<CheckpointJob>),
     Stage { first: bool, objects: Vec<(Key, Stored)> },
     Install(Checkpoint),
-    Preserve { name: String },
 }
 
 /// The threads end when every clone of this has been dropped.
@@ -52,6 +51,7 @@ pub(crate) struct Queues {
     loads: Sender<(Caller, Read)>,
     scans: Sender<(Caller, Read)>,
     writes: Sender<(Caller, Write)>,
+    copies: Sender<(Caller, String)>,
     garbage: Sender<Garbage>,
     chores: Chores,
     _open: Sender<Infallible>,
@@ -79,7 +79,7 @@ impl Queues {
                 send(&self.writes, caller, Write::Stage { first, objects })
             }
             DiskRequest::Install(checkpoint) => send(&self.writes, caller, Write::Install(checkpoint)),
-            DiskRequest::Preserve { name } => send(&self.writes, caller, Write::Preserve { name }),
+            DiskRequest::Preserve { name } => send(&self.copies, caller, name),
             DiskRequest::Free(garbage) => drop(self.garbage.send(garbage)),
         }
     }
@@ -127,17 +127,31 @@ pub(crate) fn start(
     let (loads, waiting_loads) = unbounded();
     let (scans, waiting_scans) = unbounded();
     let (writes, waiting_writes) = unbounded();
+    let (copies, waiting_copies) = unbounded();
     let (chores, woken) = bounded(1);
     let (garbage, to_free) = unbounded();
     let (_open, closed) = bounded(0);
     let scrub = Scrub::new(options.scrub_pause);
-    let queues =
-        Queues { log, loads, scans, writes, garbage, chores: Chores(chores), _open, turns: Arc::default() };
+    let queues = Queues {
+        log,
+        loads,
+        scans,
+        writes,
+        copies,
+        garbage,
+        chores: Chores(chores),
+        _open,
+        turns: Arc::default(),
+    };
 
     let (after_log, turns) = (queues.chores.clone(), queues.turns.clone());
+    let for_copies = options.clone();
     let mut threads = vec![
         worker.spawn("store-log", Some("writing the log"), move |worker| {
             worker.append(&changes, &turns, &after_log)
+        })?,
+        worker.spawn("store-preserve", Some("copying a replica"), move |worker| {
+            worker.preserve(&waiting_copies, &for_copies)
         })?,
         worker.spawn("store-tidy", None, move |worker| worker.tidy(&woken))?,
         worker.spawn("store-compact", None, move |worker| worker.compact_and_scrub(&closed, scrub))?,
@@ -147,10 +161,12 @@ pub(crate) fn start(
         })?,
     ];
     for _ in 0..options.writers.max(1) {
-        let (writes, chores, options) = (waiting_writes.clone(), queues.chores.clone(), options.clone());
-        threads.push(worker.spawn("store-write", Some("writing objects"), move |worker| {
-            worker.write(&writes, &chores, &options)
-        })?);
+        let (writes, chores) = (waiting_writes.clone(), queues.chores.clone());
+        threads.push(
+            worker.spawn("store-write", Some("writing objects"), move |worker| {
+                worker.write(&writes, &chores)
+            })?,
+        );
     }
     for _ in 0..options.readers.max(1) {
         let (loads, scans) = (waiting_loads.clone(), waiting_scans.clone());
@@ -245,12 +261,7 @@ impl Worker {
         })
     }
 
-    fn write(
-        &self,
-        writes: &Receiver<(Caller, Write)>,
-        chores: &Chores,
-        options: &Options,
-    ) -> Result<(), Fault> {
+    fn write(&self, writes: &Receiver<(Caller, Write)>, chores: &Chores) -> Result<(), Fault> {
         let store = &self.engines.objects;
         for (caller, write) in writes {
             progress::advance();
@@ -261,12 +272,19 @@ impl Worker {
                     store.stage(cell, first, &objects).map(|()| DiskReply::Staged)
                 }
                 Write::Install(checkpoint) => store.install(cell, &checkpoint).map(|()| DiskReply::Installed),
-                Write::Preserve { name } => {
-                    preserve(&self.engines, options, cell, &name).map(|()| DiskReply::Preserved)
-                }
             })?;
             self.reply(caller, reply)?;
             chores.wake();
+            progress::rest();
+        }
+        Ok(())
+    }
+
+    fn preserve(&self, copies: &Receiver<(Caller, String)>, options: &Options) -> Result<(), Fault> {
+        for (caller, name) in copies {
+            progress::advance();
+            self.alarm.guard(|| preserve(&self.engines, options, caller.cell(), &name))?;
+            self.reply(caller, DiskReply::Preserved)?;
             progress::rest();
         }
         Ok(())

@@ -56,6 +56,22 @@ fn a_preserved_replica_is_a_store_of_its_own_that_outlasts_the_original() {
     assert!(Node::open(&dir.path().join("preserved/cell-1-x")).contents().unwrap() == before);
 }
 
+/// A cell whose checkpoint waits for long stops taking tasks.
+#[test]
+fn a_copy_does_not_hold_up_the_checkpoints_of_other_cells() {
+    let dir = tempdir().unwrap();
+    let node = Node::with(Options { writers: 1, ..options(dir.path()) }).unwrap();
+    let other = node.replica(2).unwrap();
+    // The thread that makes the copy is held in its answer, as it would be by a large cell.
+    let (hold, held) = bounded::<()>(0);
+    let (disk, _) = node.store.recover(CellId(1), move |_| _ = held.recv()).unwrap();
+    disk.submit(preserve("x"));
+    other.disk.submit(checkpoint(1, &["a"], b"a"));
+    let answer = other.replies.recv_timeout(std::time::Duration::from_secs(60));
+    drop(hold);
+    assert!(answer.is_ok(), "a checkpoint waits for another cell's copy");
+}
+
 #[test]
 fn a_small_change_to_a_large_object_does_not_write_the_object_again() {
     let dir = tempdir().unwrap();
