@@ -410,6 +410,7 @@ impl NodeConfig {
     pub(crate) fn store(&self, identity: Identity, replicas: usize) -> unzoned_store::Options {
         let logs = (self.cell(replicas).checkpoint_bytes).saturating_mul(self.planned_replicas(replicas));
         unzoned_store::Options {
+            preserved_dir: self.data.join(unzoned_store::PRESERVED),
             proof_dir: self.proof_dir.clone(),
             proves: !self.no_proof,
             cache_bytes: self.budget().block_cache(),

@@ -7,7 +7,7 @@
 //! identity, identity.copy    whose folder this is
 //! data/log/, data/objects/   the two engines
 //! damaged/                   the last `data/` that failed its checks, and any before it that may be the only copy
-//! preserved/                 copies of replicas that may have had commits which their cells lack, each a store of its own
+//! preserved/                 copies of replicas, each a store of its own, unless `preserved_dir` is elsewhere
 //! ```
 //!
 //! **A store comes back as it once was, or empty, and never as a mixture.** Both are safe for a replica.
@@ -43,5 +43,6 @@ pub use error::{Fault, OpenError, contains_panic};
 pub use folder::{DAMAGED, create_folder, make_private};
 pub use identity::Identity;
 pub use lineage::{DEFAULT_PROOF_DIR, Doubt, drop_proof};
+pub use preserved::PRESERVED;
 pub use progress::Progress;
 pub use store::{Options, Stats, Store};

@@ -15,14 +15,15 @@ use crate::error::{Result, Trouble};
 use crate::record::{UNFINISHED, if_present, sync_dir};
 use crate::{Options, Store, create_folder, progress};
 
-const PRESERVED: &str = "preserved";
+/// The usual name of the folder that holds them.
+pub const PRESERVED: &str = "preserved";
 const ADVICE: &str = "see \"Data that is preserved\" in docs/operations.md";
 /// So much is written at once.
 const PIECE_BYTES: usize = 1 << 20;
 
 /// For a start: deletes the copies that a crash has cut short, whose originals are untouched, and names the others.
-pub(crate) fn take_stock(root: &Path) -> io::Result<()> {
-    for copy in if_present(fs::read_dir(root.join(PRESERVED)))?.into_iter().flatten() {
+pub(crate) fn take_stock(all: &Path) -> io::Result<()> {
+    for copy in if_present(fs::read_dir(all))?.into_iter().flatten() {
         let path = copy?.path();
         if path.to_string_lossy().ends_with(UNFINISHED) {
             fs::remove_dir_all(path)?;
@@ -35,15 +36,15 @@ pub(crate) fn take_stock(root: &Path) -> io::Result<()> {
 
 /// See [`DiskRequest::Preserve`].
 pub(crate) fn preserve(engines: &Engines, options: &Options, cell: CellId, name: &str) -> Result<()> {
-    let (all, name) = (options.dir.join(PRESERVED), format!("cell-{cell}-{name}"));
+    let (all, name) = (&options.preserved_dir, format!("cell-{cell}-{name}"));
     let (path, unfinished) = (all.join(&name), all.join(name + UNFINISHED));
-    create_folder(&all)?;
+    create_folder(all)?;
     if !path.try_exists()? {
         // A copy that fails must not leave the disk full.
         copy(engines, options, cell, &unfinished).inspect_err(|_| drop(fs::remove_dir_all(&unfinished)))?;
         fs::rename(&unfinished, &path)?;
     }
-    sync_dir(&all)?;
+    sync_dir(all)?;
     warn!(
         "nothing shows that cell {cell} has all of this replica's commits, so its data has been copied to {}: {ADVICE}",
         path.display()

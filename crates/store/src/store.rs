@@ -16,13 +16,15 @@ use crate::disk::Tenant;
 use crate::engines::Engines;
 use crate::folder::Folder;
 use crate::workers::{self, Queues, Thread};
-use crate::{DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError, preserved};
+use crate::{DEFAULT_PROOF_DIR, Disk, Doubt, Fault, Identity, OpenError, PRESERVED, preserved};
 
 /// Where a store is, and how much it may use. The sizes are for all of its cells together.
 #[derive(Clone, Debug)]
 pub struct Options {
     pub dir: PathBuf,
     pub identity: Identity,
+    /// For copies of replicas. Keep it outside `dir`, if that may be set aside as a whole.
+    pub preserved_dir: PathBuf,
     /// A folder on a tmpfs, for the note that proves to the next start that the disk is current.
     pub proof_dir: PathBuf,
     /// Without this, any note in that folder is removed, and every start has a new lineage.
@@ -50,8 +52,10 @@ pub struct Options {
 
 impl Options {
     pub fn new(dir: impl Into<PathBuf>, identity: Identity) -> Options {
+        let dir = dir.into();
         Options {
-            dir: dir.into(),
+            preserved_dir: dir.join(PRESERVED),
+            dir,
             identity,
             proof_dir: DEFAULT_PROOF_DIR.into(),
             proves: true,
@@ -98,18 +102,19 @@ impl Store {
         options: Options,
         on_fault: impl Fn(Fault) + Send + Sync + 'static,
     ) -> Result<Store, OpenError> {
+        let copies = options.preserved_dir.clone();
         let store = Store::open_quietly(options, on_fault)?;
+        preserved::take_stock(&copies).map_err(|error| OpenError::io(&copies, error))?;
         store.engines.verdict.log();
         Ok(store)
     }
 
-    /// Says nothing of its lineage.
+    /// Says nothing of its lineage, and leaves `preserved_dir` alone.
     pub(crate) fn open_quietly(
         options: Options,
         on_fault: impl Fn(Fault) + Send + Sync + 'static,
     ) -> Result<Store, OpenError> {
         let folder = Arc::new(Folder::claim(&options.dir, &options.identity)?);
-        preserved::take_stock(folder.root()).map_err(|error| OpenError::io(folder.root(), error))?;
         let engines =
             Engines::open(&folder, &options).map_err(|error| OpenError::io(folder.root(), error))?;
         let engines = Arc::new(engines);

@@ -192,7 +192,7 @@ pub enum Event {
     SnapshotsStarted,
     /// A replica caught up from a snapshot.
     SnapshotsInstalled,
-    /// A replica copied its data to `store/preserved/` before it gave it up, since it may have commits that its cell lacks.
+    /// A replica copied its data to `preserved/` before it gave it up, since it may have commits that its cell lacks.
     ReplicasPreserved,
 }
 
