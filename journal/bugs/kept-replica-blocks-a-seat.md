@@ -41,6 +41,10 @@ To make way without an answer would also dissolve the side that an operator may 
 
 The node is not ready, and `status` says why. [Start it with an empty folder](../../docs/operations.md#data-that-is-kept-in-doubt).
 
+## Attempts to break it
+
+The change was read, and no fault was found. The copy itself [was tried on real nodes](snapshot-without-proof.md#attempts-to-break-it), but making way has run only in the simulator.
+
 ## Tests
 
 In `sim/tests/scenarios/dormant.rs`:

@@ -16,6 +16,7 @@ mod moving;
 mod names;
 mod observing;
 mod overload;
+mod preserved;
 mod quotas;
 mod readiness;
 mod recording;
