@@ -257,6 +257,9 @@ write the change checks it. These verdicts come from reading the changes to test
 | `52f3bbd9` | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` is no longer expected to fail. Another test of not-rejected-at-once is. | **Stricter.** Its body is unchanged, and it fails without the search. The new expected failure has the same check, and its task is rejected at once if etcd is left up. |
 | `f2d32f0b` | The overload tests' players keep their unanswered tasks in a tree, not a list (`e2e/src/crowd.rs`). | **As strict, with the same workload.** An answer is still matched to the earliest task of its number, and one to a task that was never sent still panics. No rate, count or assertion changed, and both tests passed in one run. Players with a long backlog spend less time on each answer, so the benchmark's rude phases may differ from earlier runs. Its new options default to the old phases. |
 | `a92a6749` | Three tests in `exactness.rs` are no longer expected to fail. | **Stricter.** Their cases and assertions are the same. The runaway that is left has a new expected failure. |
+| `60bcd281` | `a_branch_that_nobody_can_compare_is_kept_though_its_node_gets_a_seat_again` is no longer expected to fail, and looks for the branch in a preserved copy. | **As strict about the data.** The same entries must be there, in exactly one copy, and the node must also catch up. It no longer demands that the branch stay in the live log. The simulator makes a copy in one step, so only the tests on real files cover a crash within one. |
+| `bafe0ca1` | `after_a_recovery_without_it_it_takes_a_seat_and_its_data_is_preserved` replaces a test that demanded a stall. | **The old test pinned the bug, and the new one is as strict.** The same log must survive a reboot, and the seat must be filled. No test now empties the folder of a replica that is kept in doubt and blocks a seat, which is still the cure after two recoveries. |
+| `bafe0ca1` | A snapshot trap also springs on a copy, and `ReplicasPreserved` is no bait. | **As strict.** The list of baits, and so each draw, is as before, and no check changed. But a trap usually springs at the snapshot's first piece, so it will seldom strike at a copy. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
