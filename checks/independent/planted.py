@@ -135,6 +135,12 @@ def timer_early(h):
     h.lists["early"].append(3)
 
 
+def beat_twice(h):
+    """The periodic timer has had one run too many, by the time of a reading at which it was not behind."""
+    replies = (task.answer["reply"] for task in h.tasks.values() if task.message["name"] == "pulse" and task.committed)
+    next(reply for reply in replies if reply[0] == reply[1])[0] += 1
+
+
 def session_rewound(h):
     next(link for link in h.links.values() if link.session and link.next > 20).next = 1
 
@@ -377,7 +383,7 @@ PLANTS = {
     judge.once: [done_twice],
     judge.one_answer: [second_answer_differs],
     judge.ids: [id_used_twice],
-    judge.timers: [timer_lost, timer_early],
+    judge.timers: [timer_lost, timer_early, beat_twice],
     judge.resumes: [session_rewound, session_lost, unknown_before_logout, unknown_after_void_logout, unknown_without_on_leave, resumed_after_logout],
     judge.in_order: [answers_reordered],
     judge.shut_out: [busy_but_done, superseded_but_done],

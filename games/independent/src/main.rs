@@ -8,7 +8,7 @@ mod features;
 mod releases;
 
 use std::hint::black_box;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use unzoned::prelude::*;
 
 const PAGE: usize = 32;
@@ -249,11 +249,13 @@ fn beat(tx: &mut Tx) -> Result<()> {
     Ok(())
 }
 
-/// How often the periodic timer has run, and how often it has been due.
+/// How often the periodic timer has run, and how often it has been due by the machine's clock.
+/// In a task that has waited, `now_ms` may be older than what it reads.
 #[task]
 fn pulse(tx: &mut Tx) -> Result<(u64, u64)> {
     let pulse = tx.read(Ref::<Pulse>::singleton())?;
-    Ok((pulse.beats, tx.now_ms().saturating_sub(pulse.start_ms) / BEAT_MS))
+    let clock_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    Ok((pulse.beats, clock_ms.saturating_sub(pulse.start_ms) / BEAT_MS))
 }
 
 /// A list's length, and up to 64 pages of its tags from `page` on.
