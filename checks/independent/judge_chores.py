@@ -6,7 +6,7 @@ import itertools
 import math
 
 from chores import ID_QUOTA, NEVER, TIMER_QUOTA
-from workload import RING_WITHIN, RUNG_IN, TIMER_PAUSE
+from workload import RING_WITHIN, RUNG_IN
 
 
 def chore(task, verb):
@@ -71,13 +71,13 @@ def late_timers(h):
             yield f"{name} does not begin with what was read of it at {time:.1f} s"
         for tag in tags:
             seen.setdefault(tag, time)
-    back = {tag: time for _, tag, time in sorted(h.events["waited"], key=lambda event: event[2])}
+    pause_ends = {tag: time for _, tag, time in sorted(h.events["waited"], key=lambda event: event[2])}
     for asked, name, tag in latecomers(h):
         what = f"{tag} of {h.by_tag.get(tag - tag % 2)} came to {name} after its reading at {asked:.1f} s"
-        if tag not in back or not name.startswith(RUNG_IN):
+        if tag not in pause_ends or not name.startswith(RUNG_IN):
             yield f"{what}, and is no ring of a timer that waited for a lost cell"
-        elif asked >= back[tag] + TIMER_PAUSE + RING_WITHIN:
-            yield f"{what}, though the cells were back at {back[tag]:.1f} s"
+        elif asked >= pause_ends[tag] + RING_WITHIN:
+            yield f"{what}, though its pause had ended by {pause_ends[tag]:.1f} s"
         elif seen.get(tag, math.inf) < asked:
             yield f"{what}, though it was in a list before"
 

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import math
 import os
 import pathlib
 import re
@@ -322,6 +323,9 @@ class Losses(Strains):
     async def churn(self):
         """Deaths, returns, reboots, cuts and etcd's failures in any order. Only a minority of disks is ever harmed."""
         await self.settle()
+        await self.with_outages(self.churn_nodes)
+
+    async def churn_nodes(self):
         harmed, wiped, etcd = set(), False, self.cluster.etcd
         for _ in range(14):
             harmed = {node for node in harmed if not node.process or (await node.page("/readyz"))[0] != 200}
@@ -453,8 +457,28 @@ class Losses(Strains):
                 self.record.add("timed", kind, [time.monotonic() - start, answer.get("code"), me])
                 await asyncio.sleep(pause)
 
-    async def note_waiting(self, delay, nodes, back, known):
-        """Notes the players' timers that are listed as waiting for a lost cell. They are looked into once it is `back`."""
+    async def with_outages(self, fault):
+        """Runs a fault that may lose cells at any time. Only while one has no leader is `stuck` asked which timers wait for it."""
+        cells = {replica["cell"] for status in (await self.statuses()).values() for replica in status["replicas"]}
+        over, known, back = asyncio.Future(), set(), None
+
+        async def watch():
+            nonlocal back
+            while True:
+                statuses = await self.statuses()
+                if cells - {replica["cell"] for status in statuses.values() for replica in status["replicas"] if replica["role"] == "leader"}:
+                    back = time.monotonic() - self.record.start
+                    if statuses:
+                        self.listings.append(asyncio.create_task(self.note_waiting(0, list(statuses), over, known, pause_after)))
+                await asyncio.sleep(0.5)
+
+        watcher = asyncio.create_task(watch())
+        await fault()
+        watcher.cancel()
+        over.set_result(back)
+
+    async def note_waiting(self, delay, nodes, back, known, pause=lambda waited: TIMER_PAUSE):
+        """Notes the players' timers that are listed as waiting for a lost cell, and when the `pause` of each ends. They are looked into once it is `back`."""
         await asyncio.sleep(delay)
         cluster = ",".join(f"http://{node.ip}:7002" for node in nodes)
         _, said = await run([self.options.binary, "stuck", "--json", "--cluster", cluster], 30)
@@ -467,8 +491,10 @@ class Losses(Strains):
             while (page := await nodes[0].page(f"/api/object?key={key}"))[0] != 200:
                 await asyncio.sleep(0.1)
             if (stored := json.loads(page[1])["stored"]) and stored["value"].get("name") == "fire":
-                if is_excuse(key, stored["value"], reasons[key], self.record.start + since):
-                    self.record.add("waited", stored["value"]["args"]["tag"], since)
+                waited = time.time() - (time.monotonic() - self.record.start - since) - stored["value"]["args"]["due_ms"] / 1000
+                if waited > 0 and is_needed(key, stored["value"], reasons[key]):
+                    self.record.add("waited", stored["value"]["args"]["tag"], end := since + pause(waited))
+                    self.workload.pauses_end.add(self.record.start + end)
                     self.workload.timers_waited = True
                 else:
                     self.record.add("broken", "a timer was listed as waiting for what it did not need", [reasons[key], stored["value"]])
@@ -507,8 +533,7 @@ class Losses(Strains):
                 node.send(signal.SIGCONT)
             self.reachable[:] = self.nodes
             await self.goes_on("lost cells are back")
-            self.workload.cells_back.append(now := time.monotonic())
-            back.set_result(now - self.record.start)
+            back.set_result(time.monotonic() - self.record.start)
 
         await self.during(hermits + explorers + lodgers + settlers, outage)
 
@@ -537,12 +562,16 @@ def cells_asking(statuses):
     return asking if leaderless <= asking else set()
 
 
-def is_excuse(key, timer, why, back):
-    """`stuck` is believed only of a timer that was due before the cells were `back`, and that needs the object which it names."""
+def pause_after(waited):
+    """The longest that a timer pauses when it has been overdue for so long. Its pauses double, with a quarter of jitter, and a try may take 2 s."""
+    return min(TIMER_PAUSE, math.ceil(2 + 1.25 * waited))
+
+
+def is_needed(key, timer, why):
+    """`stuck` is believed only of a timer that needs the object which it names."""
     me, room = re.escape(timer["caller"]), timer["args"]["tag"] // 2 % ROOMS
     needs = rf"{re.escape(key)}|\$usage/{me}|list/(fired-{me}|room{room})|page/(fired-{me}|room{room})\.\d+"
-    was_due = timer["args"]["due_ms"] / 1000 < time.time() - (time.monotonic() - back)
-    return was_due and re.fullmatch(f"({needs}) cannot be reached", why)
+    return re.fullmatch(f"({needs}) cannot be reached", why)
 
 
 def swap(a, b):

@@ -4,6 +4,7 @@
 import math
 import sys
 
+import judge
 import judge_chores as j
 import judge_features
 from history import History, load
@@ -53,7 +54,7 @@ def never_waited(h, wanted):
 
 def late_without_waiting(h):
     """It was set after the last lost cell was back."""
-    back = max((time for *_, time in h.events["waited"]), default=0)
+    back = max((time for time, *_ in h.events["waited"]), default=0)
     ring_late(h, never_waited(h, lambda task: task.sent > back))
 
 
@@ -65,16 +66,24 @@ def late_bystander(h):
 
 def late_beyond_its_pause(h):
     tag = never_waited(h, bool)
-    h.events["waited"].append((0, tag, next(iter(h.events["first_reading"]))[0] - 36))
+    h.events["waited"].append((0, tag, next(iter(h.events["first_reading"]))[0] - 6))
     ring_late(h, tag)
 
 
-def late_by_50_seconds(h):
-    """It waited, and is excused at the first reading, but rings 50 s after the cells were back."""
+def late_by_20_seconds(h):
+    """It waited, and is excused at the first reading, but rings 20 s after its pause has ended."""
     first = next(iter(h.events["first_reading"]))[0]
-    back = next(time for *_, time in reversed(h.events["waited"]) if first < time + 30)
-    h.events["waited"].append((0, tag := never_waited(h, bool), back))
-    ring_late(h, tag, at=back + 50)
+    end = next(time for *_, time in reversed(h.events["waited"]) if first < time)
+    h.events["waited"].append((0, tag := never_waited(h, bool), end))
+    ring_late(h, tag, at=end + 20)
+
+
+def waited_and_lost(h):
+    del h.places[next(tag for _, tag, _ in h.events["waited"])]
+
+
+def waited_and_rang_twice(h):
+    h.places[next(tag for _, tag, _ in h.events["waited"])] *= 2
 
 
 def watch_behind_first_reading(h):
@@ -89,7 +98,7 @@ def watch_behind_first_reading(h):
 def late_in_one_list(h):
     """It waited, but is missing from a list that was read after its other one had shown it."""
     start, first = next((time, tags) for time, name, tags in h.events["first_reading"] if name.startswith("fired-") and tags)
-    h.events["waited"].append((0, first[-1], start))
+    h.events["waited"].append((0, first[-1], start + 30))
     ring_late(h, first[-1], only="room")
 
 
@@ -161,7 +170,8 @@ def one_lodger_refused(h):
 
 PLANTS = {
     j.tallies: [timer_lost, timer_twice, timer_early, cancelled_but_rung, struck_but_rung],
-    j.late_timers: [late_without_waiting, late_bystander, late_beyond_its_pause, late_by_50_seconds, late_in_one_list],
+    j.late_timers: [late_without_waiting, late_bystander, late_beyond_its_pause, late_by_20_seconds, late_in_one_list],
+    judge.timers: [waited_and_lost, waited_and_rang_twice],
     judge_features.watches: [watch_behind_first_reading],
     j.purses: [coin_overwritten, name_made_twice],
     j.quotas: [quota_overrun, refused_too_soon, quota_leaks],

@@ -20,7 +20,7 @@ class Workload:
         self.record, self.nodes, self.rng = record, nodes, random.Random(f"players {seed}")
         self.tags, self.lists, self.playing = itertools.count(2, 2), {"early"}, True
         self.lists.update(f"room{i}" for i in range(ROOMS))
-        self.timers_waited, self.cells_back = False, []
+        self.timers_waited, self.pauses_end = False, set()
         self.read_at = self.reread_at = None
         # The plans that ask for a timer, by tag, and which of their tags and their timers' tags the audit has read.
         self.timer_plans, self.found = {}, set()
@@ -158,11 +158,13 @@ class Workload:
         await self.read_all("first_reading" if self.reread_at else "audit")
 
     async def reread(self):
-        """If timers have waited for a lost cell, reads the rings as each outage's excuse ends, and then every list."""
+        """If timers have waited for a lost cell, reads the rings as each excuse ends, and then every list."""
         if self.reread_at:
-            for back in self.cells_back:
-                if (end := back + TIMER_PAUSE + RING_WITHIN) > self.read_at:
-                    await asyncio.sleep(end - time.monotonic())
+            asked = self.read_at
+            for end in sorted(self.pauses_end):
+                if end + RING_WITHIN > asked:
+                    await asyncio.sleep(end + RING_WITHIN - time.monotonic())
+                    asked = time.monotonic()
                     await self.read_all("rings_reading", RUNG_IN)
             await asyncio.sleep(self.reread_at - time.monotonic())
             await self.read_all("audit")

@@ -94,3 +94,25 @@ class Waits(Stage):
         await self.settle()
         await self.freeze([*self.nodes, self.cluster.etcd], 70, 70)
         await self.must_go_on("a long pause of all")
+
+    async def long_outage(self, how):
+        """Needs --nodes 5. Some cells are lost for 24 s, a third node restarts meanwhile, and the audit follows at once.
+        The timers that waited may still be in their pause, and no other may be late."""
+        lost = await self.majority_of_a_cell()
+        self.workload.lists.update(["fired-sleeper", "cancelled-sleeper"])
+        with self.workload.session("sleeper") as session:
+            for i in range(200):
+                session.submit(self.workload.step({"writes": [f"cold{i % 150}"], "timer_ms": self.rng.randrange(1000, 26_000)}))
+            while session.waiting():
+                await session.turn()
+
+        async def outage():
+            await self.kill_these(lost)
+            await self.wait(4, 16)
+            await self.restart([self.rng.choice([node for node in self.nodes if node not in lost])], 0)
+            await asyncio.sleep(end - time.monotonic())
+            await self.bring_back(lost, any_disk=False)
+            await self.goes_on("a long outage")
+
+        end = time.monotonic() + 24
+        await self.with_outages(outage)
