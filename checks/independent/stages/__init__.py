@@ -6,6 +6,7 @@ from stages.accounts import Accounts
 from stages.clocks import Clocks
 from stages.deaths import Deaths
 from stages.disks import Disks
+from stages.dismissals import Dismissals
 from stages.drains import Drains
 from stages.handlers import Handlers
 from stages.maps import Maps
@@ -19,7 +20,7 @@ from stages.waits import Waits
 
 STAGES = {
     name: kind
-    for kind in (Accounts, Clocks, Deaths, Disks, Drains, Handlers, Maps, Memory, Protocol, Readiness, Recoveries, Releases, Sizes, Waits)
+    for kind in (Accounts, Clocks, Deaths, Disks, Dismissals, Drains, Handlers, Maps, Memory, Protocol, Readiness, Recoveries, Releases, Sizes, Waits)
     for name, method in vars(kind).items()
     if inspect.isfunction(method) and list(inspect.signature(method).parameters) == ["self", "how"] and not name.startswith("before_")
 }

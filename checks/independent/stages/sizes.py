@@ -12,9 +12,9 @@ FILERS, ENTRIES = 6, 40_000
 
 
 class Sizes(Memory):
-    async def temper_all(self, last, round=None):
+    async def temper_all(self, last, round=None, count=SLABS):
         """Each slab must be whole, and as the `last` round left it."""
-        wrong, firsts = collections.Counter(), iter(range(0, SLABS, SLABS_IN_A_TASK))
+        wrong, firsts = collections.Counter(), iter(range(0, count, SLABS_IN_A_TASK))
 
         async def smith(me):
             with self.stranger(me) as session:
