@@ -97,17 +97,19 @@ class Losses(Strains):
             self.spoil(node, self.rng.choice(["", "reboot"] + ["old", "empty"] * any_disk))
             node.start()
         if blank and (were_struck or any(node.rebooted_at > blank[1] for node in self.nodes if node is not blank[0])):
-            await self.recover_if_asked()
+            await self.recover_if_asked(blank[0])
         await self.settle()
 
-    async def recover_if_asked(self):
+    async def recover_if_asked(self, blank):
         """With a wiped etcd, an empty disk and another's reboot or strike, a cell cannot tell that its replicas have not moved, and waits for an operator.
-        It must say so. Since a majority has its disks, the judge still allows nothing to be lost."""
+        It must say so, and have a replica on that `blank` node. Since a majority has its disks, the judge still allows nothing to be lost."""
         asked = 0
         for _ in range(30):
             if not await self.cluster.ready(1):
                 return
-            asked = asked + 1 if cells_asking(await self.statuses()) else 0
+            statuses = await self.statuses()
+            cells, emptied = cells_asking(statuses), {replica["cell"] for replica in statuses.get(blank, {}).get("replicas", [])}
+            asked = asked + 1 if cells and cells <= emptied else 0
             if asked > 7:  # `recover` leaves alone a cell that has had a leader in the last six seconds.
                 return await self.run_recover()
 

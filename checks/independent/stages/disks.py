@@ -92,7 +92,7 @@ class Disks(Stage):
         swap(second.memory, second.memory + ".old")
         await self.cut(self.across([keeper]))
         second.start()
-        await within(write([second, behind], 4, 1000 if "late" in how else 40), 120)
+        await within(write([second, behind], 4, 1000 if "late" in how else 40), 120 if "late" in how else 60)
         if "restart" in how or "reboot" in how:
             await self.kill_these([keeper])
             self.spoil(keeper, how)

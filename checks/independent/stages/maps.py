@@ -68,7 +68,7 @@ class Maps(Stage):
         if "struck" in how:
             await asyncio.sleep(5)
             self.expect("nodes that wait", len(await self.cluster.ready(0)), len(self.nodes))
-            await self.recover_if_asked()
+            await self.recover_if_asked(second)
 
     async def machine_with_etcd_lost(self, how):
         """A power cut destroys the machine that has both etcd and a node. The others reboot, and then may need `recover`, which must lose
@@ -83,7 +83,7 @@ class Maps(Stage):
             self.spoil(node, "reboot, empty" if node is lost else "reboot" * ("control" not in how))
             node.start()
         if "control" not in how or "dead" in how:
-            await self.recover_if_asked()
+            await self.recover_if_asked(lost)
         await self.must_go_on("a machine was replaced")
 
     def prepare_etcd_goes_back(self):
