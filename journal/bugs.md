@@ -247,7 +247,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `038e7d0e`, `stuck` | No list in 70 s is a stall, not a wrong answer. The last list counts even if the command failed afterwards. | **As strict.** The same runs fail, some with status 2 for 1. `operate.py`, whose judge lacks `slowness`, cannot have this chore. |
 | `038e7d0e`, `lost_cells` | No hermit need commit (seed 93043). Some of 16 lodgers and some of 16 settlers must, within the same limits. | **The old check was wrong:** every hermit may rightly need a lost cell. **The new one is as strict as a right one can be.** Hermits that commit are timed as before, each bystander must still commit, and settlers now show that a new name can be made. That a page can be filled during the outage is no longer demanded. The three plants are caught. |
 | `038e7d0e`, `changed_voters` | It ignores a replica that is behind, and a cell that did not have the absent node (seed 92152). | **The old stage was wrong, and the new one is as strict.** It passes over only moments that are not the fault to be staged. The 40 s, the tries and the demand that a death come in time are the same. |
-| `031c06a9` | As `churn` ends, the timers that `stuck` lists are excused for 35 s (seed 94017). | **Gentler, and undone.** The old check does [ask more than is promised](../docs/independent-check.md#on-9a756a1), and still does. A run that has failed for missing timers now also says whether they came later, which changes no verdict. |
+| `031c06a9` | As `churn` ends, the timers that `stuck` lists are excused for 35 s (seed 94017). | **Gentler, and undone.** The old check did [ask more than is promised](../docs/independent-check.md#on-9a756a1): see `losses.with_outages` below. A run that has failed for missing timers now also says whether they came later, which changes no verdict. |
 | `33de78f0` | `a_lost_majority_is_erased_by_a_survivor_that_has_rebooted_and_waits_for_etcd` demands the erasure only after etcd's return. | **The old test demanded what can destroy a last copy, and the new one was gentler than it had to be.** It counted dismissals, which need not erase, and would have passed with no replica to look at. It now demands that all six have stopped, that none leads after a restart, and that no old log is left. A lost majority that is restarted and cannot reach the survivor can still serve again, which an erased one could not. |
 | `33de78f0` | `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired` no longer demands that a fork is reported. Two tests of marks expect the first of each term. | **Stricter where it can be.** Nobody is left to show that replica a fork. Its log is now compared entry by entry, over two restarts, and it must have stopped. The case that has seen the fork must still report it. The tests of marks still pin the exact sets. |
 | `17e78a48`, the tests of advances | Nine scenarios, 120 seeds and seven planted bugs went with the sender. Three seeds in `failed-seeds.txt` now run without advances. | **Gentler at first, and now mended.** Nothing showed any more that a frozen leader lends nothing, declines reads, keeps no gift and says that it is stuck. Seeds 104000000067 and 106315886988 are other runs now, so they cannot be relied on to guard their fixes. Four unit tests now do, and each fails with its rule taken out. The rule of 100500073170 had one already. The freeze is no longer tried under random faults. |
@@ -260,6 +260,8 @@ write the change checks it. These verdicts come from reading the changes to test
 | `60bcd281` | `a_branch_that_nobody_can_compare_is_kept_though_its_node_gets_a_seat_again` is no longer expected to fail, and looks for the branch in a preserved copy. | **As strict about the data.** The same entries must be there, in exactly one copy, and the node must also catch up. It no longer demands that the branch stay in the live log. The simulator makes a copy in one step, so only the tests on real files cover a crash within one. |
 | `bafe0ca1` | `after_a_recovery_without_it_it_takes_a_seat_and_its_data_is_preserved` replaces a test that demanded a stall. | **The old test pinned the bug, and the new one is as strict.** The same log must survive a reboot, and the seat must be filled. No test now empties the folder of a replica that is kept in doubt and blocks a seat, which is still the cure after two recoveries. |
 | `bafe0ca1` | A snapshot trap also springs on a copy, and `ReplicasPreserved` is no bait. | **As strict.** The list of baits, and so each draw, is as before, and no check changed. But a trap usually springs at the snapshot's first piece, so it will seldom strike at a copy. |
+| `independent`, `pulse` | What the periodic timer was due is worked out from the machine's clock as the count is read, not from `now_ms()` (seed 96182). The judge is unchanged. | **The old check was wrong:** `now_ms()` may be older than what a task reads. **The new one is as strict,** by its author: it is the same clock, read in the same attempt, and so earlier than the reply's arrival. Of 480 readings around cuts, the two times gave another count in 7. Six of those failed the old rule, and none the new. A build that counts one run twice was caught (seed 98521). |
+| `losses.with_outages` | In `churn`, a timer that `stuck` lists while a cell has no leader may ring after the audit's first reading (seed 94017). | **The old check was wrong,** since a timer that has waited for a lost cell may pause. **The new one excuses that pause and nothing else,** by its author. The first reading is as early as before. Unlike in `031c06a9`, the check must itself have seen a cell without a leader, the time counts from the last moment at which it did, and each timer gets only the pause that its own wait can have earned. Four runs of the new stage `long_outage` had 90 timers that the old rule would have called lost, and all were listed and rang once, in time. Plants of a lost ring, a double one and late ones are caught. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
