@@ -18,7 +18,7 @@ use unzoned_cell::{FORMAT, NodeId};
 use crate::ClusterMap;
 
 /// Raise `newest` with every change to how packets are encoded, and `oldest` only a release later.
-pub const WIRE: Span = Span { oldest: 8, newest: 8 };
+pub const WIRE: Span = Span { oldest: 9, newest: 9 };
 pub const FORMATS: Span = Span { oldest: FORMAT as u32, newest: FORMAT as u32 };
 
 /// The fields that a newer build has added to a part of the map. They are written back as they were read.
@@ -218,6 +218,13 @@ mod tests {
         assert_eq!(build(4, 6).agree(&build(5, 9)), Ok(6));
         assert_eq!(build(4, 5).agree(&build(4, 4)), Ok(4));
         assert!(build(5, 6).agree(&build(4, 4)).unwrap_err().contains("5 to 6"));
+    }
+
+    /// It would take an unfilled vote for a sign that it is a holder. See refused-again-after-recover.md in journal/bugs.
+    #[test]
+    fn a_build_of_wire_8_is_refused() {
+        let ours = Build { wire: WIRE, ..build(NOW, NOW) };
+        assert!(ours.agree(&build(8, 8)).is_err());
     }
 
     #[test]
