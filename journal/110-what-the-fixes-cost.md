@@ -85,7 +85,7 @@ Measured once each, on a crowded machine:
 - [A drain ends](bugs/released-on-an-old-map.md) only while every cell has a leader, which has confirmed its roll.
 - A newcomer gets [its first vote](bugs/two-empty-disks.md) only while etcd is up. If a muster gives it one, nothing commits with its help until etcd has heard that it has data.
 - A replica that is cut off from etcd [helps to commit nothing after a muster](bugs/holder-by-an-old-map.md#what-it-cost), unless it came as a voter with the best log. A leader whose map is older than its log, or than the last `recover`, promotes nobody. Both now [ask the other replicas](bugs/waits-for-a-map.md), twelve times in an election timeout, and wait only if none has a later map. That stall is an open bug.
-- A leader's report to etcd has [a new field](bugs/refused-again-after-recover.md#a-second-case), which older builds pass over.
+- A leader's report to etcd has [a new field](bugs/refused-again-after-recover.md#a-second-case). With the questions about holders, that raised the wire to 9.
 - While a recovered cell grows again, [its tasks wait at each change of voters, and a muster leaves it depending on one node](bugs/empty-disks-while-regrowing.md#what-it-cost) for one more commit. Disks that were given up are missed again in two more cases.
 - An etcd that was brought back with `snapshot restore` is [taken for a wiped one](bugs/etcd-goes-back-unnoticed.md#fix-for-etcds-own-snapshots), once, even if that was before this build. Each contact with etcd takes one more call.
 - A node that `recover` [had never heard of](bugs/unasked-node-erased.md) stops when it returns, and needs an operator. So does any replica that the last `recover` did not name in `--lost`, unless the survivors had all its commits.
@@ -116,8 +116,8 @@ Measured once each, on a crowded machine:
 
 ## Compatibility
 
-- The format is 6 and the wire 8. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
-  Nor is there one from 06d371e, whose wire is 7. Its folders are read after [a full stop](../docs/upgrading.md#from-an-earlier-wire).
+- The format is 6 and the wire 9. There is no rolling upgrade from fc20509: its folders are refused untouched, and [its backups are restored](../docs/upgrading.md#from-an-earlier-format).
+  Nor is there one from 06d371e, whose wire is 7, or from 8199f8d, [whose wire is 8](bugs/refused-again-after-recover.md#a-second-case). Their folders are read after [a full stop](../docs/upgrading.md#from-an-earlier-wire).
 - A node's first record in etcd is [a few bytes longer](bugs/refused-for-a-past-build.md#what-it-cost). After a full stop, nodes of 06d371e must be started one after another.
 - A game's own table of `Ref`s has [no protection from names that collide](bugs/salted-references.md#what-it-cost), as before.
 - `node` [founds a world](bugs/second-world.md) only by `found` or with `--initial-nodes`.

@@ -36,7 +36,8 @@ Now a leader's report says which votes are *unfilled*: a muster has kept them, a
 - By a later muster. If etcd has granted one since the reporter's edition, the planner lists all voters, as before. If it grants one afterwards, the node waits to be listed.
   It is no longer excused from that for having come as a voter, if that vote was unfilled (`is_sure_holder`).
 
-**The cost** is a new field in a leader's report, which is JSON. Older builds pass over it, and list all voters.
+**The cost** is a new field in a leader's report, which is JSON, and a full stop for the upgrade. An older planner would pass over the field. But an older replica lacks the last rule,
+and beside a newer planner that loses a commit. So the wire is 9, and `a_build_of_wire_8_is_refused`.
 
 ## What is left
 
@@ -68,3 +69,9 @@ so a muster hears every node that the best log names. If both maps have been thr
 `what_an_operator_has_given_up_does_not_come_back_with_a_map_of_an_earlier_era` failed before. It tests the join alone: the simulator does not join maps.
 
 **Making the voters holders broke it,** as is [told above](#a-second-case). A `recover` that names no node, and so has the two blank ones among its survivors, did not: only the one that got data was listed.
+
+**Mixed builds broke the second fix,** while the wire was still 8. With the fourth node alone made to behave as in 8199f8d, `a_node_whose_vote_was_unfilled_when_a_doubt_ended_comes_to_no_muster_as_a_sure_holder` lost its commit.
+With wire 9, each build refused to join the other, and went on from its folders under load (`stage.py older_wire`, seeds 99105 and 99106).
+By reading, to go back by a full stop has the same gap, for a node with an unfilled vote that has had no etcd since before it was dropped.
+
+The random faults of [waits-for-a-map](waits-for-a-map.md#attempts-to-break-it) also began from an unfilled vote and from `recover`. Stale reports, and the rule that an era needs a roll, were otherwise only read.

@@ -24,7 +24,7 @@ An answer says only that such a map has existed, so it does not matter how late 
 
 ## What it cost
 
-While it waits, a replica sends each other member a small packet twelve times in an election timeout. The packet is a Raft message of an unused kind, addressed to no replica. By reading, older builds pass over that, so the wire's number is the same. No mixed cluster was run.
+While it waits, a replica sends each other member a small packet twelve times in an election timeout. The packet is a Raft message of an unused kind, addressed to no replica. It came with wire 9.
 
 ## What is left
 
@@ -43,3 +43,12 @@ In the simulator's `old_maps.rs`. These fail if nobody asks:
 
 The older tests there guard the answer. If an old map may answer, four fail, and if a map that does not list the node may, five. Each time a commit is lost in at least one. That a doubted map may not has only a unit test.
 In the model a mustered voter could always go by any map that is late enough. Now a leader may too, while it leaves its roll as it is.
+
+## Attempts to break it
+
+A second person saw the three tests fail if nobody asks, and found no loss.
+
+- **Random faults in the simulator,** 6,267 runs: cuts from etcd, lost appends and acknowledgements, reboots, wipes, and old maps put back. After each fault, a task was tried that needed a voter which etcd did not list.
+  It committed in 17 runs, and in four of the six that were tried again it did so if nobody asks, too. Each time the cell stopped when the two disks were emptied. In the ten that were looked into, the other voter knew of that vote.
+- **Real processes beside 8199f8d,** before the wire was raised: a rolling upgrade and back under load, with kills, a wipe, an empty disk and musters beside an old map. No answer was wrong.
+  Old nodes were sent over 2,000 questions, and answered none. With the first node cut off from etcd and both others rebooted, the cells waited for that node to have etcd, as they do on 8199f8d alone.
