@@ -263,6 +263,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `independent`, `pulse` | What the periodic timer was due is worked out from the machine's clock as the count is read, not from `now_ms()` (seed 96182). The judge is unchanged. | **The old check was wrong:** `now_ms()` may be older than what a task reads. **The new one is as strict,** by its author: it is the same clock, read in the same attempt, and so earlier than the reply's arrival. Of 480 readings around cuts, the two times gave another count in 7. Six of those failed the old rule, and none the new. A build that counts one run twice was caught (seed 98521). |
 | `losses.with_outages` | In `churn`, a timer that `stuck` lists while a cell has no leader may ring after the audit's first reading (seed 94017). | **The old check was wrong,** since a timer that has waited for a lost cell may pause. **The new one excuses that pause and nothing else,** by its author. The first reading is as early as before. Unlike in `031c06a9`, the check must itself have seen a cell without a leader, the time counts from the last moment at which it did, and each timer gets only the pause that its own wait can have earned. Four runs of the new stage `long_outage` had 90 timers that the old rule would have called lost, and all were listed and rang once, in time. Plants of a lost ring, a double one and late ones are caught. |
 | `forked_logs`, `losses.recover_if_asked` | The second writer has 60 s again, but for the form with 25 times the writes. `recover` is run only if every cell that asks has a replica on the emptied node. | **Stricter,** by their author. Their eight stages pass, and so do two runs of `blackout` on five nodes that were made to wipe etcd beside an empty disk. |
+| `85080bfa`, `1375a29f`, `68fedf81` | `membership.rs`'s `wish` names no holders. Four scenarios are no longer expected to fail. The model's counts of states for holders and eras have changed. | **As strict.** The helper listed every node, so those tests never met the check, which has moved to the steward. The scenarios' bodies are the same. No model's size or property was cut: a leader may go by more maps, and fewer nodes are listed. The model has no answer that is kept or late. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
