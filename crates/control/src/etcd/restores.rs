@@ -52,7 +52,7 @@ mod tests {
 
     async fn start(folder: &Path) -> Server {
         let url = format!("http://{}", TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap());
-        let mut etcd = Command::new("etcd");
+        let mut etcd = Command::new(std::env::var_os("UNZONED_ETCD_BIN").unwrap_or("etcd".into()));
         etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
         etcd.args(["--listen-peer-urls", "http://127.0.0.1:0", "--data-dir"]).arg(folder);
         let process = etcd.stderr(Stdio::null()).spawn().expect("etcd is on the PATH");
