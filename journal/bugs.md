@@ -254,6 +254,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `17e78a48`, `a_leader_that_has_gone_back_advances_no_old_value` | The expected failure must pass, and tells the recording's check what the node forgets. | **As strict.** Its assertion and the check of the history are unchanged. The excuse covers only that node's forgotten stretch, which is the open [resumed-recording](bugs/resumed-recording.md), and that has its own expected failure. |
 | `check_recording`, `Record::copies` | The check of recordings goes by the node that each copy of a task was sent to, not by the connection that its session had dialled last (seed 200428705756). | **The old judge was wrong, and the new one is as strict.** After a move was given up, a task went to the old node, in a hole that was reported, and the judge looked for a hole at the spare's node. It could also have excused a task by a hole at a node that was never sent it. The task must still be overtaken and counted as missing. A second reader, who did not write it, agrees: every send notes its time and its connection's node in one place, only the choice of node has changed, and the seed passes. |
 | `4990f57f` | The simulated disk ends a dormant replica's writes before the next one starts (`Volume::vacate`). | **The simulator was wrong, and is as strict now.** `Store::recover` waits for those writes too. Both assertions are unchanged, and it runs only when a dormant replica gets its seat again, so a crash before that can still lose the writes. A checkpoint that was under way stays half merged, which is harsher than the real store. The six seeds fail without it and pass with it. |
+| `27017343`, `68fedf81` | Four pinned counts of the restart model have changed: three in `holders.rs`, and one in `vigil.rs`. | **Stricter.** No size or opening changed, and two properties were added. With `stand-once-listed`, the planner's new doubt and those properties taken out, all four old counts come back exactly. The runtime has both rules. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.

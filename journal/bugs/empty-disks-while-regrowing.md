@@ -43,3 +43,14 @@ The model has the rules `change-before-tasks`, `keep-the-best-disk`, `short-unti
 ## Wrong guesses
 
 At first a muster named an anchor only if no second log was as good. With four nodes the checker emptied both of two such disks, of which one was no holder yet.
+
+## Attempts to break it
+
+None did. Cells of 2 to 5 replicas were recovered in the simulator, and given empty nodes, under the old names or new ones, amid random reboots and crashes. At some point a survivor was stopped. That test was not kept.
+
+- On 400 seeds, the same 106 stalled with the four rules and without them. They waited for nodes that had been given up and never came back: [nobody leaves a roll while most nodes are away](../../docs/backup.md#when-a-cell-has-lost-its-majority-for-good), and a survivor had rebooted.
+  Of 160 that lost a survivor at a random moment, 74 had a leader without it, and 70 without the rules.
+- On 400 more, with outages of etcd too, the faults began only when nodes that do not come back had left the roll. All went on, and those of three or more replicas then outlived a survivor.
+- The three scenarios fail without the rules. The tests of `recover` on real processes pass.
+- From reading only: with one replica no rule applies. A leader is given no change to propose while another is pending, so no entry that is held back can lose its index. The code that adopts and ends a joint roster has not changed.
+  An earlier build that calls a muster names no anchor, and so still has the bug.

@@ -28,8 +28,8 @@ Each revision takes an entry of that log, so a revision that is higher than the 
 
 A node asks for both whenever it gets in touch, before it reports or plans (`control/src/etcd/restores.rs`). Unless the key `restored` was written after that difference, it doubts the map as after a wipe, and then writes the key. So this only turns some silent restores into wipes.
 
-The sign is missed if the node may not ask for etcd's status, if other users have meanwhile logged as many entries without a revision as the snapshot has revisions, or if the snapshot was taken within a few writes after the key.
-It costs one more call at each contact. A cluster whose etcd was restored before this build is doubted once, and [may wait](waits-after-a-wipe.md) as after a wipe. Its test needs `etcdctl`.
+The sign is missed if the node may not ask for etcd's status or that call fails, if other users have meanwhile logged as many entries without a revision as the snapshot has revisions, or if the snapshot was taken within a few writes after the key.
+It costs one more call at each contact. A cluster whose etcd was restored before this build is doubted once, and [may wait](waits-after-a-wipe.md) as after a wipe. Its test needs an `etcdctl` that has `snapshot restore`.
 
 `a_restored_etcd_is_doubted_once_each_time_and_a_restarted_one_is_not` (`control`) failed without it. It has a real etcd 3.4 of one member, and a node's control plane, but no cells. No other version of etcd was tried.
 
@@ -93,3 +93,11 @@ After these fixes the independent check's `old_etcd --how restored,empty` passed
 
 **The rule about a later roll in a log stalled no honest muster.** In the runs with three replicas or more that [death-and-reboot](death-and-reboot.md#attempts-to-break-it) describes, a node was then struck off once or twice, and another's disk was emptied
 within half a second. The cell went on without the absent node each time.
+
+**The sign of a snapshot held,** on etcd 3.4.
+
+- Three members under load were killed singly and together, paused, compacted and defragmented, and one was replaced. In 8,806 answers the revision never passed the index. With authentication on, the status was still given.
+- Forty nodes joined a restored etcd at once. All were in within a second, each saw the doubt, and the edition then stood still.
+- The independent check's `old_etcd --how restored,old` was run once with `snapshot restore` in place of its copy of the folder, and lost nothing. With the copy it still loses commits. `restored,cleared,old` passed both ways.
+- From reading only: a status call that hangs delays a contact by 3 s, and that node then goes on without the check.
+- `tools.sh` fetched `etcdctl` into a fresh folder without root. The test ignored `UNZONED_ETCD_BIN`, with which no etcd is fetched, and now heeds it.
