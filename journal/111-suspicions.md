@@ -44,7 +44,7 @@ one whose last entry did commit and was answered. To drop the entry would lose a
 and we keep what we have. It needs a majority of disks lost for good, and `--accept-data-loss`.
 
 **With `--advances`, a cell that elects a leader just as a borrower is lost waits for that one.** [Entry 101](101-advances.md) shows that no timeout is safe, which is why advances were off by default. They have since been [removed](bugs/advance-of-an-old-value.md).
-`a_cell_that_elects_a_leader_just_as_its_borrower_is_lost_goes_on_when_that_is_back` stages the wait, and its end.
+`a_cell_that_elects_a_leader_just_as_its_borrower_is_lost_goes_on_when_that_is_back` staged the wait and its end, and was removed with them.
 
 **Without etcd, a cell whose majority has rebooted waits.** Only etcd knows that no other node holds a later commit: see [the roll](90-the-roll.md). `a_muster_waits_for_etcd_however_long_that_takes` stages it.
 That a node which is off the roll cannot then stand in has the same cause.

@@ -19,7 +19,8 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md#what-is-left) | `it_takes_a_seat_though_it_has_missed_two_recoveries` |
 | [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
 | [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
-| [not-rejected-at-once](bugs/not-rejected-at-once.md) | `the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living` |
+| [reboot-after-recover](bugs/reboot-after-recover.md) | `a_survivor_that_reboots_does_not_wait_for_the_nodes_that_were_given_up` |
+| [not-rejected-at-once](bugs/not-rejected-at-once.md) | `the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `so_it_is_though_each_cell_that_they_shared_has_kept_its_majority`, `so_it_is_though_the_cells_around_it_were_lost_earlier`, `a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
 | [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [three-objects-bar-views](bugs/three-objects-bar-views.md) | `objects_whose_views_run_away_bar_no_other_objects_view` |

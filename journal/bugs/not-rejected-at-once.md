@@ -61,10 +61,12 @@ Until etcd has missed them, which takes about 5 s, or for as long as etcd is dow
 No packet passes between the groups before the task, in either run. So the second group sees the very same in both, until a second after the task has come. To reject at once in the first run is to reject in the second,
 where no cell is lost. Asking all of the cell's replicas does not help, since the packets of each are late. So one of three must give: the quiet of an idle cluster, patience with a sound cell, or this one wait. We keep the wait, which each pair of cells meets once.
 
-Two lesser gaps could be closed without idle traffic, and are not:
+Two lesser gaps could be closed without idle traffic, and are not. Their tests are expected to fail too:
 
 - The dead shared cells with the living, but each of those kept its majority, or had lost it earlier. Leaders would have to search whenever they miss a follower, and go on probing the edge of what is dead. Every crash of one node would pay for that.
+  `so_it_is_though_each_cell_that_they_shared_has_kept_its_majority` passed when one such cell lost its majority, and `so_it_is_though_the_cells_around_it_were_lost_earlier` when all seven nodes died at once.
 - The search takes 0.1 s a step, so far inside a long stretch of dead nodes it arrives after the 1.5 s.
+  `a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half` passed when its task was sent a second later.
 
 A ring of probes would give up the quiet, and not be enough by itself: whoever misses its neighbour must then probe every cell, to find the rest of the dead, and tell every leader, who must each confirm it.
 That barely fits in 1.5 s, and not at all if the prober has lost its own leader too. A planner that kept the groups joined would not be enough either, since earlier deaths can part them.
@@ -101,6 +103,6 @@ So the search costs tasks only where a cell is already out of service, or out of
 In idle worlds of 200 and 400 cells, a crash or a cut-off node cost no more packets than before, and two deaths up to 1.6 times as many. A split of the ring in halves cost 6 times as many. A crash with round trips of 120 to 300 ms cost 14 to 23 times as many:
 at the peak 900 to 4,000 a second for each node, and no more with 200 nodes than with 100. `suspected` has at most one entry for each cell, and an old one holds up the search only until the next `Leaderless`.
 
-The expected failure fails for the reason given. Its groups share no cell, and the task is rejected after 1.7 s, or after 5 ms if etcd is up. The argument above holds for such groups, and says nothing of the two lesser gaps, which have no test.
+The expected failure fails for the reason given. Its groups share no cell, and the task is rejected after 1.7 s, or after 5 ms if etcd is up. The argument above holds for such groups, and says nothing of the two lesser gaps.
 
 The first case was run again with the search, on five real nodes: of 300 tasks, the slowest took 0.03 s.

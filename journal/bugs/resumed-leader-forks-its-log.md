@@ -64,7 +64,7 @@ A branch of the same term that no kept mark overlaps is not recognised. It is [n
   They stay when the voter is back, and with all present a checkpoint adds a few. So an old, busy cell will have all 65,536: by arithmetic 0.7 to 1.3 MB, as its indexes and terms grow.
   The format keeps its number: a checkpoint without marks reads as having none, and 06d371e passes over them.
 - Up to 1.5 MB of kept marks in a replica. Two bytes and their framing in each entry, in a field that entries have always had, so the format is the same. Entries from before name no leader.
-- The wire is 8. Each request for a piece of a snapshot comes with a small packet to each other replica.
+- It raised the wire to 8. Each request for a piece of a snapshot comes with a small packet to each other replica.
 - A checkpoint with marks has a few more bytes for each term among them. By reading, a resumed leader that has been restarted needs an operator if no other replica can name it, as when their entries and checkpoints are of 06d371e.
 - A replica that keeps a branch stays on its node until an operator empties the folder.
 

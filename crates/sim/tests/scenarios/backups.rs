@@ -5,7 +5,8 @@ use std::time::Duration;
 use unzoned_cell::{CellId, Era, NodeId, Role, Stage::Closing, Stage::Open, Status};
 use unzoned_sim::{Cut, Damage, Fault, MS, SECOND, Setup};
 
-use crate::one_death::{N1, N2, N3, N4, all, must_go_on};
+use crate::one_death::{N1, N2, N3, N4, all, must_go_on, reboot};
+use crate::rollbacks::must_wait;
 use crate::stage::{A, B, C, D, Stage, play};
 
 fn grow(stage: &mut Stage) {
@@ -92,6 +93,52 @@ fn a_recovery_includes_a_cell_whose_leader_is_slow_to_step_down() {
         let wrecks = stage.surveys(lost.clone()).unwrap();
         assert_eq!(Vec::from_iter(wrecks.iter().map(|it| it.cell)), [A, B, C], "a cell was passed over");
         assert!(stage.recovers_in_place(lost));
+    }
+}
+
+/// Two nodes of three are given up, and only the `spares` are started. The survivor commits, and reboots a minute later.
+fn reboot_after_recover(seed: u64, spares: &[NodeId]) -> Stage {
+    let mut stage = Stage::new(Setup { nodes: 3 + spares.len(), ..Setup::quiet(seed, 3, 3) });
+    let x = &stage.list_in(A, "x");
+    stage.run_for(500 * MS);
+    all(&mut stage, [N2, N3].map(Fault::PowerCut));
+    assert!(stage.recovers_in_place(vec![N2, N3]));
+    all(&mut stage, spares.iter().copied().map(Fault::Start));
+    let player = stage.add_player(Some(N1));
+    stage.commit(player, &[], &[x]);
+    stage.run_for(60 * SECOND);
+    stage.commit(player, &[], &[x]);
+    reboot(&mut stage, N1);
+    stage
+}
+
+/// A known bug: `journal/bugs/reboot-after-recover.md`.
+#[test]
+#[should_panic(expected = "waits for the nodes with ids [2, 3]")]
+fn a_survivor_that_reboots_does_not_wait_for_the_nodes_that_were_given_up() {
+    must_go_on(&mut reboot_after_recover(0, &[]), A, N1);
+}
+
+#[test]
+fn it_does_not_if_as_many_nodes_have_run_as_are_away() {
+    for seed in 0..4 {
+        must_go_on(&mut reboot_after_recover(seed, &[N4]), A, N1);
+    }
+}
+
+#[test]
+fn a_second_recovery_or_empty_nodes_end_that_wait_and_lose_nothing() {
+    for (seed, recovers) in (0..4).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut stage = reboot_after_recover(seed, &[]);
+        must_wait(&mut stage, "the survivor has not waited");
+        if recovers {
+            assert!(stage.recovers_in_place(vec![N2, N3]));
+            must_go_on(&mut stage, A, N1);
+        }
+        all(&mut stage, [N2, N3].map(|it| Fault::Damage(it, Damage::Empty)));
+        all(&mut stage, [N2, N3].map(Fault::Start));
+        must_go_on(&mut stage, A, N1);
+        stage.finish();
     }
 }
 

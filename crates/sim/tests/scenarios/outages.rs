@@ -122,25 +122,66 @@ fn a_lost_cell_in_the_midst_of_nine_dead_nodes_is_known_after_a_second_and_a_hal
     });
 }
 
-/// A known bug: `journal/bugs/not-rejected-at-once.md`.
-#[test]
-#[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
-fn the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living() {
+/// A world of three nodes grows by these batches. Then etcd goes down, and the first three die.
+fn after_growth(batches: &[&[u16]]) {
     let setup = |seed| {
-        let mut setup = Setup::quiet(seed, 6, 3);
+        let mut setup = Setup::quiet(seed, 3 + batches.concat().len(), 3);
         (setup.policy.nodes, setup.shares) = (3, vec![1; 3]);
         setup
     };
     play_on(setup, |stage| {
-        // Three nodes that join together get cells of their own.
-        for node in (4..=6).map(NodeId) {
-            stage.apply(Fault::Resize(node, 1));
-            stage.apply(Fault::Start(node));
+        let mut cells = 3;
+        for batch in batches {
+            for node in batch.iter().copied().map(NodeId) {
+                stage.apply(Fault::Resize(node, 1));
+                stage.apply(Fault::Start(node));
+            }
+            cells += batch.len();
+            stage.until("their cells", |world| world.cluster.layout().open_cells().count() == cells);
+            stage.settle();
         }
-        stage.until("six cells", |world| world.cluster.layout().open_cells().count() == 6);
-        stage.settle();
         stage.apply(Fault::EtcdDown(true));
         first_need_of_a_lost_cell(stage, 3, 8 * SECOND, false);
+    });
+}
+
+/// A known bug: `journal/bugs/not-rejected-at-once.md`. Three nodes that join together get cells of their own.
+#[test]
+#[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
+fn the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living() {
+    after_growth(&[&[4, 5, 6]]);
+}
+
+/// The same bug. The last two cells each have one seat on the first three nodes.
+#[test]
+#[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
+fn so_it_is_though_each_cell_that_they_shared_has_kept_its_majority() {
+    after_growth(&[&[4, 5, 6], &[7, 8]]);
+}
+
+/// The same bug.
+#[test]
+#[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
+fn so_it_is_though_the_cells_around_it_were_lost_earlier() {
+    play(12, 3, |stage| {
+        stage.apply(Fault::EtcdDown(true));
+        // The nodes stand in a ring, and A has the first three. These are the two on either side.
+        [4, 5, 11, 12].into_iter().for_each(|node| stage.apply(Fault::PowerCut(NodeId(node))));
+        stage.run_for(20 * SECOND);
+        let dead = [1, 2, 3, 4, 5, 11, 12].map(NodeId);
+        first_need_after_the_death_of(stage, &dead, 1500 * MS, false);
+    });
+}
+
+/// The same bug.
+#[test]
+#[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
+fn a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half() {
+    play(24, 3, |stage| {
+        stage.apply(Fault::EtcdDown(true));
+        let nodes = stage.cluster.node_ids();
+        let dead = [&nodes[17..], &nodes[..10]].concat();
+        first_need_after_the_death_of(stage, &dead, 1500 * MS, false);
     });
 }
 
