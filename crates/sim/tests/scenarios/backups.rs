@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use unzoned_backup::Verdict;
 use unzoned_cell::{CellId, Era, NodeId, Role, Stage::Closing, Stage::Open, Status};
-use unzoned_sim::{Cut, Damage, Fault, MS, SECOND, Setup};
+use unzoned_sim::{Cut, Damage, Fault, Hang, MS, SECOND, Setup};
 
 use crate::one_death::{N1, N2, N3, N4, all, must_go_on};
 use crate::stage::{A, B, C, D, Stage, play};
@@ -93,6 +94,83 @@ fn a_recovery_includes_a_cell_whose_leader_is_slow_to_step_down() {
         assert_eq!(Vec::from_iter(wrecks.iter().map(|it| it.cell)), [A, B, C], "a cell was passed over");
         assert!(stage.recovers_in_place(lost));
     }
+}
+
+fn wrecks(stage: &mut Stage, lost: &[NodeId]) -> Vec<CellId> {
+    stage.surveys(lost.to_vec()).unwrap().iter().map(|it| it.cell).collect()
+}
+
+#[test]
+fn a_preview_leaves_a_held_cell_held() {
+    play(3, 3, |stage| {
+        stage.run_for(500 * MS);
+        all(stage, [Fault::EtcdDown(true), Fault::PowerCut(N2), Fault::PowerCut(N3)]);
+        stage.leave_held(A, vec![N2, N3]);
+        assert!(!wrecks(stage, &[N2, N3]).contains(&A));
+        let verdict = stage.tries_to_recover(vec![N2, N3]);
+        assert_eq!(verdict, Ok(Verdict::InPlace(vec![A, B, C])));
+        all(stage, [Fault::EtcdDown(false), Fault::Start(N2), Fault::Start(N3)]);
+        must_go_on(stage, A, N1);
+    });
+}
+
+#[test]
+fn a_preview_costs_nothing_if_the_lost_nodes_return() {
+    let mut setup = Setup::quiet(0, 3, 3);
+    setup.cell.election_timeout = Duration::from_secs(3);
+    let mut stage = Stage::new(setup);
+    let (player, x, leader) = (stage.player_in(A), &stage.list_in(A, "x"), stage.leader(A));
+    stage.commit(player, &[], &[x]);
+    let (lost, before) = (stage.others(leader), stage.cluster.log_end(leader, A));
+    lost.iter().for_each(|&node| stage.apply(Fault::PowerCut(node)));
+    assert_eq!(wrecks(&mut stage, &lost), [A, B, C]);
+    assert!(stage.cluster.log_end(leader, A) > before, "the leader was not left with a note");
+    lost.iter().for_each(|&node| stage.apply(Fault::Start(node)));
+    stage.run_for(30 * SECOND);
+    must_go_on(&mut stage, A, leader);
+    stage.finish();
+}
+
+#[test]
+fn a_survey_passes_a_cell_that_is_closing() {
+    play(3, 3, |stage| {
+        grow(stage);
+        stage.hold(A, "Farewell");
+        stage.apply(Fault::Resize(N3, 1));
+        stage.until("all farewells", |world| world.coverage().times("farewells") >= 3);
+        assert_eq!(wrecks(stage, &[]), []);
+        assert_eq!(stage.cluster.layout().stage(D), Some(Closing));
+    });
+}
+
+/// Its commits take longer than the tool waits for an answer.
+#[test]
+fn a_survey_waits_for_a_cell_whose_logs_hang_and_does_not_give_it_up() {
+    for seconds in [4, 9, 30] {
+        play(3, 3, |stage| {
+            stage.apply(Fault::PowerCut(N3));
+            stage.run_for(3 * SECOND);
+            let end = stage.now() + seconds * SECOND;
+            all(stage, [N1, N2].map(|node| Fault::DiskHang(node, Hang::Log, seconds * SECOND)));
+            assert_eq!(wrecks(stage, &[N3]), []);
+            assert!(stage.now() >= end, "a leader was believed on its word");
+            stage.apply(Fault::Start(N3));
+        });
+    }
+}
+
+#[test]
+fn a_stalled_cell_holds_up_the_recovery_of_another_only_while_it_stalls() {
+    let mut stage = Stage::new(Setup::quiet(0, 6, 3));
+    let layout = stage.cluster.layout();
+    let (lost, stalled) = (&layout.replicas(A)[..2], layout.replicas(D));
+    assert!(lost.iter().all(|node| !stalled.contains(node)));
+    stage.run_for(500 * MS);
+    all(&mut stage, stalled.iter().map(|&node| Fault::DiskHang(node, Hang::Log, 40 * SECOND)));
+    all(&mut stage, lost.iter().map(|&node| Fault::PowerCut(node)));
+    let wrecks = wrecks(&mut stage, lost);
+    assert!(wrecks.contains(&A) && !wrecks.contains(&D), "{wrecks:?}");
+    assert!(stage.recovers_in_place(lost.to_vec()));
 }
 
 #[test]
