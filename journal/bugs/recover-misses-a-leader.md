@@ -37,3 +37,18 @@ A leader that cannot commit for another reason, such as a stalled disk, now fail
 - The independent check's stage `hasty_recover`. With the fix it passed at 1,500, 3,000, 5,000 and 6,000 ms.
 
 The first three were seen to fail without the fix.
+
+## Attempts to break it
+
+By someone who did not write the fix, in the simulator. No new bug was found. The tests that were kept are in `scenarios/backups.rs`.
+
+- A cell that an interrupted run had left held, with etcd down, stayed held through a preview, and the next run released it.
+- A cell that was closing committed the note. So did a world that awaited a restore, which was then recovered. Surveys at 40 moments of a cell's retirement named no cell. These last two were not kept.
+- Cells whose logs hung for 4, 9 and 30 s, with the third node dead and named as lost, were waited for and not given up. Nor were congested cells, or those on disks of up to 700 ms.
+- **If every commit takes longer than the tool waits for an answer,** which is 15 s, and 1 s in the simulator, the survey does not get through. By reading, the real run never did.
+- A cell that stalled for 40 s did not keep another from being recovered afterwards. One that stalls for good keeps all others from being founded again, until its nodes are mended or stopped. By reading, they used to be founded and then stay held.
+- A preview leaves a note that is not committed in the log of a leader without a majority. The lost nodes then returned, and the history held.
+- By reading: a slow leader on a node that the map does not name for its cell is seen only after the six seconds. If it then steps down, the survey fails when its patience ends, with no cell held, and a second run finds the cell.
+- Nodes of an older build were not tried. The order is one that `recover` has always sent.
+
+With the fix taken out, the slow leader's scenario fails, and so do those of the hung logs and of the returning nodes. No test was replaced.
