@@ -16,7 +16,7 @@ from cluster import HUB, Process, shell
 from fleet import amended, run
 from operations import roll_back
 from strains import Strains
-from workload import ROOMS, TIMER_PAUSE
+from workload import RING_WITHIN, ROOMS, TIMER_PAUSE
 
 LOSSES = "bereaved blackout window stale_roll relay churn fork rot mongrel deaf_twin lost_cells two_from_two resumed_machine".split()
 # Twice the time in which docs/guarantees.md says that a dead node leaves the roll.
@@ -462,22 +462,26 @@ class Losses(Strains):
     async def with_outages(self, fault):
         """Runs a fault that may lose cells at any time. Only while one has no leader is `stuck` asked which timers wait for it."""
         cells = {replica["cell"] for status in (await self.statuses()).values() for replica in status["replicas"]}
-        over, known, back = asyncio.Future(), set(), None
+        over, outages = asyncio.Future(), []
 
         async def watch():
-            nonlocal back
+            outage = None
             while True:
-                statuses = await self.statuses()
+                statuses, now = await self.statuses(), time.monotonic() - self.record.start
                 if cells - {replica["cell"] for status in statuses.values() for replica in status["replicas"] if replica["role"] == "leader"}:
-                    back = time.monotonic() - self.record.start
+                    if not outage:
+                        outages.append(outage := Outage(now, outages))
+                    outage.end = now
                     if statuses:
-                        self.listings.append(asyncio.create_task(self.note_waiting(0, list(statuses), over, known, pause_after)))
+                        self.listings.append(asyncio.create_task(self.note_waiting(0, list(statuses), over, outage.known, outage.pause)))
+                else:
+                    outage = None
                 await asyncio.sleep(0.5)
 
         watcher = asyncio.create_task(watch())
         await fault()
         watcher.cancel()
-        over.set_result(back)
+        over.set_result(outages[-1].end if outages else None)
 
     async def note_waiting(self, delay, nodes, back, known, pause=lambda waited: TIMER_PAUSE):
         """Notes the players' timers that are listed as waiting for a lost cell, and when the `pause` of each ends. They are looked into once it is `back`."""
@@ -562,6 +566,22 @@ def cells_asking(statuses):
     leaderless = {it["cell"] for it in replicas} - {it["cell"] for it in replicas if it["role"] == "leader"}
     asking = {it["cell"] for it in replicas if MAY_HAVE_MOVED in (it["trouble"] or "")}
     return asking if leaderless <= asking else set()
+
+
+class Outage:
+    """A stretch in which some cell was always seen without a leader, among `all` those of a fault."""
+
+    def __init__(self, start, all):
+        self.start, self.end, self.all, self.known = start, start, all, set()
+
+    def pause(self, waited):
+        """When the pause of a timer that it has held up ends. That and `waited` count from the end of the last outage.
+        A later outage draws the pause out only if it began before the timer had to ring."""
+        due, until = self.all[-1].end - waited, self.end
+        for it in self.all:
+            if self.start <= it.start < until + RING_WITHIN:
+                until = it.end + pause_after(max(0, it.end - due))
+        return until - self.all[-1].end
 
 
 def pause_after(waited):
