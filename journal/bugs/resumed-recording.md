@@ -19,7 +19,7 @@ What a machine admitted and then forgot, with no chunk fetched meanwhile, is kno
 If the clock has run on, the recorder has seen just what it would of a node that was idle and out of reach. We first argued that nothing could be done about that. But the node knows more: it collects its tapes every 50 ms, also while
 it is out of reach, and now finds a gap. Only a pause looks the same. So it reports each gap of over 200 ms as a *standstill*, and the command names the node and the time, and says that tasks may be missing if it went back.
 
-What is left is a gap of up to 200 ms with a clock that has lost up to 100 ms. That cannot be told from a thread that was a little late. The simulator's check excuses the forgotten stretch only if it was that short, or a standstill was reported.
+What is left is a gap of up to 200 ms with a clock that has lost up to 100 ms. That cannot be told from a thread that was a little late. The simulator's check excuses the forgotten stretch only if no chunk was fetched in it, and it was that short or a standstill was reported.
 
 ## What it cost
 

@@ -1,19 +1,23 @@
 //! Demands that the planner finishes, also while the players play on.
 //!
 //! It has `PATIENCE`, like everything else. The one excuse is a cell that is still retiring because the players made
-//! new keys faster than the seed allows it to move them, which draws a drain out exponentially. They then play on at a
-//! rate that the cell can beat, and it has `PATIENCE` once more.
+//! new keys in it faster than the seed allows it to move them, which draws a drain out exponentially. They then play on
+//! at a rate that the cell can beat, and it has `PATIENCE` once more.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tracing::info;
-use unzoned_cell::{CellId, Event, NodeId, Stage};
+use unzoned_api::Key;
+use unzoned_cell::{CellId, Event, Layout, NodeId, Stage};
 
-use crate::World;
 use crate::disk::Volume;
 use crate::env::{MS, SECOND};
 use crate::world::PATIENCE;
+use crate::{World, unruly};
+
+/// From here up to the seeds with advances, tasks make up names during a drain under load too.
+pub const FIRST_SEED_WITH_NAMES_IN_DRAINS: u64 = 20_000_000_000;
 
 /// The mover takes at least one batch in each sweep.
 const BATCHES_PER_S: u64 = 40;
@@ -31,15 +35,21 @@ impl World {
         self.recover_if_asked();
         let batches = |world: &World| world.coverage().times("slots_handed_over");
         let (keys_before, batches_before) = (self.keys_made(), batches(self));
+        let layout_before = Layout::clone(&self.cluster.layout());
         let Some(obstacle) = self.reshape_patiently() else { return };
 
-        let (cell, keys) = (&self.cluster.setup.cell, self.keys_made());
+        let (cell, new_keys) = (&self.cluster.setup.cell, &self.keys_made() - &keys_before);
+        let layout = self.cluster.layout();
+        let retiring = layout.cell_ids().filter(|&it| layout.stage(it) == Some(Stage::Retiring));
+        let gained = |cell| {
+            new_keys.iter().filter(|key| layout_before.home(key) == cell || layout.home(key) == cell).count()
+        };
+        let keys = retiring.map(gained).max().unwrap_or(0) as u64;
         let batch_keys = cell.handover_keys.max(cell.cache_bytes / CACHE_PER_KEY);
         let moves_per_s = (batch_keys as u64 * BATCHES_PER_S).min(cell.move_bytes_per_s / KEY_BYTES);
-        let made_per_s = (keys - keys_before) * SECOND / PATIENCE;
-        let is_retiring = self.cluster.etcd.map.cells.values().any(|wish| wish.stage == Stage::Retiring);
+        let made_per_s = keys * SECOND / PATIENCE;
         let moved_per_s = (batches(self) - batches_before) * batch_keys as u64 * SECOND / PATIENCE;
-        let is_outrun = is_retiring && made_per_s > moves_per_s && 2 * moved_per_s >= moves_per_s;
+        let is_outrun = made_per_s > moves_per_s && 2 * moved_per_s >= moves_per_s;
         assert!(is_outrun, "no progress: {obstacle}{}", self.describe());
 
         // At half the mover's pace, new keys add less than a third to the time.
@@ -102,11 +112,15 @@ impl World {
         BTreeSet::from_iter(volumes.flat_map(Volume::keys)).len() as u64
     }
 
-    /// The lists and the callers' ids that tasks have named. The cluster keeps an object for each id.
-    fn keys_made(&self) -> u64 {
+    /// The lists, the callers' ids and the tokens that tasks have named. The cluster keeps an object for each id.
+    /// Ids and tokens have stand-ins here, which are spread over the slots just as evenly.
+    fn keys_made(&self) -> BTreeSet<Key> {
         let tasks = &self.record.history.tasks;
-        let lists = BTreeSet::from_iter(tasks.iter().flat_map(|task| &task.intends));
-        let ids = BTreeSet::from_iter(tasks.iter().flat_map(|task| &task.id));
-        (lists.len() + ids.len()) as u64
+        let lists = tasks.iter().flat_map(|task| &task.intends).map(|name| Key::new("list", name));
+        let ids = tasks.iter().flat_map(|task| &task.id).map(|id| Key::new("id", id));
+        let tokens = self.record.calls.iter().flat_map(|((session, seq), (_, call))| {
+            (0..unruly::tokens_made(call)).map(move |n| Key::new("token", &format!("{session}-{seq}-{n}")))
+        });
+        lists.chain(ids).chain(tokens).collect()
     }
 }

@@ -24,7 +24,11 @@ pub struct Recording {
     due_at: Micros,
     /// A node that is not heard until then, and whether the asks still reach it.
     unheard: Option<(NodeId, Micros, bool)>,
-    /// What a machine admitted, and forgot when it went back. If that was brief, and nobody asked meanwhile, nobody can know of it.
+    /// When each node got the first ask since the last answer that was heard.
+    first_asked_at: BTreeMap<NodeId, Micros>,
+    /// The last chunks that were fetched from each node had not been sent before then.
+    fetched_from: BTreeMap<NodeId, Micros>,
+    /// What a machine admitted and forgot when it went back, with no chunk fetched meanwhile. If that was brief, nobody can know of it.
     forgotten: Option<(NodeId, std::ops::Range<Micros>)>,
 }
 
@@ -37,6 +41,8 @@ impl Recording {
             dice,
             due_at: 0,
             unheard: None,
+            first_asked_at: BTreeMap::new(),
+            fetched_from: BTreeMap::new(),
             forgotten: None,
         }
     }
@@ -61,9 +67,14 @@ impl Recording {
                 continue;
             }
             let batch = spool.handle_ask(shown_us, ask, self.dice.seed()).expect("there is one recorder");
+            let first_asked_at = *self.first_asked_at.entry(id).or_insert(now);
             if unheard.is_none() && !self.dice.chance(0.05) {
                 let exchange = now.saturating_sub(self.dice.scale(100..=50 * MS))..now;
                 self.recorder.handle_batch(&id.to_string(), exchange, &batch()).expect("a batch decodes");
+                self.first_asked_at.remove(&id);
+                if self.recorder.ask(now, &id.to_string()).next != ask.next {
+                    self.fetched_from.insert(id, first_asked_at);
+                }
             }
         }
         self.trace.extend(std::iter::from_fn(|| self.recorder.poll(now)));
@@ -73,7 +84,10 @@ impl Recording {
 impl World {
     /// Tells the recording's check that this node is about to forget what it has admitted since then.
     pub fn note_going_back(&mut self, node: NodeId, since: Micros) {
-        self.recording.forgotten = Some((node, since..self.now()));
+        // The node may have run for a moment after `since`.
+        let was_fetched = self.recording.fetched_from.get(&node).is_some_and(|&from| from > since + MS);
+        self.cluster.env.coverage.add([("sim_forgotten_chunks_fetched", u64::from(was_fetched))]);
+        self.recording.forgotten = (!was_fetched).then_some((node, since..self.now()));
     }
 
     /// The trace is sorted, and holds only what was sent, once, in each session's order. It holds every task

@@ -100,7 +100,7 @@ impl Cluster {
     /// Whether the cell has a right to wait, by the disks and by what has been done to the machines. Its blank disks, with
     /// a minority of those that have rebooted or are off the roll, must be a majority. One that never had data, or that is a
     /// voter to no disk, counts only beside a voter that is off the roll or gone, whose vote a muster might have given it. A
-    /// voter that the newest disk lacks counts as blank.
+    /// voter that the newest disk lacks counts as blank. A voter that is off the roll and its own heir are one seat, not two.
     fn may_hide_a_move(&self, cell: CellId) -> bool {
         let Some(wish) = self.map().cells.get(&cell).filter(|it| it.doubted) else { return false };
         let statuses = Vec::from_iter(self.statuses().map(|(_, it)| it).filter(|it| it.cell == cell));
@@ -113,13 +113,16 @@ impl Cluster {
         let is_blank =
             |&id: &NodeId| self.node(id).machine.disk.volumes.get(&cell).is_none_or(|it| it.is_blank());
         let (blank, others): (Vec<NodeId>, Vec<NodeId>) = wish.roll.nodes.iter().copied().partition(is_blank);
-        let erased = blank.iter().filter(|&&id| lacks_a_voter || has_voted(id)).count();
-        let is_unproved = |id: &&NodeId| {
-            self.node(**id).rebooted
-                || self.node(**id).forgetful
-                || statuses.iter().any(|it| it.vacant.contains(id))
+        let is_majority = |blank: usize, counts_vacant: bool| {
+            let is_unproved = |id: &&NodeId| {
+                self.node(**id).rebooted
+                    || self.node(**id).forgetful
+                    || counts_vacant && statuses.iter().any(|it| it.vacant.contains(id))
+            };
+            blank + others.iter().filter(is_unproved).count().min((replicas - 1) / 2) > replicas / 2
         };
-        erased.max(lacking) + others.iter().filter(is_unproved).count().min((replicas - 1) / 2) > replicas / 2
+        is_majority(blank.iter().filter(|&&id| has_voted(id)).count(), true)
+            || lacks_a_voter && is_majority(blank.len().max(lacking), lacking > 0)
     }
 
     /// The nodes that are dead for good, if the cell has a right to wait for them: it has no majority without a voter that

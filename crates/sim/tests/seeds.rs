@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use unzoned_sim::{FIRST_SEED_WITH_TALK, FIRST_SEED_WITH_WATCHERS, Setup, run, sweep};
+use unzoned_sim::{FIRST_SEED_WITH_TALK, FIRST_SEED_WITH_WATCHERS, Kind, Setup, run, sweep};
 
 /// Leaves room for the other tests.
 fn threads() -> usize {
@@ -105,6 +105,15 @@ fn the_first_seeds_with_backups_pass() {
 #[test]
 fn the_first_seeds_with_plots_against_the_muster_pass() {
     all_pass((unzoned_sim::FIRST_SEED_WITH_PLOTS..).take(40));
+}
+
+#[test]
+fn the_first_seeds_that_make_up_names_during_a_drain_pass() {
+    let makes_names = |&seed: &u64| {
+        let setup = Setup::draw(seed);
+        setup.reshapes_under_load && setup.workload.mix.iter().any(|(kind, _)| matches!(kind, Kind::Christen))
+    };
+    all_pass((unzoned_sim::FIRST_SEED_WITH_NAMES_IN_DRAINS..).filter(makes_names).take(8));
 }
 
 #[test]
