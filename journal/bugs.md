@@ -260,14 +260,20 @@ write the change checks it. These verdicts come from reading the changes to test
 | `60bcd281` | `a_branch_that_nobody_can_compare_is_kept_though_its_node_gets_a_seat_again` is no longer expected to fail, and looks for the branch in a preserved copy. | **As strict about the data.** The same entries must be there, in exactly one copy, and the node must also catch up. It no longer demands that the branch stay in the live log. The simulator makes a copy in one step, so only the tests on real files cover a crash within one. |
 | `bafe0ca1` | `after_a_recovery_without_it_it_takes_a_seat_and_its_data_is_preserved` replaces a test that demanded a stall. | **The old test pinned the bug, and the new one is as strict.** The same log must survive a reboot, and the seat must be filled. No test now empties the folder of a replica that is kept in doubt and blocks a seat, which is still the cure after two recoveries. |
 | `bafe0ca1` | A snapshot trap also springs on a copy, and `ReplicasPreserved` is no bait. | **As strict.** The list of baits, and so each draw, is as before, and no check changed. But a trap usually springs at the snapshot's first piece, so it will seldom strike at a copy. |
-| `independent`, `pulse` | What the periodic timer was due is worked out from the machine's clock as the count is read, not from `now_ms()` (seed 96182). The judge is unchanged. | **The old check was wrong:** `now_ms()` may be older than what a task reads. **The new one is as strict,** by its author: it is the same clock, read in the same attempt, and so earlier than the reply's arrival. Of 480 readings around cuts, the two times gave another count in 7. Six of those failed the old rule, and none the new. A build that counts one run twice was caught (seed 98521). |
-| `losses.with_outages` | In `churn`, a timer that `stuck` lists while a cell has no leader may ring after the audit's first reading (seed 94017). | **The old check was wrong,** since a timer that has waited for a lost cell may pause. **The new one excuses that pause and nothing else,** by its author. The first reading is as early as before. Unlike in `031c06a9`, the check must itself have seen a cell without a leader, the time counts from the last moment at which it did, and each timer gets only the pause that its own wait can have earned. Four runs of the new stage `long_outage` had 90 timers that the old rule would have called lost, and all were listed and rang once, in time. Plants of a lost ring, a double one and late ones are caught. |
-| `forked_logs`, `losses.recover_if_asked` | The second writer has 60 s again, but for the form with 25 times the writes. `recover` is run only if every cell that asks has a replica on the emptied node. | **Stricter,** by their author. Their eight stages pass, and so do two runs of `blackout` on five nodes that were made to wipe etcd beside an empty disk. |
+| `independent`, `pulse` | What the periodic timer was due is worked out from the machine's clock as the count is read, not from `now_ms()` (seed 96182). The judge is unchanged. | **The old check was wrong:** `now_ms()` may be older than what a task reads. **The new one is as strict,** by its author: it is the same clock, read in the same attempt, and so earlier than the reply's arrival. Of 480 readings around cuts, the two times gave another count in 7. Six of those failed the old rule, and none the new. A build that counts one run twice was caught (seed 98521). **A second reader agrees,** from reading `2655073e`: the promise is about a node's clock, and that is read straight after the count, so no earlier time could rightly be used. |
+| `losses.with_outages` | In `churn`, a timer that `stuck` lists while a cell has no leader may ring after the audit's first reading (seed 94017). | **The old check was wrong,** since a timer that has waited for a lost cell may pause. **The new one excuses that pause and nothing else,** by its author. The first reading is as early as before. Unlike in `031c06a9`, the check must itself have seen a cell without a leader, the time counts from the last moment at which it did, and each timer gets only the pause that its own wait can have earned. Four runs of the new stage `long_outage` had 90 timers that the old rule would have called lost, and all were listed and rang once, in time. Plants of a lost ring, a double one and late ones are caught. **A second reader finds the old check wrong too:** the guarantees set no time, [handlers.md](../docs/handlers.md#timers-that-cannot-run) allows pauses of 30 s, and it allowed 5. The new one still demands one ring, not early, and for any other timer within 5 s. **But `06aa7151` was gentler than the promise:** it counted every timer's pause from the fault's last outage, even a brief one long after its own. Now a later outage counts only if it began before that timer had to ring, or lists it again. `long_outage` passes so, with 14 late timers (seed 99601). That tightening has had no reader of its own. |
+| `forked_logs`, `losses.recover_if_asked` | The second writer has 60 s again, but for the form with 25 times the writes. `recover` is run only if every cell that asks has a replica on the emptied node. | **Stricter,** by their author. Their eight stages pass, and so do two runs of `blackout` on five nodes that were made to wipe etcd beside an empty disk. **A second reader agrees,** from reading `d9ed1e91`: 60 s is the stage's first limit, and the new condition can only withhold `recover`, which fails the run. |
+| `1a746572`, `stages/dismissals.py` | Three new lines of `stages.txt`. `temper_all` takes a count. | **No test is replaced,** a second reader finds, from reading: the count's default is the old one. The stages look for words that the runtime logs, and fail if a replica is neither erased nor kept. That two thirds of the space come back is a limit from measurement, not an earlier promise. |
+| `outrunning.rs`, `reshape_under_load` | Only the keys that a retiring cell gains excuse a slow drain, not the whole world's. `Christen`'s tokens count, and seeds from 20,000,000,000 draw it under a drain too. | **Stricter,** by its author. Older seeds keep their workload. The first 300 pass, and so do 472 that were given a slow mover and `Christen` as half of their tasks. No run reached the excuse, and seed 9000002973 no longer does, so the new count itself has not been exercised. |
+| `may_hide_a_move` | A voter that is off the roll and its blank heir are no reason to wait, unless another has rebooted or a voter is lacking. | **Stricter,** by its author. The first 500 seeds with rollbacks pass, 24 of them with an operator, and so do those in `failed-seeds.txt`. |
+| `check_recording`, `note_going_back` | A forgotten stretch has no excuse if a chunk that was first sent in it was fetched. | **Stricter,** by its author. The first 400 seeds that may resume a process pass. Of the 294 that did, 124 have lost the excuse. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
-gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.
-Its `may_hide_a_move` cannot see who is a learner. `large_world` gives every leader the allowance for a snapshot, since no node says which cell's it has begun to pull.
-The check of recordings does not ask whether a chunk was fetched. And where a fix made a cell wait for a node or for `recover`, the tests allow that wait, since the old demand was unsafe.
+gives a drain under load more time if players make keys faster than the seed lets a cell move them. That is [an open bug](bugs/drain-is-outrun.md) too.
+Its `may_hide_a_move` counts a lacking voter as blank even beside a learner that has data, where the runtime does not wait. The strict form would be wrong with what the simulator can see: `Status` names no learners, and a node
+that has data and no vote may also be a former member that only the old roll names. Beside that one a stranger may have stood in, and the cell must wait. A unit test in `founding.rs` pins the learner's case.
+`large_world` gives every leader the allowance for a snapshot, since no node says which cell's it has begun to pull.
+And where a fix made a cell wait for a node or for `recover`, the tests allow that wait, since the old demand was unsafe.
 
 ## Found by 100,800 seeds and by review, after the roll
 
