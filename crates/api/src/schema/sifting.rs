@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use rmpv::Value;
 
-use super::blend::{Places, blend};
+use super::blend::{Places, blend, may_make_up};
 use super::complaints::{Complaint, listen};
 use super::offsets::{digest, is_collection, is_plain, turn};
 use super::trials::Reread;
@@ -141,11 +141,14 @@ impl<'a> Sieve<'a> {
         if follow(self.noted, &steps[..innermost]).iter().any(|it| it.is_array() && !is_collection(it)) {
             return false;
         }
-        [Places::Stored, Places::Understood].into_iter().all(|places| {
-            let read =
-                blend(self.stored, self.understood, steps, name, places).and_then(|it| self.reread(&it));
-            self.is_as_before(read.and_then(|it| parse(&it).ok()))
-        })
+        let read = |trial: &Value| parse(&self.reread(trial)?).ok();
+        let is_alike = |places| {
+            self.is_as_before(
+                blend(self.stored, self.understood, steps, name, places).and_then(|it| read(&it)),
+            )
+        };
+        [Places::Stored, Places::Understood].into_iter().all(is_alike)
+            && !may_make_up([self.stored, self.understood, self.noted], steps, name, read)
     }
 
     /// Whether the type makes the same of the whole with nonsense for these `values`.
@@ -215,12 +218,13 @@ impl<'a> Survey<'a> {
     fn of(stored: &'a Value, noted: &Value) -> Survey<'a> {
         let whole = Part { value: stored, from: None, inside: 0..0, is_collection: false };
         let mut survey = Survey { parts: vec![whole], groups: Vec::new() };
-        survey.add(&[0], &[noted]);
+        survey.add(&[0], &[noted], false);
         survey
     }
 
-    /// Takes all the `stored` parts in one place, and all that the type has written there.
-    fn add(&mut self, stored: &[usize], noted: &[&Value]) {
+    /// Takes all the `stored` parts in one place, and all that the type has written there. If the place
+    /// `is_skipped` in some item, a struct that has lost a name may not be among those.
+    fn add(&mut self, stored: &[usize], noted: &[&Value], is_skipped: bool) {
         let has_lists = noted.iter().any(|it| it.is_array() && is_collection(it));
         let has_structs = noted.iter().any(|it| it.is_map() && !is_collection(it));
         let has_items = |part: &Value| match part {
@@ -255,14 +259,18 @@ impl<'a> Survey<'a> {
             let tag = tag.filter(|tag| kinds.iter().any(|it| it.0 == Some(tag)));
             let kinds = kinds.iter().filter(|it| tag.is_none() || it.0.is_none() || it.0 == tag);
             let names = Vec::from_iter(&names - &common);
-            let uneven =
-                names.iter().copied().filter(|name| kinds.clone().any(|it| !it.1.contains(name))).collect();
+            let is_uneven = |name: &&str| is_skipped || kinds.clone().any(|it| !it.1.contains(name));
+            let uneven = names.iter().copied().filter(is_uneven).collect();
             self.groups.push(Group { structs, names, uneven });
         }
         for (step, part) in noted.iter().flat_map(|it| inside(it, has_items(it))) {
             further.entry(step).and_modify(|(_, noted)| noted.push(part));
         }
-        further.into_values().for_each(|(stored, noted)| self.add(&stored, &noted));
+        let notes = noted.iter().filter_map(|it| it.as_map()?.last()?.1[2].as_array());
+        let skipped = BTreeSet::from_iter(notes.flatten().map(|name| Step::Field(turn(name))));
+        for (step, (stored, noted)) in further {
+            self.add(&stored, &noted, !step.is_of_collection() && (is_skipped || skipped.contains(&step)));
+        }
     }
 
     /// The parts that a group has under this name.

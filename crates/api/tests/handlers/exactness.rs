@@ -616,12 +616,71 @@ fn an_unknown_field_is_kept_though_the_game_adds_an_item_that_has_one_of_its_nam
     assert_eq!([0, 3].map(|least| keeps_beside_a_free_belt(least, 4)), [true; 2]);
 }
 
-/// A known bug: `journal/bugs/loss-offset-by-a-gain.md`.
 #[test]
-#[should_panic(expected = "an added item stands in for one that was merged")]
 fn so_it_is_if_its_own_item_is_merged_with_another() {
     let outcomes = [0, 3].map(|least| keeps_beside_a_free_belt(least, 3));
     assert_eq!(outcomes, [true; 2], "an added item stands in for one that was merged");
+}
+
+/// The game adds one belt, or a twin of the first. The rings merge, since their ids are capped.
+#[test]
+fn so_it_is_if_no_item_reads_a_level_or_the_added_one_is_a_twin() {
+    fn added<'de, D: serde::Deserializer<'de>, const IS_TWIN: bool>(
+        from: D,
+    ) -> Result<BTreeSet<Gear>, D::Error> {
+        let mut gear = fails(from)?;
+        if !IS_TWIN || gear.iter().any(|it| matches!(it, Gear::Belt { id: Id(1), .. })) {
+            gear.insert(Gear::Belt { is: Belt::Sash, id: Id(1000), level: 0 });
+        }
+        Ok(gear)
+    }
+    heroes! {
+        struct Free { #[serde(deserialize_with = "added::<_, false>")] gear: BTreeSet<Gear> }
+        struct Twin { #[serde(deserialize_with = "added::<_, true>")] gear: BTreeSet<Gear> }
+    }
+    let outcomes = [(0, 0), (0, 3), (1, 3), (30, 3)].map(|(belts, rings)| {
+        let gear = (1..=belts).map(|id| json!({"is": "Belt", "id": id, "level": 1}));
+        let gear = gear.chain((0..rings).map(|id| json!({"is": "Ring", "id": id})));
+        let merged = [json!({"is": "Ring", "id": 2000, "level": 0}), json!({"is": "Ring", "id": 3000})];
+        let gear = Json::from_iter(gear.chain(merged));
+        LEAST.set(belts + rings + 1);
+        [
+            is_frozen::<Free>(gear.clone(), |it| it.gear.extend([spare()])),
+            is_frozen::<Twin>(gear, |it| it.gear.extend([spare()])),
+        ]
+    });
+    assert_eq!(outcomes, [[true; 2]; 4]);
+}
+
+#[test]
+fn an_unknown_field_is_kept_in_a_padded_list_though_its_struct_is_not_written_again() {
+    parts! {
+        #[derive(Default)] struct Plain {}
+        struct Fine { #[serde(default)] level: u8 }
+        #[serde(tag = "is")]
+        enum Worn {
+            #[serde(alias = "Ring")] Band { #[serde(default, skip_serializing_if = "is_plain")] inside: Plain },
+            #[serde(alias = "Belt")] Sash { #[serde(default = "fine")] inside: Fine },
+        }
+    }
+    fn is_plain(_: &Plain) -> bool {
+        true
+    }
+    fn fine() -> Fine {
+        Fine { level: 0 }
+    }
+    fn padded<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Worn>, D::Error> {
+        let mut gear = Vec::deserialize(from)?;
+        gear.resize(gear.len().max(3), Worn::Sash { inside: fine() });
+        gear.sort();
+        Ok(gear)
+    }
+    heroes! { struct Outfit { #[serde(deserialize_with = "padded")] gear: Vec<Worn> } }
+    let outcomes = [json!({"level": 0}), json!({})].map(|inside| {
+        let gear = json!([{"is": "Belt", "inside": {}}, {"is": "Belt"}, {"is": "Ring", "inside": inside}]);
+        is_frozen::<Outfit>(gear, |it| it.gear.clear())
+    });
+    assert_eq!(outcomes, [true, false]);
 }
 
 parts! {
