@@ -139,7 +139,7 @@ Measured once each, on a crowded machine:
 - A value with an integer beyond 2^24 in an untagged enum, or as the name of a `Ref`, is [encoded once more](bugs/narrowed-float.md#what-it-cost) at each read and write. It is decoded once more too if it also has that number's rounding, and does not come back as it is stored. To read 160 KB of that kind took 64 ms in a debug build, against 13.
   A large integer that an earlier float variant would round is now `bad_value` when it is written, and `wrong_type` if it is stored already, until the variants change places.
 - In a collection that refuses to be read in part, and whose values change as they are read, [each item may be read twice more](bugs/loss-offset-by-a-gain.md#what-it-cost) for each field that only some variants have. In [two rare shapes](bugs/comparison-runs-away.md#what-is-left) the whole is read for each item, which can be a runaway.
-  Such a collection is [frozen in doubt](bugs/loss-offset-by-a-gain.md#what-is-left) if an item ignores a field that it writes, which can stop changes to a build's own object until it has a new version.
+  Such a collection is [frozen in doubt](bugs/loss-offset-by-a-gain.md#what-is-left) if an item ignores a field that it writes, which can stop changes to a build's own object until it has a new version. To look for items that the game adds takes up to 17 more reads for each such field.
 - An older build refuses a field that was added to a struct which is [made from JSON](bugs/untagged-falls-through.md#attempts-to-break-it).
 - Errors in a node [carry no backtraces](bugs/runaway-holds-backtrace.md), even with `RUST_BACKTRACE=1`. With that, a game that makes an `anyhow` error before it starts its node is refused until `RUST_LIB_BACKTRACE=0` is set too.
 - A game with an allocator of its own [must wrap it](bugs/runaway-holds-allocator.md), or its nodes do not start.

@@ -26,7 +26,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
 | [converted-by-hand](bugs/converted-by-hand.md) | `an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map`, `an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string`, `an_unknown_key_is_kept_though_the_map_that_it_is_in_changes`, `a_map_inside_a_tagged_enum_may_drop_keys_on_purpose` |
-| [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `so_it_is_if_its_item_is_just_what_another_comes_back_as`, `so_it_is_if_its_own_item_is_merged_with_another`, `nor_is_one_in_a_list_whose_item_has_another_converted_value` |
+| [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `so_it_is_if_its_item_is_just_what_another_comes_back_as`, `nor_is_one_in_a_list_whose_item_has_another_converted_value` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
 | [narrowed-float](bugs/narrowed-float.md#what-is-left) | `an_integer_that_the_game_caps_is_read_beside_a_new_float_of_just_its_rounding` |
 | [comparison-runs-away](bugs/comparison-runs-away.md) | `a_widened_float_in_a_tagged_enum_takes_no_careful_pass`, `a_set_that_is_counted_first_is_not_read_again_for_each_item_though_one_gains_a_field` |
@@ -255,6 +255,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `check_recording`, `Record::copies` | The check of recordings goes by the node that each copy of a task was sent to, not by the connection that its session had dialled last (seed 200428705756). | **The old judge was wrong, and the new one is as strict.** After a move was given up, a task went to the old node, in a hole that was reported, and the judge looked for a hole at the spare's node. It could also have excused a task by a hole at a node that was never sent it. The task must still be overtaken and counted as missing. A second reader, who did not write it, agrees: every send notes its time and its connection's node in one place, only the choice of node has changed, and the seed passes. |
 | `4990f57f` | The simulated disk ends a dormant replica's writes before the next one starts (`Volume::vacate`). | **The simulator was wrong, and is as strict now.** `Store::recover` waits for those writes too. Both assertions are unchanged, and it runs only when a dormant replica gets its seat again, so a crash before that can still lose the writes. A checkpoint that was under way stays half merged, which is harsher than the real store. The six seeds fail without it and pass with it. |
 | `a92a6749` | Three tests in `exactness.rs` are no longer expected to fail. | **Stricter.** Their cases and assertions are the same. The runaway that is left has a new expected failure. |
+| `so_it_is_if_its_own_item_is_merged_with_another` | It is no longer expected to fail. | **Stricter.** Only that mark was removed. It has had no second reader. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. It counts those keys over the whole world, and draws no `Christen` for such seeds.

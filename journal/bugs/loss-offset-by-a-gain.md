@@ -1,6 +1,6 @@
 # `loss-offset-by-a-gain`: a write dropped an unknown field, if a field of that name was filled in nearby
 
-**Narrowed.** [Two rare shapes](#what-is-left) still lose the field.
+**Narrowed.** [A rare shape](#what-is-left) still loses the field.
 
 ## How it showed
 
@@ -19,10 +19,11 @@ If it cannot read a group alone, it is given the whole with nonsense under one o
 
 One struct that minds could hide another that does not. So each is also given alone, with and without the nonsense. That read fails, but only after the item has been read, so the type's complaints show which items are read alike.
 Each such class then gets the nonsense in the whole. A name that any struct ignores is taken for lost.
-The same goes for a collection that comes back with more or fewer items when it is read in part, or has items even when it is given none. There, only the names that some struct of the same tag is written without are tried.
+The same goes for a collection that comes back with more or fewer items when it is read in part, or has items even when it is given none. There, only the names that some struct of the same tag is written without are tried, unless the struct itself may be skipped.
 
 Only a *blend* clears such a name (`schema/blend.rs`). The items that are stored without it make way for those that the type has written without it, and the type must make the same of that as of what is stored.
 Those items have nothing more to gain, so every name that comes back is one that was stored, unless the type adds items of its own. That holds however a variant treats its field. The blend is tried in the stored order and in the written one.
+To find an added item, those that have come back with the name, and are not stored just so, are left out: all at once, and if the collection merges or refuses that, one by one. None may come back. If more than 16 would have to be tried one by one, the doubt stays.
 There is none if the collection has gained the name, has changed its length, is a tuple in another variant, or is in an item of a list whose other parts differ from what came back in its place. Then the doubt stays, and the field is frozen.
 
 ## What it cost
@@ -31,6 +32,8 @@ Six more walks over such a part, only when it differs from what the type writes.
 
 One more small read for each group. A collection that cannot be read in part is read twice more for each field that only some variants have. If that does not clear it, it takes two small reads for each item. To change 500 such items took 25 to 34 ms in a debug build, against 11 to 14, before there were blends.
 If the game's own visitor then counts the items before it reads any, or two such collections share a tuple, the whole is read for each item. With hundreds of them that may be [a runaway](comparison-runs-away.md).
+
+To look for added items takes up to 17 more reads for each name that a blend would clear.
 
 Some collections are now [frozen that have lost nothing](#what-is-left), and could be changed before. No encoding changed.
 
@@ -126,7 +129,14 @@ The blend as first built lost a level twice, where items are read by their place
 - Such a list with a `skip_deserializing` field was frozen by an alias beside it, and had not been before: `a_padded_list_with_a_field_that_is_only_written_is_not_frozen_by_an_alias_beside_it`. It still is if the variant's own tag is read through an alias too.
 - A belt that the game adds as it reads stood in for a ring's lost level, before the blend and with it. A collection that has changed its length now has no blend: `an_unknown_field_is_kept_though_the_game_adds_an_item_that_has_one_of_its_name`.
 
-Nobody else has tried to break these three changes.
+**A tenth attempt, by somebody else, was aimed at those three changes,** and at a loss that the blend had caused.
+
+- The first of them lost a level in a padded list, if the ring's struct is skipped when it is written. No written struct then lacks the name. Now every name of such a struct is tried:
+  `an_unknown_field_is_kept_in_a_padded_list_though_its_struct_is_not_written_again` failed before. By reading, the kept verdicts depend on no group, and the check of lengths only refuses more.
+- That check missed an added belt if two rings merged. Where the set also refused to be read in part, and no stored item read a level, that case had been frozen before the blend.
+  Added items are now looked for: `so_it_is_if_its_own_item_is_merged_with_another` failed before. `so_it_is_if_no_item_reads_a_level_or_the_added_one_is_a_twin` has the case that had been frozen.
+
+Nobody else has tried to break these two changes. From reading, and not staged: a set that pads itself with items without the name, *and* adds a twin of a converted item that has it, could pass the read that leaves all out at once.
 
 ## What is left
 
@@ -139,8 +149,5 @@ And each `HashSet` of variants was compared name by name, which has [run away](c
 The reader cannot pick out the lists to doubt: it is not told that one is read by its places, if that happens inside a tagged enum or in the game's own visitor.
 Write the list as a tuple too, or give the object a new version.
 
-**Another loss.** The game's own function adds an item with a level as it reads a set, and the item that loses its level is merged with another. The length and the count of levels are then as stored, and the blend clears it: `so_it_is_if_its_own_item_is_merged_with_another`.
-The cases of that test lost it before too. **But one case was frozen before the blend, and now loses it:** a set of that kind which also refuses to be read in part, and in which no stored item reads a level. The cure was kept, since the losses that it ended need fewer of these conditions. To find the added item in such a set would take a read of the whole without each item in turn. That was not built.
-
-**A false refusal.** It takes a collection that cannot be read in part, or pads itself or has a default when it is, a converted value, and an item that ignores its field: one that is written but not read, or that swallows errors and holds its default. If there is [no blend](#fix), the collection is frozen. Nothing is lost, and a new version frees it.
+**A false refusal.** It takes a collection that cannot be read in part, or pads itself or has a default when it is, a converted value, and an item that ignores its field: one that is written but not read, or that swallows errors and holds its default. If there is [no blend](#fix), or it is a set in which more than 16 items with that field change as they are read, the collection is frozen. Nothing is lost, and a new version frees it.
 That can be a build's own object: `nor_is_one_in_a_list_whose_item_has_another_converted_value`. **Its case could be changed before the blend.** The cure was kept, since a lost field is worse, and the same set outside a list is no longer frozen.
