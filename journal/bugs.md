@@ -27,7 +27,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
 | [converted-by-hand](bugs/converted-by-hand.md) | `an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map`, `an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string`, `an_unknown_key_is_kept_though_the_map_that_it_is_in_changes`, `a_map_inside_a_tagged_enum_may_drop_keys_on_purpose` |
-| [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `so_it_is_if_its_item_is_just_what_another_comes_back_as`, `so_it_is_if_its_own_item_is_merged_with_another`, `nor_is_one_in_a_list_whose_item_has_another_converted_value` |
+| [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `so_it_is_if_its_item_is_just_what_another_comes_back_as`, `nor_is_one_in_a_list_whose_item_has_another_converted_value` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
 | [narrowed-float](bugs/narrowed-float.md#what-is-left) | `an_integer_that_the_game_caps_is_read_beside_a_new_float_of_just_its_rounding` |
 | [comparison-runs-away](bugs/comparison-runs-away.md) | `a_widened_float_in_a_tagged_enum_takes_no_careful_pass`, `a_set_that_is_counted_first_is_not_read_again_for_each_item_though_one_gains_a_field` |
@@ -270,6 +270,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `check_recording`, `note_going_back` | A forgotten stretch has no excuse if a chunk that was first sent in it was fetched. | **Stricter,** by its author. The first 400 seeds that may resume a process pass. Of the 294 that did, 124 have lost the excuse. |
 | `85080bfa`, `1375a29f`, `68fedf81` | `membership.rs`'s `wish` names no holders. Four scenarios are no longer expected to fail. The model's counts of states for holders and eras have changed. | **As strict.** The helper listed every node, so those tests never met the check, which has moved to the steward. The scenarios' bodies are the same. No model's size or property was cut: a leader may go by more maps, and fewer nodes are listed. The model has no answer that is kept or late. |
 | `27017343`, `68fedf81` | Four pinned counts of the restart model have changed: three in `holders.rs`, and one in `vigil.rs`. | **Stricter.** No size or opening changed, and two properties were added. With `stand-once-listed`, the planner's new doubt and those properties taken out, all four old counts come back exactly. The runtime has both rules. |
+| `so_it_is_if_its_own_item_is_merged_with_another` | It is no longer expected to fail. | **Stricter.** Only that mark was removed. It has had no second reader. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. That is [an open bug](bugs/drain-is-outrun.md) too.
