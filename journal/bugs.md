@@ -27,7 +27,7 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
 | [converted-by-hand](bugs/converted-by-hand.md) | `an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map`, `an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string`, `an_unknown_key_is_kept_though_the_map_that_it_is_in_changes`, `a_map_inside_a_tagged_enum_may_drop_keys_on_purpose` |
-| [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `so_it_is_if_its_item_is_just_what_another_comes_back_as`, `nor_is_one_in_a_list_whose_item_has_another_converted_value` |
+| [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `so_it_is_if_its_item_is_just_what_another_comes_back_as`, `so_it_is_if_the_set_that_adds_a_twin_also_pads_itself`, `nor_is_one_in_a_list_whose_item_has_another_converted_value` |
 | [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
 | [narrowed-float](bugs/narrowed-float.md#what-is-left) | `an_integer_that_the_game_caps_is_read_beside_a_new_float_of_just_its_rounding` |
 | [comparison-runs-away](bugs/comparison-runs-away.md) | `a_widened_float_in_a_tagged_enum_takes_no_careful_pass`, `a_set_that_is_counted_first_is_not_read_again_for_each_item_though_one_gains_a_field` |
@@ -262,15 +262,15 @@ write the change checks it. These verdicts come from reading the changes to test
 | `bafe0ca1` | `after_a_recovery_without_it_it_takes_a_seat_and_its_data_is_preserved` replaces a test that demanded a stall. | **The old test pinned the bug, and the new one is as strict.** The same log must survive a reboot, and the seat must be filled. No test now empties the folder of a replica that is kept in doubt and blocks a seat, which is still the cure after two recoveries. |
 | `bafe0ca1` | A snapshot trap also springs on a copy, and `ReplicasPreserved` is no bait. | **As strict.** The list of baits, and so each draw, is as before, and no check changed. But a trap usually springs at the snapshot's first piece, so it will seldom strike at a copy. |
 | `independent`, `pulse` | What the periodic timer was due is worked out from the machine's clock as the count is read, not from `now_ms()` (seed 96182). The judge is unchanged. | **The old check was wrong:** `now_ms()` may be older than what a task reads. **The new one is as strict,** by its author: it is the same clock, read in the same attempt, and so earlier than the reply's arrival. Of 480 readings around cuts, the two times gave another count in 7. Six of those failed the old rule, and none the new. A build that counts one run twice was caught (seed 98521). **A second reader agrees,** from reading `2655073e`: the promise is about a node's clock, and that is read straight after the count, so no earlier time could rightly be used. |
-| `losses.with_outages` | In `churn`, a timer that `stuck` lists while a cell has no leader may ring after the audit's first reading (seed 94017). | **The old check was wrong,** since a timer that has waited for a lost cell may pause. **The new one excuses that pause and nothing else,** by its author. The first reading is as early as before. Unlike in `031c06a9`, the check must itself have seen a cell without a leader, the time counts from the last moment at which it did, and each timer gets only the pause that its own wait can have earned. Four runs of the new stage `long_outage` had 90 timers that the old rule would have called lost, and all were listed and rang once, in time. Plants of a lost ring, a double one and late ones are caught. **A second reader finds the old check wrong too:** the guarantees set no time, [handlers.md](../docs/handlers.md#timers-that-cannot-run) allows pauses of 30 s, and it allowed 5. The new one still demands one ring, not early, and for any other timer within 5 s. **But `06aa7151` was gentler than the promise:** it counted every timer's pause from the fault's last outage, even a brief one long after its own. Now a later outage counts only if it began before that timer had to ring, or lists it again. `long_outage` passes so, with 14 late timers (seed 99601). That tightening has had no reader of its own. |
+| `losses.with_outages` | In `churn`, a timer that `stuck` lists while a cell has no leader may ring after the audit's first reading (seed 94017). | **The old check was wrong,** since a timer that has waited for a lost cell may pause. **The new one excuses that pause and nothing else,** by its author. The first reading is as early as before. Unlike in `031c06a9`, the check must itself have seen a cell without a leader, the time counts from the last moment at which it did, and each timer gets only the pause that its own wait can have earned. Four runs of the new stage `long_outage` had 90 timers that the old rule would have called lost, and all were listed and rang once, in time. Plants of a lost ring, a double one and late ones are caught. **A second reader finds the old check wrong too:** the guarantees set no time, [handlers.md](../docs/handlers.md#timers-that-cannot-run) allows pauses of 30 s, and it allowed 5. The new one still demands one ring, not early, and for any other timer within 5 s. **But `06aa7151` was gentler than the promise:** it counted every timer's pause from the fault's last outage, even a brief one long after its own. Now a later outage counts only if it began before that timer had to ring, or lists it again. `long_outage` passes so, with 14 late timers (seed 99601). **A third reader finds `26619763` stricter,** from reading: no pause can end later than it did before, and the outage that listed a timer always counts. |
 | `forked_logs`, `losses.recover_if_asked` | The second writer has 60 s again, but for the form with 25 times the writes. `recover` is run only if every cell that asks has a replica on the emptied node. | **Stricter,** by their author. Their eight stages pass, and so do two runs of `blackout` on five nodes that were made to wipe etcd beside an empty disk. **A second reader agrees,** from reading `d9ed1e91`: 60 s is the stage's first limit, and the new condition can only withhold `recover`, which fails the run. |
 | `1a746572`, `stages/dismissals.py` | Three new lines of `stages.txt`. `temper_all` takes a count. | **No test is replaced,** a second reader finds, from reading: the count's default is the old one. The stages look for words that the runtime logs, and fail if a replica is neither erased nor kept. That two thirds of the space come back is a limit from measurement, not an earlier promise. |
-| `outrunning.rs`, `reshape_under_load` | Only the keys that a retiring cell gains excuse a slow drain, not the whole world's. `Christen`'s tokens count, and seeds from 20,000,000,000 draw it under a drain too. | **Stricter,** by its author. Older seeds keep their workload. The first 300 pass, and so do 472 that were given a slow mover and `Christen` as half of their tasks. No run reached the excuse, and seed 9000002973 no longer does, so the new count itself has not been exercised. |
-| `may_hide_a_move` | A voter that is off the roll and its blank heir are no reason to wait, unless another has rebooted or a voter is lacking. | **Stricter,** by its author. The first 500 seeds with rollbacks pass, 24 of them with an operator, and so do those in `failed-seeds.txt`. |
-| `check_recording`, `note_going_back` | A forgotten stretch has no excuse if a chunk that was first sent in it was fetched. | **Stricter,** by its author. The first 400 seeds that may resume a process pass. Of the 294 that did, 124 have lost the excuse. |
+| `outrunning.rs`, `reshape_under_load` | Only the keys that a retiring cell gains excuse a slow drain, not the whole world's. `Christen`'s tokens count, and seeds from 20,000,000,000 draw it under a drain too. | **Stricter,** by its author. Older seeds keep their workload. The first 300 pass, and so do 472 that were given a slow mover and `Christen` as half of their tasks. No run reached the excuse, and seed 9000002973 no longer does, so the new count itself has not been exercised. **A second reader agrees,** from reading `81c3d41d`: a cell's new keys are among the world's, with no retiring cell there are none, and tokens count only in the new seeds. For ids and tokens a cell's share is an estimate. |
+| `may_hide_a_move` | A voter that is off the roll and its blank heir are no reason to wait, unless another has rebooted or a voter is lacking. | **Stricter,** by its author. The first 500 seeds with rollbacks pass, 24 of them with an operator, and so do those in `failed-seeds.txt`. **A second reader agrees,** from reading `81c3d41d`: each of the two new conditions implies the old one. |
+| `check_recording`, `note_going_back` | A forgotten stretch has no excuse if a chunk that was first sent in it was fetched. | **Stricter,** by its author. The first 400 seeds that may resume a process pass. Of the 294 that did, 124 have lost the excuse. **A second reader agrees,** from reading `81c3d41d`: the new condition can only take the excuse away, and a chunk that may have been sent before the stretch does not count. |
 | `85080bfa`, `1375a29f`, `68fedf81` | `membership.rs`'s `wish` names no holders. Four scenarios are no longer expected to fail. The model's counts of states for holders and eras have changed. | **As strict.** The helper listed every node, so those tests never met the check, which has moved to the steward. The scenarios' bodies are the same. No model's size or property was cut: a leader may go by more maps, and fewer nodes are listed. The model has no answer that is kept or late. |
 | `27017343`, `68fedf81` | Four pinned counts of the restart model have changed: three in `holders.rs`, and one in `vigil.rs`. | **Stricter.** No size or opening changed, and two properties were added. With `stand-once-listed`, the planner's new doubt and those properties taken out, all four old counts come back exactly. The runtime has both rules. |
-| `so_it_is_if_its_own_item_is_merged_with_another` | It is no longer expected to fail. | **Stricter.** Only that mark was removed. It has had no second reader. |
+| `so_it_is_if_its_own_item_is_merged_with_another` | It is no longer expected to fail. | **Stricter.** Only that mark was removed. **A second reader agrees,** and saw it fail without `e187a803`. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. That is [an open bug](bugs/drain-is-outrun.md) too.

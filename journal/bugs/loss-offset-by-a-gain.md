@@ -1,6 +1,6 @@
 # `loss-offset-by-a-gain`: a write dropped an unknown field, if a field of that name was filled in nearby
 
-**Narrowed.** [A rare shape](#what-is-left) still loses the field.
+**Narrowed.** [Two rare shapes](#what-is-left) still lose the field.
 
 ## How it showed
 
@@ -136,7 +136,10 @@ The blend as first built lost a level twice, where items are read by their place
 - That check missed an added belt if two rings merged. Where the set also refused to be read in part, and no stored item read a level, that case had been frozen before the blend.
   Added items are now looked for: `so_it_is_if_its_own_item_is_merged_with_another` failed before. `so_it_is_if_no_item_reads_a_level_or_the_added_one_is_a_twin` has the case that had been frozen.
 
-Nobody else has tried to break these two changes. From reading, and not staged: a set that pads itself with items without the name, *and* adds a twin of a converted item that has it, could pass the read that leaves all out at once.
+**An eleventh attempt, by somebody else, was aimed at those two changes (`e187a803`),** and found no new bug. Their three tests fail without them.
+1,200 random objects were read and changed in each of nine ordinary shapes: lists, sets and maps of derived variants, tagged, untagged or flattened, with aliases and with defaulted, skipped and unread fields.
+None was misread or lost a level, and none that the build had written itself was refused. In eight shapes the refusals and the most decodings were as at `8199f8dd`. In a `HashSet` of untagged variants both vary with its order: 188 refusals against 189, and up to 121 decodings for each item against 72, or 180 against 180 with other objects.
+It also staged [a second loss](#what-is-left), which had been suspected. That is there at `8199f8dd` too.
 
 ## What is left
 
@@ -148,6 +151,14 @@ That is just what a set in another order looks like, so the first glance passes 
 And each `HashSet` of variants was compared name by name, which has [run away](comparison-runs-away.md) before: `small_hash_sets_of_different_variants_take_no_careful_pass` failed. So it was left out.
 The reader cannot pick out the lists to doubt: it is not told that one is read by its places, if that happens inside a tagged enum or in the game's own visitor.
 Write the list as a tuple too, or give the object a new version.
+
+**A second loss.** The game's own function adds a twin of a converted item that has a level, and pads its set with items that have none. A ring loses its level and merges with another, so the twin stands in for it.
+The read that leaves all suspects out leaves out the twin's source too, and the padding hides that the set has shrunk: `so_it_is_if_the_set_that_adds_a_twin_also_pads_itself`. Give the object a new version.
+Three cures were built. Each kept that level, and each made padded lists without any twin [run away](comparison-runs-away.md) again, so all were left out. A list of 100 is allowed 30 decodings for each item by `a_padded_list_is_not_read_again_for_each_set_of_optional_fields`.
+
+- To drop that read, and always leave the suspects out one by one, took 150 in that test.
+- To leave them out by halves as well, so that any two are parted once, took 69.
+- To trust that read only if repeated items come back as often passed that test. But a padded list that merges its items took 102, against 22. And the level was still lost in a list that is padded with copies of the merged ring.
 
 **A false refusal.** It takes a collection that cannot be read in part, or pads itself or has a default when it is, a converted value, and an item that ignores its field: one that is written but not read, or that swallows errors and holds its default. If there is [no blend](#fix), or it is a set in which more than 16 items with that field change as they are read, the collection is frozen. Nothing is lost, and a new version frees it.
 That can be a build's own object: `nor_is_one_in_a_list_whose_item_has_another_converted_value`. **Its case could be changed before the blend.** The cure was kept, since a lost field is worse, and the same set outside a list is no longer frozen.

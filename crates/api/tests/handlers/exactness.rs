@@ -652,6 +652,28 @@ fn so_it_is_if_no_item_reads_a_level_or_the_added_one_is_a_twin() {
     assert_eq!(outcomes, [[true; 2]; 4]);
 }
 
+/// A known bug: `journal/bugs/loss-offset-by-a-gain.md`.
+#[test]
+#[should_panic(expected = "padding hides that the game has added a twin")]
+fn so_it_is_if_the_set_that_adds_a_twin_also_pads_itself() {
+    fn padded<'de, D: serde::Deserializer<'de>>(from: D) -> Result<BTreeSet<Gear>, D::Error> {
+        let mut gear = BTreeSet::deserialize(from)?;
+        if gear.iter().any(|it| matches!(it, Gear::Belt { id: Id(1), .. })) {
+            gear.insert(Gear::Belt { is: Belt::Sash, id: Id(1000), level: 0 });
+        }
+        gear.extend((gear.len()..3).map(|id| Gear::Ring { is: Ring::Band, id: Id(id as u16) }));
+        Ok(gear)
+    }
+    heroes! { struct Outfit { #[serde(deserialize_with = "padded")] gear: BTreeSet<Gear> } }
+    let gear = json!([
+        {"is": "Belt", "id": 1, "level": 1},
+        {"is": "Ring", "id": 2000, "level": 9},
+        {"is": "Ring", "id": 3000},
+    ]);
+    let is_kept = is_frozen::<Outfit>(gear, |it| it.gear.extend([spare()]));
+    assert!(is_kept, "padding hides that the game has added a twin");
+}
+
 #[test]
 fn an_unknown_field_is_kept_in_a_padded_list_though_its_struct_is_not_written_again() {
     parts! {
