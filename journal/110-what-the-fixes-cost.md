@@ -47,7 +47,7 @@ And again for c1445e6.
 
 So a task cost 14% more CPU, and the slowest 1% took about a quarter longer, by the medians. Every run passed its check and its audit.
 
-And last for 2fa1639, which has all the fixes.
+And for 2fa1639.
 
 | | fc20509 | 2fa1639 |
 |---|---|---|
@@ -58,7 +58,20 @@ And last for 2fa1639, which has all the fixes.
 | log for each task, bytes | 1,883, 1,876, 1,864 | 1,879, 1,868, 1,863 |
 | within the tick | 3 of 3 | 3 of 3 |
 
-**So in the end a task costs 17% more CPU,** and the slowest 1% take 24 ms against 15, by the medians. Every run passed its check and its audit.
+So a task cost 17% more CPU, and the slowest 1% took 24 ms against 15, by the medians. Every run passed its check and its audit.
+
+And last for 7baf042, which has all the fixes.
+
+| | fc20509 | 7baf042 |
+|---|---|---|
+| tasks a second, of 50,000 offered | all | all |
+| CPU for each task, µs | 193, 198, 189 | 222, 219, 218 |
+| median, ms | 6.2, 6.2, 6.1 | 7.0, 6.8, 6.7 |
+| slowest 1%, ms | 14.4, 14.4, 14.0 | 19.7, 20.7, 19.4 |
+| log for each task, bytes | 1,866, 1,899, 1,887 | 1,892, 1,862, 1,872 |
+| within the tick | 3 of 3 | 3 of 3 |
+
+**So in the end a task costs 13% more CPU,** and the slowest 1% take 20 ms against 14, by the medians. Every run passed its check and its audit. No speed work was done after 2fa1639, so take the difference from it for noise.
 
 Measured once each, on a crowded machine:
 

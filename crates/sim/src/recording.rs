@@ -82,10 +82,10 @@ impl Recording {
 }
 
 impl World {
-    /// Tells the recording's check that this node is about to forget what it has admitted since then.
-    pub fn note_going_back(&mut self, node: NodeId, since: Micros) {
-        // The node may have run for a moment after `since`.
-        let was_fetched = self.recording.fetched_from.get(&node).is_some_and(|&from| from > since + MS);
+    /// Tells the recording's check that this node is about to forget what was sent to it `since` then.
+    /// Its snapshot is from a moment later, and knows of the chunks that were fetched until then.
+    pub fn note_going_back(&mut self, node: NodeId, since: Micros, snapshot_at: Micros) {
+        let was_fetched = self.recording.fetched_from.get(&node).is_some_and(|&from| from > snapshot_at);
         self.cluster.env.coverage.add([("sim_forgotten_chunks_fetched", u64::from(was_fetched))]);
         self.recording.forgotten = (!was_fetched).then_some((node, since..self.now()));
     }

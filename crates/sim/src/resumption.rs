@@ -51,6 +51,7 @@ impl World {
             world.run_for(before);
             world.freeze(id, 0);
         }
+        let snapshot_at = self.now();
         self.cluster.apply(Fault::Resume(id));
         self.run_for(dice.scale(5 * MS..=storm / 4));
         self.freeze(id, dice.pick(&[5 * MS, 50 * MS, SECOND]));
@@ -58,7 +59,7 @@ impl World {
             return self.cluster.apply(Fault::Resume(id));
         }
         self.cluster.env.coverage.count("sim_processes_resumed");
-        self.note_going_back(id, since - MS);
+        self.note_going_back(id, since - MS, snapshot_at);
         self.cluster.go_back_with_process(id, &mut twin.cluster);
 
         // Its links to the others may take longer to come back than its players.

@@ -165,7 +165,7 @@ fn a_leader_that_has_gone_back_advances_no_old_value() {
     stage.commit(owner, &[], &[&x]);
     stage.run_for(20 * MS);
     // The recording may lack that write: see journal/bugs/resumed-recording.md.
-    stage.note_going_back(leader, since);
+    stage.note_going_back(leader, since, since + MS);
     go_back(&mut stage, &mut twin, leader);
     // For a moment, it is not told that it has gone back.
     let cut =
