@@ -271,7 +271,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `85080bfa`, `1375a29f`, `68fedf81` | `membership.rs`'s `wish` names no holders. Four scenarios are no longer expected to fail. The model's counts of states for holders and eras have changed. | **As strict.** The helper listed every node, so those tests never met the check, which has moved to the steward. The scenarios' bodies are the same. No model's size or property was cut: a leader may go by more maps, and fewer nodes are listed. The model has no answer that is kept or late. |
 | `27017343`, `68fedf81` | Four pinned counts of the restart model have changed: three in `holders.rs`, and one in `vigil.rs`. | **Stricter.** No size or opening changed, and two properties were added. With `stand-once-listed`, the planner's new doubt and those properties taken out, all four old counts come back exactly. The runtime has both rules. |
 | `so_it_is_if_its_own_item_is_merged_with_another` | It is no longer expected to fail. | **Stricter.** Only that mark was removed. **A second reader agrees,** and saw it fail without `e187a803`. |
-| `note_going_back` | A chunk counts as forgotten if it was fetched after the snapshot was taken, not after the time for which that was planned (seed 790098460070). | **The old check was wrong:** the snapshot came 1.4 ms late, and had the one chunk that was fetched. The node then forgot 92 ms, which is [an open bug](bugs/resumed-recording.md). |
+| `note_going_back` | A chunk counts as forgotten if it was fetched after the snapshot was taken, not after the time for which that was planned (seed 790098460070). | **The old check was wrong:** the snapshot came 1.4 ms late, and had the one chunk that was fetched. The node then forgot 92 ms, which is [an open bug](bugs/resumed-recording.md). **A second reader agrees that it was wrong, and finds the new one as strict:** it differs only for chunks fetched before the snapshot, which the node cannot forget, and it excuses less than `8199f8dd` did. In 200 seeds from 790000000000, both pass and both withhold the excuse in 60 of 147 resumptions. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. That is [an open bug](bugs/drain-is-outrun.md) too.
