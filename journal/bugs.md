@@ -268,7 +268,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `outrunning.rs`, `reshape_under_load` | Only the keys that a retiring cell gains excuse a slow drain, not the whole world's. `Christen`'s tokens count, and seeds from 20,000,000,000 draw it under a drain too. | **Stricter,** by its author. Older seeds keep their workload. The first 300 pass, and so do 472 that were given a slow mover and `Christen` as half of their tasks. No run reached the excuse, and seed 9000002973 no longer does, so the new count itself has not been exercised. **A second reader agrees,** from reading `81c3d41d`: a cell's new keys are among the world's, with no retiring cell there are none, and tokens count only in the new seeds. For ids and tokens a cell's share is an estimate. |
 | `may_hide_a_move` | A voter that is off the roll and its blank heir are no reason to wait, unless another has rebooted or a voter is lacking. | **Stricter,** by its author. The first 500 seeds with rollbacks pass, 24 of them with an operator, and so do those in `failed-seeds.txt`. **A second reader agrees,** from reading `81c3d41d`: each of the two new conditions implies the old one. |
 | `check_recording`, `note_going_back` | A forgotten stretch has no excuse if a chunk that was first sent in it was fetched. | **Stricter,** by its author. The first 400 seeds that may resume a process pass. Of the 294 that did, 124 have lost the excuse. **A second reader agrees,** from reading `81c3d41d`: the new condition can only take the excuse away, and a chunk that may have been sent before the stretch does not count. |
-| `85080bfa`, `1375a29f`, `68fedf81` | `membership.rs`'s `wish` names no holders. Four scenarios are no longer expected to fail. The model's counts of states for holders and eras have changed. | **As strict.** The helper listed every node, so those tests never met the check, which has moved to the steward. The scenarios' bodies are the same. No model's size or property was cut: a leader may go by more maps, and fewer nodes are listed. The model has no answer that is kept or late. |
+| `85080bfa`, `1375a29f`, `68fedf81` | `membership.rs`'s `wish` names no holders. Four scenarios are no longer expected to fail. The model's counts of states for holders and eras have changed. | **As strict.** That function listed every node, so those tests never met the check, which has moved to the steward. The scenarios' bodies are the same. No model's size or property was cut: a leader may go by more maps, and fewer nodes are listed. The model has no answer that is kept or late. |
 | `27017343`, `68fedf81` | Four pinned counts of the restart model have changed: three in `holders.rs`, and one in `vigil.rs`. | **Stricter.** No size or opening changed, and two properties were added. With `stand-once-listed`, the planner's new doubt and those properties taken out, all four old counts come back exactly. The runtime has both rules. |
 | `so_it_is_if_its_own_item_is_merged_with_another` | It is no longer expected to fail. | **Stricter.** Only that mark was removed. **A second reader agrees,** and saw it fail without `e187a803`. |
 | `note_going_back` | A chunk counts as forgotten if it was fetched after the snapshot was taken, not after the time for which that was planned (seed 790098460070). | **The old check was wrong:** the snapshot came 1.4 ms late, and had the one chunk that was fetched. The node then forgot 92 ms, which is [an open bug](bugs/resumed-recording.md). **A second reader agrees that it was wrong, and finds the new one as strict:** it differs only for chunks fetched before the snapshot, which the node cannot forget, and it excuses less than `8199f8dd` did. In 200 seeds from 790000000000, both pass and both withhold the excuse in 60 of 147 resumptions. |

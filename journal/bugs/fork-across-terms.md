@@ -30,6 +30,7 @@ So this is a branch that was all in flight at once, whose replica then lost its 
 No cure is complete. A follower takes an entry, acknowledges it, and is cut off. In one run the leader commits, answers, and goes back. In another the acknowledgement is lost, and nothing goes back.
 The follower has seen the same in both, and the others can have too. In the second Raft must replace the entry, as after any failover, so it does in the first.
 To write each commit down before it is answered would close this for a leader only, and add a sync to every task. That was not built.
+Nor was a narrowing: a leader could log an empty entry after its last commit, so that the disks of an idle cell learn of that. It would keep more last copies, but prevent no loss.
 
 `recover` cannot tell either. With a survivor of each branch it goes on from the later term.
 
