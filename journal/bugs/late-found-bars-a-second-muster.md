@@ -24,4 +24,12 @@ Such a replica may need one more hello, and one more copy of the word. If it has
 
 ## Attempts to break it
 
-Only by its author, with the random tests of found-comes-late.
+None did. Its author ran the random tests of found-comes-late. Somebody else then held back `Found` in the simulator, with three and five replicas, various stand-ins and best logs,
+and in musters after `recover`, which name an [anchor](empty-disks-while-regrowing.md). Other packets of the muster were held or lost at random. That test was not kept.
+
+- **Lost commits.** 1,588 runs added restarts, reboots, cuts, losses of etcd, and one old or empty disk. 1,561 went on, and passed the check of their history. The other 27 were after `recover`, and refused to start because of empty disks.
+- **Stalls.** In 1,413 runs the dead stayed dead, and each was also made on 8199f8dd, from before found-comes-late was fixed. None stalled only now. 551 stalled only then, and 168 in both.
+  Of those, 133 had lost a node just after the muster of a recovered cell, and 35 had a restart or a loss of etcd besides.
+- **Without this fix,** 18 of 300 such runs stalled that go on both with it and on 8199f8dd. Three went on that stall in both of those.
+
+Nothing was aimed at listings, or at votes that a muster keeps for a blank node, though the runs after `recover` had blank nodes.
