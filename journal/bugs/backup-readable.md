@@ -18,7 +18,7 @@ Nothing. Whoever copies backups away as another user must now be given access.
 
 ## Tests
 
-`a_backup_into_a_folder_that_others_can_read_is_private_all_the_same`, in `crates/e2e/tests/cluster/backups.rs`, which fails on fc20509. The review's own test was run again, and passes.
+`a_backup_into_a_folder_that_others_can_read_is_private_all_the_same`, in `testing/cluster/tests/cluster/backups.rs`, which fails on fc20509. The review's own test was run again, and passes.
 
 ## Attempts to break it
 

@@ -109,4 +109,4 @@ never helped a leader to stay. That was before the two rules above; 20 of each r
 until the old voter has been removed, and then Raft itself keeps it out. The two machines never run at the same time in the simulator.
 
 **The wait for a voucher kept no learner from its vote.** Somebody who did not write it made 1,300 runs in the simulator, with 1 to 5 replicas: a death, a reboot, an empty disk, a drain or a `recover`, while the newcomer or every node
-lost etcd about once a second. All seats came to vote while that went on. The named tests of `crates/chaos` then passed on real processes, but for the two of three minutes, which were not run.
+lost etcd about once a second. All seats came to vote while that went on. The named tests of `testing/chaos` then passed on real processes, but for the two of three minutes, which were not run.

@@ -95,7 +95,7 @@ Up to ten were merged only after the drop, and then stayed. So a replica's keys 
 
 ## With all fixes
 
-Three real nodes ran a release build of b2f7ee92, with `--memory 1GiB`, six cells and their files on one disk. There were no faults. Twenty-four players called `temper`, in `games/independent`, through all nodes,
+Three real nodes ran a release build of b2f7ee92, with `--memory 1GiB`, six cells and their files on one disk. There were no faults. Twenty-four players called `temper`, in `testing/black-box/game`, through all nodes,
 on all objects in a new random order each round. It checks an object's bytes and its round before it writes. The machine's load average was 50 to 160. Folders and memory were looked at about once a second, and the figures are those of the worst node.
 
 | | 50,000 objects of 50,000 bytes | ten million of 100 bytes |

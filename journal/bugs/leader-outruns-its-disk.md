@@ -22,7 +22,7 @@ Load that a node used to absorb in memory now gets `busy`. While one leader's di
 
 ## Tests
 
-The four scenarios in `crates/sim/tests/scenarios/disks.rs` hang the leader's checkpoints or its log. All failed without the fix: about 240 entries were logged where 100 are allowed, and all 500 timers ran.
+The four scenarios in `testing/sim/tests/scenarios/disks.rs` hang the leader's checkpoints or its log. All failed without the fix: about 240 entries were logged where 100 are allowed, and all 500 timers ran.
 The one about loans also fails if only that rule is taken out.
 
 The first case was run again. The node stayed under 385 MiB through all 4,000 tasks, and said `busy` 1,799 times. Tidefall's seeding of 680,000 accounts was run again on 06d371e, in a debug build with the files in memory.

@@ -36,7 +36,7 @@ A first idea kept the three exceptions and narrowed each. It left the paused nod
 
 ## Tests
 
-In `crates/e2e/tests/cluster/readiness.rs`, each of which fails on fc20509:
+In `testing/cluster/tests/cluster/readiness.rs`, each of which fails on fc20509:
 
 - `a_node_with_a_new_disk_is_not_ready_while_its_old_votes_are_being_replaced`
 - `a_node_that_was_paused_through_a_muster_is_not_ready_before_it_has_caught_up`

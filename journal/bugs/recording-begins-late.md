@@ -23,7 +23,7 @@ If the search takes its whole 2 s, the other nodes have only 1 s left to answer 
 
 `make promises ONLY=absent_recording` runs the stage and its control.
 
-`a_recording_begins_without_a_paused_node_after_three_seconds`, in `crates/e2e/tests/cluster/recording.rs`, was an expected failure until the fix.
+`a_recording_begins_without_a_paused_node_after_three_seconds`, in `testing/cluster/tests/cluster/recording.rs`, was an expected failure until the fix.
 
 ## Attempts to break it
 

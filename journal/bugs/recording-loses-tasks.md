@@ -32,7 +32,7 @@ same release, as before.
 
 ## Tests
 
-One for each, in `crates/e2e/tests/cluster/recording.rs`. All four fail with fc20509's binary. The review's own four were repeated by hand, and passed.
+One for each, in `testing/cluster/tests/cluster/recording.rs`. All four fail with fc20509's binary. The review's own four were repeated by hand, and passed.
 
 **The first form of the stage `paused_recording` still fails** (seed 32007). It sends its tasks while the node is paused, which is before the last node has begun and before `Recording` is printed, and demands that they be
 in the trace or that the node be named. The trace now begins after them, so they are no part of it. Its present form demands all from the trace's first task, and from `Recording`.

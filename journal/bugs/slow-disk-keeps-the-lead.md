@@ -19,7 +19,7 @@ A lead may move back and forth while such a load lasts, with at least 5 s betwee
 
 ## Tests
 
-`a_leader_that_stays_ahead_of_its_disk_hands_over_and_its_cell_goes_on`, in `crates/sim/tests/scenarios/disks.rs`, failed without the fix.
+`a_leader_that_stays_ahead_of_its_disk_hands_over_and_its_cell_goes_on`, in `testing/sim/tests/scenarios/disks.rs`, failed without the fix.
 
 ## Attempts to break it
 

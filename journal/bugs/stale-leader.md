@@ -19,7 +19,7 @@ Nothing. A leader that stalls for longer than an election timeout is now shown a
 
 ## Tests
 
-`a_replica_without_a_vote_does_not_go_on_naming_a_leader_that_has_died`, in `crates/e2e/tests/cluster/readiness.rs`. On fc20509 it waits in vain for two minutes.
+`a_replica_without_a_vote_does_not_go_on_naming_a_leader_that_has_died`, in `testing/cluster/tests/cluster/readiness.rs`. On fc20509 it waits in vain for two minutes.
 
 The first case was staged again on three real nodes, whose disks were emptied one right after another. Thirty seconds later fc20509 said `3 of 3 cells seen have a leader`, and 06d371e `0 of 3`.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The two tests of `crates/e2e/tests/cluster/names.rs` for tasks that never settle failed on a machine with a load of 200. The player was told to try again later, and the operator that an object could not be reached.
+The two tests of `testing/cluster/tests/cluster/names.rs` for tasks that never settle failed on a machine with a load of 200. The player was told to try again later, and the operator that an object could not be reached.
 
 ## Cause
 

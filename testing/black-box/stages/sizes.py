@@ -1,4 +1,4 @@
-"""Worlds and collections that are too large to audit as lists. games/independent/src/bulk.rs has their handlers."""
+"""Worlds and collections that are too large to audit as lists. testing/black-box/game/src/bulk.rs has their handlers."""
 
 import asyncio
 import collections

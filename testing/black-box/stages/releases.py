@@ -1,4 +1,4 @@
-"""Timers, hooks and objects that meet a build which cannot run or read them. games/independent/src/releases.rs has the two releases."""
+"""Timers, hooks and objects that meet a build which cannot run or read them. testing/black-box/game/src/releases.rs has the two releases."""
 
 import asyncio
 import collections

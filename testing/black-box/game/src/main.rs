@@ -1,4 +1,4 @@
-//! The game that `checks/independent` plays. Its world is append-only lists of tags, and each task says
+//! The game that `testing/black-box` plays. Its world is append-only lists of tags, and each task says
 //! how long the lists that it used were, so that the order of all tasks can be worked out from outside.
 
 mod bulk;
