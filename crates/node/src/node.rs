@@ -213,6 +213,8 @@ async fn serve(
     hand_over(play_port, "door", |port| players::serve(port, door))?;
     let (board, watched) = (router.board.clone(), store.clone());
     spawn("stalls".into(), &fatal, move || stalls::watch(&board, &watched))?;
+    let (watched, reviewed) = (admin.clone(), store.clone());
+    spawn("losses".into(), &fatal, move || crate::loss::watch(&watched, &reviewed))?;
     let store_dir = config.store_dir();
     let shared = replicas::Shared {
         config,

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use unzoned_cell::CellId;
@@ -11,7 +12,7 @@ use unzoned_cell::CellId;
 use crate::Options;
 use crate::error::{Result, Trouble, contain};
 use crate::folder::{Folder, Mark};
-use crate::lineage::{Position, Verdict, Witness};
+use crate::lineage::{Loss, Position, Verdict, Witness};
 use crate::log::{Change, Log};
 use crate::objects::{Objects, journal};
 use crate::record::{self, sync_dir};
@@ -77,6 +78,8 @@ pub(crate) struct Engines {
     pub(crate) objects: Objects,
     pub(crate) synced: Arc<Synced>,
     pub(crate) verdict: Verdict,
+    /// Also held while the lineage changes.
+    pub(crate) loss: Mutex<Loss>,
 }
 
 impl Engines {
@@ -132,11 +135,16 @@ impl Engines {
         let objects = Objects::open(&dir, options, start, synced.clone())?;
         check_pair(log.pairing(), objects.pairing())?;
         log.finish_recovery()?;
-        let verdict =
-            synced.witness.begin(options, log.pairing().position(), objects.pairing().position())?;
+        let mut loss = Loss::read(folder.root())?;
+        let verdict = synced.witness.begin(
+            options,
+            log.pairing().position(),
+            objects.pairing().position(),
+            &mut loss,
+        )?;
         // If the last process was killed before its sync, the log's tail is so far only in memory.
         log.write([])?;
-        Ok(Engines { log, objects, synced, verdict })
+        Ok(Engines { log, objects, synced, verdict, loss: Mutex::new(loss) })
     }
 
     pub(crate) fn cells(&self) -> Vec<CellId> {

@@ -5,6 +5,7 @@
 //!
 //! ```text
 //! identity, identity.copy    whose folder this is
+//! lost-writes-CODE           the disk is known to lack synced writes, and nobody has made that good
 //! data/log/, data/objects/   the two engines
 //! damaged/                   the last `data/` that failed its checks, and any before it that may be the only copy
 //! preserved/                 copies of replicas, each a store of its own, unless `preserved_dir` is elsewhere
@@ -42,7 +43,7 @@ pub use disk::Disk;
 pub use error::{Fault, OpenError, contains_panic};
 pub use folder::{DAMAGED, create_folder, make_private};
 pub use identity::Identity;
-pub use lineage::{DEFAULT_PROOF_DIR, Doubt, drop_proof};
+pub use lineage::{DEFAULT_PROOF_DIR, Doubt, accept_loss, drop_proof};
 pub use preserved::PRESERVED;
 pub use progress::Progress;
 pub use store::{Options, Stats, Store};

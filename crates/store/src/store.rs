@@ -142,13 +142,49 @@ impl Store {
 
     /// Withdraws the lineage if this milestone, which the store does not remember giving, is not from its past.
     pub fn hear_of(&self, witnessed: Milestone) -> Result<(), Fault> {
-        let is_refuted = self.engines.synced.witness.is_refuted_by(witnessed);
-        if is_refuted { self.withdraw(self.lineage()) } else { Ok(()) }
+        let witness = &self.engines.synced.witness;
+        if witness.is_refuted_by(witnessed) {
+            self.withdraw(self.lineage())
+        } else if witness.is_behind(witnessed) && !self.has_lost_writes() {
+            // A reboot has taken the note that would have shown this, and the lineage with it.
+            self.alarm.guard(|| Ok(self.engines.loss.lock().record()?))
+        } else {
+            Ok(())
+        }
     }
 
     /// The disk has lost something that it answered for under this lineage.
     pub fn withdraw(&self, lineage: u64) -> Result<(), Fault> {
-        self.alarm.guard(|| self.engines.synced.witness.withdraw(lineage))
+        let mut loss = self.engines.loss.lock();
+        if lineage != self.lineage() {
+            return Ok(());
+        }
+        self.alarm.guard(|| {
+            loss.record()?;
+            self.engines.synced.witness.withdraw(lineage)
+        })
+    }
+
+    /// Whether the disk is known to lack writes that it had synced. That is so before the lineage changes for it, and
+    /// stays so through restarts, until [`Store::review_loss`] ends it.
+    pub fn has_lost_writes(&self) -> bool {
+        self.engines.loss.lock().code().is_some()
+    }
+
+    /// What [`accept_loss`](crate::accept_loss) must be given, while the disk has lost writes.
+    pub fn loss_code(&self) -> Option<String> {
+        self.engines.loss.lock().code().map(String::from)
+    }
+
+    /// Ends a loss if an operator has accepted it, or if every replica has caught up under the present lineage.
+    pub fn review_loss(&self, caught_up_under: Option<u64>) -> Result<(), Fault> {
+        let mut loss = self.engines.loss.lock();
+        self.alarm.guard(|| {
+            if caught_up_under == Some(self.lineage()) || loss.is_accepted()? {
+                loss.forget()?;
+            }
+            Ok(())
+        })
     }
 
     /// The cells that have data here, in order.

@@ -382,3 +382,38 @@ fn whichever_old_files_are_put_back_a_lineage_is_kept_only_with_all_that_was_ans
         }
     }
 }
+
+#[test]
+fn a_loss_is_remembered_through_restarts_until_the_replicas_have_caught_up_under_the_present_lineage() {
+    let machine = Machine::new();
+    let (first, copy) = (machine.run(), machine.copy());
+    machine.run();
+    assert!(!machine.start().store.has_lost_writes());
+    machine.put_back(&copy);
+    assert!(machine.start().store.has_lost_writes());
+    let node = Node::with(Options { proves: false, ..machine.options() }).unwrap();
+    for caught_up_under in [None, Some(first)] {
+        node.store.review_loss(caught_up_under).unwrap();
+        assert!(node.store.has_lost_writes());
+    }
+    node.store.review_loss(Some(lineage(&node))).unwrap();
+    drop(node);
+    assert!(!machine.start().store.has_lost_writes());
+}
+
+#[test]
+fn a_milestone_from_further_on_shows_a_loss_with_or_without_a_reboot() {
+    for reboots in [false, true] {
+        let machine = Machine::new();
+        let reached = machine.start().store.milestone().unwrap();
+        if reboots {
+            drop_proof(machine.memory.path(), &machine.options().identity).unwrap();
+        }
+        let node = machine.start();
+        node.store.hear_of(reached).unwrap();
+        assert!(!node.store.has_lost_writes());
+        node.store.hear_of(Milestone { write: reached.write + 1, ..reached }).unwrap();
+        drop(node);
+        assert!(machine.start().store.has_lost_writes());
+    }
+}

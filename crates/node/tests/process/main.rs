@@ -6,6 +6,7 @@ mod game;
 mod hoarders;
 mod hooks;
 mod login;
+mod losses;
 mod proof;
 mod runaways;
 mod sessions;

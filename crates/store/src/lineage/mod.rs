@@ -11,6 +11,7 @@
 //! Only others can know that. When they say so, the lineage is *withdrawn*, and the run goes on under a new one.
 
 mod folder;
+mod loss;
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -25,6 +26,8 @@ use tracing::{error, info, warn};
 use unzoned_cell::disk::Milestone;
 
 pub use self::folder::{DEFAULT_PROOF_DIR, drop_proof};
+pub(crate) use self::loss::Loss;
+pub use self::loss::accept_loss;
 use crate::error::{Result, Trouble};
 use crate::{Options, record};
 
@@ -112,6 +115,35 @@ impl Note {
     }
 }
 
+/// The last run's note, locked and unchanged.
+struct Reading {
+    file: File,
+    boot: u64,
+    /// The lineage, and when the note was written.
+    proved: Result<(u64, i64), Doubt>,
+}
+
+impl Reading {
+    fn of(options: &Options, log: Position, objects: Position) -> io::Result<Reading> {
+        let boot = folder::boot()?;
+        let (file, was_in_use) = folder::claim(&options.proof_dir, &options.identity)?;
+        let mut bytes = Vec::new();
+        (&file).take(MAX_NOTE_BYTES).read_to_end(&mut bytes)?;
+        let changed_ms = file.metadata().map(|it| it.ctime() * 1000 + it.ctime_nsec() / 1_000_000)?;
+        let proved = match record::decode::<Note>(NOTE, &bytes) {
+            _ if was_in_use => Err(Doubt::Twin),
+            Ok(note) => note.vouch(boot, log, objects).and_then(|lineage| {
+                (changed_ms <= note.written_ms.saturating_add(WRITE_MS))
+                    .then_some((lineage, note.written_ms))
+                    .ok_or(Doubt::CopiedNote)
+            }),
+            Err(_) if bytes.is_empty() => Err(Doubt::NoNote),
+            Err(_) => Err(Doubt::DamagedNote),
+        };
+        Ok(Reading { file, boot, proved })
+    }
+}
+
 /// What a start has found.
 pub(crate) struct Verdict {
     pub(crate) lineage: u64,
@@ -159,12 +191,24 @@ impl Witness {
 
     /// Judges what the engines were found to hold, and takes over the note. Call it before the run's first
     /// write to an existing store, which the old note would take for a stranger's.
-    pub(crate) fn begin(&self, options: &Options, log: Position, objects: Position) -> Result<Verdict> {
-        let attempt = if options.proves {
-            self.take_over(options, log, objects).map_err(|error| Doubt::NoPlace(error.to_string()))
+    pub(crate) fn begin(
+        &self,
+        options: &Options,
+        log: Position,
+        objects: Position,
+        loss: &mut Loss,
+    ) -> Result<Verdict> {
+        let no_place = |error: io::Error| Doubt::NoPlace(error.to_string());
+        let reading = if options.proves {
+            Reading::of(options, log, objects).map_err(no_place)
         } else {
             Err(Doubt::TurnedOff)
         };
+        // The old note is the only evidence, so it stays until this is durable.
+        if let Ok(Reading { proved: Err(Doubt::Behind(_) | Doubt::OtherHistory), .. }) = reading {
+            loss.record()?;
+        }
+        let attempt = reading.and_then(|reading| self.take_over(reading, log, objects).map_err(no_place));
         let verdict = attempt.or_else(|doubt| {
             drop_proof(&options.proof_dir, &options.identity)
                 .map(|()| Verdict { lineage: rand::random(), doubt: Some(doubt) })
@@ -173,22 +217,8 @@ impl Witness {
         Ok(verdict)
     }
 
-    fn take_over(&self, options: &Options, log: Position, objects: Position) -> io::Result<Verdict> {
-        let boot = folder::boot()?;
-        let (file, was_in_use) = folder::claim(&options.proof_dir, &options.identity)?;
-        let mut bytes = Vec::new();
-        (&file).take(MAX_NOTE_BYTES).read_to_end(&mut bytes)?;
-        let changed_ms = file.metadata().map(|it| it.ctime() * 1000 + it.ctime_nsec() / 1_000_000)?;
-        let proved = match record::decode::<Note>(NOTE, &bytes) {
-            _ if was_in_use => Err(Doubt::Twin),
-            Ok(note) => note.vouch(boot, log, objects).and_then(|lineage| {
-                (changed_ms <= note.written_ms.saturating_add(WRITE_MS))
-                    .then_some((lineage, note.written_ms))
-                    .ok_or(Doubt::CopiedNote)
-            }),
-            Err(_) if bytes.is_empty() => Err(Doubt::NoNote),
-            Err(_) => Err(Doubt::DamagedNote),
-        };
+    fn take_over(&self, reading: Reading, log: Position, objects: Position) -> io::Result<Verdict> {
+        let Reading { file, boot, proved } = reading;
         if proved.is_err() {
             file.set_len(0)?;
         }
@@ -216,6 +246,11 @@ impl Witness {
             true => witnessed.write > began.write,
             false => witnessed.at_ms > began.at_ms,
         })
+    }
+
+    /// Whether this node has written more than this run found on the disk, under whichever lineage.
+    pub(crate) fn is_behind(&self, witnessed: Milestone) -> bool {
+        self.began.get().is_some_and(|began| witnessed.write > began.write)
     }
 
     /// Draws a new lineage, unless this one has been withdrawn already.

@@ -1,5 +1,6 @@
 //! The commands that every game's binary has.
 
+mod accept_loss;
 mod admin;
 mod call;
 mod cancel;
@@ -71,6 +72,8 @@ enum Command {
     Restore(disaster::Restore),
     /// Go on after cells have lost their majority for good. THIS MAY LOSE ACKNOWLEDGED TASKS
     Recover(disaster::Recover),
+    /// Let a node go on without writes that its disk has lost. THIS MAY LOSE ACKNOWLEDGED TASKS
+    AcceptLoss(accept_loss::AcceptLoss),
     /// Send one task as a player, and print its reply
     Call(call::Call),
     /// Watch an object as a player, and print it whenever it changes
@@ -113,6 +116,7 @@ fn run(command: Command, logic: Arc<Handlers>) -> anyhow::Result<()> {
         Command::Backup(backup) => backup.run(),
         Command::Restore(restore) => restore.run(),
         Command::Recover(recover) => recover.run(),
+        Command::AcceptLoss(accept) => accept.run(),
         Command::Call(call) => call.run(),
         Command::Watch(watch) => watch.run(),
         Command::Token(token) => token.run(),

@@ -1,0 +1,56 @@
+//! A disk that is known to lack synced writes. The node is not ready until other replicas have made that good, or an
+//! operator has accepted it. Each cell decides at its muster whether it can go on meanwhile.
+
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tracing::{error, info};
+use unzoned_store::Store;
+
+use crate::NodeConfig;
+use crate::admin::Admin;
+
+const INTERVAL: Duration = Duration::from_millis(50);
+
+/// Lets the node that has this data folder go on with what its disk holds, whether it is running or not.
+pub fn accept_loss(data: &Path, code: &str) -> anyhow::Result<()> {
+    let store = NodeConfig { data: data.into(), ..NodeConfig::default() }.store_dir();
+    let is_known = unzoned_store::accept_loss(&store, code).with_context(|| {
+        format!("cannot use {}: pass the node's --data, and run this as the node's user", store.display())
+    })?;
+    ensure!(
+        is_known,
+        "the node in {} knows of no loss with the code {code:?}. If it waits for one, its log and `status` give the code",
+        data.display()
+    );
+    Ok(())
+}
+
+/// What a node with such a disk is waiting for.
+pub(crate) fn advice(data: &Path, code: &str) -> String {
+    format!(
+        "other replicas to make good the synced writes that its disk has lost. If they cannot, put its data back, or \
+         give up the tasks in those writes with `accept-loss {code} --data {}`",
+        data.display()
+    )
+}
+
+/// Returns only if the disk has failed.
+pub(crate) fn watch(admin: &Admin, store: &Store) -> anyhow::Result<()> {
+    let mut announced = None;
+    loop {
+        let code = store.loss_code();
+        match &code {
+            _ if code == announced => {}
+            Some(code) => error!("this node waits for {}", advice(&admin.observer.config.data, code)),
+            None => info!("the loss of writes has been made good, or accepted"),
+        }
+        if code.is_some() {
+            store.review_loss(admin.caught_up_under(store.lineage()))?;
+        }
+        announced = code;
+        thread::sleep(INTERVAL);
+    }
+}

@@ -1,0 +1,111 @@
+//! A cell does not go on by itself if its disks are known to have lost writes that no other replica is sure to have.
+#![cfg(target_os = "linux")]
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use unzoned_node::{accept_loss, drop_proof};
+
+use crate::world::{World, count, until};
+
+async fn kill(world: &mut World) {
+    for node in &mut world.nodes {
+        node.signal("KILL");
+        node.ending().await;
+    }
+}
+
+fn start(world: &mut World) {
+    world.nodes = world.configs.iter().map(|config| world.spawn(config)).collect();
+}
+
+fn copy(from: &Path, to: &Path) {
+    drop(fs::remove_dir_all(to));
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// Counts to one, and then to six. The first `losers` nodes lose the last five. All nodes are left stopped.
+async fn lose_five_counts(world: &mut World, losers: usize) {
+    let stores = Vec::from_iter(world.configs[..losers].iter().map(|config| config.data.join("store")));
+    count(&world.player().await).await;
+    kill(world).await;
+    stores.iter().for_each(|store| copy(store, &store.with_extension("old")));
+    start(world);
+    world.ready().await;
+    let player = world.player().await;
+    for expected in 2..=6 {
+        assert_eq!(count(&player).await, expected);
+    }
+    kill(world).await;
+    stores.iter().for_each(|store| copy(&store.with_extension("old"), store));
+}
+
+/// Waits until a cell refuses to go on, and returns the code that the first node asks for.
+async fn refusal(world: &World) -> String {
+    until(async || {
+        assert!(world.get(0, "readyz").await.is_none(), "it serves without the lost writes");
+        world.get(0, "status").await.is_some_and(|it| it.contains("no other replica is sure to have them"))
+    })
+    .await;
+    let advice = world.status(0).await.waiting_for.unwrap();
+    advice.rsplit_once("`accept-loss ").unwrap().1.split(' ').next().unwrap().into()
+}
+
+#[tokio::test]
+async fn a_lone_node_that_has_lost_writes_waits_through_restarts_until_that_very_loss_is_accepted() {
+    let mut world = World::start(1).await;
+    let data = world.configs[0].data.clone();
+    lose_five_counts(&mut world, 1).await;
+    start(&mut world);
+    let code = refusal(&world).await;
+    for reboots in [false, true] {
+        kill(&mut world).await;
+        if reboots {
+            drop_proof(&world.configs[0]).unwrap();
+        }
+        start(&mut world);
+        assert_eq!(refusal(&world).await, code);
+    }
+    accept_loss(&data, "0").unwrap_err();
+    accept_loss(&data, &code).unwrap();
+    world.ready().await;
+    assert_eq!(count(&world.player().await).await, 2);
+
+    // As if the command had been left in a start script.
+    kill(&mut world).await;
+    copy(&data.join("store.old"), &data.join("store"));
+    start(&mut world);
+    let next = refusal(&world).await;
+    accept_loss(&data, &code).unwrap_err();
+    kill(&mut world).await;
+    accept_loss(&data, &next).unwrap();
+    start(&mut world);
+    world.ready().await;
+}
+
+#[tokio::test]
+async fn a_cell_waits_if_two_of_its_three_disks_have_lost_writes() {
+    let mut world = World::start(3).await;
+    lose_five_counts(&mut world, 2).await;
+    start(&mut world);
+    let code = refusal(&world).await;
+    accept_loss(&world.configs[0].data, &code).unwrap();
+    world.ready().await;
+}
+
+#[tokio::test]
+async fn a_loss_that_other_replicas_have_made_good_is_not_held_against_a_later_one() {
+    let mut world = World::start(3).await;
+    lose_five_counts(&mut world, 1).await;
+    start(&mut world);
+    world.ready().await;
+    assert_eq!(count(&world.player().await).await, 7);
+
+    kill(&mut world).await;
+    fs::remove_dir_all(world.configs[1].data.join("store")).unwrap();
+    world.configs.iter().for_each(|config| drop_proof(config).unwrap());
+    start(&mut world);
+    world.ready().await;
+    assert_eq!(count(&world.player().await).await, 8);
+}
