@@ -1,11 +1,13 @@
 //! Gives one store the work that a node has at Tidefall's peak, and says what that cost. Linux only.
 //!
-//!     cargo run --release -p unzoned-store --example peak -- /a/folder [PLAYERS [ACCOUNTS [ROUNDS]]]
+//!     cargo run --release -p unzoned-store --example peak -- /a/folder [packed|spread|small [ACCOUNTS [ROUNDS]]]
 //!
 //! The objects have the game's sizes, and change in the same places and as often. A round is one
-//! checkpoint of each cell, covering eight seconds of play. Rounds run back to back, beside appends.
+//! checkpoint of each cell, covering twenty tasks of each player. Rounds run back to back, beside 100 MB of log a second.
+//! Then objects are loaded, and all cells are copied to another store, from files that the kernel has not cached.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
@@ -22,18 +24,29 @@ use unzoned_store::{Disk, Identity, Options, Store};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-const CELLS: usize = 12;
-const TASKS_PER_PLAYER_ROUND: usize = 40;
+const PLAYERS: usize = 60_000;
+const TASKS_PER_ROUND: usize = 20 * PLAYERS;
 /// A kind, its size, how far into it edits fall, and its writes in 100 tasks: online, and to any account.
-const KINDS: [(&str, usize, usize, usize, usize); 5] = [
+type Kind = (&'static str, usize, usize, usize, usize);
+const HOUSEHOLD: &[Kind] = &[
     ("player", 2048, 48, 66, 2),
     ("ship", 2048, 64, 70, 0),
     ("pack", 4096, 1000, 27, 2),
     ("journal", 12288, 4000, 5, 0),
     ("$session", 160, 140, 100, 0),
 ];
-/// One write in this many logs the whole value, because the object has moved or its chain is long.
+const ITEM: &[Kind] = &[("item", 100, 90, 0, 25)];
+/// One write in this many logs the whole value, because its chain is long.
 const WHOLE_EVERY: u32 = 300;
+
+#[derive(Clone, Copy)]
+struct World {
+    cells: usize,
+    accounts: usize,
+    kinds: &'static [Kind],
+    /// In each round, so many players' objects are logged whole.
+    moves: usize,
+}
 
 struct Cell {
     disk: Disk,
@@ -57,88 +70,147 @@ impl Cell {
 
 fn main() {
     let number = |at, usual| env::args().nth(at).map_or(usual, |word| word.parse().unwrap());
-    let players: usize = number(2, 50_000);
-    let (accounts, rounds) = (number(3, 4 * players), number(4, 10));
+    let world = match env::args().nth(2).as_deref().unwrap_or("packed") {
+        "packed" => World { cells: 1, accounts: number(3, 2 * PLAYERS), kinds: HOUSEHOLD, moves: 0 },
+        "spread" => World {
+            cells: 6,
+            accounts: number(3, 2 * PLAYERS),
+            kinds: HOUSEHOLD,
+            moves: TASKS_PER_ROUND / 54,
+        },
+        "small" => World { cells: 1, accounts: number(3, 5_000_000), kinds: ITEM, moves: 0 },
+        other => panic!("there is no world called {other}"),
+    };
+    let (rounds, seats) = (number(4, 10), world.accounts / world.cells);
     let dir = tempfile::tempdir_in(env::args().nth(1).unwrap_or(".".into())).unwrap();
-    let options = Options::new(dir.path(), Identity { cluster: "peak".into(), node: "n1".into() });
-    let options = Options { log_bytes: 256 << 20, readers: 8, ..options };
-    let store = Store::open(options, |fault| panic!("{fault}")).unwrap();
-    let cells: Vec<_> = (0..=CELLS).map(|cell| Cell::new(&store, cell)).collect();
+    let store = open(dir.path(), "n1");
+    let cells: Vec<_> = (0..=world.cells).map(|cell| Cell::new(&store, cell)).collect();
     let mut rng = SmallRng::seed_from_u64(1);
     let mut noise = vec![0; 1 << 20];
     rng.fill(&mut noise[..]);
     let noise = Bytes::from(noise);
 
     let mut meter = Meter::new(&store);
-    let mut seeded: Vec<_> = (0..accounts / CELLS).collect();
-    rand::seq::SliceRandom::shuffle(&mut seeded[..], &mut rng);
-    for (seats, number) in seeded.chunks(3000).flat_map(|seats| (0..CELLS).map(move |cell| (seats, cell))) {
-        let objects = seats.iter().flat_map(|seat| KINDS.map(|(kind, size, ..)| (kind, size, seat)));
-        let objects =
-            objects.map(|(kind, size, &seat)| (key(kind, number, seat), value(&noise, size, &mut rng)));
-        cells[number].ask(DiskRequest::Checkpoint(CheckpointJob::for_tests(1, 1, objects.collect())));
+    let account_bytes: usize = world.kinds.iter().map(|&(_, size, ..)| size).sum();
+    for seats in Vec::from_iter(0..seats).chunks((64 << 20) / (account_bytes + 100)) {
+        for (number, cell) in cells[..world.cells].iter().enumerate() {
+            let objects = seats.iter().flat_map(|&seat| world.account(number, seat, &noise, &mut rng));
+            cell.ask(DiskRequest::Checkpoint(CheckpointJob::for_tests(1, 1, objects.collect())));
+        }
     }
-    meter.report("seeding", accounts / CELLS * CELLS, "account");
+    meter.report("seeding", world.accounts, "account");
 
-    let stop = AtomicBool::new(false);
+    let (stop, is_writing, mut took) = (AtomicBool::new(false), AtomicBool::new(false), Vec::new());
     thread::scope(|scope| {
-        let appends = scope.spawn(|| append_until(&stop, &cells[CELLS], &noise));
-        for (round, number) in (0..rounds).flat_map(|round| (0..CELLS).map(move |cell| (round, cell))) {
-            let job = play(2 + round as u64, number, (players, accounts), &noise, &mut rng);
-            cells[number].ask(DiskRequest::Checkpoint(job));
+        let appends = scope.spawn(|| append_until(&stop, &is_writing, &cells[world.cells], &noise));
+        for (round, number) in (0..rounds).flat_map(|round| (0..world.cells).map(move |cell| (round, cell))) {
+            let job = world.play(2 + round as u64, number, &noise, &mut rng);
+            is_writing.store(true, Relaxed);
+            took.push(cells[number].ask(DiskRequest::Checkpoint(job)));
+            is_writing.store(false, Relaxed);
         }
         stop.store(true, Relaxed);
-        print_spread("appends meanwhile", appends.join().unwrap());
+        let [between, during] = appends.join().unwrap();
+        print_spread("appends between", between);
+        print_spread("appends during", during);
     });
-    meter.report("checkpoints", rounds * players * TASKS_PER_PLAYER_ROUND, "task");
+    print_spread("checkpoints", took);
+    meter.report("play", rounds * TASKS_PER_ROUND, "task");
 
-    for (what, seats) in [("loads of online objects", players), ("loads of any object", accounts)] {
-        for ticket in 0..70_000 {
-            let (kind, number) = (KINDS[ticket % KINDS.len()].0, ticket % 4);
-            let key = key(kind, number, rng.random_range(..seats / CELLS));
-            cells[number].disk.submit(DiskRequest::Load { ticket: 0, key });
-        }
-        (0..70_000).for_each(|ticket| drop(cells[ticket % 4].replies.recv().unwrap()));
-        meter.report(what, 70_000, "load");
+    for ticket in 0..70_000 {
+        let key = world.key(world.kinds[ticket % world.kinds.len()].0, 0, rng.random_range(..seats));
+        cells[0].disk.submit(DiskRequest::Load { ticket: 0, key });
     }
-    let size = std::process::Command::new("du").arg("-sm").arg(dir.path().join("data/objects")).output();
-    println!("MiB on disk: {}", String::from_utf8_lossy(&size.unwrap().stdout).trim());
+    (0..70_000).for_each(|_| drop(cells[0].replies.recv().unwrap()));
+    meter.report("loads", 70_000, "load");
+
+    let on_disk = uncache(&dir.path().join("n1/data/objects"));
+    println!("{} MB of objects take {} MB", world.accounts * account_bytes / 1_000_000, on_disk / 1_000_000);
+    let (other, began) = (open(dir.path(), "n2"), Instant::now());
+    let bytes: usize = (0..world.cells).map(|number| copy(&cells[number], &Cell::new(&other, number))).sum();
+    println!("rebuilt at {:.0} MB/s", bytes as f64 / 1e6 / began.elapsed().as_secs_f64());
 }
 
-fn key(kind: &str, cell: usize, seat: usize) -> Key {
-    Key::new(kind, &(seat * CELLS + cell).to_string())
+fn open(dir: &Path, node: &str) -> Store {
+    let options = Options::new(dir.join(node), Identity { cluster: "peak".into(), node: node.into() });
+    let options = Options { log_bytes: 256 << 20, readers: 8, proves: false, ..options };
+    Store::open(options, |fault| panic!("{fault}")).unwrap()
+}
+
+/// Drops a folder's files from the kernel's cache, and returns their size.
+fn uncache(path: &Path) -> u64 {
+    if let Ok(entries) = fs::read_dir(path) {
+        return entries.map(|entry| uncache(&entry.unwrap().path())).sum();
+    }
+    let Ok(file) = fs::File::open(path) else { return 0 };
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    file.metadata().unwrap().len()
+}
+
+/// As a snapshot does, with one piece being read while the last is written. Returns the objects' bytes.
+fn copy(from: &Cell, to: &Cell) -> usize {
+    let scan = |after| from.disk.submit(DiskRequest::Scan { ticket: 0, after, max_bytes: 1 << 20 });
+    let mut bytes = 0;
+    scan(None);
+    while let DiskReply::Scanned { objects, .. } = from.replies.recv().unwrap()
+        && let Some((last, _)) = objects.last()
+    {
+        scan(Some(last.clone()));
+        let first = bytes == 0;
+        bytes += objects.iter().map(|(_, stored)| stored.bytes.len()).sum::<usize>();
+        to.ask(DiskRequest::Stage { first, objects });
+    }
+    to.ask(DiskRequest::Install(CheckpointJob::for_tests(1, 1, Vec::new()).checkpoint()));
+    bytes
+}
+
+impl World {
+    fn key(self, kind: &str, cell: usize, seat: usize) -> Key {
+        Key::new(kind, &(seat * self.cells + cell).to_string())
+    }
+
+    fn account(
+        self,
+        cell: usize,
+        seat: usize,
+        noise: &Bytes,
+        rng: &mut SmallRng,
+    ) -> Vec<(Key, Option<Bytes>)> {
+        self.kinds
+            .iter()
+            .map(|&(kind, size, ..)| (self.key(kind, cell, seat), value(noise, size, rng)))
+            .collect()
+    }
+
+    /// One cell's changes in a round. Each write changes a count at the front and a few bytes further in.
+    fn play(self, index: u64, cell: usize, noise: &Bytes, rng: &mut SmallRng) -> CheckpointJob {
+        let (mut whole, mut deltas) = (Vec::new(), Vec::new());
+        let players = PLAYERS.min(self.accounts);
+        for _ in 0..self.moves / self.cells {
+            whole.extend(self.account(cell, rng.random_range(..players / self.cells), noise, rng));
+        }
+        for &(kind, size, reach, online, anywhere) in self.kinds {
+            let edits: Vec<_> = (0..256).map(|_| edit(&noise[..size], reach, rng)).collect();
+            for (seats, writes) in [(players, online), (self.accounts, anywhere)] {
+                for _ in 0..TASKS_PER_ROUND / self.cells / 100 * writes {
+                    let key = self.key(kind, cell, rng.random_range(..seats / self.cells));
+                    if rng.random_ratio(1, WHOLE_EVERY) {
+                        whole.push((key, value(noise, size, rng)));
+                    } else {
+                        deltas.push((key, edits[rng.random_range(..edits.len())].clone()));
+                    }
+                }
+            }
+        }
+        rand::seq::SliceRandom::shuffle(&mut deltas[..], rng);
+        CheckpointJob::with_deltas_for_tests(index, 1, whole, deltas)
+    }
 }
 
 fn value(noise: &Bytes, size: usize, rng: &mut SmallRng) -> Option<Bytes> {
     let start = rng.random_range(..noise.len() - size);
     Some(noise.slice(start..start + size))
-}
-
-/// One cell's changes in a round. Each write changes a count at the front and a few bytes further in.
-fn play(
-    index: u64,
-    cell: usize,
-    (players, accounts): (usize, usize),
-    noise: &Bytes,
-    rng: &mut SmallRng,
-) -> CheckpointJob {
-    let hundreds = players * TASKS_PER_PLAYER_ROUND / CELLS / 100;
-    let (mut whole, mut deltas) = (Vec::new(), Vec::new());
-    for (kind, size, reach, online, anywhere) in KINDS {
-        let edits: Vec<_> = (0..256).map(|_| edit(&noise[..size], reach, rng)).collect();
-        for (seats, writes) in [(players, online), (accounts, anywhere)] {
-            for _ in 0..hundreds * writes {
-                let key = key(kind, cell, rng.random_range(..seats / CELLS));
-                if rng.random_ratio(1, WHOLE_EVERY) {
-                    whole.push((key, value(noise, size, rng)));
-                } else {
-                    deltas.push((key, edits[rng.random_range(..edits.len())].clone()));
-                }
-            }
-        }
-    }
-    rand::seq::SliceRandom::shuffle(&mut deltas[..], rng);
-    CheckpointJob::with_deltas_for_tests(index, 1, whole, deltas)
 }
 
 fn edit(old: &[u8], reach: usize, rng: &mut SmallRng) -> Delta {
@@ -148,14 +220,24 @@ fn edit(old: &[u8], reach: usize, rng: &mut SmallRng) -> Delta {
     Delta::between(old, &new)
 }
 
-fn append_until(stop: &AtomicBool, cell: &Cell, noise: &Bytes) -> Vec<Duration> {
-    let append = |index| {
-        thread::sleep(Duration::from_millis(1));
-        cell.disk.submit(DiskRequest::Truncate { before: index / 1000 * 1000 });
-        let entries = vec![Entry { index, term: 1, data: noise.slice(..20_000), ..Entry::default() }];
-        cell.ask(DiskRequest::Append(Append { entries, ..Append::default() }))
-    };
-    (1..).take_while(|_| !stop.load(Relaxed)).map(append).collect()
+/// Returns the times of the appends that began between checkpoints, and during them.
+fn append_until(
+    stop: &AtomicBool,
+    is_writing: &AtomicBool,
+    cell: &Cell,
+    noise: &Bytes,
+) -> [Vec<Duration>; 2] {
+    // A sixth of it repeats, as in a real log.
+    let data = Bytes::from_iter(noise.chunks(100).take(1667).flat_map(|it| [it, &noise[..20]].concat()));
+    let (mut times, began) = ([Vec::new(), Vec::new()], Instant::now());
+    for index in (1..).take_while(|_| !stop.load(Relaxed)) {
+        thread::sleep(Duration::from_millis(2 * index).saturating_sub(began.elapsed()));
+        cell.disk.submit(DiskRequest::Truncate { before: index / 500 * 500 });
+        let entries = vec![Entry { index, term: 1, data: data.clone(), ..Entry::default() }];
+        let times = &mut times[usize::from(is_writing.load(Relaxed))];
+        times.push(cell.ask(DiskRequest::Append(Append { entries, ..Append::default() })));
+    }
+    times
 }
 
 fn print_spread(what: &str, mut times: Vec<Duration>) {
@@ -164,7 +246,7 @@ fn print_spread(what: &str, mut times: Vec<Duration>) {
     println!("{what}: {} of them, p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}", times.len());
 }
 
-/// What the store's threads have used, apart from the log's.
+/// What the store's threads have used.
 struct Meter<'a> {
     store: &'a Store,
     at: Instant,
@@ -182,14 +264,14 @@ impl Meter<'_> {
             let read = |file| fs::read_to_string(thread.join(file)).unwrap_or_default();
             let nanos: f64 = read("schedstat").split(' ').next().unwrap().parse().unwrap_or(0.0);
             let name = read("comm").trim().to_owned();
-            if !["peak", "re-metrics", "store-log", "store-tidy", "store-free"].contains(&&*name) {
-                *totals.entry(format!("µs in {name}")).or_default() += nanos / 1000.0;
+            if !["peak", "re-metrics"].contains(&&*name) {
+                let name = name.trim_start_matches("store-");
+                *totals.entry(format!("µs {name}")).or_default() += nanos / 1000.0;
             }
         }
         let io = fs::read_to_string("/proc/self/io").unwrap();
         let field = |name| io.lines().find_map(|line| line.strip_prefix(name)?.parse::<f64>().ok()).unwrap();
         totals.insert("bytes written".into(), field("wchar: ") - store.stats().wal_bytes as f64);
-        totals.insert("bytes read from the device".into(), field("read_bytes: "));
         totals
     }
 
@@ -200,16 +282,17 @@ impl Meter<'_> {
         loop {
             thread::sleep(Duration::from_millis(700));
             let before = std::mem::replace(&mut now, Meter::read(self.store));
-            if now.values().zip(before.values()).all(|(now, before)| now - before < 2000.0) {
+            if now.values().zip(before.values()).all(|(now, before)| now - before < 5000.0) {
                 break;
             }
         }
         let each = |(name, total): (&String, &f64)| {
-            format!("{:.2} {name}", (total - self.last.get(name).unwrap_or(&0.0)) / count as f64)
+            let each = (total - self.last.get(name).unwrap_or(&0.0)) / count as f64;
+            (each >= 0.01).then(|| format!("{each:.2} {name}"))
         };
         println!(
             "{what}, {elapsed:.1?}; each {unit}: {}",
-            now.iter().map(each).collect::<Vec<_>>().join(", ")
+            now.iter().filter_map(each).collect::<Vec<_>>().join(", ")
         );
         (self.at, self.last) = (Instant::now(), now);
     }
