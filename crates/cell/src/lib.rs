@@ -31,7 +31,7 @@ pub use observe::{finding, page};
 pub use replica::{Output, Replica};
 pub use replication::Position;
 pub use roll::{Objection, Petition, Roll};
-pub use state::format::FORMAT;
+pub use state::format::{FORMAT, OLDEST_FORMAT};
 pub use state::slots::{Run, SlotMap};
 pub use state::{disk, flatten};
 pub use wire::path::Path;

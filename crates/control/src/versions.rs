@@ -13,13 +13,13 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use unzoned_cell::{FORMAT, NodeId};
+use unzoned_cell::{FORMAT, NodeId, OLDEST_FORMAT};
 
 use crate::ClusterMap;
 
 /// Raise `newest` with every change to how packets are encoded, and `oldest` only a release later.
-pub const WIRE: Span = Span { oldest: 9, newest: 9 };
-pub const FORMATS: Span = Span { oldest: FORMAT as u32, newest: FORMAT as u32 };
+pub const WIRE: Span = Span { oldest: 10, newest: 10 };
+pub const FORMATS: Span = Span { oldest: OLDEST_FORMAT as u32, newest: FORMAT as u32 };
 
 /// The fields that a newer build has added to a part of the map. They are written back as they were read.
 pub type Unknown = BTreeMap<String, serde_json::Value>;
@@ -220,11 +220,9 @@ mod tests {
         assert!(build(5, 6).agree(&build(4, 4)).unwrap_err().contains("5 to 6"));
     }
 
-    /// It would take an unfilled vote for a sign that it is a holder. See refused-again-after-recover.md in journal/bugs.
     #[test]
-    fn a_build_of_wire_8_is_refused() {
-        let ours = Build { wire: WIRE, ..build(NOW, NOW) };
-        assert!(ours.agree(&build(8, 8)).is_err());
+    fn a_build_of_wire_9_is_refused() {
+        assert!(Build::default().agree(&build(9, 9)).is_err());
     }
 
     #[test]

@@ -229,9 +229,6 @@ pub struct NodeConfig {
     /// A task that cannot gather its objects for this long is rejected [default: 5000]
     #[arg(long, env = "UNZONED_TASK_DEADLINE_MS", value_name = "MS", help_heading = TUNING)]
     pub task_deadline_ms: Option<u64>,
-    /// Has no effect: loans no longer leave before their entries commit
-    #[arg(long, env = "UNZONED_ADVANCES", value_name = "BOOL", help_heading = TUNING)]
-    pub advances: Option<bool>,
     /// A session that is unused for this long expires [default: 3600000]
     #[arg(long, env = "UNZONED_SESSION_TTL_MS", value_name = "MS", help_heading = TUNING)]
     pub session_ttl_ms: Option<u64>,

@@ -110,9 +110,6 @@ async fn serve(
     if let Some(delays) = config.simulated_delays() {
         warn!("this node is slow on purpose: {delays}. In production, remove the --simulate flags");
     }
-    if config.advances == Some(true) {
-        warn!("--advances has no effect, since loans no longer leave before their entries commit: remove it");
-    }
     let takes_tokens = config.token_secret_file.is_some() || config.token_keys_file.is_some();
     if !config.insecure && !takes_tokens {
         warn!("nobody can log in: pass --token-secret-file or --token-keys-file");

@@ -13,6 +13,7 @@ use crate::OpenError;
 use crate::record::{UNFINISHED, if_present, replace_file};
 
 const FORMAT: u32 = unzoned_cell::FORMAT as u32;
+const OLDEST_FORMAT: u32 = unzoned_cell::OLDEST_FORMAT as u32;
 const FILES: [&str; 2] = ["identity", "identity.copy"];
 
 /// Whose folder this is.
@@ -92,7 +93,7 @@ pub(crate) fn parse(text: &[u8]) -> Option<Parsed> {
     let mut lines = body.lines();
     let mut field = |name| lines.next()?.strip_prefix(name);
     match field("unzoned format ")?.parse().ok()? {
-        FORMAT => {
+        OLDEST_FORMAT..=FORMAT => {
             Some(Parsed::Known(Identity { cluster: field("cluster ")?.into(), node: field("node ")?.into() }))
         }
         other => Some(Parsed::OtherFormat(other)),
@@ -120,7 +121,7 @@ mod tests {
 
     #[test]
     fn a_folder_in_an_earlier_or_a_later_format_is_refused_and_left_alone() {
-        for format in [FORMAT - 1, FORMAT + 1] {
+        for format in [OLDEST_FORMAT - 1, FORMAT + 1] {
             let dir = tempfile::tempdir().unwrap();
             let identity = Identity { cluster: "c".into(), node: "n".into() };
             fs::write(dir.path().join(FILES[0]), identity.text(format)).unwrap();

@@ -30,8 +30,6 @@ mod stopwatch;
 mod tasks;
 #[cfg(test)]
 mod testing;
-#[cfg(test)]
-mod upgrading;
 mod watch;
 
 use std::ops::Range;
@@ -82,7 +80,6 @@ pub(crate) struct Leader {
     inspector: Inspector,
     /// The layout has not been looked through for cells that are closing or gone.
     partings_due: bool,
-    started: Time,
     next_sweep: Time,
     next_begin: Time,
 }
@@ -100,8 +97,6 @@ impl Leader {
         let mut draft = Draft::new(cx.layout.clone(), cx.committed_books.clone(), last_index);
         let jobs = Scheduler::new(cx, &draft, logic.clone(), seed);
         orders::note_birth(cx, &mut draft);
-        draft.hail_open_lines(here.term);
-        cx.counters.add(Event::LeadersFrozen, draft.is_frozen().into());
         Leader {
             group_commit: GroupCommit::default(),
             objects: Objects::new(cx, draft, seed),
@@ -114,7 +109,6 @@ impl Leader {
             mover: Mover::new(now, seed),
             inspector: Inspector::default(),
             partings_due: true,
-            started: now,
             next_sweep: now,
             next_begin: now,
         }
@@ -228,10 +222,8 @@ impl Leader {
             self.group_commit.sweep(self.placement.tasks_per_s(), cx.config.busy_tasks_per_s);
             self.peers.sweep(cx, &self.objects);
         }
-        if !self.objects.draft.is_frozen() {
-            self.run(cx, sweeps);
-        }
-        let has_work = self.jobs.has_work(&self.objects.draft) && !self.objects.draft.is_frozen();
+        self.run(cx, sweeps);
+        let has_work = self.jobs.has_work(&self.objects.draft);
         if self.group_commit.seal_if_due(cx.now, &mut self.objects.draft, has_work) {
             cx.counters.count(Event::Beats);
         }
@@ -286,8 +278,7 @@ impl Leader {
 
     pub fn send(&mut self, cx: &mut Context, committed: u64) {
         let patience = STUCK_AFTER * cx.config.election_timeout;
-        let is_long_frozen = self.objects.draft.is_frozen() && cx.now.time - self.started > patience;
-        let stuck = self.objects.draft.stuck_for(cx.now.time) > patience || is_long_frozen;
+        let stuck = self.objects.draft.stuck_for(cx.now.time) > patience;
         let draft = &self.objects.draft;
         let dateline = Dateline { cut: draft.books().notes().cut, committed };
         let congested = self.jobs.is_congested(cx, draft) || self.jobs.has_crowd();
@@ -300,9 +291,6 @@ impl Leader {
 
     pub fn wake_at(&self, cx: &Context) -> Time {
         let draft = &self.objects.draft;
-        if draft.is_frozen() {
-            return self.group_commit.wake_at(draft).map_or(self.next_sweep, |at| at.min(self.next_sweep));
-        }
         let alarm = self.jobs.next_alarm(cx, draft).filter(|_| !orders::awaits_restore(cx, draft));
         let jobs = self.jobs.has_work(draft).then_some(cx.now.time);
         let loans = self.broker.wake_at().map(|at| at.max(self.listens_from(cx.now)));

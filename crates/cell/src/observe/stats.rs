@@ -33,12 +33,6 @@ pub enum Event {
     RemoteReadsDeclined,
     /// A request came to a cell that did not have its session, and was passed on.
     RequestsForwarded,
-    /// Advances from a leader of an earlier build, all of which are dropped.
-    AdvancesRefused,
-    /// Returns of loans that an earlier build advanced, and never committed.
-    OrphansTaken,
-    /// New leaders that had to wait for their borrowers.
-    LeadersFrozen,
     /// Times that a request had to wait in the cell for an earlier task of its session.
     RequestsBehind,
     /// A leader answered a request with `busy`.

@@ -79,8 +79,6 @@ impl Rerun {
         let taken = self.books.taken_from(from);
         let letters = dealings.letters.get(&self.books.here()).into_iter().flatten();
         self.index += 1;
-        // Loans are left out below, so the letters that follow are not in their places.
-        self.books.forget_advances(from);
         for (_, letter) in letters.filter(|(number, _)| number.is_none_or(|number| number > taken)) {
             // The other letters change neither a value nor its owner.
             let matters = matches!(

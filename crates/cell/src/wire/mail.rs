@@ -69,7 +69,6 @@ pub(crate) enum Unnumbered {
     Visit(Box<Visit>),
     /// What the alarm was for has been done, so the cell that set it can clear it.
     AlarmDone(Alarm),
-    Advance(Advance),
     ReadAnswer(ReadTicket, Answer),
 }
 
@@ -92,14 +91,6 @@ pub(crate) struct ReadTicket {
     pub session: Key,
     /// Random, so that no other job and no later leader takes the answer for its own.
     pub number: u64,
-}
-
-/// A loan, ahead of its letter. Only earlier builds send it, and it is decoded only to be dropped.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Advance {
-    pub key: Key,
-    pub loan: LoanId,
-    pub cargo: Cargo,
 }
 
 /// A message that tells nothing of what its sender has run ahead, and so need not wait for a commit.
@@ -212,7 +203,6 @@ impl Unnumbered {
         match self {
             Unnumbered::Visit(visit) => visit.errand.size() + 64 * visit.needs.len(),
             Unnumbered::Hint(Hint::Forward(forward)) => forward.errand.size(),
-            Unnumbered::Advance(advance) => 64 + advance.cargo.value.as_ref().map_or(0, Bytes::len),
             Unnumbered::Hint(Hint::Read(read)) => 128 + read.args.len(),
             Unnumbered::ReadAnswer(_, answer) => 64 + answer_size(answer),
             _ => 64,

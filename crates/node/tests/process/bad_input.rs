@@ -171,13 +171,6 @@ async fn a_taken_port_or_folder_stops_the_newcomer_and_not_the_owner() {
 }
 
 #[tokio::test]
-async fn a_node_that_is_asked_for_advances_starts_and_says_once_that_there_are_none() {
-    let world = World::start_with(1, |config| config.advances = Some(true)).await;
-    assert_eq!(count(&world.player().await).await, 1);
-    assert_eq!(world.nodes[0].log().matches("--advances has no effect").count(), 1);
-}
-
-#[tokio::test]
 async fn dev_tokens_are_refused_without_the_insecure_flag() {
     let mut world = World::start(1).await;
     world.nodes[0].signal("INT");

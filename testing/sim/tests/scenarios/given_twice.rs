@@ -146,14 +146,14 @@ fn a_replica_that_has_gone_back_and_leads_again_gives_handlers_other_random_numb
     assert!(forgotten.is_disjoint(&rolls_under(&mut stage, A, node, player)), "the dice repeat themselves");
 }
 
-/// No other replica vouched for an advance. See journal/bugs/memory-goes-back.md.
+/// See journal/bugs/memory-goes-back.md.
 #[test]
-fn a_leader_that_has_gone_back_advances_no_old_value() {
+fn a_leader_that_has_gone_back_lends_no_old_value() {
     let setup = Setup::quiet(0, 4, 3);
     let (mut stage, mut twin, (owner, borrower)) = twins(setup, |stage| {
         let [owner, borrower] = [A, B].map(|cell| stage.player_in(cell));
         stage.commit(owner, &[], &[&stage.list_in(A, "x")]);
-        for family in ["hails", "opens the line", "is advanced"] {
+        for family in ["first", "second", "third"] {
             stage.commit(borrower, &[], &[&stage.list_in(A, family)]);
             stage.run_for(100 * MS);
         }
@@ -179,14 +179,14 @@ fn a_leader_that_has_gone_back_advances_no_old_value() {
     stage.finish();
 }
 
-/// The borrower once got an advance and a letter of one number, for two objects. See journal/bugs/advance-numbered-twice.md.
+/// See journal/bugs/advance-numbered-twice.md.
 #[test]
-fn a_leader_that_has_gone_back_gives_no_advance_the_number_of_a_loan_that_it_has_forgotten() {
+fn a_leader_that_has_gone_back_gives_no_loan_the_number_of_one_that_it_has_forgotten() {
     let setup = Setup::quiet(0, 4, 3);
     let (mut stage, mut twin, [first, second]) = twins(setup, |stage| {
         let (owner, borrowers) = (stage.player_in(A), [B, B].map(|cell| stage.player_in(cell)));
         stage.commit(owner, &[], &[&stage.list_in(A, "x"), &stage.list_in(A, "y")]);
-        for family in ["hails", "opens the line", "is advanced"] {
+        for family in ["first", "second", "third"] {
             stage.commit(borrowers[0], &[], &[&stage.list_in(A, family)]);
             stage.run_for(100 * MS);
         }

@@ -4,7 +4,6 @@
 //! and takes the next step. The oldest job wins every conflict, so there is no deadlock. Hints may be lost,
 //! so whatever is still wanted is tended again on each sweep.
 
-mod dropped;
 mod tending;
 mod upkeep;
 
@@ -15,7 +14,6 @@ use std::time::Duration;
 use unzoned_api::Key;
 use unzoned_api::host::{Access, SaltedMap};
 
-use self::dropped::DroppedAdvances;
 pub(crate) use self::tending::Tending;
 pub(crate) use self::upkeep::Upkeep;
 use super::Context;
@@ -60,7 +58,6 @@ pub(crate) struct Broker {
     wants: SaltedMap<Key, Vec<Queued>>,
     /// Our own wants and recalls that are under way.
     asked: SaltedMap<Key, Asked>,
-    pub dropped: DroppedAdvances,
     untended: Vec<Key>,
     /// Keys to tend at a later time, soonest first.
     later: BinaryHeap<Reverse<(Time, Key)>>,
@@ -174,7 +171,6 @@ impl Broker {
             queue.retain(|queued| now - queued.at < WANT_LASTS);
             !queue.is_empty()
         });
-        self.dropped.sweep(now);
         self.asked.retain(|key, asked| {
             now - asked.at < ASK_AGAIN_AFTER || demands.is_pinned(key) || self.wants.contains_key(key)
         });

@@ -8,7 +8,7 @@ use super::commit::{Draft, Released};
 use super::objects::Objects;
 use crate::packet::{Body, CellMessage, Input, LeaderNews, Packet};
 use crate::request::{Request, Response};
-use crate::state::books::{Letter, LetterNo};
+use crate::state::books::LetterNo;
 use crate::wire::mail::{Dateline, Hint, Load, Mail, Parcel, Unnumbered};
 use crate::{CellId, Event, GatewayId, Layout, NodeId, Routes, Stage, Takeover, Time, Wish};
 
@@ -385,11 +385,7 @@ impl Peers {
         let now = cx.now.time;
         let Some(Peer { unanswered: Some(unanswered), sent, .. }) = self.peers.get_mut(&to) else { return };
         let channel = objects.draft.books().channel(to).expect("letters were posted to it");
-        // Until a frozen leader has the answers to its hails, other cells reject the tasks that need it.
-        let is_urgent = objects.draft.is_frozen()
-            || channel.unacknowledged().any(|(_, it)| matches!(it, Letter::Hailed { .. }));
-        let longest = if is_urgent { FIRST_RESEND } else { LAST_RESEND };
-        unanswered.resend_at = now + (now - unanswered.since).clamp(FIRST_RESEND, longest);
+        unanswered.resend_at = now + (now - unanswered.since).clamp(FIRST_RESEND, LAST_RESEND);
         let fresh = std::mem::take(&mut self.bags.entry(to).or_default().parcels);
         let before = fresh.first().map_or(sent.next(), |parcel| parcel.number);
         let letters = channel.unacknowledged().filter(|(number, _)| (first..before).contains(number));

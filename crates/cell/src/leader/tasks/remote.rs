@@ -82,7 +82,7 @@ impl Dispatch<'_> {
     pub fn handle_read(&mut self, read: Read) {
         let (now, draft) = (self.cx.now.time, &self.objects.draft);
         if !matches!(self.objects.tenure(&read.key), Tenure::Elsewhere { .. }) {
-            return match draft.is_frozen() || self.jobs.is_congested(self.cx, draft) {
+            return match self.jobs.is_congested(self.cx, draft) {
                 true => self.decline(read),
                 false => self.jobs.reads.push_back(read),
             };

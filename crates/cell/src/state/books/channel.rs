@@ -1,12 +1,11 @@
 //! The replicated half of the ordered channel between this cell and one other.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use unzoned_api::Key;
-
-use super::{Directory, Letter, LetterNo, LoanId};
+use super::{Directory, Letter, LetterNo};
+use crate::state::format::NoAdvances;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Channel {
@@ -20,12 +19,7 @@ pub(crate) struct Channel {
     pub closed: bool,
     /// They have.
     pub closed_by_peer: bool,
-    /// A leader of an earlier build may have advanced to them.
-    pub has_line: bool,
-    /// The term whose advances an earlier build would take.
-    pub hailed_in: u64,
-    /// The advances that we have taken, and whose letters have not come.
-    pub ahead: BTreeMap<LoanId, Key>,
+    retired: NoAdvances,
     /// What has come ahead of their next `Slots`.
     pub titles: Directory,
 }

@@ -3,7 +3,6 @@
 //! Every replica applies each committed [`Op`] to its books. The leader also keeps a second set that runs
 //! ahead of the commit. Both go through [`Books::apply`], whose assertions are the rules of ownership.
 
-mod advances;
 mod channel;
 mod claim;
 mod directory;
@@ -198,13 +197,8 @@ impl Books {
 
     /// Whether this cell could be sent that letter now. If not, these books are not the cell's latest.
     pub fn expects(&self, from: CellId, letter: &Letter) -> bool {
-        // A hail comes in the place of a loan that was advanced and then lost.
-        if let Some(advanced) = self.confirms_next(from).filter(|_| !matches!(letter, Letter::Hail { .. })) {
-            return matches!(letter, Letter::Loan { key, .. } if key == advanced);
-        }
         match letter {
-            Letter::Return { key, .. } if self.is_orphan(from, key) => true,
-            Letter::Hail { .. } | Letter::Hailed { .. } | Letter::Titles(_) | Letter::DropTitles => true,
+            Letter::Titles(_) | Letter::DropTitles => true,
             Letter::Loan { key, .. } | Letter::Copy { key } => {
                 matches!(self.tenure(key), Tenure::Elsewhere { .. })
             }
@@ -216,12 +210,8 @@ impl Books {
                 self.homes.within(handover.run.slots.clone()).all(is_older)
             }
             Letter::Revoke { .. } | Letter::Moved { .. } | Letter::Alarms(_) | Letter::Farewell => true,
+            Letter::Retired9(never) | Letter::Retired10(never) => match *never {},
         }
-    }
-
-    /// Whether a return of this object could only end an advance whose `Lend` was lost with its leader.
-    pub fn is_orphan(&self, from: CellId, key: &Key) -> bool {
-        self.has_line(from) && self.tenure(key) == Tenure::Owned && self.holders(key).is_empty()
     }
 
     /// Applies a committed op. The leader that made it has checked it against these same books, so only builds
@@ -253,7 +243,6 @@ impl Books {
             }
             Op::Untitle(key) => assert!(self.has_needless_title(key), "dropping the title of {key}"),
             Op::Farewell(to) => {
-                assert!(!self.has_line(*to), "cell {to} may still have advances");
                 assert!(self.homes.runs_of(*to).next().is_none(), "news of keeps may still go to cell {to}")
             }
             _ => {}
@@ -326,9 +315,6 @@ impl Books {
                 self.channels.entry(to).or_default().closed = true;
             }
             Op::Note(note) => self.note(note),
-            Op::TakeAdvance { from, loan, key } => self.take_advance(from, loan, key),
-            Op::Hail { to, term } => _ = post(&mut self.channels, to, Letter::Hail { term }, effects),
-            Op::SetLine { to, open } => self.channels.entry(to).or_default().has_line = open,
         }
     }
 
@@ -363,24 +349,13 @@ impl Books {
             other => panic!("cell {from} ends a loan of {key}, but the books have {other:?}"),
         };
         match letter {
-            Letter::Loan { key, keepable, stamp } if channel.ahead.contains_key(&number) => {
-                channel.ahead.remove(&number);
-                self.confirm(&key, (from, number), (keepable, stamp));
-            }
-            Letter::Hail { term } => {
-                (channel.hailed_in, channel.ahead) = (term, BTreeMap::new());
-                post(&mut self.channels, from, Letter::Hailed { term, hail: number }, effects);
-            }
-            Letter::Hailed { .. } => {}
             Letter::Loan { key, keepable, stamp } => self.edit(&key, |claim| {
                 claim.loan = Some(Loan::In { from, id: number, keepable, stamp, changes: Vec::new() });
             }),
             // A copy lives only in its leader's memory, and goes with it.
             Letter::Copy { .. } | Letter::Revoke { .. } => {}
             Letter::Return { key, loan, changes, .. } => {
-                if self.tenure_by_loan(&key).is_some() {
-                    self.edit(&key, |claim| end_loan(&key, claim, loan));
-                }
+                self.edit(&key, |claim| end_loan(&key, claim, loan));
                 changes.into_iter().for_each(|change| effects(Effect::Changed(key.clone(), change)));
             }
             Letter::Kept { key, loan } => {
@@ -449,7 +424,7 @@ fn post(
     effects: &mut impl FnMut(Effect<'_>),
 ) -> LetterNo {
     let channel = channels.entry(to).or_default();
-    let ends_loan = matches!(letter, Letter::Return { .. } | Letter::Kept { .. } | Letter::Hailed { .. });
+    let ends_loan = matches!(letter, Letter::Return { .. } | Letter::Kept { .. });
     assert!(!channel.closed || ends_loan, "posting {letter:?} to cell {to} after the farewell");
     effects(Effect::Posted(to, channel.last_posted().next(), &letter));
     channel.post(letter)

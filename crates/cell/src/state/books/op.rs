@@ -8,7 +8,7 @@ use unzoned_api::Key;
 
 use super::{Handover, Note, Stamp, Titles};
 use crate::disk::Damaged;
-use crate::state::format::{self, FORMAT};
+use crate::state::format::{self, FORMAT, Retired};
 use crate::state::overlay::Change;
 use crate::{CellId, Run};
 
@@ -94,22 +94,9 @@ pub(crate) enum Op {
     /// Promises a cell that is closing that it will be lent, copied, handed and told nothing more.
     Farewell(CellId),
     Note(Note),
-    /// Takes a loan ahead of the letter that will have this number. Only earlier builds log it.
-    TakeAdvance {
-        from: CellId,
-        loan: LoanId,
-        key: Key,
-    },
-    /// Asks a cell to take advances from this term only, and to return those of earlier terms.
-    Hail {
-        to: CellId,
-        term: u64,
-    },
-    /// While a line is open, the cell may have been advanced what this log does not show.
-    SetLine {
-        to: CellId,
-        open: bool,
-    },
+    Retired17(Retired),
+    Retired18(Retired),
+    Retired19(Retired),
     /// Some of the keys of a handover that is to come, and has too many for one entry. Then up to `send` of the
     /// slots' titles go ahead.
     Entitle {
@@ -159,15 +146,8 @@ pub(crate) enum Letter {
     Slots(Box<Handover>),
     Alarms(Vec<Alarm>),
     Farewell,
-    Hail {
-        term: u64,
-    },
-    /// Comes after the return of every advance of the terms before that one.
-    Hailed {
-        term: u64,
-        /// The letter that it answers. After a handover that failed, a term has had two leaders, and each hails.
-        hail: LetterNo,
-    },
+    Retired9(Retired),
+    Retired10(Retired),
     /// Some of the titles of the next `Slots`, which has too many for one letter. They mean nothing until it comes.
     /// A key may come again, and its last title counts.
     Titles(Titles),
@@ -189,9 +169,8 @@ impl Letter {
             | Letter::Titles(_)
             | Letter::DropTitles
             | Letter::Alarms(_)
-            | Letter::Farewell
-            | Letter::Hail { .. }
-            | Letter::Hailed { .. } => None,
+            | Letter::Farewell => None,
+            Letter::Retired9(never) | Letter::Retired10(never) => match *never {},
         }
     }
 }
