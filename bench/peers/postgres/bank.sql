@@ -1,4 +1,5 @@
--- The bank in PostgreSQL: one table, and a procedure for each method.
+-- The bank in PostgreSQL: one table, and two ways to make a transfer. Both run under READ COMMITTED, which is
+-- enough for this workload, though not for transactions in general.
 
 -- Room on each page keeps updates heap-only, so that they never touch the index.
 CREATE TABLE account (id integer PRIMARY KEY, gold bigint NOT NULL CHECK (gold >= 0)) WITH (fillfactor = 50);
@@ -34,24 +35,5 @@ BEGIN
     SET LOCAL synchronous_commit = off;
     remaining := transfer(payer, payee, amount, fee);
     COMMIT;
-    SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
     PERFORM pg_logical_emit_message(true, '', '');
-END $$;
-
--- Under SERIALIZABLE, whoever waits for a row fails when its holder commits. Here transfers queue for their
--- hottest account first, and take their snapshot only when it is their turn. The lock belongs to the session,
--- so after a failure the caller must release it. Call this under READ COMMITTED: only the transaction in the
--- middle touches accounts, and it sets its own level.
-CREATE PROCEDURE transfer_queued(payer integer, payee integer, amount integer, fee integer, INOUT remaining bigint)
-LANGUAGE plpgsql AS $$
-DECLARE
-    hottest integer := CASE WHEN fee > 0 THEN 0 ELSE least(payer, payee) END;
-BEGIN
-    PERFORM pg_advisory_lock(hottest);
-    COMMIT;
-    SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;
-    SET LOCAL synchronous_commit = off;
-    remaining := transfer(payer, payee, amount, fee);
-    COMMIT;
-    PERFORM pg_advisory_unlock(hottest), pg_logical_emit_message(true, '', '');
 END $$;

@@ -1,10 +1,8 @@
 //! The transfers that every system is given, and the balances that they must leave.
 //!
-//! Nobody runs out of gold, so transfers commute: how many were taken from a script decides every balance.
+//! Nobody runs out of gold, so transfers commute, and those that were answered decide every balance.
 
-use std::ops::Range;
-
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -28,6 +26,8 @@ pub enum Workload {
     Zipf,
     /// As uniform, and every transfer also pays a fee into one account
     Hot,
+    /// Each client moves gold between two accounts of its own
+    Local,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -41,6 +41,7 @@ pub struct Transfer {
 /// An endless, numbered list of transfers, the same for every system.
 pub struct Script {
     pub workload: Workload,
+    accounts: i32,
     transfers: Vec<Transfer>,
 }
 
@@ -51,48 +52,55 @@ impl Script {
         let zipf = Zipf::new(accounts.into(), ZIPF_EXPONENT).expect("there are accounts");
         let mut pick = || match workload {
             Workload::Zipf => random.sample(zipf) as i32,
-            Workload::Uniform | Workload::Hot => random.random_range(1..=accounts),
+            _ => random.random_range(1..=accounts),
         };
         let pairs = std::iter::repeat_with(|| (pick(), pick())).filter(|(from, to)| from != to);
         let fee = (workload == Workload::Hot).into();
         let transfers =
             pairs.zip((1..=100).cycle()).map(|((from, to), gold)| Transfer { from, to, gold, fee });
-        Script { workload, transfers: transfers.take(SCRIPT_LENGTH).collect() }
+        Script { workload, accounts, transfers: transfers.take(SCRIPT_LENGTH).collect() }
     }
 
-    pub fn get(&self, number: u64) -> Transfer {
-        self.transfers[number as usize % SCRIPT_LENGTH]
+    pub fn get(&self, number: u64, client: usize) -> Transfer {
+        let transfer = self.transfers[number as usize % SCRIPT_LENGTH];
+        let from = 1 + 2 * (client as i32 % (self.accounts / 2));
+        if self.workload == Workload::Local { Transfer { from, to: from + 1, ..transfer } } else { transfer }
     }
 
-    /// Four big-endian integers for each transfer, for the driver that is written in Java.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        self.transfers.iter().flat_map(|t| [t.from, t.to, t.gold, t.fee]).flat_map(i32::to_be_bytes).collect()
+    pub fn ledger(&self) -> Ledger {
+        Ledger::new(self.accounts)
     }
 }
 
-/// What each account must hold, by its number.
+/// What each account has gained, by its number.
 pub struct Ledger(Vec<i64>);
 
 impl Ledger {
     pub fn new(accounts: i32) -> Ledger {
-        Ledger(vec![STARTING_GOLD; accounts as usize + 1])
+        Ledger(vec![0; accounts as usize + 1])
     }
 
-    pub fn apply(&mut self, script: &Script, numbers: Range<u64>) {
-        for Transfer { from, to, gold, fee } in numbers.map(|number| script.get(number)) {
-            self.0[from as usize] -= i64::from(gold + fee);
-            self.0[to as usize] += i64::from(gold);
-            self.0[HOUSE] += i64::from(fee);
-        }
+    pub fn apply(&mut self, Transfer { from, to, gold, fee }: Transfer) {
+        self.0[from as usize] -= i64::from(gold + fee);
+        self.0[to as usize] += i64::from(gold);
+        self.0[HOUSE] += i64::from(fee);
+    }
+
+    pub fn absorb(&mut self, other: &Ledger) {
+        self.0.iter_mut().zip(&other.0).for_each(|(gain, more)| *gain += more);
     }
 
     /// Stricter than comparing totals, which a transfer that was lost or made twice would pass.
     pub fn verify(&self, balances: &[i64]) -> anyhow::Result<()> {
         ensure!(balances.len() == self.0.len(), "{} accounts of {} were found", balances.len(), self.0.len());
-        if let Some(account) = (0..balances.len()).find(|&account| balances[account] != self.0[account]) {
-            bail!("account {account} holds {}, and should hold {}", balances[account], self.0[account]);
+        for (account, (&gold, due)) in balances.iter().zip(self.balances()).enumerate() {
+            ensure!(gold == due, "account {account} holds {gold}, and should hold {due}");
         }
         Ok(())
+    }
+
+    fn balances(&self) -> impl Iterator<Item = i64> {
+        self.0.iter().map(|gain| STARTING_GOLD + gain)
     }
 }
 
@@ -103,12 +111,12 @@ mod tests {
     #[test]
     fn a_lost_transfer_is_noticed_although_the_total_is_right() {
         let script = Script::new(Workload::Hot, 10);
-        let (mut promised, mut kept) = (Ledger::new(10), Ledger::new(10));
-        promised.apply(&script, 0..100);
-        kept.apply(&script, 0..99);
-        assert_eq!(kept.0.iter().sum::<i64>(), 11 * STARTING_GOLD);
-        assert!(promised.verify(&kept.0).is_err());
-        kept.apply(&script, 99..100);
-        promised.verify(&kept.0).unwrap();
+        let (mut promised, mut kept) = (script.ledger(), script.ledger());
+        (0..100).for_each(|number| promised.apply(script.get(number, 0)));
+        (0..99).for_each(|number| kept.apply(script.get(number, 0)));
+        assert_eq!(kept.balances().sum::<i64>(), 11 * STARTING_GOLD);
+        assert!(promised.verify(&kept.balances().collect::<Vec<_>>()).is_err());
+        kept.apply(script.get(99, 0));
+        promised.verify(&kept.balances().collect::<Vec<_>>()).unwrap();
     }
 }

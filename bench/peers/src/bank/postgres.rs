@@ -6,17 +6,16 @@ use std::os::unix::fs::{MetadataExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::try_join_all;
+use anyhow::{Context, Result, ensure};
 use tokio::runtime::Runtime;
-use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls, Statement};
 
-use crate::load::{self, Attempt, Step, Tally, Teller};
-use crate::system::{Method, System, free_ports, output};
-use crate::workload::{STARTING_GOLD, Transfer, Workload};
+use super::Args;
+use super::load::{Attempt, Clients, Gauge, Step, Tally, Teller};
+use super::system::System;
+use super::workload::{STARTING_GOLD, Transfer, Workload};
+use crate::machine::{free_ports, output, runtime};
 
 const PRIMARY: &str = "primary";
 const STANDBYS: [&str; 2] = ["standby1", "standby2"];
@@ -35,21 +34,21 @@ pub struct Postgres {
 }
 
 impl Postgres {
-    pub fn start(dir: &Path, accounts: i32, settings: &[String]) -> Result<Postgres> {
-        let bin = std::env::var_os("POSTGRES_BIN").context("set POSTGRES_BIN, or use bench/peers/run.sh")?;
-        let ports: [u16; 3] = free_ports()?;
+    pub fn start(dir: &Path, Args { accounts, settings, .. }: &Args) -> Result<Postgres> {
+        let bin = std::env::var_os("POSTGRES_BIN").context("set POSTGRES_BIN, or use bench/bank.sh")?;
+        let ports: [u16; 3] = free_ports();
         let is_root = fs::metadata(dir)?.uid() == 0;
         if is_root {
             chown(dir, Some(NOBODY), Some(NOBODY))?;
         }
         let this =
-            Postgres { bin: bin.into(), dir: dir.into(), is_root, port: ports[0], runtime: load::runtime()? };
+            Postgres { bin: bin.into(), dir: dir.into(), is_root, port: ports[0], runtime: runtime()? };
 
         output(this.tool("initdb").args(["-D", PRIMARY, "-U", "bank", "-A", "trust", "--no-locale"]))?;
         let mut file = OpenOptions::new().append(true).open(dir.join(PRIMARY).join("postgresql.conf"))?;
-        writeln!(file, "{}\n{}", include_str!("../postgres/postgresql.conf"), settings.join("\n"))?;
+        writeln!(file, "{}\n{}", include_str!("../../postgres/postgresql.conf"), settings.join("\n"))?;
         this.start_server(PRIMARY, this.port)?;
-        this.runtime.block_on(this.open_accounts(accounts))?;
+        this.runtime.block_on(this.open_accounts(*accounts))?;
 
         // Unlike a base backup, a cold copy gives the standbys the spare log segments too.
         output(this.tool("pg_ctl").args(["stop", "-D", PRIMARY]))?;
@@ -98,7 +97,7 @@ impl Postgres {
         for _ in 0..SPARE_SEGMENTS {
             client.batch_execute("SELECT pg_logical_emit_message(true, '', ''), pg_switch_wal()").await?;
         }
-        client.batch_execute(include_str!("../postgres/bank.sql")).await?;
+        client.batch_execute(include_str!("../../postgres/bank.sql")).await?;
         let fill = format!("INSERT INTO account SELECT generate_series(0, {accounts}), {STARTING_GOLD}");
         for statement in [&fill, "VACUUM (FREEZE, ANALYZE) account", "CHECKPOINT"] {
             client.batch_execute(statement).await?;
@@ -106,21 +105,13 @@ impl Postgres {
         Ok(())
     }
 
-    async fn teller(&self, method: &str) -> Result<Connection> {
-        let (isolation, call) = match method {
-            "serializable" => ("serializable", "SELECT transfer($1, $2, $3, $4)"),
-            "serializable-early" => ("serializable", "CALL transfer_early($1, $2, $3, $4, NULL)"),
-            "serializable-queued" => ("read committed", "CALL transfer_queued($1, $2, $3, $4, NULL)"),
-            "read-committed" => ("read committed", "SELECT transfer($1, $2, $3, $4)"),
-            "read-committed-early" => ("read committed", "CALL transfer_early($1, $2, $3, $4, NULL)"),
-            _ => bail!("PostgreSQL has no method {method:?}: see bench/peers/README.md"),
+    async fn teller(&self, workload: Workload) -> Result<Connection> {
+        let call = match workload {
+            Workload::Uniform | Workload::Local => "SELECT transfer($1, $2, $3, $4)",
+            Workload::Zipf | Workload::Hot => "CALL transfer_early($1, $2, $3, $4, NULL)",
         };
         let client = self.connect().await?;
-        client.batch_execute(&format!("SET default_transaction_isolation = '{isolation}'")).await?;
-        let transfer = client.prepare(call).await?;
-        let unlock = client.prepare("SELECT pg_advisory_unlock_all()").await?;
-        let unlock = (method == "serializable-queued").then_some(unlock);
-        Ok(Connection { client: client.into(), transfer, unlock })
+        Ok(Connection { transfer: client.prepare(call).await?, client })
     }
 }
 
@@ -129,66 +120,39 @@ impl System for Postgres {
         output(self.tool("postgres").arg("--version")).unwrap_or_default()
     }
 
-    fn methods(&self, workload: Workload) -> Vec<Method> {
-        let method = |name, clients| Method { name, clients };
+    fn ladder(&self, workload: Workload) -> &'static [usize] {
         match workload {
-            Workload::Uniform => {
-                vec![method("serializable", &[64, 128, 256]), method("read-committed", &[128, 256, 512])]
-            }
-            Workload::Zipf => vec![
-                method("serializable", &[8, 16, 32]),
-                method("serializable-early", &[32, 64]),
-                method("serializable-queued", &[32, 64, 128, 256]),
-                method("read-committed-early", &[64, 128, 256]),
-            ],
-            Workload::Hot => vec![
-                method("serializable", &[1, 2]),
-                method("serializable-early", &[8, 16]),
-                method("serializable-queued", &[16, 32, 64]),
-                method("read-committed-early", &[16, 32, 64]),
-            ],
+            Workload::Uniform | Workload::Local => &[128, 256, 512],
+            Workload::Zipf => &[64, 128, 256],
+            Workload::Hot => &[16, 32, 64],
         }
     }
 
-    fn run(&mut self, method: &str, step: &Step) -> Result<Tally> {
-        self.runtime.block_on(async {
-            let tellers = try_join_all((0..step.clients).map(|_| self.teller(method))).await?;
-            load::run(&tellers, step).await
-        })
+    fn run(&mut self, step: &Step, gauge: &Gauge) -> Result<Tally> {
+        Clients::new()?.run(step, gauge, async |_| self.teller(step.script.workload).await)
     }
 
-    fn balances(&mut self) -> Result<Vec<i64>> {
+    fn balances(&mut self) -> Result<Vec<Vec<i64>>> {
         self.runtime.block_on(async {
             let client = self.connect().await?;
             let quorum =
                 client.query("SELECT FROM pg_stat_replication WHERE sync_state = 'quorum'", &[]).await?;
             ensure!(quorum.len() == 2, "{} standbys are in the quorum, and there should be 2", quorum.len());
             let rows = client.query("SELECT gold FROM account ORDER BY id", &[]).await?;
-            Ok(rows.iter().map(|row| row.get(0)).collect())
+            Ok(vec![rows.iter().map(|row| row.get(0)).collect()])
         })
     }
 }
 
-#[derive(Clone)]
 struct Connection {
-    client: Arc<Client>,
+    client: Client,
     transfer: Statement,
-    /// What a failed attempt must run, if its method takes locks that outlive a transaction.
-    unlock: Option<Statement>,
 }
 
 impl Teller for Connection {
-    async fn attempt(&self, Transfer { from, to, gold, fee }: Transfer) -> Result<Attempt> {
-        match self.client.query_one(&self.transfer, &[&from, &to, &gold, &fee]).await {
-            Ok(_) => Ok(Attempt::Committed),
-            Err(error) if error.code() == Some(&SqlState::T_R_SERIALIZATION_FAILURE) => {
-                if let Some(unlock) = &self.unlock {
-                    self.client.execute(unlock, &[]).await?;
-                }
-                Ok(Attempt::Aborted)
-            }
-            Err(error) => Err(error.into()),
-        }
+    async fn attempt(&mut self, Transfer { from, to, gold, fee }: Transfer) -> Result<Attempt> {
+        self.client.query_one(&self.transfer, &[&from, &to, &gold, &fee]).await?;
+        Ok(Attempt::Committed)
     }
 }
 

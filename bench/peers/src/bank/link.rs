@@ -1,0 +1,47 @@
+//! A client's own TCP connection, for the systems that have no client library here.
+
+use std::net::Ipv4Addr;
+
+use anyhow::{Result, ensure};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::load::{Attempt, Teller};
+use super::workload::Transfer;
+
+/// How a system is asked for a transfer.
+pub trait Wire: Send {
+    fn request(&self, transfer: Transfer, out: &mut Vec<u8>);
+
+    /// Whether the bytes that have come so far are a whole answer. Any but a durable success is an error.
+    fn is_answered(&self, bytes: &[u8]) -> Result<bool>;
+}
+
+pub struct Link<W> {
+    wire: W,
+    socket: TcpStream,
+    buffer: Vec<u8>,
+}
+
+impl<W> Link<W> {
+    pub async fn connect(wire: W, port: u16) -> Result<Link<W>> {
+        let socket = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?;
+        socket.set_nodelay(true)?;
+        Ok(Link { wire, socket, buffer: Vec::with_capacity(256) })
+    }
+}
+
+impl<W: Wire> Teller for Link<W> {
+    async fn attempt(&mut self, transfer: Transfer) -> Result<Attempt> {
+        self.buffer.clear();
+        self.wire.request(transfer, &mut self.buffer);
+        self.socket.write_all(&self.buffer).await?;
+        self.buffer.clear();
+        loop {
+            ensure!(self.socket.read_buf(&mut self.buffer).await? > 0, "the server hung up");
+            if self.wire.is_answered(&self.buffer)? {
+                return Ok(Attempt::Committed);
+            }
+        }
+    }
+}

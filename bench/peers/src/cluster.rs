@@ -1,0 +1,80 @@
+//! A local cluster of Unzoned, started as a user would, with `cluster up`.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Result;
+use serde::Deserialize;
+use unzoned_client::Options;
+
+use crate::machine::output;
+
+/// Dropping it stops it.
+pub struct Cluster {
+    game: PathBuf,
+    dir: PathBuf,
+    nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+struct Listing {
+    nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+struct Node {
+    url: String,
+    admin: String,
+}
+
+#[derive(Deserialize)]
+struct Status {
+    counters: BTreeMap<String, u64>,
+}
+
+impl Cluster {
+    /// Without a `game`, it runs the one that was built beside this program.
+    pub fn up(game: Option<&Path>, dir: &Path, nodes: usize, flags: &[String]) -> Result<Cluster> {
+        let own = std::env::current_exe()?.with_file_name("peers-bank");
+        let game = std::path::absolute(game.unwrap_or(&own))?;
+        let mut this = Cluster { game, dir: dir.into(), nodes: Vec::new() };
+        output(this.command("up").args(["--nodes", &nodes.to_string()]).args(flags))?;
+        this.nodes =
+            serde_json::from_slice::<Listing>(&std::fs::read(dir.join("world/cluster.json"))?)?.nodes;
+        Ok(this)
+    }
+
+    fn command(&self, verb: &str) -> Command {
+        let mut command = Command::new(&self.game);
+        command.current_dir(&self.dir).args(["cluster", verb, "--dir"]).arg(self.dir.join("world"));
+        command
+    }
+
+    /// For a session that opens at each node in turn, by its `number`.
+    pub fn options(&self, number: usize, token: &str) -> Options {
+        let urls = self.nodes.iter().cycle().skip(number % self.nodes.len()).take(self.nodes.len());
+        Options::new(urls.map(|node| &node.url), token)
+    }
+
+    /// Summed over the nodes.
+    pub fn counters(&self) -> Result<BTreeMap<String, u64>> {
+        let http = reqwest::blocking::Client::builder().no_proxy().build()?;
+        let mut sums = BTreeMap::new();
+        for node in &self.nodes {
+            let status: Status = http.get(format!("{}/status", node.admin)).send()?.json()?;
+            for (name, count) in status.counters {
+                *sums.entry(name).or_default() += count;
+            }
+        }
+        Ok(sums)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if let Err(error) = output(&mut self.command("down")) {
+            eprintln!("warning: {error:#}");
+        }
+    }
+}

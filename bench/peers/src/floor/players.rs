@@ -1,0 +1,75 @@
+//! A process of players for the floor, each on its own connection. They send open loop, and a task's wait runs from when
+//! it was due.
+//!
+//! It prints a line once it is connected, starts when it is sent one, and ends by printing its waits as JSON.
+
+use std::net::{Ipv4Addr, TcpStream};
+use std::ops::Range;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use rand::Rng;
+use rand_distr::Exp1;
+
+use super::connections::Connections;
+use super::work::{Game, Work};
+use crate::machine::{Waits, seconds};
+
+pub const TASKS_PER_PLAYER_PER_S: f64 = 5.0;
+/// The sleep between looks at the clock and the sockets. It is part of every wait.
+const NAP: Duration = Duration::from_micros(200);
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long)]
+    ports: Vec<u16>,
+    #[arg(long)]
+    players: usize,
+    #[arg(long, value_parser = seconds)]
+    warm_up: Duration,
+    #[arg(long, value_parser = seconds)]
+    seconds: Duration,
+}
+
+pub fn play(args: &Args) -> Result<()> {
+    let mut connections = Connections::new()?;
+    for &port in args.ports.iter().cycle().take(args.players) {
+        connections.add(TcpStream::connect((Ipv4Addr::LOCALHOST, port))?)?;
+    }
+    println!();
+    ensure!(std::io::stdin().read_line(&mut String::new())? > 0, "nobody is left to want the result");
+    let waits = send_on_time(&mut connections, args.players, args.warm_up..args.warm_up + args.seconds)?;
+    println!("{}", serde_json::to_string(&waits.buckets())?);
+    Ok(())
+}
+
+/// One Poisson stream whose tasks go to players at random is the same as one stream for each.
+fn send_on_time(connections: &mut Connections, players: usize, timed: Range<Duration>) -> Result<Waits> {
+    let mean_gap = Duration::from_secs_f64(1.0 / TASKS_PER_PLAYER_PER_S / players as f64);
+    let (began, mut random, mut request) = (Instant::now(), rand::rng(), [0; Game::REQUEST_BYTES]);
+    let (mut due, mut unanswered, mut waits) = (Duration::ZERO, 0u64, Waits::default());
+    while due < timed.end || unanswered > 0 {
+        let now = began.elapsed();
+        ensure!(now < timed.end + PATIENCE, "the floor never answered {unanswered} tasks");
+        while due < now.min(timed.end) {
+            request[..8].copy_from_slice(&(due.as_nanos() as u64).to_le_bytes());
+            connections.send(random.random_range(0..players), &request);
+            (due, unanswered) = (due + mean_gap.mul_f64(random.sample(Exp1)), unanswered + 1);
+        }
+        connections.receive(Some(Duration::ZERO), |_, bytes| {
+            let (answers, rest) = bytes.as_chunks::<{ Game::ANSWER_BYTES }>();
+            for due in answers.iter().map(|it| Duration::from_nanos(u64::from_le_bytes(it.as_chunks().0[0])))
+            {
+                unanswered -= 1;
+                if timed.contains(&due) {
+                    waits.add(began.elapsed() - due);
+                }
+            }
+            bytes.len() - rest.len()
+        })?;
+        thread::sleep(NAP);
+    }
+    Ok(waits)
+}
