@@ -190,7 +190,7 @@ mod tests {
     use super::*;
     use crate::{ClusterId, Health, Planner, Policy, Profile, Report};
 
-    const NOW: u32 = FORMATS.newest;
+    const NOW: u32 = FORMATS.oldest;
 
     fn build(oldest: u32, newest: u32) -> Build {
         let span = Span { oldest, newest };
