@@ -1,6 +1,6 @@
 # Each target first installs what it needs. See scripts/.
 
-.PHONY: chaos demo demo-check play promises rehearse test test-deploy test-web fuzz
+.PHONY: chaos demo demo-check play promises rehearse test test-deploy test-new-project test-web fuzz
 
 # The next two, one after the other.
 demo: demo-check
@@ -23,6 +23,11 @@ test:
 	scripts/tools.sh --etcdctl --strace cargo test --workspace --locked --no-fail-fast
 	@$(MAKE) --no-print-directory test-web
 	@$(MAKE) --no-print-directory test-deploy
+	@$(MAKE) --no-print-directory test-new-project
+
+# The tutorial's game outside this checkout, with no lock file, from a git URL and from packaged crates.
+test-new-project:
+	scripts/tools.sh scripts/new-project.sh
 
 # The alert rules, the manifests, the Dockerfile and the unit. It builds what `cargo test` did, and no more.
 test-deploy:

@@ -7,8 +7,11 @@ FROM docker.io/library/rust:1.95-bookworm AS build
 ARG GAME=tidefall
 WORKDIR /source
 COPY . .
+# A sum that wraps round is free gold. A game that was built without this refuses every command, even --version.
+ENV CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS=true
 RUN cargo build --release --locked --package "$GAME" --bin "$GAME" \
     && mv "target/release/$GAME" /game \
+    && /game --version \
     && rm -r target
 
 FROM docker.io/library/debian:bookworm-slim

@@ -42,6 +42,7 @@ struct Registered {
     attempt: fn(&Handlers, &Call<'_>, &mut dyn Host) -> Result<Effects>,
     decode: fn(&[u8]) -> Result<()>,
     signature: fn() -> Signature,
+    overflow: fn(),
     panics: AtomicU64,
 }
 
@@ -136,6 +137,12 @@ impl Handlers {
         self.tasks.keys().copied()
     }
 
+    /// Says what to change, if this program was built so that an overflow would not reject its task.
+    /// It swaps the panic hook for a moment, so call it before any thread is started.
+    pub fn check_overflow(&self) -> Result<(), String> {
+        crate::overflow::check(self.tasks.iter().map(|(&name, task)| (name, task.overflow)))
+    }
+
     /// Makes one attempt at a closure, as if it were a handler of this game. For the test kit.
     #[doc(hidden)]
     pub fn run_closure<R>(
@@ -180,6 +187,7 @@ impl Handlers {
             },
             decode: |args| encoding::decode_arguments::<T>(args).map(drop),
             signature: T::signature,
+            overflow: T::overflow,
             panics: AtomicU64::new(0),
         };
         assert!(

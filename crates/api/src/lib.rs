@@ -36,6 +36,7 @@ pub mod host;
 mod key;
 mod nesting;
 mod object;
+mod overflow;
 mod panics;
 mod random;
 mod reference;

@@ -25,6 +25,10 @@ pub trait Task: Serialize + DeserializeOwned + 'static {
 
     /// What the task takes and returns, for generating clients' types.
     fn signature() -> Signature;
+
+    /// Makes a sum overflow. `#[task]` has this compiled in the task's own crate, with that crate's settings.
+    #[doc(hidden)]
+    fn overflow() {}
 }
 
 /// A function marked `#[task]`. `Arguments` is the tuple of its arguments' types, and is always inferred.

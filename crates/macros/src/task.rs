@@ -67,6 +67,10 @@ pub fn expand(options: TokenStream, mut handler: ItemFn) -> Result<TokenStream> 
                         reply: #reply_shape,
                     }
                 }
+
+                fn overflow() {
+                    ::std::hint::black_box(::std::hint::black_box(255_u8) + 1);
+                }
             }
 
             __Arguments { #(#names),* }

@@ -64,7 +64,13 @@ impl Game {
     }
 
     /// Does what the command line says: `dev`, `node`, `cluster` and so on. Return the result from `main`.
+    ///
+    /// A release build needs `overflow-checks = true` under `[profile.release]`. Without it, this says so and fails.
     pub fn main(self) -> ExitCode {
+        if let Err(error) = self.0.check_overflow() {
+            eprintln!("error: {error}");
+            return ExitCode::FAILURE;
+        }
         crate::cli::main(Arc::new(self.0))
     }
 }

@@ -1,4 +1,5 @@
 //! The console's files. They are in the binary, just as they are written in `console/`.
+//! This crate has a link to that folder, so that `cargo package` takes them along.
 
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
@@ -9,7 +10,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 
 macro_rules! files {
     ($($name:literal),* $(,)?) => {
-        &[$(($name, include_str!(concat!("../../../../console/src/", $name)))),*]
+        &[$(($name, include_str!(concat!("../../console/", $name)))),*]
     };
 }
 

@@ -1,0 +1,95 @@
+#!/usr/bin/env bash
+# Usage: new-project.sh
+#
+# Builds the tutorial's game as a newcomer would: outside this checkout, without our lock file or our profiles.
+# It takes Unzoned from a git URL and then from packaged crates, and plays on three nodes each time.
+# Run it through `tools.sh`.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+checkout=$PWD
+mkdir -p "${CARGO_TARGET_DIR:-target}/new-project"
+kept=$(cd "${CARGO_TARGET_DIR:-target}/new-project" && pwd)
+# All the builds share it, so other people's crates are compiled once.
+export CARGO_TARGET_DIR=$kept/target CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0
+dig=$CARGO_TARGET_DIR/debug/dig
+
+outside=$(mktemp -d)
+clean_up() {
+    if [[ -e $outside/world/cluster.json ]]; then "$dig" cluster down --dir "$outside/world" >/dev/null || true; fi
+    rm -rf "$outside"
+}
+trap clean_up EXIT
+
+fail() { echo "error: $*" >&2; exit 1; }
+
+# Usage: blocks LANGUAGE. Prints the tutorial's blocks of code.
+blocks() { awk -v fence='```'"$1" '/^```/ { inside = $0 == fence; next } inside' "$checkout/docs/tutorial.md"; }
+
+# Usage: follow_the_tutorial COMMAND. The command takes the place of the one that adds Unzoned.
+follow_the_tutorial() {
+    local steps
+    steps=$(blocks sh | sed "s|^cargo add unzoned .*|$1|")
+    [[ $steps == *"$1"* ]] || fail "the tutorial no longer says \`cargo add unzoned\`"
+    cd "$(mktemp -d "$outside/project.XXXXXX")"
+    eval "$steps"
+    blocks rust >src/main.rs
+    cargo test
+    cargo build
+}
+
+play() {
+    local world=$outside/world
+    "$dig" cluster up --dir "$world" --nodes 3
+    [[ $("$dig" call --cluster "$world" --as ann dig x=3 y=4) == 10 ]] || fail "ann has not dug up 10 gold"
+    [[ $("$dig" call --cluster "$world" --as bob dig x=0 y=0) == 10 ]] || fail "bob has not dug up 10 gold"
+    [[ $("$dig" call --cluster "$world" --as ann give to=bob gold=3) == 7 ]] || fail "ann is not left with 7 gold"
+    "$dig" cluster down --dir "$world"
+    rm -rf "$world"
+}
+
+# Usage: refuses_without_checks_in PACKAGE PLACE. The setting is that of a plain release build, for one package.
+refuses_without_checks_in() {
+    local said
+    cargo build --config "profile.dev.package.$1.overflow-checks=false"
+    # No folder can be made at that path, so no node starts in any case.
+    said=$("$dig" dev --dir /dev/null/world 2>&1) || true
+    [[ $said == *"without overflow checks, so a sum in $2"*"overflow-checks = true"* ]] ||
+        fail "with no overflow checks in $1, the game got as far as: $said"
+}
+
+# The files as they are now, committed or not. With a fixed date, the same files are not compiled again.
+repository=$kept/repository
+rm -rf "$repository" && mkdir "$repository"
+tar -c --exclude target --exclude node_modules Cargo.toml bench console crates games testing | tar -x -C "$repository"
+git -C "$repository" init --quiet
+git -C "$repository" add --all
+GIT_AUTHOR_DATE='@0 +0000' GIT_COMMITTER_DATE='@0 +0000' git -C "$repository" \
+    -c user.name=test -c user.email=test@localhost -c commit.gpgsign=false commit --quiet --message Unzoned
+
+echo "== From a git URL"
+follow_the_tutorial "cargo add unzoned --git 'file://$repository'"
+play
+
+echo "== Without overflow checks"
+refuses_without_checks_in dig 'the task `dig`'
+refuses_without_checks_in unzoned-api 'its libraries'
+
+echo "== From packaged crates"
+cd "$checkout"
+rm -rf "$CARGO_TARGET_DIR/package" "$kept/crates" && mkdir "$kept/crates"
+cargo package --locked --allow-dirty --no-verify --exclude-lockfile --quiet \
+    $(sed -n 's/^name = "\(unzoned.*\)"/--package \1/p' crates/*/Cargo.toml)
+# Cargo reads this in every project below it, and takes the packages as if they had been published.
+mkdir "$outside/.cargo"
+echo '[patch.crates-io]' >"$outside/.cargo/config.toml"
+for package in "$CARGO_TARGET_DIR"/package/*.crate; do
+    # With today's dates, or cargo would take changed files for those that it has compiled.
+    tar -xzmf "$package" -C "$kept/crates"
+    folder=$(basename "$package" .crate)
+    echo "${folder%-*} = { path = '$kept/crates/$folder' }" >>"$outside/.cargo/config.toml"
+done
+follow_the_tutorial "echo 'unzoned = \"${folder##*-}\"' >>Cargo.toml"
+play
+
+echo "A new project builds and plays, from git and from packages."
