@@ -87,7 +87,6 @@ class Node(Process):
             f"--replace-after-ms {4000 if options.lose_node or options.rebuild else 60000}"
         )
         flags += f" --snapshot-rate {options.snapshot_rate}" if options.snapshot_rate else ""
-        flags += " --advances true" if options.advances else ""
         flags += f" --token-secret-file {data}/secret" if options.features else ""
         limit = ["prlimit", f"--nofile={options.open_files}"] if "throng" in (options.faults or []) else []
         super().__init__(name, [*self.enter.split(), *limit, options.binary, *flags.split()], options.out)

@@ -43,7 +43,6 @@ def parse():
     parser.add_argument("--chores", nargs="+", choices=["timers", "names"], default=[], help="in the first world")
     parser.add_argument("--secure", action="store_true", help="TLS between nodes, and tokens for the admin port")
     parser.add_argument("--looks", action="store_true", help="add players whose tasks may run as remote reads")
-    parser.add_argument("--advances", action="store_true", help="gives the nodes --advances true, which only earlier builds heed")
     parser.add_argument("--snapshot-rate", default="2MiB")
     parser.add_argument("--move-rate", default="512KiB")
     parser.add_argument("--grace", type=int, default=3600, help="seconds; up to 60, the audit waits for expiry")

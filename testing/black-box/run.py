@@ -41,7 +41,6 @@ def make_parser(description=__doc__):
     parser.add_argument("--power", action="store_true", help="a reboot loses what was not synced; not with old or damaged disks")
     parser.add_argument("--chores", nargs="+", choices=CHORES, default=[], help="add these players; not timers with quotas")
     parser.add_argument("--looks", action="store_true", help="add players whose tasks may run as remote reads")
-    parser.add_argument("--advances", action="store_true", help="gives the nodes --advances true, which only earlier builds heed")
     parser.add_argument("--moves", action="store_true", help="most sessions ask for hints, and follow them")
     parser.add_argument("--numbers", action="store_true", help="sessions number their resumes")
     parser.add_argument("--snapshot-rate", help="for the nodes, such as 512KiB, to make catching up take long")

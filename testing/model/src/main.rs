@@ -8,7 +8,7 @@ use clap::{Args, Parser, Subcommand, value_parser};
 use strum::VariantNames;
 use unzoned_model::cells::{self, Cells, Deposed, MAX_CELLS};
 use unzoned_model::explore::{Story, check, shortest};
-use unzoned_model::objects::{Advances, Objects};
+use unzoned_model::objects::Objects;
 use unzoned_model::restart::{self, Restart};
 use unzoned_model::rules::{Rule, Rules};
 use unzoned_model::sessions::Sessions;
@@ -45,8 +45,9 @@ enum Which {
         /// The first home may close. It needs a move.
         #[arg(long)]
         closes: bool,
-        #[command(flatten)]
-        advances: AdvancesSize,
+        /// Each cell may cut its log for a backup.
+        #[arg(long)]
+        backup: bool,
     },
     /// A slot that moves.
     Slots {
@@ -91,31 +92,6 @@ struct CellsSize {
     deposed: Deposed,
 }
 
-#[derive(Args)]
-struct AdvancesSize {
-    /// Loans may be sent before they commit. The runtime does not do that yet.
-    #[arg(long)]
-    advances: bool,
-    /// How many cells begin with a line to every other.
-    #[arg(long, requires = "advances", default_value_t = 1, value_parser = value_parser!(u8).range(1..=MAX_CELLS as i64))]
-    lenders: u8,
-    /// How many new leaders may fence their lines.
-    #[arg(long, requires = "advances", default_value_t = 1, value_parser = value_parser!(u8).range(..=6))]
-    elections: u8,
-    /// How often a line may be opened or closed.
-    #[arg(long, requires = "advances", default_value_t = 0)]
-    line_changes: u8,
-    /// Each cell may cut its log for a backup.
-    #[arg(long, requires = "advances")]
-    backup: bool,
-}
-
-impl From<AdvancesSize> for Option<Advances> {
-    fn from(AdvancesSize { advances, lenders, elections, line_changes, backup }: AdvancesSize) -> Self {
-        advances.then_some(Advances { lenders, elections, line_changes, backup })
-    }
-}
-
 impl From<CellsSize> for cells::Size {
     fn from(CellsSize { cells, ahead, deposed }: CellsSize) -> Self {
         cells::Size { cells, ahead, deposed }
@@ -126,8 +102,8 @@ fn main() -> ExitCode {
     let Command { model, without, threads } = Command::parse();
     let rules = without.into_iter().fold(Rules::ALL, Rules::without);
     match model {
-        Which::Objects { size, loans, copies, writes, moves, closes, advances } => {
-            let protocol = Objects { loans, copies, writes, moves, closes, advances: advances.into() };
+        Which::Objects { size, loans, copies, writes, moves, closes, backup } => {
+            let protocol = Objects { loans, copies, writes, moves, closes, backup };
             run(Cells { protocol, size: size.into(), rules }, threads)
         }
         Which::Slots { size, moves } => {

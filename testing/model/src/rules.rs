@@ -49,60 +49,8 @@ pub enum Rule {
     /// An order to move slots lapses once they have changed hands, so none go to a cell that is closing.
     OldMovesLapse,
 
-    /// An object is advanced only on a line that covers it.
-    AdvanceOnLine,
-    /// An object that does not exist is not advanced, and so is never frozen.
-    AdvanceWhatExists,
-    /// An object is advanced only once its last write, return or keep has committed.
-    ObjectSettled,
-    /// And the receipt for its last Revoke, which does not name it.
-    RevokeSettled,
-    /// And the Return of a lost advance, even if it changed nothing.
-    OrphanSettled,
-    /// And the opening of the line.
-    LineSettled,
-    /// A borrower refuses an advance from before the last Fence that it has taken.
-    RefuseOldTerms,
-    /// It refuses one whose own Fence it has not taken yet.
-    RefuseNewTerms,
-    /// It refuses one whose letter it has taken.
-    RefuseAfterLetter,
-    /// It refuses one that it has taken before.
-    RefuseRepeats,
-    /// It refuses one of an object that, by its own books, it has lent out.
-    RefuseUnlessElsewhere,
-    /// The letter of an advance that was taken grants nothing more.
-    LetterOnlyConfirms,
-    /// An advance is not kept until its letter has come.
-    KeepOnceConfirmed,
-    /// A borrower returns what is unconfirmed before it answers a Fence.
-    ReturnBeforeAnswer,
-    /// It then forgets those advances, whose numbers will be used again.
-    FenceForgets,
-    /// A new leader lends nothing on a line before it has posted its Fence there.
-    FenceFirst,
-    /// A leader believes only the answer to its own Fence.
-    AnswerNamesTerm,
-    /// Each leader has a term of its own. The runtime breaks this rule when a handover fails, so it must be safe without it.
-    NewTerms,
-    /// An answer also says which of its term's Fences it answers.
-    AnswerNamesFence,
-    /// No task reads or writes an object that an earlier leader may have advanced, until its lines have answered.
-    FrozenIsNotUsed,
-    /// Nor is it lent.
-    FrozenIsNotLent,
-    /// Nor is it copied.
-    FrozenIsNotCopied,
-    /// A Return of a frozen object is applied, though the books have no loan.
-    TakeOrphanReturns,
-    /// A leader closes a line only when it has been answered on it.
-    CloseAfterAnswer,
-    /// A cell closes its line to another before it says farewell.
-    CloseBeforeFarewell,
-    /// An advance carries its sender's cut, as all mail does.
-    AdvanceCarriesCut,
-    /// A backup applies the changes of a loan that its owner has no record of, if a line covers it.
-    BackupTakesOrphans,
+    /// Mail carries its sender's cut for a backup, and the receiver cuts before it takes anything.
+    MailCarriesCut,
 
     /// A resume is answered only once it has committed.
     ResumeIsAWrite,

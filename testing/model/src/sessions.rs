@@ -68,7 +68,7 @@ impl Protocol for Sessions {
     type Fact = Answer;
     type Witness = Client;
 
-    fn books(&self, _: CellId, _: u8) -> Session {
+    fn books(&self, _: CellId) -> Session {
         Session::default()
     }
 

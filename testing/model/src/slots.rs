@@ -46,7 +46,7 @@ impl Protocol for Slots {
     /// How often the id has committed.
     type Witness = u8;
 
-    fn books(&self, cell: CellId, _: u8) -> Books {
+    fn books(&self, cell: CellId) -> Books {
         Books { holds_slot: cell == CellId(0), ..Books::default() }
     }
 

@@ -95,27 +95,19 @@ impl<L: Copy + Ord> Mail<L> {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Network<L> {
     pub letters: Vec<Envelope<L>>,
-    /// What was sent without waiting for a commit, sorted. It may arrive out of turn.
-    pub early: Vec<Envelope<L>>,
     /// By receiver, then by sender.
     acks: [[Seqs; MAX_CELLS]; MAX_CELLS],
 }
 
 impl<L: Copy + Ord> Network<L> {
     pub fn new() -> Self {
-        Network { letters: vec![], early: vec![], acks: Default::default() }
+        Network { letters: vec![], acks: Default::default() }
     }
 
     pub fn send_letters(&mut self, mail: &Mail<L>) {
         self.letters.extend(&mail.outbox);
         self.letters.sort();
         self.letters.dedup();
-    }
-
-    pub fn send_early(&mut self, envelope: Envelope<L>) {
-        if let Err(position) = self.early.binary_search(&envelope) {
-            self.early.insert(position, envelope);
-        }
     }
 
     pub fn send_acks(&mut self, receiver: CellId, mail: &Mail<L>) {

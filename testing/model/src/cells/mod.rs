@@ -54,9 +54,6 @@ pub enum Action<P: Protocol> {
         deposed: bool,
         work: Work<P>,
     },
-    /// A leader sends something early, and crashes before its entry commits. It is an action of its own only
-    /// when entries otherwise commit at once.
-    Falter(CellId, P::Step),
     Commit(CellId),
     Crash(CellId),
     Depose(CellId),
@@ -68,8 +65,6 @@ pub enum Action<P: Protocol> {
 pub enum Work<P: Protocol> {
     Step(P::Step),
     Take(Envelope<P::Letter>),
-    /// It uses up no letter's number.
-    TakeEarly(Envelope<P::Letter>),
     Acknowledged(Envelope<P::Letter>),
 }
 
@@ -77,8 +72,6 @@ impl<P: Protocol> Cells<P> {
     fn work(&self, world: &World<P>, me: CellId, leader: &Leader<P>) -> Vec<Work<P>> {
         let view = || View { me, leader, world, rules: self.rules };
         let mut work: Vec<_> = self.protocol.steps(view()).into_iter().map(Work::Step).collect();
-        let early = world.network.early.iter().filter(|it| it.to == me);
-        work.extend(early.copied().map(Work::TakeEarly));
         let mail = &leader.logged.mail;
         for &envelope in &world.network.letters {
             if envelope.to == me && mail.accepts(&envelope, self.rules) {
@@ -98,25 +91,19 @@ impl<P: Protocol> Cells<P> {
         let leader = cell.deposed.as_mut().filter(|_| deposed).unwrap_or(&mut cell.leader);
         let Logged { books, mail } = Arc::make_mut(&mut leader.logged);
         let (memory, witness) = (&mut leader.memory, &mut world.witness);
-        let (rules, cells, uncommitted) = (self.rules, self.size.cells, leader.tail.len() as u8 + 1);
-        let mut turn =
-            Turn { me, rules, books, memory, mail, uncommitted, cells, early: None, witness, fact: None };
+        let mut turn = Turn { me, rules: self.rules, books, memory, mail, witness, fact: None };
         match work {
             Work::Step(step) => self.protocol.run(&mut turn, step),
             Work::Take(envelope) => {
                 turn.mail.take(&envelope);
                 self.protocol.take(&mut turn, envelope);
             }
-            Work::TakeEarly(envelope) => self.protocol.take(&mut turn, envelope),
             Work::Acknowledged(envelope) => {
                 turn.mail.outbox.retain(|other| *other != envelope);
                 self.protocol.acknowledged(&mut turn, envelope);
             }
         }
         let fact = turn.fact;
-        if let Some(envelope) = turn.early {
-            world.network.send_early(envelope);
-        }
         if !leader.doomed {
             leader.tail.push(Entry { after: leader.logged.clone(), fact });
         }
@@ -132,7 +119,6 @@ impl<P: Protocol> Cells<P> {
         let cell = &mut world.cells[id.index()];
         let entry = cell.leader.tail.remove(0);
         cell.committed = entry.after;
-        P::committed(&mut cell.leader.memory);
         cell.deposed.take_if(|_| self.size.deposed != Deposed::Forever);
         if let Some(deposed) = &mut cell.deposed {
             deposed.doomed = true;
@@ -180,12 +166,6 @@ impl<P: Protocol> Model for Cells<P> {
             for (leader, deposed) in cell.leaders().zip([false, true]) {
                 if room || leader.doomed {
                     for work in self.work(world, id, leader) {
-                        if let Work::Step(step) = work
-                            && self.size.ahead == 0
-                            && P::sends_early(step)
-                        {
-                            actions.push(Action::Falter(id, step));
-                        }
                         actions.push(Action::Append { cell: id, deposed, work });
                     }
                 }
@@ -211,10 +191,6 @@ impl<P: Protocol> Model for Cells<P> {
                     self.hurry(&mut world, cell);
                 }
             }
-            Action::Falter(id, step) => {
-                self.append(&mut world, id, false, Work::Step(step));
-                world.cells[id.index()].leader = Leader::new(&world.cell(id).committed);
-            }
             Action::Commit(id) => self.commit(&mut world, id),
             Action::Crash(id) => world.cells[id.index()].leader = Leader::new(&world.cell(id).committed),
             Action::Depose(id) => {
@@ -231,7 +207,6 @@ impl<P: Protocol> Model for Cells<P> {
         if self.rules.has(Rule::DropRepeats) {
             world.forget_repeats();
         }
-        world.forget_spent(self.rules);
         Some(world)
     }
 
@@ -245,9 +220,6 @@ impl<P: Protocol> fmt::Display for Action<P> {
         match self {
             Action::Append { cell, deposed: false, work } => write!(f, "{cell} {work}"),
             Action::Append { cell, deposed: true, work } => write!(f, "{cell}'s old leader {work}"),
-            Action::Falter(cell, step) => {
-                write!(f, "{cell} {step}, and its leader crashes before that commits")
-            }
             Action::Commit(cell) => write!(f, "{cell} commits"),
             Action::Crash(cell) => write!(f, "{cell}'s leader crashes, and what it ran ahead is lost"),
             Action::Depose(cell) => write!(f, "{cell} elects a new leader, and the old one runs on"),
@@ -261,7 +233,7 @@ impl<P: Protocol> fmt::Display for Work<P> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Work::Step(step) => write!(f, "{step}"),
-            Work::Take(envelope) | Work::TakeEarly(envelope) => {
+            Work::Take(envelope) => {
                 write!(f, "takes {}'s {}", envelope.from, envelope.letter)
             }
             Work::Acknowledged(envelope) => {

@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use stateright::Property;
 
-use super::{CellId, Cells, Envelope, Leader, Logged, Mail, Work, World};
+use super::{CellId, Cells, Envelope, Leader, Mail, Work, World};
 use crate::explore::Value;
 use crate::rules::Rules;
 
@@ -21,12 +21,7 @@ pub trait Protocol: Value {
     /// What the outside world has learned so far. Properties judge it.
     type Witness: Value + Default;
 
-    fn books(&self, cell: CellId, cells: u8) -> Self::Books;
-
-    /// That of the cell's first leader.
-    fn first_memory(&self, _cell: CellId) -> Self::Memory {
-        Self::Memory::default()
-    }
+    fn books(&self, cell: CellId) -> Self::Books;
 
     /// Every step that this leader is allowed to take. It need not take any.
     fn steps(&self, view: View<'_, Self>) -> Vec<Self::Step>;
@@ -38,22 +33,9 @@ pub trait Protocol: Value {
     /// One of this cell's letters has been acknowledged.
     fn acknowledged(&self, _turn: &mut Turn<'_, Self>, _envelope: Envelope<Self::Letter>) {}
 
-    /// One more of this leader's entries has committed.
-    fn committed(_memory: &mut Self::Memory) {}
-
-    /// Whether the step calls [`Turn::send_early`].
-    fn sends_early(_step: Self::Step) -> bool {
-        false
-    }
-
     /// Whether this leader may take in something that has reached it.
     fn allows(_view: &View<'_, Self>, _work: &Work<Self>) -> bool {
         true
-    }
-
-    /// Whether it is refused for good, by any leader whose log begins like this one.
-    fn is_spent(_logged: &Logged<Self>, _rules: Rules, _envelope: &Envelope<Self::Letter>) -> bool {
-        false
     }
 
     /// Another form in which the same letter may arrive.
@@ -94,10 +76,6 @@ pub struct Turn<'a, P: Protocol> {
     pub books: &'a mut P::Books,
     pub memory: &'a mut P::Memory,
     pub mail: &'a mut Mail<P::Letter>,
-    /// How many entries must commit for this one to have.
-    pub uncommitted: u8,
-    pub(super) cells: u8,
-    pub(super) early: Option<Envelope<P::Letter>>,
     pub(super) witness: &'a mut P::Witness,
     pub(super) fact: Option<P::Fact>,
 }
@@ -105,21 +83,6 @@ pub struct Turn<'a, P: Protocol> {
 impl<P: Protocol> Turn<'_, P> {
     pub fn post(&mut self, to: CellId, letter: P::Letter) {
         self.mail.post(self.me, to, letter);
-    }
-
-    /// Sends something at once, under the number of the next letter.
-    pub fn send_early(&mut self, to: CellId, letter: P::Letter) {
-        self.early = Some(Envelope { from: self.me, to, seq: self.mail.next_seq(to), letter });
-    }
-
-    pub fn others(&self) -> impl Iterator<Item = CellId> + use<P> {
-        let me = self.me;
-        (0..self.cells).map(CellId).filter(move |&cell| cell != me)
-    }
-
-    /// It is for judging, and never for deciding what the cell does.
-    pub fn witness(&self) -> &P::Witness {
-        self.witness
     }
 
     /// The outside world learns this if the entry commits, and when it does.

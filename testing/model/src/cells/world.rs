@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use super::mail::Network;
 use super::{CellId, Mail, Protocol};
-use crate::rules::Rules;
 
 /// All that a log says, up to some entry.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -61,9 +60,8 @@ pub struct World<P: Protocol> {
 impl<P: Protocol> World<P> {
     pub(super) fn new(protocol: &P, cells: u8) -> Self {
         let cell = |id| {
-            let committed = Arc::new(Logged { books: protocol.books(CellId(id), cells), mail: Mail::new() });
-            let leader = Leader { memory: protocol.first_memory(CellId(id)), ..Leader::new(&committed) };
-            Cell { leader, committed, deposed: None }
+            let committed = Arc::new(Logged { books: protocol.books(CellId(id)), mail: Mail::new() });
+            Cell { leader: Leader::new(&committed), committed, deposed: None }
         };
         World { cells: (0..cells).map(cell).collect(), witness: Default::default(), network: Network::new() }
     }
@@ -87,15 +85,6 @@ impl<P: Protocol> World<P> {
     /// Every committed letter has been acknowledged.
     pub fn is_quiet(&self) -> bool {
         self.cells.iter().all(|cell| cell.committed.mail.outbox.is_empty())
-    }
-
-    /// Drops what was sent early, and no leader will ever take.
-    pub(super) fn forget_spent(&mut self, rules: Rules) {
-        self.network.early.retain(|envelope| {
-            let cell = &self.cells[envelope.to.index()];
-            !P::is_spent(&cell.committed, rules, envelope)
-                || cell.leaders().any(|leader| !P::is_spent(&leader.logged, rules, envelope))
-        });
     }
 
     /// Drops the letters that every leader would drop, so that states which differ only in them are one.

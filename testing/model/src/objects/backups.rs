@@ -8,7 +8,6 @@ use std::sync::Arc;
 use super::Objects;
 use super::books::{Letter, Loan, Version};
 use crate::cells::{CellId, Logged, Turn, View, Work, World};
-use crate::rules::{Rule, Rules};
 
 pub(super) fn cut(turn: &mut Turn<'_, Objects>) {
     turn.books.cut = Some(Arc::new(Logged { books: turn.books.clone(), mail: turn.mail.clone() }));
@@ -22,10 +21,6 @@ pub(super) fn must_cut_first(view: &View<'_, Objects>, work: &Work<Objects>) -> 
             Work::Step(_) => false,
             Work::Take(it) => cut_of(it.from).is_some_and(|cut| it.seq >= cut.mail.next_seq(view.me)),
             Work::Acknowledged(it) => cut_of(it.to).is_some_and(|cut| !cut.mail.has_taken(it)),
-            Work::TakeEarly(it) => {
-                matches!(it.letter, Letter::Advance { cut: true, .. })
-                    && view.rules.has(Rule::AdvanceCarriesCut)
-            }
         }
 }
 
@@ -33,8 +28,8 @@ pub(super) fn cuts(world: &World<Objects>) -> Option<Vec<&Logged<Objects>>> {
     world.cell_ids().map(|id| world.committed(id).cut.as_deref()).collect()
 }
 
-pub(super) fn is_whole(cuts: &[&Logged<Objects>], rules: Rules) -> bool {
-    let values = Vec::from_iter((0..cuts.len() as u8).filter_map(|id| flatten(cuts, CellId(id), rules)));
+pub(super) fn is_whole(cuts: &[&Logged<Objects>]) -> bool {
+    let values = Vec::from_iter((0..cuts.len() as u8).filter_map(|id| flatten(cuts, CellId(id))));
     // An object that does not exist may be under way with its slot.
     writes(cuts).is_some_and(|writes| values == [writes] || values.is_empty() && writes == 0)
 }
@@ -46,7 +41,7 @@ pub(super) fn writes(cuts: &[&Logged<Objects>]) -> Option<Version> {
 }
 
 /// The cell's value of x, if it owns x once every loan has been returned, and every Return and Kept taken.
-fn flatten(cuts: &[&Logged<Objects>], me: CellId, rules: Rules) -> Option<Version> {
+fn flatten(cuts: &[&Logged<Objects>], me: CellId) -> Option<Version> {
     let Logged { books, mail } = cuts[me.index()];
     let mut value = books.owns(me).then_some(books.stored)?;
     for (peer, theirs) in (0..).map(CellId).zip(cuts) {
@@ -54,12 +49,9 @@ fn flatten(cuts: &[&Logged<Objects>], me: CellId, rules: Rules) -> Option<Versio
         let borrowed = theirs.books.borrowed.filter(|it| it.loan.peer == me);
         let returned = borrowed.map(|it| Letter::Return { loan: it.loan.seq, changes: it.changes });
         let is_lent = |seq| books.lent.is_some_and(|(loan, _)| loan == Loan { peer, seq });
-        // The books do not say which lines have answered.
-        let takes_orphans =
-            books.has_alone(me) && books.lines[peer.index()] && rules.has(Rule::BackupTakesOrphans);
         for letter in posted.map(|it| it.letter).chain(returned) {
             match letter {
-                Letter::Return { loan, changes } if is_lent(loan) || takes_orphans => value += changes,
+                Letter::Return { loan, changes } if is_lent(loan) => value += changes,
                 Letter::Kept { loan } if is_lent(loan) => return None,
                 _ => {}
             }

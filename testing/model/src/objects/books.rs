@@ -12,9 +12,6 @@ pub const FIRST_HOME: CellId = CellId(0);
 /// A Lamport clock's reading. It rises from each keep to the next.
 pub type Stamp = u8;
 
-/// Tells one leader from another. A later leader of a cell has a higher one.
-pub type Term = u8;
-
 /// Who holds the object's slot, as far as a cell knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Home {
@@ -90,19 +87,11 @@ pub struct Books {
     /// At the cell that closes: how many it has taken.
     pub farewells: u8,
     pub is_gone: bool,
-    /// The cells that x may be advanced to.
-    pub lines: [bool; MAX_CELLS],
-    /// The term of each lender's last Fence.
-    pub fences: [Term; MAX_CELLS],
-    /// For each lender, a bit for each advance of x that has been taken, and whose letter has not.
-    pub unconfirmed: [u16; MAX_CELLS],
     /// The log up to its cut.
     pub cut: Option<Arc<Logged<Objects>>>,
     /// A bit for each value that a task in this cell has replaced. It is kept only for a backup.
     pub written: u8,
-    /// These four only keep the model finite.
-    pub has_started_again: bool,
-    pub line_changes: u8,
+    /// These two only keep the model finite.
     pub loans_made: u8,
     pub copies_made: u8,
 }
@@ -126,10 +115,6 @@ impl Books {
         self.holds(me) && !self.has_copies_out()
     }
 
-    pub fn is_unconfirmed(&self, loan: Loan) -> bool {
-        self.unconfirmed[loan.peer.index()] & 1 << loan.seq != 0
-    }
-
     /// What a task here would read, if it could run.
     pub fn readable(&self, me: CellId, memory: &Memory) -> Option<Version> {
         self.holds(me).then_some(self.stored).or(memory.borrowed).or(memory.copy)
@@ -146,52 +131,18 @@ pub struct Memory {
     pub copy: Option<Version>,
     /// This leader has taken a letter that contradicts its books.
     pub contradicted: bool,
-    /// It is given one when it fences, since it matters no sooner.
-    pub term: Option<Term>,
-    /// It is the second leader of that term.
-    pub is_second: bool,
-    /// The cells that have answered this leader's Fence.
-    pub answered: [bool; MAX_CELLS],
-    /// How many more entries must commit before the committed books agree with this leader's about x.
-    pub settles_in: u8,
-    /// x has come, come back, been made or had its copies revoked under this leader, so no earlier one's advance is out.
-    pub has_arrived: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Letter {
-    Loan {
-        keepable: bool,
-        stamp: Stamp,
-        value: Option<Version>,
-    },
-    Return {
-        loan: Seq,
-        changes: u8,
-    },
-    Kept {
-        loan: Seq,
-    },
+    Loan { keepable: bool, stamp: Stamp, value: Option<Version> },
+    Return { loan: Seq, changes: u8 },
+    Kept { loan: Seq },
     Moved(Title),
-    Copy {
-        value: Option<Version>,
-    },
+    Copy { value: Option<Version> },
     Revoke,
-    Slot {
-        version: u8,
-        clock: Stamp,
-        title: Option<Title>,
-    },
+    Slot { version: u8, clock: Stamp, title: Option<Title> },
     Farewell,
-    /// With whether it is its term's second, which stands for its number.
-    Fence(Term, bool),
-    Fenced(Term, bool),
-    /// The only one that is no letter: it is sent early, once, and under its Loan's number.
-    Advance {
-        term: Term,
-        value: Version,
-        cut: bool,
-    },
 }
 
 impl fmt::Display for Letter {
@@ -208,11 +159,6 @@ impl fmt::Display for Letter {
             Letter::Copy { value: Some(value) } => write!(f, "Copy of x = {value}"),
             Letter::Copy { value: None } => write!(f, "Copy without a value"),
             Letter::Revoke => write!(f, "Revoke"),
-            Letter::Fence(term, false) => write!(f, "Fence of term {term}"),
-            Letter::Fence(term, true) => write!(f, "second Fence of term {term}"),
-            Letter::Fenced(term, false) => write!(f, "answer to term {term}"),
-            Letter::Fenced(term, true) => write!(f, "second answer to term {term}"),
-            Letter::Advance { value, .. } => write!(f, "advance of x = {value}"),
         }
     }
 }

@@ -27,7 +27,7 @@ pub fn addressees<'a>(view: &'a View<'_, Objects>) -> impl Iterator<Item = CellI
     view.others().filter(|&cell| may_address(&view.leader.logged.books, view.rules, cell))
 }
 
-pub fn may_address(books: &Books, rules: Rules, cell: CellId) -> bool {
+fn may_address(books: &Books, rules: Rules, cell: CellId) -> bool {
     cell != FIRST_HOME || !books.said_farewell || !rules.has(Rule::FarewellIsFinal)
 }
 
@@ -57,7 +57,6 @@ pub fn steps(size: &Objects, view: &View<'_, Objects>) -> Vec<Step> {
         steps.extend((is_empty && (has_all || !rules.has(Rule::AwaitFarewells))).then_some(Step::Go));
     } else if size.closes
         && !books.said_farewell
-        && (!books.lines[FIRST_HOME.index()] || !rules.has(Rule::CloseBeforeFarewell))
         && !books.copies[FIRST_HOME.index()].is_some_and(Grant::stands)
         && (books.home.cell != FIRST_HOME || !rules.has(Rule::LearnBeforeFarewell))
     {

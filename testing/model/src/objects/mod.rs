@@ -3,7 +3,6 @@
 //! Want and Recall do not appear. They are hints, which only prompt a step that is allowed anyway, and
 //! here every allowed step may happen at any time.
 
-mod advances;
 mod backups;
 mod books;
 mod homes;
@@ -11,13 +10,12 @@ pub mod properties;
 
 use std::fmt;
 
-pub use advances::Advances;
 use books::{Books, Borrowed, Grant, Letter, Loan, Memory, Stamp, Title, Version};
 use properties::{Fact, Witness};
 use stateright::Property;
 
-use crate::cells::{CellId, Cells, Envelope, Logged, Protocol, Seq, Turn, View, Work};
-use crate::rules::{Rule, Rules};
+use crate::cells::{CellId, Cells, Envelope, Protocol, Seq, Turn, View, Work};
+use crate::rules::Rule;
 
 /// How many of each an execution may commit. Reads are not limited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -29,7 +27,8 @@ pub struct Objects {
     pub moves: u8,
     /// Whether the first home may close.
     pub closes: bool,
-    pub advances: Option<Advances>,
+    /// Whether each cell may cut its log for a backup.
+    pub backup: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -42,7 +41,7 @@ pub enum Step {
     Copy(CellId),
     Revoke(CellId),
     Homes(homes::Step),
-    Advances(advances::Step),
+    Cut,
 }
 
 impl Protocol for Objects {
@@ -53,24 +52,15 @@ impl Protocol for Objects {
     type Fact = Fact;
     type Witness = Witness;
 
-    fn books(&self, me: CellId, cells: u8) -> Books {
-        Books {
-            lines: self.advances.map(|it| it.first_lines(me, cells)).unwrap_or_default(),
-            ..Books::default()
-        }
-    }
-
-    fn first_memory(&self, me: CellId) -> Memory {
-        self.advances.map(|it| it.first_memory(me)).unwrap_or_default()
+    fn books(&self, _: CellId) -> Books {
+        Books::default()
     }
 
     fn steps(&self, view: View<'_, Self>) -> Vec<Step> {
         let (books, memory) = (&view.leader.logged.books, &view.leader.memory);
         let holds = books.holds(view.me);
-        let is_frozen = advances::is_frozen(view.me, books, memory);
-        let may = |rule| !is_frozen || !view.rules.has(rule);
         let mut steps = vec![];
-        if let Some(value) = books.readable(view.me, memory).filter(|_| may(Rule::FrozenIsNotUsed)) {
+        if let Some(value) = books.readable(view.me, memory) {
             steps.push(Step::Read(value));
             let writable =
                 books.writable(view.me, memory) || holds && !view.rules.has(Rule::RevokeBeforeWrite);
@@ -85,53 +75,56 @@ impl Protocol for Objects {
             }
         }
         let lendable = holds && !(books.has_copies_out() && view.rules.has(Rule::RevokeBeforeLend));
-        if lendable && may(Rule::FrozenIsNotLent) && view.total(|books| books.loans_made) < self.loans {
-            let borrowers = homes::addressees(&view).filter(|&to| !advances::owes_fence(&view, to));
-            steps.extend(borrowers.map(|to| match advances::may_advance(&view, to) {
-                true => Step::Advances(advances::Step::Advance(to)),
-                false => Step::Lend(to),
-            }));
+        if lendable && view.total(|books| books.loans_made) < self.loans {
+            steps.extend(homes::addressees(&view).map(Step::Lend));
         }
-        if holds && may(Rule::FrozenIsNotCopied) && view.total(|books| books.copies_made) < self.copies {
+        if holds && view.total(|books| books.copies_made) < self.copies {
             steps.extend(homes::addressees(&view).map(Step::Copy));
         }
         let holders = view.others().filter(|cell| books.copies[cell.index()].is_some_and(Grant::stands));
         steps.extend(holders.map(Step::Revoke));
         steps.extend(homes::steps(self, &view).into_iter().map(Step::Homes));
-        steps.extend(self.advances.into_iter().flat_map(|it| it.steps(&view)).map(Step::Advances));
+        steps.extend((self.backup && books.cut.is_none()).then_some(Step::Cut));
         steps
     }
 
     fn run(&self, turn: &mut Turn<'_, Self>, step: Step) {
-        let is_line = matches!(step, Step::Advances(_));
-        advances::watch(turn, if is_line { Rule::LineSettled } else { Rule::ObjectSettled }, |turn| {
-            self.run_step(turn, step)
-        });
+        match step {
+            Step::Read(value) if !turn.rules.has(Rule::ReadsAfterCommit) => turn.at_once(Fact::Read(value)),
+            Step::Read(value) => turn.on_commit(Fact::Read(value)),
+            Step::Write(value) => {
+                turn.books.written |= u8::from(self.backup) << value;
+                write(turn, value);
+            }
+            Step::Lend(to) => lend(turn, to),
+            Step::Return => give_back(turn),
+            Step::Keep => keep(turn),
+            Step::Copy(to) => {
+                turn.books.copies[to.index()] =
+                    Some(Grant { granted: turn.mail.next_seq(to), revoked: None });
+                turn.books.copies_made += 1;
+                turn.post(to, Letter::Copy { value: Some(turn.books.stored) });
+            }
+            Step::Revoke(to) => {
+                let grant = turn.books.copies[to.index()].as_mut().expect("it was granted");
+                grant.revoked = Some(turn.mail.next_seq(to));
+                turn.post(to, Letter::Revoke);
+            }
+            Step::Homes(step) => homes::run(turn, step),
+            Step::Cut => backups::cut(turn),
+        }
     }
 
     fn take(&self, turn: &mut Turn<'_, Self>, envelope: Envelope<Letter>) {
-        advances::watch(turn, Rule::ObjectSettled, |turn| take_letter(turn, envelope));
+        take_letter(turn, envelope);
     }
 
     fn acknowledged(&self, turn: &mut Turn<'_, Self>, envelope: Envelope<Letter>) {
-        advances::watch(turn, Rule::RevokeSettled, |turn| take_receipt(turn, envelope));
-    }
-
-    fn committed(memory: &mut Memory) {
-        memory.settles_in = memory.settles_in.saturating_sub(1);
-    }
-
-    fn sends_early(step: Step) -> bool {
-        matches!(step, Step::Advances(advances::Step::Advance(_)))
+        take_receipt(turn, envelope);
     }
 
     fn allows(view: &View<'_, Self>, work: &Work<Self>) -> bool {
-        let is_refused = matches!(work, Work::TakeEarly(advance) if !advances::accepts(view, advance));
-        !is_refused && !backups::must_cut_first(view, work)
-    }
-
-    fn is_spent(logged: &Logged<Self>, rules: Rules, advance: &Envelope<Letter>) -> bool {
-        advances::is_spent(logged, rules, advance)
+        !backups::must_cut_first(view, work) || !view.rules.has(Rule::MailCarriesCut)
     }
 
     /// The value is not logged with its letter, so a leader that resends it may not have the value to hand.
@@ -152,53 +145,17 @@ impl Protocol for Objects {
     }
 }
 
-impl Objects {
-    fn run_step(&self, turn: &mut Turn<'_, Self>, step: Step) {
-        match step {
-            Step::Read(value) if !turn.rules.has(Rule::ReadsAfterCommit) => turn.at_once(Fact::Read(value)),
-            Step::Read(value)
-                if self.advances.is_some() && turn.books.holds(turn.me) && !turn.witness().is_old(value) =>
-            {
-                turn.on_commit(Fact::ReadInTime(value))
-            }
-            Step::Read(value) => turn.on_commit(Fact::Read(value)),
-            Step::Write(value) => {
-                turn.books.written |= u8::from(self.advances.is_some_and(|it| it.backup)) << value;
-                write(turn, value);
-            }
-            Step::Lend(to) => lend(turn, to),
-            Step::Return => give_back(turn),
-            Step::Keep => keep(turn),
-            Step::Copy(to) => {
-                turn.books.copies[to.index()] =
-                    Some(Grant { granted: turn.mail.next_seq(to), revoked: None });
-                turn.books.copies_made += 1;
-                turn.post(to, Letter::Copy { value: Some(turn.books.stored) });
-            }
-            Step::Revoke(to) => {
-                let grant = turn.books.copies[to.index()].as_mut().expect("it was granted");
-                grant.revoked = Some(turn.mail.next_seq(to));
-                turn.post(to, Letter::Revoke);
-            }
-            Step::Homes(step) => homes::run(turn, step),
-            Step::Advances(step) => advances::run(self.advances.expect("they are on"), turn, step),
-        }
-    }
-}
-
 fn take_letter(turn: &mut Turn<'_, Objects>, Envelope { from, seq, letter, .. }: Envelope<Letter>) {
     let is_here = turn.books.owns(turn.me) || turn.books.borrowed.is_some();
     match letter {
         Letter::Loan { keepable, stamp, value } => {
             let terms = Borrowed { loan: Loan { peer: from, seq }, keepable, stamp, changes: 0 };
-            if !advances::confirms(turn, terms) {
-                expect(turn, !is_here && turn.memory.copy.is_none());
-                turn.books.borrowed = Some(terms);
-                turn.memory.borrowed = value;
-            }
+            expect(turn, !is_here && turn.memory.copy.is_none());
+            turn.books.borrowed = Some(terms);
+            turn.memory.borrowed = value;
         }
         Letter::Return { loan, changes } => {
-            if !advances::takes_orphan(turn, from, changes) && end_loan(turn, from, loan).is_some() {
+            if end_loan(turn, from, loan).is_some() {
                 turn.books.stored += changes;
                 turn.books.owes_news = false;
             }
@@ -221,9 +178,6 @@ fn take_letter(turn: &mut Turn<'_, Objects>, Envelope { from, seq, letter, .. }:
             turn.memory.copy = value;
         }
         Letter::Revoke => turn.memory.copy = None,
-        Letter::Advance { value, .. } => advances::take(turn, Loan { peer: from, seq }, value),
-        Letter::Fence(term, is_second) => advances::take_fence(turn, from, term, is_second),
-        Letter::Fenced(term, is_second) => advances::take_answer(turn, from, term, is_second),
     }
 }
 
@@ -303,7 +257,7 @@ impl fmt::Display for Step {
             Step::Copy(to) => write!(f, "copies x to {to}"),
             Step::Revoke(to) => write!(f, "revokes {to}'s copy"),
             Step::Homes(step) => write!(f, "{step}"),
-            Step::Advances(step) => write!(f, "{step}"),
+            Step::Cut => write!(f, "cuts its log for a backup"),
         }
     }
 }

@@ -2,9 +2,9 @@
 
 use stateright::Property;
 
-use super::books::{Books, FIRST_HOME, Letter, Loan, Term, Version};
-use super::{Objects, advances, backups};
-use crate::cells::{self, CellId, Cells, Deposed, Envelope, Leader};
+use super::books::{Books, FIRST_HOME, Letter, Loan, Version};
+use super::{Objects, backups};
+use crate::cells::{self, CellId, Cells, Deposed, Envelope};
 
 type World = cells::World<Objects>;
 
@@ -18,53 +18,39 @@ pub const POINTER: &str = "once all is quiet there is one owner, and the home kn
 pub const VALUE_STANDS: &str = "the value behind a letter does not change until the letter is taken";
 pub const NOTHING_OWED: &str = "a cell that is gone has taken every letter that is ever sent to it";
 pub const LOAN_ARRIVES: &str = "once all is quiet, the cell that x is lent to has it";
-pub const CAN_THAW: &str = "no line is open to a cell that is gone";
 pub const WHOLE_BACKUP: &str = "a backup has one value of x, with exactly the writes before its cuts";
 pub const DOOMED_CONTRADICTION: &str = "a doomed leader takes a letter that contradicts its books";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Fact {
     Read(Version),
-    /// An owner's read, of a value that was not old when the task ran. x may be advanced next, and the borrower's
-    /// write commit first. The read still comes before that write, at the instant at which it ran.
-    ReadInTime(Version),
     /// With the value that the task read first.
     Wrote(Version),
     Contradiction,
-    TermBegun(Term),
 }
 
 /// Replays the tasks one at a time, in the order of their commits. A task commits between its request
 /// and its answer, so if each sees the same value in the replay, they are strictly serializable.
-/// [`Fact::ReadInTime`] is the one exception to that order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Witness {
     latest: Version,
     stale: bool,
     dirty: bool,
     contradiction: bool,
-    /// Of any cell. It keeps terms apart, and the model finite.
-    pub(super) last_term: Term,
 }
 
 impl Witness {
-    pub(super) fn is_old(&self, value: Version) -> bool {
-        value < self.latest
-    }
-
     pub(super) fn learn(&mut self, fact: Fact) {
         match fact {
             Fact::Read(seen) => {
                 self.stale |= seen < self.latest;
                 self.dirty |= seen > self.latest;
             }
-            Fact::ReadInTime(seen) => self.dirty |= seen > self.latest,
             Fact::Wrote(seen) => {
                 self.learn(Fact::Read(seen));
                 self.latest = self.latest.max(seen + 1);
             }
             Fact::Contradiction => self.contradiction = true,
-            Fact::TermBegun(term) => self.last_term = term,
         }
     }
 }
@@ -83,12 +69,8 @@ pub(super) fn of(model: &Cells<Objects>) -> Vec<Property<Cells<Objects>>> {
         Property::always(VALUE_STANDS, |_, world| values_stand(world)),
         Property::always(NOTHING_OWED, |_, world| owes_nothing_to_the_gone(world)),
         Property::always(LOAN_ARRIVES, |_, world: &World| !world.is_quiet() || loans_have_arrived(world)),
-        Property::always(WHOLE_BACKUP, |model: &Cells<Objects>, world| {
-            backups::cuts(world).is_none_or(|cuts| backups::is_whole(&cuts, model.rules))
-        }),
-        Property::always(CAN_THAW, |_, world: &World| {
-            !world.committed(FIRST_HOME).is_gone
-                || world.cell_ids().all(|id| !world.committed(id).lines[FIRST_HOME.index()])
+        Property::always(WHOLE_BACKUP, |_, world| {
+            backups::cuts(world).is_none_or(|cuts| backups::is_whole(&cuts))
         }),
     ];
     let Objects { loans, copies, moves, closes, .. } = model.protocol;
@@ -143,48 +125,10 @@ pub(super) fn of(model: &Cells<Objects>) -> Vec<Property<Cells<Objects>>> {
         DOOMED_CONTRADICTION,
         |_, world| world.leaders().any(|(_, leader)| leader.doomed && leader.memory.contradicted),
     );
-    let elections =
-        model.protocol.advances.filter(|_| loans > 0 && model.protocol.writes > 0).map(|it| it.elections);
-    reachable(elections.is_some(), "an advance goes back before its letter has come", |_, world| {
-        world
-            .cell_ids()
-            .map(|id| world.committed(id))
-            .any(|it| it.borrowed.is_none() && it.unconfirmed != [0; _])
+    reachable(model.protocol.backup, "a backup has every write", |model, world| {
+        backups::cuts(world).is_some_and(|cuts| backups::writes(&cuts) == Some(model.protocol.writes))
     });
-    reachable(
-        elections.is_some() && model.protocol.writes > 1,
-        "a write has committed on an advance whose entry was lost",
-        |_, world| {
-            world.leaders().any(|(id, leader)| {
-                is_frozen(id, leader) && !leader.doomed && leader.logged.books.stored < world.witness.latest
-            })
-        },
-    );
-    reachable(elections.is_some(), "x may be used while a line is unanswered", |_, world| {
-        world.leaders().any(|(_, leader)| leader.memory.has_arrived)
-    });
-    reachable(
-        elections.is_some_and(|it| it > 0),
-        "the last leader that may fence has all of its answers",
-        |model, world| {
-            world.leaders().any(|(_, Leader { logged, memory, .. })| {
-                memory.term == model.protocol.advances.map(|it| it.elections)
-                    && !advances::awaits_answers(&logged.books, memory)
-            })
-        },
-    );
-    reachable(
-        model.protocol.advances.is_some_and(|it| it.backup),
-        "a backup has every write",
-        |model, world| {
-            backups::cuts(world).is_some_and(|cuts| backups::writes(&cuts) == Some(model.protocol.writes))
-        },
-    );
     properties
-}
-
-fn is_frozen(id: CellId, leader: &Leader<Objects>) -> bool {
-    advances::is_frozen(id, &leader.logged.books, &leader.memory)
 }
 
 fn loans_have_arrived(world: &World) -> bool {
@@ -196,7 +140,7 @@ fn loans_have_arrived(world: &World) -> bool {
 }
 
 fn has_one_user(world: &World) -> bool {
-    let leaders = || world.leaders().filter(|&(id, leader)| !leader.doomed && !is_frozen(id, leader));
+    let leaders = || world.leaders().filter(|(_, leader)| !leader.doomed);
     leaders().filter(|(id, leader)| leader.logged.books.writable(*id, &leader.memory)).all(|(writer, _)| {
         leaders()
             .all(|(id, leader)| id == writer || leader.logged.books.readable(id, &leader.memory).is_none())
@@ -219,15 +163,14 @@ fn under_way(world: &World) -> impl Iterator<Item = &Envelope<Letter>> {
     letters.filter(|envelope| !world.cell(envelope.to).committed.mail.has_taken(envelope))
 }
 
-/// The answer to a Fence carries no right, and a cell that has nothing need not wait for it.
 fn owes_nothing_to_the_gone(world: &World) -> bool {
-    under_way(world).all(|it| !world.committed(it.to).is_gone || matches!(it.letter, Letter::Fenced(..)))
+    under_way(world).all(|it| !world.committed(it.to).is_gone)
 }
 
-/// They are in the borrower's books, or in its Return. If the owner has no loan on record, they are an advance's.
+/// They are in the borrower's books, or in its Return.
 fn changes_on_loan(world: &World, owner: CellId) -> u8 {
     let lent = world.committed(owner).lent;
-    let counts = |peer, seq| lent.is_none_or(|(loan, _)| loan == Loan { peer, seq });
+    let counts = |peer, seq| lent.is_some_and(|(loan, _)| loan == Loan { peer, seq });
     let borrowed = world.cell_ids().filter_map(|id| {
         world.committed(id).borrowed.filter(|it| it.loan.peer == owner && counts(id, it.loan.seq))
     });
@@ -254,8 +197,6 @@ fn values_stand(world: &World) -> bool {
             let mut senders = cell.leaders().filter(|leader| !leader.doomed);
             let receiver = &world.cell(envelope.to).committed;
             receiver.mail.has_taken(envelope)
-                || matches!(envelope.letter, Letter::Loan { .. })
-                    && receiver.books.is_unconfirmed(Loan { peer: envelope.from, seq: envelope.seq })
                 || senders.all(|leader| value == Some(leader.logged.books.stored))
         })
     })

@@ -9,8 +9,8 @@ use unzoned_model::rules::{Rule, Rules};
 use crate::{finds, holds};
 
 const HURRIED: Size = Size { cells: 3, ahead: 0, deposed: Deposed::Never };
-const MOVING: Objects = Objects { loans: 2, copies: 0, writes: 0, moves: 2, closes: false, advances: None };
-const CLOSING: Objects = Objects { loans: 2, copies: 0, writes: 1, moves: 1, closes: true, advances: None };
+const MOVING: Objects = Objects { loans: 2, copies: 0, writes: 0, moves: 2, closes: false, backup: false };
+const CLOSING: Objects = Objects { loans: 2, copies: 0, writes: 1, moves: 1, closes: true, backup: false };
 
 fn model(size: Size, protocol: Objects) -> Cells<Objects> {
     Cells { protocol, size, rules: Rules::ALL }

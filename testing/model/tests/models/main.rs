@@ -3,7 +3,7 @@
 //! After changing a model, `UPDATE_EXPECT=1 cargo test -p unzoned-model` rewrites the transcripts and the
 //! counts of states. Read the difference before you accept it.
 
-mod advances;
+mod backups;
 mod homes;
 mod objects;
 mod restart;

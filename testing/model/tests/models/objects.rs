@@ -14,7 +14,7 @@ const TWO_CELLS: Size = Size { cells: 2, ahead: 2, deposed: Deposed::WhileElecta
 fn model(size: Size, loans: u8, copies: u8, without: &[Rule]) -> Cells<Objects> {
     let rules = without.iter().copied().fold(Rules::ALL, Rules::without);
     Cells {
-        protocol: Objects { loans, copies, writes: 1, moves: 0, closes: false, advances: None },
+        protocol: Objects { loans, copies, writes: 1, moves: 0, closes: false, backup: false },
         size,
         rules,
     }
