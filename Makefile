@@ -1,6 +1,6 @@
 # Each target first installs what it needs. See scripts/.
 
-.PHONY: chaos demo demo-check play promises rehearse test test-deploy test-new-project test-web fuzz
+.PHONY: chaos demo demo-check play promises rehearse sweep test test-deploy test-new-project test-web fuzz
 
 # The next two, one after the other.
 demo: demo-check
@@ -42,6 +42,10 @@ rehearse:
 # The TypeScript client on a real cluster, and Tidefall and the console in a real browser.
 test-web:
 	scripts/tools.sh --node scripts/web.sh test
+
+# New seeds of the simulator, of every mode, on all cores. Try `make sweep SEEDS=100000 FLAGS="--modes backups"`.
+sweep:
+	cargo run --profile sim --locked -p unzoned-sim -- --count $(or $(SEEDS),1000) $(FLAGS)
 
 # Coverage-guided fuzzing of every decoder. Try `make fuzz SECONDS=600 JOBS=8 TARGETS="frames gateway"`.
 fuzz:

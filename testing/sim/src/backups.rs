@@ -18,8 +18,6 @@ use crate::tools::Run;
 use crate::workload::{Order, account_of};
 use crate::{Fault, Setup, World};
 
-/// Seeds from here on take backups, restore one, and may end with a lost majority.
-pub const FIRST_SEED_WITH_BACKUPS: u64 = 4_000_000_000;
 /// No fault lasts this long, so a tool that gives up has failed.
 pub const ENDLESS: Duration = Duration::from_secs(3600);
 

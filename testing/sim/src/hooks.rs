@@ -21,9 +21,6 @@ use crate::workload::{Order, account_of};
 use crate::world::PATIENCE;
 use crate::{World, game, unruly};
 
-/// Seeds from here on play a game with hooks.
-pub const FIRST_SEED_WITH_HOOKS: u64 = 1_000_000_000;
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Line {
     /// With the hook's own time, in milliseconds.

@@ -1,4 +1,4 @@
-//! Runs a range of seeds, or replays one with a trace.
+//! Sweeps many seeds, or replays one with a trace.
 
 use std::num::NonZeroUsize;
 use std::ops::ControlFlow;
@@ -6,24 +6,31 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
+use strum::IntoEnumIterator;
 use unzoned_cell::planted::Bug;
-use unzoned_sim::{Coverage, SECOND, sweep, trace};
+use unzoned_sim::{Coverage, Mode, SECOND, Seed, sweep, trace};
 
 /// Simulates whole clusters under faults. Build it with `--profile sim`.
 #[derive(Parser)]
+#[command(after_help = format!(
+    "Modes. Those with a + also take +moves, +talk and +watchers, and the first eight +late-listings:\n{}",
+    Mode::table()
+))]
 struct Options {
-    /// The first seed.
-    #[arg(default_value_t = 0)]
-    seed: u64,
+    /// The first seed, such as `hooks/17` or `backups+talk+watchers`. Without it, new seeds of every mode are run.
+    seed: Option<Seed>,
     /// How many seeds to run.
     #[arg(short = 'n', long, default_value_t = 1)]
-    count: u64,
+    count: usize,
+    /// Takes the new seeds from these modes only.
+    #[arg(long, value_delimiter = ',', conflicts_with = "seed")]
+    modes: Vec<Mode>,
     /// Default: one for each core.
     #[arg(short = 'j', long)]
     threads: Option<NonZeroUsize>,
     /// Prints what happens in one seed: `info` for faults, `debug` for decisions, `trace` for every packet.
     /// Any filter that RUST_LOG takes will do.
-    #[arg(long, value_name = "FILTER", conflicts_with = "count")]
+    #[arg(long, value_name = "FILTER", conflicts_with = "count", requires = "seed")]
     trace: Option<String>,
     /// Takes one rule out of the runtime, such as `skip-recall`, to see how often that is noticed.
     #[arg(long, value_name = "BUG")]
@@ -34,6 +41,16 @@ struct Options {
     /// Lists how often each path was reached.
     #[arg(long)]
     coverage: bool,
+}
+
+impl Options {
+    fn seeds(&self) -> Box<dyn Iterator<Item = Seed> + Send> {
+        if let Some(first) = self.seed {
+            return Box::new(first.onwards());
+        }
+        let modes = Mode::iter().filter(|mode| self.modes.is_empty() || self.modes.contains(mode));
+        Box::new(Seed::mixed(modes.collect(), rand::random()))
+    }
 }
 
 fn main() -> ExitCode {
@@ -48,29 +65,20 @@ fn main() -> ExitCode {
     let (started, mut reported) = (Instant::now(), Instant::now());
     let (mut coverage, mut failed) = (Coverage::default(), Vec::new());
     let (mut seeds, mut tasks, mut steps, mut virtual_time) = (0, 0, 0, 0);
-    sweep(
-        options.seed..options.seed.saturating_add(options.count),
-        threads,
-        options.plant,
-        |seed, outcome| {
-            (seeds, tasks, steps) = (seeds + 1, tasks + outcome.tasks, steps + outcome.steps);
-            virtual_time += outcome.virtual_time;
-            coverage.merge(&outcome.coverage);
-            if let Some(failure) = outcome.failure {
-                println!("seed {seed} failed: {failure}\n");
-                failed.push(seed);
-            }
-            if reported.elapsed() > Duration::from_secs(30) {
-                reported = Instant::now();
-                eprintln!("{seeds} of {} seeds, {} failed", options.count, failed.len());
-            }
-            if failed.len() < options.max_failures {
-                ControlFlow::Continue(())
-            } else {
-                ControlFlow::Break(())
-            }
-        },
-    );
+    sweep(options.seeds().take(options.count), threads, options.plant, |seed, outcome| {
+        (seeds, tasks, steps) = (seeds + 1, tasks + outcome.tasks, steps + outcome.steps);
+        virtual_time += outcome.virtual_time;
+        coverage.merge(&outcome.coverage);
+        if let Some(failure) = outcome.failure {
+            println!("seed {seed} failed: {failure}\n");
+            failed.push(seed);
+        }
+        if reported.elapsed() > Duration::from_secs(30) {
+            reported = Instant::now();
+            eprintln!("{seeds} of {} seeds, {} failed", options.count, failed.len());
+        }
+        if failed.len() < options.max_failures { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
 
     if options.coverage {
         println!("{coverage}\n");
@@ -82,6 +90,7 @@ fn main() -> ExitCode {
         return ExitCode::SUCCESS;
     }
     failed.sort_unstable();
-    println!("{} failed: {failed:?}. Replay one with `unzoned-sim SEED --trace debug`.", failed.len());
+    let names = Vec::from_iter(failed.iter().map(Seed::to_string)).join(" ");
+    println!("{} failed: {names}\nReplay one with `unzoned-sim SEED --trace debug`.", failed.len());
     ExitCode::FAILURE
 }

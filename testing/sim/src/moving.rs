@@ -10,9 +10,6 @@ use crate::Setup;
 use crate::dice::Dice;
 use crate::env::{MS, SECOND};
 
-/// In this many seeds from here on, players move. So they do in every other such stretch.
-pub const FIRST_SEED_WITH_MOVES: u64 = 125_000_000;
-
 /// The gateways are mostly far more eager than in production, so that moves meet faults and each other.
 pub(crate) fn add_to(setup: &mut Setup, dice: &mut Dice) {
     setup.players_move = true;

@@ -16,9 +16,6 @@ use crate::env::{MS, SECOND};
 use crate::world::PATIENCE;
 use crate::{World, unruly};
 
-/// From here up to the seeds with advances, tasks make up names during a drain under load too.
-pub const FIRST_SEED_WITH_NAMES_IN_DRAINS: u64 = 20_000_000_000;
-
 /// The mover takes at least one batch in each sweep.
 const BATCHES_PER_S: u64 = 40;
 /// What the smallest object costs of `move_bytes_per_s`.

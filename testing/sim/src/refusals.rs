@@ -8,18 +8,15 @@ use unzoned_api::host::{Call, Effects, HookSet, Host, Logic, Origin, Patience, R
 use unzoned_api::{Handlers, Key, code};
 
 use crate::dice::Dice;
-use crate::{FIRST_SEED_WITH_HOOKS, Setup};
-
-/// Each of the hundred thousand million seeds from here is some older seed with hooks, and with refusals.
-pub const FIRST_SEED_WITH_REFUSALS: u64 = 400_000_000_000;
+use crate::{Mode, Seed, Setup};
 
 const CODES: [&str; 6] =
     [code::OUTDATED, code::WRONG_TYPE, code::UNSETTLED, code::RUNAWAY, code::UNKNOWN_TASK, code::TOO_LARGE];
 
-pub(crate) fn draw(seed: u64) -> Setup {
-    let dice = &mut Dice::new(seed.rotate_left(20));
-    let setup = Setup::draw(FIRST_SEED_WITH_HOOKS + seed % FIRST_SEED_WITH_HOOKS);
-    // This draw chose advances. It stays, so that each seed keeps its run.
+pub(crate) fn draw(seed: Seed) -> Setup {
+    let dice = &mut Dice::new(seed.entropy().rotate_left(20));
+    let setup = Setup::draw(seed.base(Mode::Hooks, seed.extras));
+    // Nothing uses this draw. It stays, so that each seed keeps its run.
     dice.chance(0.15);
     Setup { refusal_percent: dice.pick(&[5, 20, 60]), ..setup }
 }

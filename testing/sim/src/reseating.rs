@@ -19,8 +19,6 @@ use crate::nemesis::{Menace, Nemesis};
 use crate::network::{Cut, ETCD};
 use crate::reshaping::Departure;
 
-pub const FIRST_SEED_WITH_PLOTS: u64 = 9_000_000_000;
-
 /// How long a plot waits for the seat to move.
 const PATIENCE: Micros = 8 * SECOND;
 

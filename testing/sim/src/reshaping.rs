@@ -13,9 +13,6 @@ use crate::env::{MS, SECOND};
 use crate::faults::Fault;
 use crate::nemesis::Menace;
 use crate::node::Node;
-use crate::reseating::FIRST_SEED_WITH_PLOTS;
-
-pub const FIRST_SEED_WITH_RESHAPING: u64 = 2_000_000_000;
 
 /// What becomes of a node that has been drained. Its disk is thrown away in any case.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,11 +21,6 @@ pub enum Departure {
     Spare,
     UntilAdded,
     ForGood,
-}
-
-/// The second stretch has backups too, and the third has plots.
-pub(crate) fn is_drawn(seed: u64) -> bool {
-    matches!(seed, FIRST_SEED_WITH_RESHAPING..4_000_000_000 | 6_000_000_000..7_000_000_000 | FIRST_SEED_WITH_PLOTS..)
 }
 
 pub(crate) fn add_to(setup: &mut Setup, dice: &mut Dice) {

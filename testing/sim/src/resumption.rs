@@ -8,29 +8,20 @@ use crate::cluster::Cluster;
 use crate::dice::Dice;
 use crate::env::{MS, Micros, SECOND};
 use crate::faults::Fault;
-use crate::hooks::FIRST_SEED_WITH_HOOKS;
 use crate::lines::{Down, Up};
-use crate::moving::FIRST_SEED_WITH_MOVES;
 use crate::nemesis::Menace;
 use crate::network::Cut;
 use crate::process::{Input, Process};
+use crate::seed::{Extras, Mode, Seed};
 use crate::{Setup, World};
 
-/// Each of the thousand million seeds from here is one of the first, with no harm to disks, in which a process goes back.
-pub const FIRST_SEED_WITH_RESUMED_PROCESSES: u64 = 790_000_000_000;
-
-pub(crate) fn is_for(seed: u64) -> bool {
-    seed / 1_000_000_000 == FIRST_SEED_WITH_RESUMED_PROCESSES / 1_000_000_000
-}
-
-pub(crate) fn draw(seed: u64) -> Setup {
+/// No disk is harmed.
+pub(crate) fn draw(seed: Seed) -> Setup {
     use Menace::*;
-    // Further on, they have moves, talk, watchers and sometimes hooks.
-    let (mut stretch, dice) = (seed % 1_000_000_000, &mut Dice::new(seed.rotate_left(11)));
-    if stretch >= FIRST_SEED_WITH_MOVES {
-        stretch += dice.pick(&[0, FIRST_SEED_WITH_HOOKS]);
-    }
-    let mut setup = Setup::draw(stretch);
+    let dice = &mut Dice::new(seed.entropy().rotate_left(11));
+    let base =
+        if seed.extras == Extras::default() { Mode::Plain } else { dice.pick(&[Mode::Plain, Mode::Hooks]) };
+    let mut setup = Setup::draw(seed.base(base, seed.extras));
     setup.temper.menaces.retain(|(it, _)| {
         matches!(it, Split | OneWayCut | PartialCut | Flapping | Weather | Overload | Etcd | Censor | Slander)
     });

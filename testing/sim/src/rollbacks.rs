@@ -13,15 +13,12 @@ use crate::etcd::Etcd;
 use crate::faults::Fault;
 use crate::nemesis::{Menace, Nemesis};
 use crate::network::ETCD;
-use crate::{FIRST_SEED_WITH_PLOTS, FIRST_SEED_WITH_RESHAPING, Setup, World};
+use crate::{Mode, Seed, Setup, World};
 
-/// Each of the hundred thousand million seeds from here is some older seed, in which machines or etcd go back.
-pub const FIRST_SEED_WITH_ROLLBACKS: u64 = 700_000_000_000;
-
-pub(crate) fn draw(seed: u64) -> Setup {
-    let dice = &mut Dice::new(seed.rotate_left(20));
-    let stretch = dice.pick(&[0, FIRST_SEED_WITH_RESHAPING, FIRST_SEED_WITH_PLOTS]);
-    let mut setup = Setup::draw(stretch + seed % 125_000_000);
+pub(crate) fn draw(seed: Seed) -> Setup {
+    let dice = &mut Dice::new(seed.entropy().rotate_left(20));
+    let base = dice.pick(&[Mode::Plain, Mode::Reshaping, Mode::Plots]);
+    let mut setup = Setup::draw(seed.base(base, seed.extras));
     let others = 1 + setup.temper.menaces.iter().map(|(_, weight)| weight).sum::<u64>();
     let (machines, etcd) = dice.pick(&[(1, 0), (0, 1), (0, 1), (1, 1)]);
     setup.temper.menaces.extend([(Menace::Snapshot, machines * others), (Menace::EtcdLoss, etcd * others)]);

@@ -9,36 +9,31 @@ use unzoned_api::host::Patience;
 use unzoned_client::Timeouts;
 use unzoned_control::Policy;
 
-use crate::backups::{Chores, FIRST_SEED_WITH_BACKUPS};
+use crate::backups::Chores;
 use crate::dice::Dice;
 use crate::disk::Latency;
 use crate::env::{MS, Micros, SECOND};
-use crate::hooks::{self, FIRST_SEED_WITH_HOOKS};
-use crate::moving::{self, FIRST_SEED_WITH_MOVES};
+use crate::hooks;
+use crate::moving;
 use crate::nemesis::{Menace, Temper};
 use crate::network::Weather;
 use crate::player::Habits;
-use crate::refusals::{self, FIRST_SEED_WITH_REFUSALS};
-use crate::reseating::{self, FIRST_SEED_WITH_PLOTS};
+use crate::refusals;
+use crate::reseating;
 use crate::reshaping::{self, Departure};
-use crate::rollbacks::{self, FIRST_SEED_WITH_ROLLBACKS};
+use crate::rollbacks;
+use crate::seed::{Mode, Seed};
 use crate::society::Society;
-use crate::strains::{self, FIRST_SEED_WITH_STRAINS, Strains};
-use crate::talk::{Chatter, FIRST_SEED_WITH_TALK};
-use crate::watching::FIRST_SEED_WITH_WATCHERS;
+use crate::strains::{self, Strains};
+use crate::talk::Chatter;
 use crate::workload::{Kind, Workload};
-
-/// From here the first hundred thousand million seeds repeat. They had advances, and some that failed then are kept.
-pub const FIRST_SEED_WITH_ADVANCES: u64 = 100_000_000_000;
-
-/// And from here again, with listings that are answered late.
-pub const FIRST_SEED_WITH_LATE_LISTINGS: u64 = 2 * FIRST_SEED_WITH_ADVANCES;
 
 /// How far apart wall clocks start.
 pub const SKEW: Micros = 20 * MS;
 
 #[derive(Clone, Debug)]
 pub struct Setup {
+    /// Of the dice.
     pub seed: u64,
     /// The first `policy.nodes` found the world. The rest join later.
     pub nodes: usize,
@@ -122,30 +117,26 @@ impl Setup {
         }
     }
 
-    pub fn draw(seed: u64) -> Setup {
-        if seed / FIRST_SEED_WITH_ADVANCES == FIRST_SEED_WITH_REFUSALS / FIRST_SEED_WITH_ADVANCES {
-            return refusals::draw(seed);
+    pub fn draw(seed: impl Into<Seed>) -> Setup {
+        use Mode::*;
+        let seed = seed.into();
+        match seed.mode {
+            Plain | Hooks | Reshaping | Backups | ReshapingBackups | ChannelSweeps | Plots
+            | NamesInDrains => Setup::draw_with_extras(seed),
+            Strains | RepeatedWatches | RashLogouts | Themes => strains::draw(seed),
+            CalmReshaping => strains::only_reshaping(Setup::draw(seed.base(Reshaping, seed.extras))),
+            Refusals => refusals::draw(seed),
+            Rollbacks => rollbacks::draw(seed),
+            ResumedProcess => crate::resumption::draw(seed),
+            StandIns => crate::stand_ins::draw(seed),
         }
-        if (FIRST_SEED_WITH_ADVANCES..2 * FIRST_SEED_WITH_ADVANCES).contains(&seed) {
-            return Setup::draw(seed - FIRST_SEED_WITH_ADVANCES);
-        }
-        if seed / FIRST_SEED_WITH_ADVANCES == 2 {
-            return Setup { late_listings: true, ..Setup::draw(seed - FIRST_SEED_WITH_LATE_LISTINGS) };
-        }
-        if seed / FIRST_SEED_WITH_ADVANCES == FIRST_SEED_WITH_STRAINS / FIRST_SEED_WITH_ADVANCES {
-            return strains::draw(seed);
-        }
-        if crate::stand_ins::is_for(seed) {
-            return crate::stand_ins::draw(seed);
-        }
-        if crate::resumption::is_for(seed) {
-            return crate::resumption::draw(seed);
-        }
-        if seed / FIRST_SEED_WITH_ADVANCES == FIRST_SEED_WITH_ROLLBACKS / FIRST_SEED_WITH_ADVANCES {
-            return rollbacks::draw(seed);
-        }
+    }
+
+    fn draw_with_extras(name: Seed) -> Setup {
+        let (Seed { mode, extras, .. }, seed) = (name, name.entropy());
+        let has_plots = matches!(mode, Mode::Plots | Mode::NamesInDrains);
         // Draw anything new last, so that the seeds that once failed keep their cluster and their faults.
-        let (mut setup, dice) = (Setup::draw_plain(seed), &mut Dice::new(seed.rotate_left(32) ^ 1));
+        let (mut setup, dice) = (Setup::draw_plain(name), &mut Dice::new(seed.rotate_left(32) ^ 1));
         if dice.chance(0.5) {
             setup.cell.busy_tasks_per_s = dice.scale(1..=200) as f32;
         }
@@ -173,51 +164,51 @@ impl Setup {
         if dice.chance(0.2) {
             setup.cell.gathering = dice.scale(1..=4) as usize;
         }
-        if seed >= FIRST_SEED_WITH_HOOKS {
+        if mode != Mode::Plain {
             let dice = &mut Dice::new(seed.rotate_left(16));
             setup.hooks = Some(hooks::draw(dice));
             let per_s = dice.scale(20..=500) as u32;
             setup.gateway.task_rate =
                 dice.chance(0.2).then_some(unzoned_gateway::Rate { per_s, burst: per_s / 10 });
         }
-        if seed / FIRST_SEED_WITH_TALK % 2 == 1 {
+        if extras.talk {
             let dice = &mut Dice::new(seed.rotate_left(8));
             let chatter = setup.chatter.insert(Chatter::draw(dice, setup.players.len()));
-            if seed >= crate::FIRST_SEED_WITH_SWEEPS {
+            if mode == Mode::ChannelSweeps || has_plots {
                 chatter.add_sweeps(dice);
             }
         }
-        if reshaping::is_drawn(seed) {
+        if matches!(mode, Mode::Reshaping | Mode::ReshapingBackups) || has_plots {
             reshaping::add_to(&mut setup, &mut Dice::new(seed.rotate_left(24)));
         }
-        if seed / FIRST_SEED_WITH_WATCHERS % 2 == 1 {
+        if extras.watchers {
             let watches = dice.pick(&[0.02, 0.1, 0.5]);
             setup.players.iter_mut().for_each(|habits| habits.watches = watches);
             setup.gateway.watch_recheck = millis(dice, 50, 1000, setup.gateway.watch_recheck);
             setup.gateway.connection_watches = shrunk(dice, 4, 64, setup.gateway.connection_watches);
         }
-        if seed >= FIRST_SEED_WITH_PLOTS {
+        if has_plots {
             reseating::add_to(&mut setup, &mut Dice::new(seed.rotate_left(48)));
-        } else if seed >= FIRST_SEED_WITH_BACKUPS {
+        } else if matches!(mode, Mode::Backups | Mode::ReshapingBackups | Mode::ChannelSweeps) {
             setup.chores = Some(Chores::draw(&mut Dice::new(seed.rotate_left(40)), &mut setup));
         }
         let dice = &mut Dice::new(seed.rotate_left(56));
         setup.cell.alarms_in_memory = shrunk(dice, 16, 32, setup.cell.alarms_in_memory);
-        if dice.chance(0.2) && (!setup.reshapes_under_load || seed >= crate::FIRST_SEED_WITH_NAMES_IN_DRAINS)
-        {
+        if dice.chance(0.2) && (!setup.reshapes_under_load || mode == Mode::NamesInDrains) {
             setup.workload.mix.push((Kind::Christen, dice.scale(1..=8)));
         }
         if Dice::new(seed.rotate_left(60)).chance(0.25) {
             setup.players.iter_mut().for_each(|habits| habits.trusts_resume = 0.5);
         }
-        if seed / FIRST_SEED_WITH_MOVES % 2 == 1 {
+        if extras.moves {
             moving::add_to(&mut setup, &mut Dice::new(seed.rotate_left(4)));
         }
-        setup
+        Setup { late_listings: extras.late_listings, ..setup }
     }
 
     /// The seed without what [`Setup::draw`] adds, which is how the oldest of the failed seeds were found.
-    pub fn draw_plain(seed: u64) -> Setup {
+    pub fn draw_plain(name: Seed) -> Setup {
+        let seed = name.entropy();
         let dice = &mut Dice::new(!seed);
         let mut setup = Setup::draw_basics(seed, dice);
         let trusts_busy = dice.pick(&[0.0, 0.0, 0.3]);

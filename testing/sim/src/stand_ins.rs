@@ -6,18 +6,12 @@ use crate::dice::Dice;
 use crate::env::{MS, SECOND};
 use crate::faults::{Damage, Fault};
 use crate::nemesis::Menace;
-use crate::{Setup, World};
+use crate::{Mode, Seed, Setup, World};
 
-/// Each of the thousand million seeds from here is one of the first, with no other harm to nodes or to etcd.
-pub const FIRST_SEED_WITH_STAND_INS: u64 = 791_000_000_000;
-
-pub(crate) fn is_for(seed: u64) -> bool {
-    seed / 1_000_000_000 == FIRST_SEED_WITH_STAND_INS / 1_000_000_000
-}
-
-pub(crate) fn draw(seed: u64) -> Setup {
+/// No other harm comes to nodes or to etcd.
+pub(crate) fn draw(seed: Seed) -> Setup {
     use Menace::*;
-    let mut setup = Setup::draw(seed % 125_000_000);
+    let mut setup = Setup::draw(seed.base(Mode::Plain, seed.extras));
     setup.temper.menaces.retain(|(it, _)| matches!(it, Weather | Censor | Slander | SlowNotice));
     setup.temper.menaces.push((Slander, 1));
     (setup.needs_a_stand_in, setup.temper.early) = (setup.policy.replicas >= 3, false);

@@ -8,23 +8,9 @@ use unzoned_cell::Now;
 use crate::dice::Dice;
 use crate::env::{MS, Micros, SECOND};
 use crate::nemesis::Menace;
+use crate::seed::{Extras, Mode, Seed};
 use crate::workload::Kind;
-use crate::{FIRST_SEED_WITH_RESHAPING, Setup, Weather};
-
-/// Each of the hundred thousand million seeds from here is some older seed, with strains.
-pub const FIRST_SEED_WITH_STRAINS: u64 = 300_000_000_000;
-
-/// From here to the end of the first quarter, there are watchers, and they watch a list again on the same connection.
-pub const FIRST_SEED_WITH_REPEATED_WATCHES: u64 = 320_000_000_000;
-
-/// In the second quarter of them, the game has hooks, and players log out without waiting for their answers.
-const FIRST_SEED_WITH_RASH_LOGOUTS: u64 = 325_000_000_000;
-
-/// In the second half of them, there is little else but one theme.
-const FIRST_SEED_WITH_A_THEME: u64 = 350_000_000_000;
-
-/// In the last hundredth, the world grows and shrinks, and there is no fault.
-pub const FIRST_SEED_WITH_ONLY_RESHAPING: u64 = 399_000_000_000;
+use crate::{Setup, Weather};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Strains {
@@ -65,26 +51,17 @@ pub(crate) fn coarsen(now: Now, grain: Micros) -> Now {
     Now { wall_us: now.wall_us - now.wall_us % grain.max(1), ..now }
 }
 
-pub(crate) fn draw(seed: u64) -> Setup {
-    const MILLION: u64 = 1_000_000;
-    if seed >= FIRST_SEED_WITH_ONLY_RESHAPING {
-        return only_reshaping(Setup::draw(
-            FIRST_SEED_WITH_RESHAPING + seed - FIRST_SEED_WITH_ONLY_RESHAPING,
-        ));
-    }
-    let dice = &mut Dice::new(seed.rotate_left(12));
-    // Plain, hooks, reshaping, backups, both of those, and plots. Then moves, talk and watchers.
-    let stretches = [(0, 4), (1000, 6), (2000, 8), (4000, 1), (6000, 1), (9000, 1)];
-    let stretch = dice.weighted(&stretches).expect("they have weights");
-    let stretch = if seed >= FIRST_SEED_WITH_A_THEME { 2000 } else { stretch };
-    let watches_again = (FIRST_SEED_WITH_REPEATED_WATCHES..FIRST_SEED_WITH_RASH_LOGOUTS).contains(&seed);
-    let extras: u64 = [(125, 0.3), (250, 0.15), (500, if watches_again { 1.0 } else { 0.4 })]
-        .map(|(it, p)| it * u64::from(dice.chance(p)))
-        .iter()
-        .sum();
-    let mut setup = Setup::draw((stretch + extras) * MILLION + seed % (125 * MILLION));
+pub(crate) fn draw(seed: Seed) -> Setup {
+    use Mode::*;
+    let dice = &mut Dice::new(seed.entropy().rotate_left(12));
+    let bases = [(Plain, 4), (Hooks, 6), (Reshaping, 8), (Backups, 1), (ReshapingBackups, 1), (Plots, 1)];
+    let base = dice.weighted(&bases).expect("they have weights");
+    let base = if seed.mode == Themes { Reshaping } else { base };
+    let watches_again = seed.mode == RepeatedWatches;
+    let [moves, talk, watchers] = [0.3, 0.15, if watches_again { 1.0 } else { 0.4 }].map(|p| dice.chance(p));
+    let mut setup = Setup::draw(seed.base(base, Extras { moves, talk, watchers, late_listings: false }));
     setup.strains.watches_again = watches_again;
-    // This draw chose advances. It stays, so that each seed keeps its run.
+    // Nothing uses this draw. It stays, so that each seed keeps its run.
     dice.chance(0.15);
     setup.late_listings = dice.chance(0.5);
 
@@ -123,16 +100,16 @@ pub(crate) fn draw(seed: u64) -> Setup {
         setup.cell.max_backlog_bytes = dice.pick(&[setup.cell.checkpoint_bytes, 1 << 20]);
     }
     setup.hooks_set_timers = setup.hooks.is_some() && !setup.reshapes_under_load && dice.chance(0.3);
-    if dice.chance(0.15) && stretch < 4000 && setup.policy.replicas > 1 {
+    if dice.chance(0.15) && matches!(base, Plain | Hooks | Reshaping) && setup.policy.replicas > 1 {
         setup.policy.replicas = dice.pick(&[2, 4, 4]).min(setup.policy.nodes & !1);
     }
     if dice.chance(0.5) {
         setup.strains.eagerness = dice.pick(&[0.3, 1.0]);
         setup.strains.strays = dice.pick(&[0.0, 0.0, 0.2]);
     }
-    if seed >= FIRST_SEED_WITH_A_THEME {
+    if seed.mode == Themes {
         add_theme(&mut setup, dice);
-    } else if seed >= FIRST_SEED_WITH_RASH_LOGOUTS && setup.chores.is_none() {
+    } else if seed.mode == RashLogouts && setup.chores.is_none() {
         setup.hooks = setup.hooks.or(Some(crate::hooks::draw(dice)));
         (setup.strains.haste, setup.strains.rash_logouts) = (dice.pick(&[0.1, 0.3]), true);
         setup.workload.mix.push((Kind::Look, weight));
@@ -144,7 +121,7 @@ pub(crate) fn draw(seed: u64) -> Setup {
 }
 
 /// Nothing excuses an `unavailable` then.
-fn only_reshaping(mut setup: Setup) -> Setup {
+pub(crate) fn only_reshaping(mut setup: Setup) -> Setup {
     setup.temper.menaces.retain(|&(menace, _)| menace == Menace::Reshape);
     setup.cell.task_deadline = unzoned_cell::Config::default().task_deadline;
     setup.gateway.answer_deadline = setup.cell.task_deadline + Duration::from_secs(3);

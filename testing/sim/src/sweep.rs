@@ -6,16 +6,16 @@ use std::thread;
 
 use unzoned_cell::planted::Bug;
 
-use crate::{Outcome, Setup, run};
+use crate::{Outcome, Seed, Setup, run};
 
 /// Hands `report` each outcome as it comes, until it breaks or the seeds run out.
 ///
 /// A planted bug needs a build with debug assertions.
 pub fn sweep(
-    seeds: impl Iterator<Item = u64> + Send,
+    seeds: impl Iterator<Item = Seed> + Send,
     threads: usize,
     bug: Option<Bug>,
-    mut report: impl FnMut(u64, Outcome) -> ControlFlow<()>,
+    mut report: impl FnMut(Seed, Outcome) -> ControlFlow<()>,
 ) {
     assert!(bug.is_none() || cfg!(debug_assertions), "bugs cannot be planted in a release build");
     let seeds = Mutex::new(seeds);

@@ -11,12 +11,6 @@ use crate::game::{Ending, Witness};
 use crate::workload::{Order, account_of};
 use crate::{Setup, World};
 
-/// In this many seeds from here on, players also talk and listen. So they do in every other such stretch.
-pub const FIRST_SEED_WITH_TALK: u64 = 250_000_000;
-
-/// In the seeds with talk from here on, a channel with no members is soon deleted. In the others, never.
-pub const FIRST_SEED_WITH_SWEEPS: u64 = 29 * FIRST_SEED_WITH_TALK;
-
 /// How a run's players talk.
 #[derive(Clone, Debug)]
 pub struct Chatter {

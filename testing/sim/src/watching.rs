@@ -14,9 +14,6 @@ use crate::lines::{Line, LineId};
 use crate::workload::Order;
 use crate::{Menace, World};
 
-/// In this many seeds from here on, players also watch. So they do in every other such stretch.
-pub const FIRST_SEED_WITH_WATCHERS: u64 = 500_000_000;
-
 #[derive(Default)]
 pub struct Watches {
     all: Vec<Watch>,

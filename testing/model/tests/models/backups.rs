@@ -23,11 +23,16 @@ fn a_backup_is_whole_whatever_becomes_of_a_loan() {
 
 #[test]
 fn a_loan_without_its_cut_puts_a_write_in_a_backup_that_lacks_the_one_before() {
-    finds(model(Rules::ALL.without(Rule::MailCarriesCut)), WHOLE_BACKUP, &[], expect![[r#"
+    finds(
+        model(Rules::ALL.without(Rule::MailCarriesCut)),
+        WHOLE_BACKUP,
+        &[],
+        expect![[r#"
         A cuts its log for a backup
         A lends x to B
         B takes A's Loan of x = 0
         B writes x = 1
         B cuts its log for a backup
-    "#]]);
+    "#]],
+    );
 }

@@ -6,9 +6,7 @@ use unzoned_api::host::Patience;
 use unzoned_cell::NodeId;
 use unzoned_check::Answer;
 use unzoned_check::hooks::Event;
-use unzoned_sim::{
-    FIRST_SEED_WITH_HOOKS, FIRST_SEED_WITH_REFUSALS, Fault, MS, SECOND, Setup, Unruly, World, run,
-};
+use unzoned_sim::{Fault, MS, SECOND, Seed, Setup, Unruly, World, run};
 
 const DROP_AFTER: u64 = 4 * SECOND;
 const GRACE: u64 = 10 * SECOND;
@@ -61,7 +59,7 @@ fn a_player_who_is_back_before_anybody_has_noticed_still_drops_and_resumes() {
 #[test]
 fn hooks_run_once_and_in_order_under_random_faults() {
     let mut coverage = unzoned_sim::Coverage::default();
-    for seed in FIRST_SEED_WITH_HOOKS..FIRST_SEED_WITH_HOOKS + 40 {
+    for seed in Seed::named("hooks").onwards().take(40) {
         let outcome = run(Setup::draw(seed));
         assert_eq!(outcome.failure, None, "seed {seed}");
         coverage.merge(&outcome.coverage);
@@ -205,7 +203,7 @@ fn a_login_and_a_resume_wait_while_the_runtime_refuses_their_hooks() {
 #[test]
 fn timers_and_hooks_run_once_under_random_faults_and_refusals() {
     let mut coverage = unzoned_sim::Coverage::default();
-    for seed in FIRST_SEED_WITH_REFUSALS..FIRST_SEED_WITH_REFUSALS + 12 {
+    for seed in Seed::named("refusals").onwards().take(12) {
         let outcome = run(Setup::draw(seed));
         assert_eq!(outcome.failure, None, "seed {seed}");
         coverage.merge(&outcome.coverage);

@@ -1,6 +1,6 @@
 //! Resumes that reach their session in another order than the player sent them in.
 
-use unzoned_sim::{Cut, FIRST_SEED_WITH_STRAINS, Fault, MS, SECOND, Setup, World};
+use unzoned_sim::{Cut, Fault, MS, SECOND, Seed, Setup, World};
 
 use crate::stage::{A, B, C, D, Stage, play};
 
@@ -118,7 +118,7 @@ fn resumes_without_numbers_are_served_at_once_and_at_the_second_try_by_a_node_th
 #[test]
 fn players_that_give_no_numbers_are_served_in_order_under_random_faults() {
     let mut coverage = unzoned_sim::Coverage::default();
-    for seed in FIRST_SEED_WITH_STRAINS..FIRST_SEED_WITH_STRAINS + 8 {
+    for seed in Seed::named("strains").onwards().take(8) {
         let mut setup = Setup::draw(seed);
         setup.strains.omits_numbers = true;
         let outcome = unzoned_sim::run(setup);
