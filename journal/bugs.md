@@ -6,25 +6,25 @@ Each is in the README's [known issues](../README.md#known-issues). Its test runs
 
 | bug | its test |
 |---|---|
-| [memory-goes-back](bugs/memory-goes-back.md) | `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` |
-| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed` and `nor_does_recover_give_up_such_a_branch_of_one_commit`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left) |
+| [memory-goes-back](bugs/memory-goes-back.md) | `known_bug_a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `known_bug_no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` |
+| [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `known_bug_a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed` and `known_bug_recover_keeps_a_branch_of_one_commit_whose_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left) |
 | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
 | [forgotten-muster](bugs/forgotten-muster.md#what-is-left-and-why-it-stays) | `identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence` |
 | [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
 | [late-resume](bugs/late-resume.md#limits) | `a_resume_without_a_number_that_a_proxy_has_held_back_runs_no_task` |
-| [busy-after-going-back](bugs/busy-after-going-back.md) | `a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten` |
-| [resumed-recording](bugs/resumed-recording.md) | `a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
-| [death-and-reboot](bugs/death-and-reboot.md) | `a_cell_outlives_a_death_and_a_reboot_at_once`, `a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding`, `five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster` |
-| [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
-| [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md#what-is-left) | `it_takes_a_seat_though_it_has_missed_two_recoveries` |
-| [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
-| [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
-| [reboot-after-recover](bugs/reboot-after-recover.md) | `a_survivor_that_reboots_does_not_wait_for_the_nodes_that_were_given_up` |
-| [not-rejected-at-once](bugs/not-rejected-at-once.md) | `the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `so_it_is_though_each_cell_that_they_shared_has_kept_its_majority`, `so_it_is_though_the_cells_around_it_were_lost_earlier`, `a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half` |
-| [drain-is-outrun](bugs/drain-is-outrun.md) | `a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
-| [innocent-killer](bugs/innocent-killer.md) | `a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
+| [busy-after-going-back](bugs/busy-after-going-back.md) | `known_bug_a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten` |
+| [resumed-recording](bugs/resumed-recording.md) | `known_bug_a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
+| [death-and-reboot](bugs/death-and-reboot.md) | `known_bug_a_cell_outlives_a_death_and_a_reboot_at_once`, `known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding`, `known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster` |
+| [waits-after-a-wipe](bugs/waits-after-a-wipe.md) | `known_bug_a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe` |
+| [kept-replica-blocks-a-seat](bugs/kept-replica-blocks-a-seat.md#what-is-left) | `known_bug_a_kept_replica_takes_a_seat_though_it_has_missed_two_recoveries` |
+| [waits-for-a-map](bugs/waits-for-a-map.md#what-is-left) | `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart` |
+| [refused-again-after-recover](bugs/refused-again-after-recover.md#what-is-left) | `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing` |
+| [reboot-after-recover](bugs/reboot-after-recover.md) | `known_bug_a_survivor_that_reboots_does_not_wait_for_the_nodes_that_were_given_up` |
+| [not-rejected-at-once](bugs/not-rejected-at-once.md) | `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier`, `known_bug_a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half` |
+| [drain-is-outrun](bugs/drain-is-outrun.md) | `known_bug_a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
+| [innocent-killer](bugs/innocent-killer.md) | `known_bug_a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
 | [three-objects-bar-views](bugs/three-objects-bar-views.md) | `objects_whose_views_run_away_bar_no_other_objects_view` |
-| [two-panics-in-drop](bugs/two-panics-in-drop.md) | `two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
+| [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
 | [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
 | [converted-by-hand](bugs/converted-by-hand.md) | `an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map`, `an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string`, `an_unknown_key_is_kept_though_the_map_that_it_is_in_changes`, `a_map_inside_a_tagged_enum_may_drop_keys_on_purpose` |
 | [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `so_it_is_if_its_item_is_just_what_another_comes_back_as`, `so_it_is_if_the_set_that_adds_a_twin_also_pads_itself`, `nor_is_one_in_a_list_whose_item_has_another_converted_value` |

@@ -30,4 +30,4 @@ None was built. Boot restored machines afresh: that ends their connections.
 
 ## Tests
 
-`a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten`, in `sim/tests/scenarios/given_twice.rs`, is expected to fail. No real process has been put back.
+`known_bug_a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten`, in `sim/tests/scenarios/given_twice.rs`, is expected to fail. No real process has been put back.

@@ -68,13 +68,13 @@ We built the undoing of the fix, and kept the fix. An ordinary failover loses x 
 
 ## Tests
 
-- **Expected to fail:** `a_cell_outlives_a_death_and_a_reboot_at_once`. `a_death_and_an_old_disk_at_once_lose_nothing` is the run that it cannot be told from, and passes.
-- **Expected to fail** too: `a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding` and `five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster`.
+- **Expected to fail:** `known_bug_a_cell_outlives_a_death_and_a_reboot_at_once`. `a_death_and_an_old_disk_at_once_lose_nothing` is the run that it cannot be told from, and passes.
+- **Expected to fail** too: `known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding` and `known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster`.
 - `a_node_that_rebooted_while_it_was_off_the_roll_can_stand_in_for_one_that_dies` was an expected failure, and passes unchanged. `a_node_that_was_off_the_roll_can_stand_in_with_any_disk_at_any_moment_of_its_return` varies it.
 - `a_node_that_has_been_counted_since_its_return_cannot_stand_in_with_an_old_disk` and `a_stand_in_that_goes_back_to_its_first_machine_elects_no_leader_with_the_node_that_was_left_out`. Each fails with its rule taken out.
 - `no_cell_needs_an_operator_after_a_death_beside_a_node_that_rebooted_off_the_roll` aims random faults at it. The seeds from 791,000,000,000 do so under load, and most draw the death. In half of them the rebooted node returns first. Other seeds withhold it, since a crash could follow.
 - `a_node_can_stand_in_for_one_that_dies_just_as_it_gives_it_a_vote` and `..._as_soon_as_etcd_has_struck_it_off` failed before their rules.
-- The scenarios in `stand_ins.rs`, which are described below. One is **expected to fail:** `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`.
+- The scenarios in `stand_ins.rs`, which are described below. One is **expected to fail:** `known_bug_no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`.
 - The model's `stand_ins` tests, with one for each rule taken out.
 - `stage.py reboot_then_death`, on real processes.
 
@@ -91,7 +91,7 @@ It has one node with two machines. It does not have `recover`. The vigil came la
 | The third node's folder goes back with its note, and so keeps its lineage | `no_node_stands_in_beside_a_folder_that_has_gone_back_with_its_note` | the same |
 | That, with five replicas, where another node vouches | `of_five_replicas_each_voter_that_a_muster_relies_on_must_have_run_all_along` | each voter must vouch |
 | Its process is resumed, and notices only during the muster that it has lost etcd | `no_node_stands_in_beside_a_resumed_process_that_loses_etcd_at_any_moment_before_the_grant` | it must vouch after the grant |
-| Its process is resumed, and never loses etcd | `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` | **open** |
+| Its process is resumed, and never loses etcd | `known_bug_no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` | **open** |
 
 These did not break it, and are tests now: a leader that was left out while it was only paused or cut off, and returns with or without etcd; a death at five moments after `recover`; and a stand-in once that cell has grown again.
 Nor did 150 random runs in which two nodes had each changed machines, and went back in turn beside a node that was cut off. In 100 runs of rolling reboots while the world grew, with three to five replicas, no cell stalled.

@@ -33,4 +33,4 @@ A new key must be moved, or be on record in memory, or be refused. A cure needs 
 
 ## Tests
 
-`a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them`, in `sim/tests/scenarios/draining.rs`, is expected to fail. Its twin, with equal rates, passes.
+`known_bug_a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them`, in `sim/tests/scenarios/draining.rs`, is expected to fail. Its twin, with equal rates, passes.

@@ -46,7 +46,7 @@ A branch whose marks the others have dropped [is recognised by its term](marks-p
 
 - `scenarios/branches.rs`: the replica is cut off, dies or restarts, and meets the others in appends, in a muster or by a snapshot. Then all reboot. `planted.rs` demands that each fails with `trust-term-and-index`, which takes this rule out too.
 - `a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own` was an expected failure, and passes unchanged.
-- **Expected to fail:** `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`, and `nor_does_recover_give_up_such_a_branch_of_one_commit`.
+- **Expected to fail:** `known_bug_a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`, and `known_bug_recover_keeps_a_branch_of_one_commit_whose_replica_died_as_it_committed`.
 
 ## Wrong guesses
 

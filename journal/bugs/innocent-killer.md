@@ -37,4 +37,4 @@ Nothing.
 
 ## Tests
 
-`a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred`, in `crates/node/tests/process/runaways.rs`, is expected to fail.
+`known_bug_a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred`, in `crates/node/tests/process/runaways.rs`, is expected to fail.

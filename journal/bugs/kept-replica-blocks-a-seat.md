@@ -53,4 +53,4 @@ In `sim/tests/scenarios/dormant.rs`:
 
 - `a_cell_that_was_recovered_without_it_needs_no_operator_after_a_reboot` was an expected failure, and passes unchanged. So do the two seeds and 8272611444, each with one copy.
 - `after_a_recovery_without_it_it_takes_a_seat_and_its_data_is_preserved` replaces a test which demanded the stall.
-- **Expected to fail:** `it_takes_a_seat_though_it_has_missed_two_recoveries`.
+- **Expected to fail:** `known_bug_a_kept_replica_takes_a_seat_though_it_has_missed_two_recoveries`.

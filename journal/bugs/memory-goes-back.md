@@ -65,7 +65,7 @@ With `--advances true` less was needed, and a fourth replica did not help. That 
   and the new connections after a pause in `peers/link`. No real process has been put back.
 - The model `witnesses` holds whenever both other replicas have seen something, and finds what remains with `--unwitnessed`.
 - The review's stage was run again with its seed, after each of the two fixes, and lost nothing.
-- **Expected to fail:** `a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on` and `no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`.
+- **Expected to fail:** `known_bug_a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on` and `known_bug_no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`.
 
 ## Attempts to break it
 

@@ -51,7 +51,7 @@ The first plan was for each leader to keep probing the next cell, in a ring. Tha
 
 A cell can die without any survivor losing its leader. Three deaths are enough: when a world grows from three nodes to six, the new cells have all their seats on the new nodes, so either three can die unnoticed.
 Until etcd has missed them, which takes about 5 s, or for as long as etcd is down too, each cell's first task for such a cell waits 1.7 s. The answer is still right.
-`the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living` shows that, and is expected to fail.
+`known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living` shows that, and is expected to fail.
 
 **That case cannot be cured while idle nodes send only their cells' heartbeats,** which [scale.md](../../docs/scale.md) promises and `sim/tests/scale.rs` demands. Take an idle world whose nodes are two groups that share no cell, with etcd down, and two runs of it.
 
@@ -64,9 +64,9 @@ where no cell is lost. Asking all of the cell's replicas does not help, since th
 Two lesser gaps could be closed without idle traffic, and are not. Their tests are expected to fail too:
 
 - The dead shared cells with the living, but each of those kept its majority, or had lost it earlier. Leaders would have to search whenever they miss a follower, and go on probing the edge of what is dead. Every crash of one node would pay for that.
-  `so_it_is_though_each_cell_that_they_shared_has_kept_its_majority` passed when one such cell lost its majority, and `so_it_is_though_the_cells_around_it_were_lost_earlier` when all seven nodes died at once.
+  `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority` passed when one such cell lost its majority, and `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier` when all seven nodes died at once.
 - The search takes 0.1 s a step, so far inside a long stretch of dead nodes it arrives after the 1.5 s.
-  `a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half` passed when its task was sent a second later.
+  `known_bug_a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half` passed when its task was sent a second later.
 
 A ring of probes would give up the quiet, and not be enough by itself: whoever misses its neighbour must then probe every cell, to find the rest of the dead, and tell every leader, who must each confirm it.
 That barely fits in 1.5 s, and not at all if the prober has lost its own leader too. A planner that kept the groups joined would not be enough either, since earlier deaths can part them.

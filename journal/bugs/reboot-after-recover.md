@@ -32,6 +32,6 @@ It would need the model first, and the wait is safe.
 
 In `sim/tests/scenarios/backups.rs`:
 
-- **Expected to fail:** `a_survivor_that_reboots_does_not_wait_for_the_nodes_that_were_given_up`.
+- **Expected to fail:** `known_bug_a_survivor_that_reboots_does_not_wait_for_the_nodes_that_were_given_up`.
 - `it_does_not_if_as_many_nodes_have_run_as_are_away` differs only by one spare node, and passes.
 - `a_second_recovery_or_empty_nodes_end_that_wait_and_lose_nothing`.

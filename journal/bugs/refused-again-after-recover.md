@@ -46,7 +46,7 @@ It grants a muster whose outcome the survivor misses. The next muster finds thos
 
 A report with no roll would have done the same, and a new leader's first report often has none. So the planner takes a new era only from one that has a roll, about a heartbeat later.
 
-**Expected to fail:** `disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing`, in `old_maps.rs`.
+**Expected to fail:** `known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing`, in `old_maps.rs`.
 
 ## Tests
 

@@ -74,7 +74,7 @@ A branch of the same term that no kept mark overlaps is not recognised. It is [n
 - So did `a_forgotten_branch_is_kept_though_all_who_could_compare_it_have_been_restarted`, `..._every_answer_to_its_mark_is_lost` and `..._none_of_the_cells_disks_has_seen_the_fork`.
 - `the_first_of_two_leaders_keeps_its_commit_though_the_others_have_no_entry_of_that_term_left` was an expected failure. Its check now also accepts a branch that is all in the replica's checkpoint, as it is in one of its seeds.
   `a_resumed_leader_that_has_been_restarted_gives_way_to_followers_that_have_only_a_checkpoint` shows the other side.
-- `a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own` failed until [fork-across-terms](fork-across-terms.md) was fixed. **Expected to fail:** `a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`.
+- `a_forgotten_branch_is_kept_though_it_is_all_of_a_term_of_its_own` failed until [fork-across-terms](fork-across-terms.md) was fixed. **Expected to fail:** `known_bug_a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed`.
 - `a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for_its_old_ones` was the expected failure, and passes unchanged.
 - `scenarios/forks.rs` has the other cases: restarted followers, with and without checkpoints, a later term, a muster, a follower that has only heard, and two followers on different branches. `planted.rs` demands that they fail with `trust-term-and-index`.
 - The seeds from 790,000,000,000 resume a process under load, and catch that planted bug. Every seed now checks, from the disks, that no two replicas apply different entries of one term and index.

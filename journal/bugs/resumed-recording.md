@@ -32,7 +32,7 @@ A batch has one more field, so `record` refuses the nodes of earlier builds, and
 
 `a_node_that_goes_back_a_second_while_its_clock_runs_on_is_said_to_have_stood_still` has the standstill.
 
-**Expected to fail:** `a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on`, whose node forgets a task and shows no gap.
+**Expected to fail:** `known_bug_a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on`, whose node forgets a task and shows no gap.
 
 ## Attempts to break it
 

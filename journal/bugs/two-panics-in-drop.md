@@ -36,7 +36,7 @@ An object that is not cached yet is decoded twice, unless it has nothing to drop
 
 `two_panics_while_one_cached_object_is_dropped_go_no_further` failed before the fix. It has moved to `crates/node/tests/process/runaways.rs` and runs a real node, since only a node outlives an abort within a task. It has the same object.
 
-`two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further`, in `crates/api/tests/handlers/attempts.rs`, is expected to fail.
+`known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further`, in `crates/api/tests/handlers/attempts.rs`, is expected to fail.
 
 ## Attempts to break it
 

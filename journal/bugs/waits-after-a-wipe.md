@@ -86,7 +86,7 @@ In the simulator's `wipes.rs`:
 - `nor_beside_one_whose_strike_that_machine_takes_for_a_mere_proposal` fails with the second wrong guess.
 - `a_strike_that_is_only_proposed_is_heeded_though_a_majority_has_synced_that_it_committed` fails with the last one.
 - `a_newcomer_that_was_blank_when_a_doubt_ended_is_not_taken_for_a_lost_disk`, in `old_maps.rs`, failed first.
-- **Expected to fail:** `a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`.
+- **Expected to fail:** `known_bug_a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe`.
 
 The five seeds that pass are in `failed-seeds.txt`. In each, the cell's history is the same as before up to the entry that the table names. In 744962515473 a cell still needs `recover`, for a reason that the judge allows.
 

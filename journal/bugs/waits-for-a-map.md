@@ -39,7 +39,7 @@ In the simulator's `old_maps.rs`. These fail if nobody asks:
 - `a_node_that_has_had_no_map_since_a_muster_helps_its_cell_to_outlive_a_death`
 - `nor_does_it_need_a_leader_to_learn_that_it_is_a_holder`
 
-**Expected to fail:** `two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart`.
+**Expected to fail:** `known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart`.
 
 The older tests there guard the answer. If an old map may answer, four fail, and if a map that does not list the node may, five. Each time a commit is lost in at least one. That a doubted map may not has only a unit test.
 In the model a mustered voter could always go by any map that is late enough. Now a leader may too, while it leaves its roll as it is.

@@ -220,7 +220,7 @@ fn a_node_whose_clock_has_lost_time_may_have_forgotten_tasks() {
 /// See journal/bugs/resumed-recording.md.
 #[test]
 #[should_panic(expected = "a task was lost in silence")]
-fn a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on() {
+fn known_bug_a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on() {
     assert_ne!(losses_after_going_back(0), Losses::default(), "a task was lost in silence");
 }
 

@@ -155,7 +155,7 @@ fn a_panic_while_a_cached_object_is_dropped_goes_no_further() {
 /// A known bug: `journal/bugs/two-panics-in-drop.md`. The test starts itself again, as the process that may end.
 #[test]
 #[should_panic(expected = "dropping a cached object has ended the process")]
-fn two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further() {
+fn known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further() {
     const IS_CHILD: &str = "UNZONED_TEST_DROPS_TWO_ESCROWS";
     fn unpaid() -> Escrow {
         Escrow(5)

@@ -116,7 +116,7 @@ fn reboot_after_recover(seed: u64, spares: &[NodeId]) -> Stage {
 /// A known bug: `journal/bugs/reboot-after-recover.md`.
 #[test]
 #[should_panic(expected = "waits for the nodes with ids [2, 3]")]
-fn a_survivor_that_reboots_does_not_wait_for_the_nodes_that_were_given_up() {
+fn known_bug_a_survivor_that_reboots_does_not_wait_for_the_nodes_that_were_given_up() {
     must_go_on(&mut reboot_after_recover(0, &[]), A, N1);
 }
 

@@ -218,14 +218,14 @@ pub fn move_four_seats(stage: &mut Stage, keeper: NodeId, staying: NodeId) {
 /// Nothing on its disk says that the entry has committed. See journal/bugs/fork-across-terms.md.
 #[test]
 #[should_panic(expected = "the branch has been erased")]
-fn a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed() {
+fn known_bug_a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed() {
     branch(Plot { old: 1, ..DEAD }, |_, _| {});
 }
 
 /// To `recover` too it looks like the tail of any deposed leader, so the survivors see no fork.
 #[test]
 #[should_panic(expected = "recover has chosen a branch")]
-fn nor_does_recover_give_up_such_a_branch_of_one_commit() {
+fn known_bug_recover_keeps_a_branch_of_one_commit_whose_replica_died_as_it_committed() {
     branch(Plot { old: 1, ..DEAD }, |stage, [keeper, _, behind]| {
         stage.apply(Fault::PowerCut(behind));
         stage.heal_all();

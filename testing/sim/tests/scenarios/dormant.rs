@@ -99,7 +99,7 @@ fn a_cell_that_was_recovered_without_it_needs_no_operator_after_a_reboot() {
 /// A known bug: `journal/bugs/kept-replica-blocks-a-seat.md`. A cell compares only the logs of the era before its own.
 #[test]
 #[should_panic(expected = "a replica that was kept in doubt blocks its seat")]
-fn it_takes_a_seat_though_it_has_missed_two_recoveries() {
+fn known_bug_a_kept_replica_takes_a_seat_though_it_has_missed_two_recoveries() {
     with_a_dormant_replica(|stage, [first, second, third]| {
         let lose_two = [second, third].map(|it| Fault::Damage(it, Damage::Empty));
         stage.apply(Fault::Crash(first));

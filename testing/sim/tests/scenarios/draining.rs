@@ -65,7 +65,7 @@ fn a_drain_ends_though_its_cell_gains_keys_as_fast_as_it_may_move_them() {
 /// See journal/bugs/drain-is-outrun.md.
 #[test]
 #[should_panic(expected = "the players have outrun the drain")]
-fn a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them() {
+fn known_bug_a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them() {
     drain_while_players_make_keys(800);
 }
 

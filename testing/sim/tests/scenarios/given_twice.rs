@@ -73,7 +73,7 @@ fn a_task_that_trails_a_late_resume_does_not_run_though_its_leader_has_gone_back
 /// by when the cell counts as out of reach. See journal/bugs/busy-after-going-back.md.
 #[test]
 #[should_panic(expected = "a task ran after it had got `busy`")]
-fn a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten() {
+fn known_bug_a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten() {
     let [(mut stage, node, mark), (mut twin, ..)] = [(); 2].map(|()| {
         let mut stage = Stage::new(Setup::quiet(0, 3, 3));
         let (node, players @ [player, bystanders @ ..]) =

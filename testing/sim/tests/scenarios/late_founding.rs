@@ -240,8 +240,8 @@ fn nor_does_the_only_one_of_five_replicas_that_has_the_best_log() {
 
 /// See journal/bugs/death-and-reboot.md. The pledge was in memory only.
 #[test]
-#[should_panic(expected = "it has lost its majority, and waits for the nodes")]
-fn a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding() {
+#[should_panic(expected = "it has lost its majority, and waits for the nodes with ids [3]:")]
+fn known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding() {
     play(3, 3, |stage| {
         let found = hold_found(stage, N2);
         all(stage, [Fault::Crash(N2), Fault::Start(N2), Fault::Heal(found)]);
@@ -251,8 +251,8 @@ fn a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_found
 
 /// See journal/bugs/death-and-reboot.md. An old hello of n4 makes n3 call it. n5 joins it, and n4 does not.
 #[test]
-#[should_panic(expected = "it has lost its majority, and waits for the nodes")]
-fn five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster() {
+#[should_panic(expected = "it has lost its majority, and waits for the nodes with ids [1, 2]:")]
+fn known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster() {
     play(5, 5, |stage| {
         let summons = stage.cut(only("Muster", N3, N4));
         stand_in_among_five(stage);

@@ -407,7 +407,7 @@ fn nor_does_it_need_a_leader_to_learn_that_it_is_a_holder() {
 /// Only the first node sees the grant. It dies before any change of membership, and the third forgets what it was told.
 #[test]
 #[should_panic(expected = "no replica that is left has the muster's map")]
-fn two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart() {
+fn known_bug_two_nodes_that_have_had_no_map_since_a_muster_outlive_a_death_and_a_restart() {
     let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
     stage.cut(Cut::between(&[N2, N3], &[ETCD]));
     [N1, N3].into_iter().for_each(|node| reboot(stage, node));
@@ -445,7 +445,7 @@ fn a_disk_that_was_given_up_is_not_missed_again_though_a_muster_has_kept_a_vote_
 /// etcd has not heard of the era. It grants a muster, and the survivor reboots again before it learns of that.
 #[test]
 #[should_panic(expected = "2 of its 3 replicas have empty disks")]
-fn disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing() {
+fn known_bug_disks_that_were_given_up_are_not_missed_again_after_a_muster_that_came_to_nothing() {
     let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
     all(stage, [N2, N3].map(|it| Fault::Damage(it, Damage::Empty)));
     stage.apply(Fault::EtcdDown(true));

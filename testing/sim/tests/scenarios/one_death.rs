@@ -282,8 +282,8 @@ fn a_death_and_a_reboot(hides_a_commit: bool, then: impl Fn(&mut Stage, NodeId, 
 
 /// See journal/bugs/death-and-reboot.md. It cannot pass together with the next test.
 #[test]
-#[should_panic(expected = "it has lost its majority, and waits for the nodes")]
-fn a_cell_outlives_a_death_and_a_reboot_at_once() {
+#[should_panic(expected = "it has lost its majority, and waits for the nodes with ids [1]:")]
+fn known_bug_a_cell_outlives_a_death_and_a_reboot_at_once() {
     a_death_and_a_reboot(false, |stage, third, _| must_go_on(stage, A, third));
 }
 

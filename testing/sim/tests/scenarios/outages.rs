@@ -148,21 +148,24 @@ fn after_growth(batches: &[&[u16]]) {
 /// A known bug: `journal/bugs/not-rejected-at-once.md`. Three nodes that join together get cells of their own.
 #[test]
 #[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
-fn the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living() {
+fn known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living()
+ {
     after_growth(&[&[4, 5, 6]]);
 }
 
 /// The same bug. The last two cells each have one seat on the first three nodes.
 #[test]
 #[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
-fn so_it_is_though_each_cell_that_they_shared_has_kept_its_majority() {
+fn known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority()
+ {
     after_growth(&[&[4, 5, 6], &[7, 8]]);
 }
 
 /// The same bug.
 #[test]
 #[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
-fn so_it_is_though_the_cells_around_it_were_lost_earlier() {
+fn known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier()
+{
     play(12, 3, |stage| {
         stage.apply(Fault::EtcdDown(true));
         // The nodes stand in a ring, and A has the first three. These are the two on either side.
@@ -176,7 +179,7 @@ fn so_it_is_though_the_cells_around_it_were_lost_earlier() {
 /// The same bug.
 #[test]
 #[should_panic(expected = "the first task to need a lost cell is not rejected at once")]
-fn a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half() {
+fn known_bug_a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half() {
     play(24, 3, |stage| {
         stage.apply(Fault::EtcdDown(true));
         let nodes = stage.cluster.node_ids();

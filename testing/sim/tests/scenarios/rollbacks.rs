@@ -160,7 +160,7 @@ fn a_leader_that_is_resumed_and_then_restarted_does_not_take_its_new_entries_for
 /// See journal/bugs/memory-goes-back.md. It is all over too soon for etcd to have been told.
 #[test]
 #[should_panic(expected = "a vote that has forgotten has elected a leader")]
-fn a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on() {
+fn known_bug_a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on() {
     go_back_behind_a_commit(false);
 }
 

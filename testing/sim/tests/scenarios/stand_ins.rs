@@ -93,7 +93,7 @@ fn resume_beside_a_stand_in(then: impl Fn(&mut Stage, [NodeId; 3])) {
 /// See journal/bugs/memory-goes-back.md. It has not used its connection to etcd since the snapshot, so that still works.
 #[test]
 #[should_panic(expected = "the cell goes on without the only disk that has its last commit")]
-fn no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd() {
+fn known_bug_no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd() {
     resume_beside_a_stand_in(|stage, [.., away]| stage.apply(Fault::Start(away)));
 }
 

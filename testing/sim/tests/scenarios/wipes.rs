@@ -492,7 +492,7 @@ fn a_returning_node_leaves_no_room_for_a_stranger_when_its_old_vote_goes() {
 /// See journal/bugs/waits-after-a-wipe.md.
 #[test]
 #[should_panic(expected = "its replica may have been moved")]
-fn a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe() {
+fn known_bug_a_cell_with_two_whole_disks_of_three_needs_no_operator_after_a_wipe() {
     let stage = &mut Stage::new(Setup::quiet(0, 3, 3));
     let (player, x) = (stage.add_player(Some(N2)), &stage.list_in(A, "x"));
     stage.commit(player, &[], &[x]);
