@@ -1,4 +1,4 @@
-//! A run's name, such as `backups+talk/17`: a mode, any extras, and a number. No two names are the same run.
+//! A run's name, such as `backups+talk/17`: a mode, any extras, and a number.
 
 use std::fmt;
 use std::str::FromStr;
@@ -169,13 +169,11 @@ impl Seed {
     pub fn mixed(modes: Vec<Mode>, lot: u64) -> impl Iterator<Item = Seed> {
         let mut dice = Dice::new(lot);
         let first = dice.seed() / 2;
-        (0..STRETCH).flat_map(move |round| {
-            let draw = |&mode: &Mode| {
-                let mut extras = Extras::of_stretch(if mode.takes_extras() { dice.within(0..=7) } else { 0 });
-                extras.late_listings = mode.takes_late_listings() && dice.chance(0.3);
-                Seed { mode, extras, number: (first + round) % mode.size() }
-            };
-            Vec::from_iter(modes.iter().map(draw))
+        // A mode that builds on another gives a number the same cluster, so each seed gets a number of its own.
+        (first..first + STRETCH).zip(modes.into_iter().cycle()).map(move |(number, mode)| {
+            let mut extras = Extras::of_stretch(if mode.takes_extras() { dice.within(0..=7) } else { 0 });
+            extras.late_listings = mode.takes_late_listings() && dice.chance(0.3);
+            Seed { mode, extras, number: number % mode.size() }
         })
     }
 
