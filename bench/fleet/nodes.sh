@@ -9,14 +9,17 @@ me=${servers[index]}
 at=$(listen_at "$me")
 etcd=$(printf ",http://%s:$PORT" "${etcds[@]}")
 command -v tidefall >/dev/null || fail "tidefall is missing; build it, or set BIN"
+[[ -d $STATE/s0-0 ]] && is_new=0 || is_new=1
 
 for ((nth = 0; nth < NODES_PER_SERVER; nth++)); do
     name=s$index-$nth port=$(play_port $nth)
     is_listening "$me" $((port + 1)) && continue
     start "$name" tidefall node --name "$name" --zone "s$index" --data "$STATE/$name" --etcd "${etcd#,}" \
         --insecure --unlimited-from 0.0.0.0/0,::/0 \
-        --initial-nodes $((${#servers[@]} * NODES_PER_SERVER)) --nodes-per-machine "$NODES_PER_SERVER" \
+        --nodes-per-machine "$NODES_PER_SERVER" \
         --listen "$at:$port" --advertise "$me:$port" \
         --admin-listen "$at:$((port + 1))" --admin-advertise "$me:$((port + 1))" \
         --peer-listen "$at:$((port + 2))" --peer-advertise "$me:$((port + 2))" "${@:2}"
 done
+# It fails if the node has already joined a world that the others have.
+((index > 0 || !is_new)) || tidefall found --nodes $((${#servers[@]} * NODES_PER_SERVER)) --data "$STATE/s0-0" || true

@@ -11,27 +11,26 @@ Any node with an empty folder founded a world once three had registered. And a r
 
 ## Fix
 
-- Only a node that is told to founds a world, by `found` or `--initial-nodes`. Any other waits, says so, and does not stand for planner until there is one.
-  Tests that start nodes through the crate `unzoned-node`, which games do not use, still get a world of three unless they set `only_joins`.
-- `cluster up` takes that flag out of its commands once the world serves.
-- `deploy/` and the documents have no flag at all. They make a world with `found --nodes N`, which is run once, beside one node. It leaves an order in that node's folder, and the node deletes it when it has a world.
-  So an empty folder never has one, and there is nothing to forget. At first Kubernetes took the flag from a ConfigMap, which the operator had to delete afterwards.
-- A node that has a world, and still has the flag, says at every start that it must go.
+- Only `found --nodes N` has a world made. It is run once, beside one node. It leaves an order in that node's folder, and the node deletes it when it has a world.
+  So an empty folder never has one, and there is nothing to forget. Any other node waits, says so, and does not stand for planner until there is a world. `cluster up` writes the same order, for a new cluster only.
+- `--initial-nodes` is gone. A node refuses it as a flag, in the environment and in the file, with an error that names `found`.
 - A map that has opened replaces any that is not founded, since that has no data. The nodes that began it join the real world.
-- In case the flag was left on, a node that has had to wait for etcd gives the others up to six seconds to put their map back. That is only a head start.
 - No message advises emptying a folder any more, but the one to a drained node, which has nothing. They say to keep it, and [where to read on](../../docs/operations.md#when-etcd-has-lost-its-data).
 
 ## What it cost
 
-A new cluster that is started by hand needs `found`, or `--initial-nodes`, which used to default to 3. `dev` and `cluster up` are one command as before. A first start waits 0.3 s for each time that it found etcd down.
+A cluster that is started by hand needs one more command. `found` waits up to five seconds for the node's folder, so a script can run it right after starting the node. `dev` and `cluster up` are one command as before.
+
+## What was tried first
+
+The first fix kept the flag beside `found`, with a warning at every start, and a head start of up to six seconds for nodes that had a map. That left the bug open, and no fix was possible while the flag made a world.
+Let the real nodes be stopped, or cut off. All that a new node can read is then its command line, its empty folder and the empty etcd. Each is byte for byte what it is at a first start, where it must found a world.
+
+To accept the flag and ignore it would have spared old unit files. But a first start that relies on it would then wait for ever, and this upgrade stops all nodes anyway.
 
 ## What is left
 
-Nodes that are given `--initial-nodes` and have empty folders still found a world in an empty etcd, if no real node reaches it first. That is open, and
-`nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` is expected to fail.
-
-No fix is possible while the flag makes a world. Let the real nodes be stopped, or cut off. All that a new node can read is then its command line, its empty folder and the empty etcd, and nothing is sent to it.
-Each is byte for byte what it is at a first start, where it must found a world. Only to take the flag away would cure it, and scripts that start a cluster in one step depend on it.
+An operator who runs `found` again, at an empty etcd, makes a second world.
 
 Asking the peers was considered, and not built. A new node knows of no peer but from etcd. It could listen for real nodes that knock at its address, but they knock only at the addresses in their map, and only while they run.
 Those that run put their map back into etcd anyway. So it would help only real nodes that reach the emptied ones and not etcd, and a node that lingers would keep a world that is restored at its old addresses from being founded.
@@ -41,6 +40,7 @@ world stays in that world's folders. It cannot be merged into the first.
 
 ## Tests
 
+- `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world`, on real processes. While the flag existed, a player read from a second world there.
 - `new_nodes_that_reach_a_wiped_etcd_first_found_no_world_and_join_the_real_one` and `a_node_of_cluster_up_makes_no_new_world_when_both_etcd_and_its_folder_are_empty`, on real processes. Both fail with fc20509's binary.
 - `a_planner_that_was_not_told_how_many_nodes_to_wait_for_founds_no_world`.
 - `an_order_to_make_a_world_is_good_for_only_one`, on real processes, for code that is new. `test_no_standing_configuration_lets_a_node_make_a_world` looks for the flag in `deploy/`, where it was in two files.
@@ -49,8 +49,8 @@ world stays in that world's folders. It cannot be merged into the first.
 
 ## Attempts to break it
 
-Three nodes with empty folders and `--initial-nodes` were started at a wiped etcd, under the real nodes' names. They made a second world, as is said above. A real node refused it, and no byte of its folder changed.
-The cure in operations.md brought the real world back. The scripts in `bench/`, `checks/`, `deploy/` and `scripts/` were read: each that founds a world passes the flag, or uses `cluster up`.
+While the flag existed, three nodes with empty folders and `--initial-nodes` were started at a wiped etcd, under the real nodes' names. They made a second world, as is said above. A real node refused it, and no byte of its folder changed.
+The cure in operations.md brought the real world back.
 
 A folder whose `map.json` was the second world's, beside the real store, was registered there, and had both its maps overwritten before the store was refused. This was found by reading. It is now refused first.
 

@@ -81,7 +81,7 @@ class Node(Process):
         flags = (
             f"node --name {name} --data {self.data} --etcd http://{HUB}:2379 --insecure --gateways 1 "
             f"--listen {self.ip}:7001 --admin-listen {self.ip}:7002 --peer-listen {self.ip}:7003 "
-            f"--initial-nodes {options.nodes} --replicas {options.replicas} --cells-per-node 2 --memory 256MiB "
+            f"--replicas {options.replicas} --cells-per-node 2 --memory 256MiB "
             "--checkpoint-after 256KiB --retained-log 512KiB --drift-after-ms 4000 "
             f"--proof-dir {self.memory} "
             f"--replace-after-ms {4000 if options.lose_node or options.rebuild else 60000}"
@@ -147,6 +147,7 @@ class Cluster:
             with open(f"{data}/secret", "w") as file:
                 file.write(SECRET + "\n")
         self.nodes = [Node(i + 1, options, data) for i in range(options.nodes)]
+        self.binary = options.binary
         # A place for a second process of some node.
         self.spare = Node(100, options, data) if "deaf_twin" in (options.faults or []) else None
         urls = f"--listen-client-urls http://{HUB}:2379 --advertise-client-urls http://{HUB}:2379"
@@ -160,9 +161,10 @@ class Cluster:
                 f"ip link add {node.name} up master hub type veth peer name wire netns {node.holder.pid} && "
                 f"{node.enter} sh -c 'ip link set lo up; ip link set wire up; ip addr add {node.ip}/24 dev wire'"
             )
-        for node in self.nodes:
-            if node.is_founder:
-                node.start()
+        founders = [node for node in self.nodes if node.is_founder]
+        for node in founders:
+            node.start()
+        await shell(f"{self.binary} found --nodes {len(founders)} --data {founders[0].data} >/dev/null")
 
     async def ready(self, seconds):
         """Waits until all running nodes are ready together. Returns what those that are not say."""

@@ -50,12 +50,14 @@ if ((index < 3)) && claim etcd; then
 fi
 
 if claim node; then
+    [[ -d $folder/node ]] && is_new=0 || is_new=1
     [[ -z ${4:-} ]] || rm -rf "$memory/note"
     [[ -d $memory/note ]] || mkdir -m 700 "$memory/note"
     printf 'independent%.0s' {1..6} >"$memory/secret"
     launch "n$index" "$binary" node --name "n$index" --data "$folder/node" --proof-dir "$memory/note" --etcd "${urls#,}" \
         --listen 0.0.0.0:7001 --advertise "$host:7001" --admin-listen 0.0.0.0:7002 --admin-advertise "$host:7002" \
         --peer-listen 0.0.0.0:7003 --peer-advertise "$host:7003" --insecure --token-secret-file "$memory/secret" \
-        --initial-nodes "${#hosts[@]}" --cells-per-node 2 --memory 256MiB \
+        --cells-per-node 2 --memory 256MiB \
         --checkpoint-after 256KiB --retained-log 512KiB --drift-after-ms 4000
+    ((index > 0 || !is_new)) || "$binary" found --nodes "${#hosts[@]}" --data "$folder/node" || true
 fi

@@ -49,6 +49,9 @@ fn settings(etcd: &str, dir: &Path, number: usize, founders: usize) -> Settings 
         (format!("n{number}"), |port| format!("10.0.{}.{}:{port}", number / 250, number % 250));
     let dir = dir.join(&name);
     std::fs::create_dir(&dir).expect("a temporary folder");
+    if number == 1 {
+        unzoned_control::order_world(&dir, founders.try_into().expect("some nodes")).expect("a new folder");
+    }
     let share = if number <= founders { CELLS_PER_NODE } else { 0 };
     let (play, peer, admin, zone) =
         (address(7000), address(7001), address(7002), format!("zone{}", number % 3));
@@ -57,7 +60,7 @@ fn settings(etcd: &str, dir: &Path, number: usize, founders: usize) -> Settings 
         dir,
         owner: None,
         backend: Backend::Etcd { endpoints: vec![etcd.into()], prefix: "/crowd/".into() },
-        policy: Policy { nodes: founders, ..Policy::default() },
+        policy: Policy::default(),
         credentials: None,
     }
 }

@@ -155,12 +155,14 @@ fn profile(number: u16) -> Profile {
 fn settings(url: &str, dir: &Path, number: u16, nodes: u16) -> Settings {
     let dir = dir.join(number.to_string());
     std::fs::create_dir(&dir).expect("a temporary folder");
+    unzoned_control::order_world(&dir, usize::from(nodes).try_into().expect("some nodes"))
+        .expect("a new folder");
     Settings {
         profile: profile(number),
         dir,
         owner: None,
         backend: Backend::Etcd { endpoints: vec![url.into()], prefix: "/crowd/".into() },
-        policy: Policy { nodes: nodes.into(), ..Policy::default() },
+        policy: Policy::default(),
         credentials: None,
     }
 }

@@ -35,6 +35,7 @@ pub struct Settings {
     /// Whose data the folder holds, if any. This guards the folder when `map.json` is lost.
     pub owner: Option<Owner>,
     pub backend: Backend,
+    /// Its `nodes` does not count. With etcd, only [`order_world`](crate::order_world) has a world founded.
     pub policy: Policy,
     /// `None` for a node without TLS. What it says replaces the profile's `trust`.
     pub credentials: Option<watch::Receiver<Credentials>>,

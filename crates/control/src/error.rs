@@ -63,9 +63,6 @@ pub enum ControlError {
     )]
     Drained { dir: PathBuf },
 
-    #[error("no node has been started in {dir}. Start one there first, or give another --data")]
-    NoNode { dir: PathBuf },
-
     #[error("the node in {dir} has a world already, so nothing was done")]
     HasWorld { dir: PathBuf },
 

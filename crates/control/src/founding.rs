@@ -13,11 +13,9 @@ use crate::{ControlError, files, has_joined};
 
 const PAUSE: Duration = Duration::from_millis(250);
 
-/// Has the node that runs in `dir` make a world once so many nodes have joined, unless etcd has one.
+/// Has the node whose folder is `dir` make a world once so many nodes have joined, unless etcd has one.
 pub fn order_world(dir: &Path, nodes: NonZeroUsize) -> Result<(), ControlError> {
-    if !dir.join("node.lock").exists() {
-        Err(ControlError::NoNode { dir: dir.into() })
-    } else if has_joined(dir) {
+    if has_joined(dir) {
         Err(ControlError::HasWorld { dir: dir.into() })
     } else {
         files::write(&path(dir), &nodes)

@@ -26,6 +26,13 @@ const SIMULATED: &str = "Simulated delays (never in production)";
 const PRIVATE: [&str; 6] =
     ["127.0.0.0/8", "10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "::1/128", "fc00::/7"];
 
+/// Settings that are gone, which a node refuses: the flag, the variable, and what to do instead.
+const GONE: [[&str; 3]; 1] = [[
+    "initial-nodes",
+    "UNZONED_INITIAL_NODES",
+    "to make a new world, run `found --nodes N --data DIR` once, beside one node",
+]];
+
 /// Everything that a node can be told. In TOML, each setting has its field's name.
 #[derive(Clone, Debug, PartialEq, Args, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -173,13 +180,6 @@ pub struct NodeConfig {
     #[arg(long, env = "UNZONED_INSECURE_PORTS", value_delimiter = ',', value_name = "PORTS", help_heading = SECURITY)]
     pub insecure_ports: Vec<Port>,
 
-    /// Make a new world, if etcd has none, once this many nodes have joined. Give it only at the first start
-    #[arg(long, env = "UNZONED_INITIAL_NODES", value_name = "N", help_heading = WORLD)]
-    pub initial_nodes: Option<usize>,
-    /// Never make a world. The `node` command sets this unless it has `--initial-nodes`, where a test gets 3
-    #[arg(skip)]
-    #[serde(skip)]
-    pub only_joins: bool,
     /// How many replicas each cell has, if there are that many nodes
     #[arg(long, env = "UNZONED_REPLICAS", default_value_t = 3, value_name = "N", help_heading = WORLD)]
     pub replicas: usize,
@@ -322,7 +322,6 @@ impl NodeConfig {
         ensure!(self.gather_us <= 50_000, "--gather-us is too large: make it at most 50000");
         let bytes = |size: Option<ByteSize>| size.map(|size| size.0);
         for (flag, value, least) in [
-            ("initial-nodes", self.initial_nodes.map(|n| n as u64), 1),
             ("move-rate", bytes(self.move_rate), 1 << 10),
             ("replicas", Some(self.replicas as u64), 1),
             ("gateways", self.gateways.map(u64::from), 1),
@@ -467,6 +466,7 @@ impl Args for NodeArgs {
         command
             .arg(file.value_parser(value_parser!(PathBuf)).help(help))
             .args(NodeConfig::augment_args(Command::new("node")).get_arguments().cloned().collect::<Vec<_>>())
+            .args(GONE.map(|[flag, name, _]| Arg::new(flag).long(flag).env(name).num_args(0..=1).hide(true)))
     }
 
     fn augment_args_for_update(command: Command) -> Command {
@@ -477,8 +477,10 @@ impl Args for NodeArgs {
 impl FromArgMatches for NodeArgs {
     fn from_arg_matches(matches: &ArgMatches) -> Result<NodeArgs, clap::Error> {
         let flags = NodeConfig::from_arg_matches(matches)?;
-        let Some(path) = matches.get_one::<PathBuf>("config") else { return Ok(NodeArgs(flags)) };
-        let merged = merge(&flags, matches, path).with_context(|| format!("cannot use {}", path.display()));
+        let merged = refuse_gone(|flag| matches.contains_id(flag)).and_then(|()| {
+            let Some(path) = matches.get_one::<PathBuf>("config") else { return Ok(flags) };
+            merge(&flags, matches, path).with_context(|| format!("cannot use {}", path.display()))
+        });
         merged
             .map(NodeArgs)
             .map_err(|error| clap::Error::raw(clap::error::ErrorKind::InvalidValue, format!("{error:#}")))
@@ -490,12 +492,20 @@ impl FromArgMatches for NodeArgs {
     }
 }
 
+fn refuse_gone(is_given: impl Fn(&str) -> bool) -> anyhow::Result<()> {
+    for [flag, variable, instead] in GONE {
+        ensure!(!is_given(flag), "--{flag} (or {variable}) is gone, so remove it: {instead}");
+    }
+    Ok(())
+}
+
 /// Takes from the file each setting that neither a flag nor the environment gave.
 fn merge(flags: &NodeConfig, matches: &ArgMatches, path: &Path) -> anyhow::Result<NodeConfig> {
     let given = |name: &str| {
         matches.ids().any(|id| id == name) && matches.value_source(name) != Some(ValueSource::DefaultValue)
     };
     let file: toml::Table = std::fs::read_to_string(path)?.parse()?;
+    refuse_gone(|flag| file.contains_key(&flag.replace('-', "_")))?;
     let mut settings = toml::Table::try_from(flags)?;
     settings.extend(file.into_iter().filter(|(name, _)| !given(name)));
     Ok(settings.try_into()?)

@@ -134,11 +134,6 @@ async fn serve(
     hand_over(admin_port, "admin", |port| guarded.serve(port, files.lobby, admin::routes(admin.clone())))?;
 
     let contents = Contents::of(&config)?;
-    if config.initial_nodes.is_some() && !config.etcd.is_empty() && contents.owner().is_some() {
-        warn!(
-            "take --initial-nodes away: with it, empty folders and an empty etcd would make a second world"
-        );
-    }
     let credentials = security::credentials::follow(&config, certificate.clone())?;
     let settings = Settings { credentials, ..control_settings(&config, profile.clone(), contents.owner()) };
     let control = Control::join(settings).await?;
@@ -247,15 +242,12 @@ fn advertised(given: &Option<String>, port: &TcpListener) -> std::io::Result<Str
 }
 
 fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>) -> Settings {
-    let (backend, nodes) = if config.etcd.is_empty() {
-        (Backend::Embedded, 1)
+    let backend = if config.etcd.is_empty() {
+        Backend::Embedded
     } else {
-        let backend =
-            Backend::Etcd { endpoints: config.etcd.clone(), prefix: format!("/{}/", config.cluster_name) };
-        (backend, if config.only_joins { 0 } else { config.initial_nodes.unwrap_or(3) })
+        Backend::Etcd { endpoints: config.etcd.clone(), prefix: format!("/{}/", config.cluster_name) }
     };
     let policy = Policy {
-        nodes,
         replicas: config.replicas,
         restored: config.await_restore,
         replace_after: Duration::from_millis(config.replace_after_ms),

@@ -10,7 +10,6 @@ import subprocess
 import time
 
 from client import Connection, Session, Unrecorded, within
-from fleet import amended
 from fleet import run as command
 from losses import Losses
 
@@ -93,17 +92,12 @@ class Stage(Losses):
             self.broken(what, got)
 
     def hold_back(self, nodes):
-        """The world is made without these nodes. Each joins at its next `start`, with no flag that is meant for founders."""
-        for node in self.nodes:
-            node.command = amended(node.command, initial_nodes=len(self.nodes) - len(nodes))
+        """The world is made without these nodes. Each joins at its next `start`."""
         for node in nodes:
             self.never_founds(node)
 
     def never_founds(self, node):
-        if node.is_founder:
-            at = node.command.index("--initial-nodes")
-            del node.command[at : at + 2]
-            node.is_founder = False
+        node.is_founder = False
 
     def with_hooks(self, grace=3600):
         os.environ["INDEPENDENT_GRACE"] = str(grace)

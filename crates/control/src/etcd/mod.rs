@@ -41,10 +41,6 @@ const RETRY_PAUSE_MS: std::ops::Range<u64> = 100..500;
 const LONGEST_SPREAD: u64 = 6;
 /// While a trouble lasts, it is logged once in this many attempts: about every half minute.
 const ATTEMPTS_PER_COMPLAINT: u64 = 100;
-/// After etcd has been out of reach, the nodes that have a world get time to put it back before another is founded:
-/// this long for each attempt that failed, up to a limit.
-const HEAD_START: Duration = Duration::from_millis(300);
-const LONGEST_HEAD_START: u64 = 20;
 
 /// One cluster's corner of an etcd.
 struct Etcd {
@@ -163,28 +159,20 @@ async fn attend(
         let id = registry.register(link).await?;
         restores::doubt_the_map(etcd).await?;
         info!(%id, "registered in etcd");
-        let wait = HEAD_START * std::mem::take(failures).min(LONGEST_HEAD_START) as u32;
+        *failures = 0;
         link.contact.send_replace(Some(rand::random()));
         let (reports, founded) = (link.reports.clone(), Notify::new());
         let plan = async {
             // A planner that will not found a world must not keep out one that will.
-            let told = async {
-                tokio::time::sleep(wait).await;
-                match settings.policy.nodes {
-                    0 => founding::await_order(&settings.dir).await,
-                    nodes => Ok(nodes),
-                }
-            };
             let nodes = tokio::select! {
                 () = founded.notified() => 0,
-                nodes = told => nodes?,
+                nodes = founding::await_order(&settings.dir) => nodes?,
             };
-            let is_ordered = nodes != settings.policy.nodes && nodes > 0;
             let settings =
                 Settings { policy: Policy { nodes, ..settings.policy.clone() }, ..settings.clone() };
             tokio::select! {
                 ended = planning::run(etcd, &settings, presence.lease) => Ok(ended?),
-                () = founding::await_correction(&settings.dir, nodes), if is_ordered => {
+                () = founding::await_correction(&settings.dir, nodes), if nodes > 0 => {
                     Err(Hiccup("`found` has been given another number of nodes".into()).into())
                 }
             }

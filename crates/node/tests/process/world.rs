@@ -104,7 +104,6 @@ impl World {
             listen: SocketAddr::from((ip, 22_001 + 10 * n)),
             admin_listen: SocketAddr::from((ip, 22_002 + 10 * n)),
             peer_listen: SocketAddr::from((ip, 22_003 + 10 * n)),
-            initial_nodes: (nodes > 1).then_some(nodes.into()),
             insecure: true,
             cells_per_node: Some(1),
             gateways: Some(1),
@@ -113,6 +112,10 @@ impl World {
         let mut world =
             World { nodes: Vec::new(), configs: (1..=nodes).map(config).collect(), _etcd: etcd, dir };
         world.configs.iter_mut().for_each(change);
+        if nodes > 1 {
+            unzoned_control::order_world(&world.configs[0].data, usize::from(nodes).try_into().unwrap())
+                .unwrap();
+        }
         world.nodes = world.configs.iter().map(|config| world.spawn(config)).collect();
         world.ready().await;
         world

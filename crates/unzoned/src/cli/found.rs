@@ -2,6 +2,12 @@
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+
+/// A script may run this right after it has started the node.
+const START_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub(super) struct Found {
@@ -15,6 +21,16 @@ pub(super) struct Found {
 
 impl Found {
     pub fn run(self) -> anyhow::Result<()> {
+        // An order in any other folder would lie there unread, until a node is given that folder.
+        let (lock, give_up) = (self.data.join("node.lock"), Instant::now() + START_WITHIN);
+        while !lock.exists() {
+            ensure!(
+                Instant::now() < give_up,
+                "no node has been started in {}. Start one there first, or give another --data",
+                self.data.display()
+            );
+            std::thread::sleep(Duration::from_millis(20));
+        }
         unzoned_control::order_world(&self.data, self.nodes)?;
         println!("The node will make a world once {} nodes have joined, unless etcd has one.", self.nodes);
         Ok(())

@@ -97,10 +97,7 @@ pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
 fn run(command: Command, logic: Arc<Handlers>) -> anyhow::Result<()> {
     match command {
         Command::Dev(dev) => check_allocator().and_then(|()| dev.run(logic)),
-        Command::Node(mut node) => {
-            node.0.only_joins = node.0.initial_nodes.is_none();
-            check_allocator().and_then(|()| unzoned_node::run(node.0, logic))
-        }
+        Command::Node(node) => check_allocator().and_then(|()| unzoned_node::run(node.0, logic)),
         Command::Found(found) => found.run(),
         Command::Cluster(command) => command.run(&*logic),
         Command::Status(status) => status.run(),

@@ -125,6 +125,7 @@ impl Rig {
             rig.processes.push(Mutex::new(rig.new_node(node, rig.shape.cells_per_node).await?));
         }
         rig.processes.push(Mutex::new(rig.new_etcd()));
+        unzoned_control::order_world(&rig.process(0).data, rig.shape.founders().try_into()?)?;
         rig.restart(&Vec::from_iter([rig.etcd()].into_iter().chain((0..rig.shape.founders()).rev())))?;
         rig.describe()?;
         rig.during(rig.await_none(async || rig.lack(rig.shape.founders()).await)).await?;
@@ -272,11 +273,11 @@ impl Rig {
     async fn new_node(&self, node: usize, share: u8) -> Result<Process> {
         let name = format!("n{}", self.names_used.fetch_add(1, Relaxed) + 1);
         let (ip, data, peer) = (self.address(node), self.dir.join(&name), self.proxy(node, PEER_PORT).await?);
-        let (Shape { replicas, node_flags, .. }, nodes) = (&self.shape, self.shape.founders());
+        let Shape { replicas, node_flags, .. } = &self.shape;
         let flags = format!(
             "node --insecure --name {name} --etcd {} --listen {ip}:{PLAY_PORT} --admin-listen {ip}:{ADMIN_PORT} \
              --peer-listen {ip}:{PEER_PORT} --peer-advertise {peer} \
-             --initial-nodes {nodes} --replicas {replicas} {}",
+             --replicas {replicas} {}",
             self.etcd_proxy,
             if node_flags.is_empty() { CRAMPED } else { "" },
         );

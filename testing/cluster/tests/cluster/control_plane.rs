@@ -359,21 +359,25 @@ async fn new_nodes_that_reach_a_wiped_etcd_first_found_no_world_and_join_the_rea
     .await;
 }
 
-/// A known bug: `journal/bugs/second-world.md`.
+/// See `journal/bugs/second-world.md`.
 #[tokio::test]
-#[should_panic(expected = "a player reads from a second world")]
 async fn nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world() {
     let cluster = cluster(&["--nodes", "1"]).await;
     append(&cluster.client(0, 1).await, "l", 7).await;
     cluster.down().await;
     fs::remove_dir_all(cluster.etcd().data).unwrap();
     let _etcd = start_etcd(&cluster).await;
-    let _new = another_node(&cluster, "new").args(&["--initial-nodes", "1"]).start(&cluster.log("new"));
-    cluster.until_logged("new", "players connect to ").await;
-    let log = fs::read_to_string(cluster.log("new")).unwrap();
-    let url = log.split("players connect to ").nth(1).unwrap().lines().next().unwrap();
-    let client = Client::open(Options::new([url], "dev:1")).await.unwrap();
-    assert_eq!(entries(&client, "l").await, [7], "a player reads from a second world");
+    let file = cluster.dir().join("old.toml");
+    fs::write(&file, "initial_nodes = 1").unwrap();
+    for node in [
+        another_node(&cluster, "new").args(&["--initial-nodes", "1"]),
+        another_node(&cluster, "new").args(&["--config", file.to_str().unwrap()]),
+        another_node(&cluster, "new").env("UNZONED_INITIAL_NODES", Some("1")),
+    ] {
+        node.fails_saying(&["--initial-nodes", "is gone", "`found --nodes"]).await;
+    }
+    cluster.up(&[]).await;
+    assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7], "a player reads from a second world");
 }
 
 /// As deploy/ has it: the node's command is the same at every start.

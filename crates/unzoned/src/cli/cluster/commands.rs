@@ -46,7 +46,6 @@ pub(super) fn new_cluster(dir: &Path, shape: Shape, ports: &mut Ports) -> anyhow
         let name = format!("n{}", at + 1);
         let mut command = vec![String::new(), "node".into()];
         set_flag(&mut command, "--name", &name);
-        set_flag(&mut command, "--initial-nodes", shape.nodes);
         set_flag(&mut command, "--nodes-per-machine", shape.nodes);
         set_flag(&mut command, "--replicas", shape.replicas);
         set_flag(&mut command, "--cells-per-node", shape.cells_per_node);
@@ -76,15 +75,6 @@ pub(super) fn new_cluster(dir: &Path, shape: Shape, ports: &mut Ports) -> anyhow
 /// Has the nodes of a new cluster make a world that waits for a backup.
 pub(super) fn await_restore(file: &mut ClusterFile) {
     file.nodes.iter_mut().for_each(|node| node.command.insert(2, "--await-restore".into()));
-}
-
-/// The world has been made, so no node may make another, even if etcd and its own folder are emptied.
-pub(super) fn end_founding(file: &mut ClusterFile) {
-    for NodeEntry { command, .. } in &mut file.nodes {
-        if let Some(at) = command.iter().position(|word| word == "--initial-nodes") {
-            command.drain(at..command.len().min(at + 2));
-        }
-    }
 }
 
 /// Points every process at its data in `dir`. True if any pointed elsewhere: the folder was moved or copied.

@@ -81,12 +81,10 @@ impl Up {
         }
 
         let mut started = Vec::new();
-        if let Err(error) = self.launch(&mut file, &folder, backup.as_ref(), &mut started) {
-            undo(&folder, started, is_new);
+        if let Err(error) = self.launch(&mut file, &folder, is_new, backup.as_ref(), &mut started) {
+            undo(&folder, &file, started, is_new);
             return Err(error);
         }
-        commands::end_founding(&mut file);
-        file.save(&folder.path)?;
         file.nodes.iter().for_each(print);
         if let Some(delays) = config.and_then(|config| config.simulated_delays()) {
             println!("Simulated delays: {delays}");
@@ -103,9 +101,13 @@ impl Up {
         &self,
         file: &mut ClusterFile,
         folder: &Folder,
+        is_new: bool,
         backup: Option<&Archive<'_>>,
         started: &mut Vec<Started>,
     ) -> anyhow::Result<()> {
+        if is_new {
+            unzoned_control::order_world(&file.nodes[0].data, file.nodes.len().try_into()?)?;
+        }
         if let Some(backup) = backup {
             launch_until("world", file, folder, |_| true, self.timeout_s, started)?;
             let nodes: Vec<String> = file.nodes.iter().map(|node| node.admin.clone()).collect();
@@ -227,15 +229,13 @@ fn start_missing(
 }
 
 /// Ends what we started. Of a cluster that never came up, only the logs are left.
-fn undo(folder: &Folder, started: Vec<Started>, is_new: bool) {
+fn undo(folder: &Folder, file: &ClusterFile, started: Vec<Started>, is_new: bool) {
     // The error that brought us here is the one to report.
     for mut process in started {
         let _ = process.child.kill().and_then(|()| process.child.wait());
-        if is_new {
-            let _ = fs::remove_dir_all(&process.service.data);
-        }
     }
     if is_new {
+        Service::all(file).iter().for_each(|service| drop(fs::remove_dir_all(&service.data)));
         let _ = fs::remove_file(ClusterFile::path(&folder.path));
     }
 }
