@@ -291,8 +291,13 @@ async fn a_node_stops_and_changes_nothing_if_its_cells_have_been_founded_again_o
     cluster.until_logged("n1", "parted ways").await;
     assert_eq!(fs::read(&copy).unwrap(), b"noise");
 
+    // The node had acknowledged an entry in the other folder, so an operator must give that up.
     ask_etcd(&cluster, "kv/deleterange", map_key()).await.unwrap();
-    cluster.up(&[]).await;
+    let _node = cluster.start_by_hand(0);
+    cluster.until_logged("n1", "no other replica is sure to have them").await;
+    let log = fs::read_to_string(cluster.log("n1")).unwrap();
+    let code = log.rsplit_once("`accept-loss ").unwrap().1.split(' ').next().unwrap();
+    cluster.command(&["accept-loss", code, "--data", "DIR/n1"]).succeeds().await;
     assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
 }
 
