@@ -72,7 +72,7 @@ impl Log {
             dir: dir.to_str().ok_or_else(|| Trouble::Io("its path is not valid UTF-8".into()))?.to_owned(),
             target_file_size: ReadableSize(options.log_bytes / FILES),
             purge_threshold: ReadableSize(options.log_bytes),
-            batch_compression_threshold: ReadableSize(std::env::var_os("TRIAL_NO_LZ4").map_or(COMPRESS_FROM_BYTES, |_| 0)),
+            batch_compression_threshold: ReadableSize(COMPRESS_FROM_BYTES),
             recovery_threads: 1,
             ..raft_engine::Config::default()
         };

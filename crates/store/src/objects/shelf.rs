@@ -5,11 +5,6 @@
 //! written. Its *head* holds one delta with all that has changed since. A checkpoint joins new deltas to
 //! that one, and neither reads nor writes the bulk until half of the object has changed.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
 use unzoned_cell::disk::{Changes, Damaged, Delta, Patched, Stored};
@@ -31,12 +26,6 @@ pub(crate) enum Head {
     },
 }
 
-/// One file for all bulks, in the folder that `TRIAL_BLOBS` names. Nothing is ever freed, or found after a restart.
-pub(super) static BLOBS: LazyLock<Option<(File, AtomicU64)>> = LazyLock::new(|| {
-    let path = format!("{}/blobs-{}", std::env::var("TRIAL_BLOBS").ok()?, std::process::id());
-    Some((File::options().read(true).append(false).write(true).create_new(true).open(path).unwrap(), AtomicU64::new(0)))
-});
-
 /// The objects of one generation.
 #[derive(Clone, Copy)]
 pub(super) struct Shelf(pub(super) Generation);
@@ -52,13 +41,7 @@ impl Shelf {
             Head::Split { bulk_stamp, patched } => (bulk_stamp, patched),
         };
         let bulk = view.get::<Stored>(&self.0.bulk(key))?.filter(|bulk| bulk.stamp == bulk_stamp);
-        let mut bulk = bulk.ok_or_else(|| Trouble::Damaged(format!("{key} has lost its bulk")))?;
-        if let Some((file, _)) = &*BLOBS {
-            let (at, len): (u64, usize) = postcard::from_bytes(&bulk.bytes).unwrap();
-            let mut bytes = vec![0; len];
-            file.read_exact_at(&mut bytes, at).unwrap();
-            bulk.bytes = bytes.into();
-        }
+        let bulk = bulk.ok_or_else(|| Trouble::Damaged(format!("{key} has lost its bulk")))?;
         Ok(Stored { stamp, bytes: delta.apply(&bulk.bytes).map_err(misfit(key))?.into() })
     }
 
@@ -70,12 +53,6 @@ impl Shelf {
         }
         let patched = Patched { stamp, delta: Delta::unchanged(bytes.len()) };
         batch.put(self.0.head(key), &Head::Split { bulk_stamp: stamp, patched });
-        if let Some((file, end)) = &*BLOBS {
-            let at = end.fetch_add(bytes.len() as u64, Relaxed);
-            file.write_all_at(bytes, at).unwrap();
-            let bytes = postcard::to_stdvec(&(at, bytes.len())).unwrap().into();
-            return batch.put(self.0.bulk(key), &Stored { stamp, bytes });
-        }
         batch.put(self.0.bulk(key), stored);
     }
 
