@@ -1,6 +1,6 @@
 # Each target first installs what it needs. See scripts/.
 
-.PHONY: chaos demo demo-check play promises rehearse sweep test test-deploy test-new-project test-web fuzz
+.PHONY: audit chaos demo demo-check lint-scripts play promises quick rehearse sweep test test-deploy test-new-project test-web fuzz
 
 # The next two, one after the other.
 demo: demo-check
@@ -14,16 +14,21 @@ demo-check:
 play:
 	@scripts/tools.sh --node scripts/demo.sh play "$(PORT)"
 
-# Formatting, lints and every test, including those with real clusters.
+# The unit tests and the simulator's scenarios.
+quick:
+	@scripts/tools.sh --lints --etcdctl --strace python3 scripts/ci/run.py quick
+
+# What `make test` runs after the build, besides the Rust tests.
+SUITES = test-web test-deploy
+
+# Formatting, lints, licences and every test, including those with real clusters. It prints each stage's time.
 test:
-	@scripts/tools.sh --lints true
-	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked -- -D warnings
-	RUSTDOCFLAGS="-D warnings" cargo doc --no-deps --locked -p unzoned -p unzoned-api -p unzoned-client
-	scripts/tools.sh --etcdctl --strace cargo test --workspace --locked --no-fail-fast
-	@$(MAKE) --no-print-directory test-web
-	@$(MAKE) --no-print-directory test-deploy
-	@$(MAKE) --no-print-directory test-new-project
+	@scripts/tools.sh --lints --etcdctl --strace python3 scripts/ci/run.py all $(SUITES)
+
+# Lints and types of the Python and TypeScript, and the tests of scripts/ci.
+lint-scripts:
+	scripts/tools.sh --node --scripts scripts/ci/lint.sh
+	python3 -m unittest discover scripts/ci
 
 # The tutorial's game outside this checkout, with no lock file, from a git URL and from packaged crates.
 test-new-project:
@@ -42,6 +47,11 @@ rehearse:
 # The TypeScript client on a real cluster, and Tidefall and the console in a real browser.
 test-web:
 	scripts/tools.sh --node scripts/web.sh test
+
+# Published advisories against what we depend on. It needs the internet, and `cargo install cargo-audit --locked`.
+audit:
+	cargo audit
+	for lock in $$(git ls-files '*package-lock.json'); do npm audit --omit dev --prefix "$$(dirname $$lock)" || exit; done
 
 # New seeds of the simulator, of every mode, on all cores. Try `make sweep SEEDS=100000 FLAGS="--modes backups"`.
 sweep:

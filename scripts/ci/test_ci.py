@@ -1,0 +1,26 @@
+"""A runner that took a failure for a pass, or a check that allowed anything, would hide every other fault."""
+
+import contextlib
+import io
+import tempfile
+import unittest
+from pathlib import Path
+
+from licences import is_allowed
+from stages import Runner, Stage
+
+
+class Checks(unittest.TestCase):
+    def test_a_licence_is_allowed_only_if_one_choice_is_wholly_permissive(self):
+        for allowed in ["MIT", "GPL-2.0-only OR MIT", "Apache-2.0 / MIT", "(MIT OR GPL-3.0) AND Unicode-3.0"]:
+            self.assertTrue(is_allowed(allowed), allowed)
+        for refused in ["", "GPL-3.0", "MIT AND GPL-3.0", "(MIT OR ISC) AND MPL-2.0", "(GPL-3.0 OR MPL-2.0) AND MIT"]:
+            self.assertFalse(is_allowed(refused), refused)
+
+    def test_a_stage_that_fails_stops_no_other_and_fails_the_run(self):
+        with tempfile.TemporaryDirectory() as logs, contextlib.redirect_stdout(io.StringIO()) as printed:
+            runner = Runner(Path(logs))
+            runner.run_all([Stage("first", ["false"]), Stage("second", ["echo", "its output"])])
+            self.assertFalse(runner.conclude())
+        self.assertIn("first FAILED: see", printed.getvalue())
+        self.assertIn("its output", printed.getvalue())
