@@ -68,7 +68,7 @@ chaos:
 		$(if $(SECONDS),--seconds $(SECONDS)) $(if $(SEED),--seed $(SEED)) $(FLAGS)
 
 # The check from outside, against testing/black-box/promises.md. It needs root, and takes over an hour unless JOBS is raised.
-# Try `make promises SEED=5000 JOBS=8 ONLY=brief`, or a bug's name or any other pattern for ONLY.
+# Try `make promises SEED=5000 JOBS=8 ONLY=short`, or a bug's name or any other pattern for ONLY.
 promises:
 	@scripts/tools.sh --node scripts/web.sh build
 	@JOBS="$(JOBS)" scripts/tools.sh --node --promises testing/black-box/all.sh "$(or $(SEED),$$(date +%s)000)" "$(ONLY)"

@@ -248,7 +248,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `038e7d0e`, `stuck` | No list in 70 s is a stall, not a wrong answer. The last list counts even if the command failed afterwards. | **As strict.** The same runs fail, some with status 2 for 1. `operate.py`, whose judge lacks `slowness`, cannot have this chore. |
 | `038e7d0e`, `lost_cells` | No hermit need commit (seed 93043). Some of 16 lodgers and some of 16 settlers must, within the same limits. | **The old check was wrong:** every hermit may rightly need a lost cell. **The new one is as strict as a right one can be.** Hermits that commit are timed as before, each bystander must still commit, and settlers now show that a new name can be made. That a page can be filled during the outage is no longer demanded. The three plants are caught. |
 | `038e7d0e`, `changed_voters` | It ignores a replica that is behind, and a cell that did not have the absent node (seed 92152). | **The old stage was wrong, and the new one is as strict.** It passes over only moments that are not the fault to be staged. The 40 s, the tries and the demand that a death come in time are the same. |
-| `031c06a9` | As `churn` ends, the timers that `stuck` lists are excused for 35 s (seed 94017). | **Gentler, and undone.** The old check did [ask more than is promised](../docs/independent-check.md#on-9a756a1): see `losses.with_outages` below. A run that has failed for missing timers now also says whether they came later, which changes no verdict. |
+| `031c06a9` | As `churn` ends, the timers that `stuck` lists are excused for 35 s (seed 94017). | **Gentler, and undone.** The old check did [ask more than is promised](167-runs-of-the-independent-check.md#on-9a756a1): see `losses.with_outages` below. A run that has failed for missing timers now also says whether they came later, which changes no verdict. |
 | `33de78f0` | `a_lost_majority_is_erased_by_a_survivor_that_has_rebooted_and_waits_for_etcd` demands the erasure only after etcd's return. | **The old test demanded what can destroy a last copy, and the new one was gentler than it had to be.** It counted dismissals, which need not erase, and would have passed with no replica to look at. It now demands that all six have stopped, that none leads after a restart, and that no old log is left. A lost majority that is restarted and cannot reach the survivor can still serve again, which an erased one could not. |
 | `33de78f0` | `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired` no longer demands that a fork is reported. Two tests of marks expect the first of each term. | **Stricter where it can be.** Nobody is left to show that replica a fork. Its log is now compared entry by entry, over two restarts, and it must have stopped. The case that has seen the fork must still report it. The tests of marks still pin the exact sets. |
 | `17e78a48`, the tests of advances | Nine scenarios, 120 seeds and seven planted bugs went with the sender. Three seeds in `failed-seeds.txt` now run without advances. | **Gentler at first, and now mended.** Nothing showed any more that a frozen leader lends nothing, declines reads, keeps no gift and says that it is stuck. Seeds 104000000067 and 106315886988 are other runs now, so they cannot be relied on to guard their fixes. Four unit tests now do, and each fails with its rule taken out. The rule of 100500073170 had one already. The freeze is no longer tried under random faults. |

@@ -22,7 +22,7 @@ It was the commonest failure in the simulator's sweeps. The judge there allows t
 The independent check has shown it too.
 
 - `old_etcd --how restored,empty,soon`, with seeds 80115 and 93115. In the first, the one cell that a paused node had led waited, and in the second three of six. By reading, that is the first row above.
-- `blackout` with `--rebuild`, with [seeds 91019](../../docs/independent-check.md#on-b4a63c8), [92041, 92052](../../docs/independent-check.md#on-b4e5069), [93041 and 93052](../../docs/independent-check.md#on-517444c), and probably 80019.
+- `blackout` with `--rebuild`, with [seeds 91019](../167-runs-of-the-independent-check.md#on-b4a63c8), [92041, 92052](../167-runs-of-the-independent-check.md#on-b4e5069), [93041 and 93052](../167-runs-of-the-independent-check.md#on-517444c), and probably 80019.
   A node got a disk from before a replica was rebuilt on it, and so was empty for that cell, and the others rebooted. That is the case that stays.
 
 It could also strike after the doubt had ended. [Every voter was then a holder](holder-by-an-old-map.md#what-it-cost), even a blank newcomer for which a muster had only kept a vote. If another disk was emptied before that one had data, the cell said that two were empty.

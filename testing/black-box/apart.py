@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plays against a new world on other machines, which somebody else harms meanwhile, and judges the record. See machine.sh.
+"""Plays against a new world on other machines, which you harm meanwhile, and judges the record. See machine.sh.
 
 Exits with 0 if all is well, 1 if an answer was wrong, and 2 if only progress was lacking.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: BIN=FOLDER storm.sh boss|thrash [kill]
 #
-# The brief's first two failures: a storm of 30,000 tasks a second on three nodes, with every answer checked by Tidefall's own
+# A hot object, and thrash: a storm of 30,000 tasks a second on three nodes, with every answer checked by Tidefall's own
 # players. With `kill`, a node is killed in the middle. It runs in a network of its own, and takes about eight cores.
 set -euo pipefail
 [[ -n ${ISOLATED:-} ]] || ISOLATED=1 exec unshare -nm "$0" "$@"

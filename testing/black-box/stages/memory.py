@@ -25,7 +25,7 @@ class Memory(Stage):
             node.command = amended(node.command, cells_per_node=share, memory="1536MiB", checkpoint_after="16MiB", retained_log="16MiB")
 
     async def laden_node(self, how):
-        """The brief's third failure. The first node leads four cells of six, and has over 100,000 objects cached when it is killed or
+        """The first node leads four cells of six, and has over 100,000 objects cached when it is killed or
         paused under load. The 180,000 lists are not audited one by one: tasks read them all, and are judged like any others."""
         node, rng, count = self.nodes[0], self.workload.rng, 180_000
 
