@@ -1,6 +1,6 @@
 # Advances: lending without waiting for the commit
 
-**Advances have been [removed](bugs/advance-of-an-old-value.md).** This entry describes them as they were, with `--advances true`. Most of this entry is the design, and what the `objects` [model](../docs/models.md#advances) made of it. [The end](#as-built) says how the runtime differs, and what it gains.
+**Advances have been [removed](bugs/advance-of-an-old-value.md).** This entry describes them as they were, with `--advances true`. Most of this entry is the design, and what the `objects` model made of it. [The end](#as-built) says how the runtime differs, and what it gains.
 
 ## The problem
 
@@ -48,7 +48,7 @@ Invariant 3 becomes: nothing *uncommitted* leaves early. An advance carries only
 
 ## What the model found
 
-Each of the 25 switches has a test with a shortest execution that goes wrong without it. [docs/models.md](../docs/models.md#advances) lists them, and the sizes that were searched with all of them in.
+Each of the 25 switches has a test with a shortest execution that goes wrong without it. docs/models.md lists them, and the sizes that were searched with all of them in.
 Nothing broke at 27 sizes. Five larger ones did not finish. Among the 27:
 
 | what | states |
@@ -155,3 +155,5 @@ In [three runs of full length](../docs/performance.md#on-separate-machines), `bi
 With the rule for lines, bystanders commit again. One of six machines was killed under `peak`, once with advances and once without. The affected sessions' p99 was 490 ms against 278, and the others' 48 against 54.
 
 **Why it is off.** Since [tasks announce themselves](107-the-tail-of-a-bid.md), it gains less than the machines' noise: `bid`'s p99 was 65, 171 and 101 ms with it, and 115, 111 and 79 without. With it, a power cut after which one machine stays dead can freeze cells that have lost nothing.
+
+The model of advances, and the sizes at which it was checked, are in `docs/models.md` and `testing/model` as of 4caf4877. They were deleted with the last of the code.

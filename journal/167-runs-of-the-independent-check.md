@@ -629,7 +629,7 @@ Two more are from `bcb48fd`, and one from `978af4c`.
 6. **`/readyz` does not show damage inside stored objects.** In seed 1001 a node was ready for 7 s, and then stopped on it. Until then it is a faulty replica that nobody knows of.
 7. **With `--advances true`, lost cells stop healthy ones.** In seed 3030 two nodes of five were away three times. Of the reads of new names, 40, 59 and 58% were `unavailable`, and no bystander committed.
    With the same seed and no advances it was 19, 39 and 39%, and bystanders committed each time. All went on within a second of the nodes' return. **Fixed** for three replicas, by [the rule for lines](101-advances.md#the-price):
-   on `ff9b863`, in two such outages, 21 and 41% were `unavailable` with advances (seed 7030), and 42 and 21% without (7016). Bystanders committed each time. Advances have since been [removed](../docs/architecture.md#advances).
+   on `ff9b863`, in two such outages, 21 and 41% were `unavailable` with advances (seed 7030), and 42 and 21% without (7016). Bystanders committed each time. Advances have since been [removed](101-advances.md).
 
 One is from `2289260`.
 

@@ -2,7 +2,7 @@
 
 ## Open
 
-Each is in the README's [known issues](../README.md#known-issues). Its test runs with all the others, is expected to fail, and fails the build once it passes.
+Each is in the [known issues](../docs/limits.md). Its test runs with all the others, is expected to fail, and fails the build once it passes.
 
 | bug | its test |
 |---|---|

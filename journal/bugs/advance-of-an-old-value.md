@@ -14,7 +14,7 @@ From then on only the followers differ. So the borrower must wait for a follower
 
 ## Fix
 
-No advance is sent or taken, and `--advances` has no effect. That also cures [advance-numbered-twice](advance-numbered-twice.md). No encoding has changed, and [what earlier builds have left](../../docs/architecture.md#advances) is still settled.
+No advance is sent or taken, and `--advances` has no effect. That also cures [advance-numbered-twice](advance-numbered-twice.md). No encoding has changed, and [what earlier builds have left](../101-advances.md) is still settled.
 Two leaders of an earlier build still have the bug between them, until one is upgraded.
 
 ## What it cost

@@ -7,7 +7,7 @@ The first guess was an old report that a cell had no leader, and that was wrong.
 
 ## Cause
 
-A new leader [hails](../../docs/architecture.md#advances) the cells that may hold its advances, and is frozen until they answer. Meanwhile it says that it is stuck, so other cells reject the tasks that need it.
+A new leader [hails](../101-advances.md) the cells that may hold its advances, and is frozen until they answer. Meanwhile it says that it is stuck, so other cells reject the tasks that need it.
 Its hail was lost in the split, and was sent again ever more rarely, as any letter is: at last every 1.2 s. So it stayed frozen for up to that long after the split.
 
 ## Fix
