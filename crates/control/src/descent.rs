@@ -130,6 +130,7 @@ impl ClusterMap {
             map.take_cells(other);
             map.recall_seated(other);
             map.opened |= other.opened;
+            map.replicas = map.replicas.max(other.replicas);
             map.terms.format = map.terms.format.max(other.terms.format);
             map.ancestry.writes.extend(&other.ancestry.writes);
             map.ancestry.foundings.extend(&other.ancestry.foundings);
@@ -230,7 +231,8 @@ impl ClusterMap {
             }
             let Some(mut wish) = wish else { continue };
             if let Some(mut older) = older {
-                if older.era > wish.era {
+                // A cell that has grown must not give up replicas.
+                if (older.era, older.seats.len()) > (wish.era, wish.seats.len()) {
                     older.stage = wish.stage;
                     std::mem::swap(&mut wish, &mut older);
                 }

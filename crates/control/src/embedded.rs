@@ -13,7 +13,7 @@ pub(crate) async fn run(
     memory: Option<Memory>,
     link: &mut Link,
 ) -> Result<Infallible, ControlError> {
-    let mut planner = Planner::new(Policy { nodes: 1, ..settings.policy.clone() });
+    let mut planner = Planner::new(Policy { nodes: 1, replicas: 1, ..settings.policy.clone() });
     let mut map = memory.map_or_else(|| ClusterMap::new(ClusterId(rand::random())), |memory| memory.map);
     let id = map.register(settings.profile.clone());
     let mut saved_version = None;

@@ -66,6 +66,10 @@ impl Burdens {
 
     pub fn shift(&mut self, from: NodeId, to: NodeId) {
         self.held.entry(from).and_modify(|held| *held = held.saturating_sub(1));
+        self.give(to);
+    }
+
+    pub fn give(&mut self, to: NodeId) {
         *self.held.entry(to).or_default() += 1;
     }
 

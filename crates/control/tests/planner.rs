@@ -560,7 +560,7 @@ fn nothing_is_reshaped_while_a_node_with_a_seat_is_away() {
 
 #[test]
 fn the_last_open_cell_is_not_retired_until_another_has_opened() {
-    let mut world = World::registered("", Policy { nodes: 1, ..Policy::default() });
+    let mut world = World::registered("", Policy { nodes: 1, replicas: 1, ..Policy::default() });
     world.join('a', 1);
     world.reshape();
     world.join('a', 1);
@@ -677,4 +677,63 @@ fn a_new_era_drops_the_old_holders_though_its_leader_reports_before_it_knows_its
         world.map = world.planner.plan(world.now, &world.map, &health).unwrap_or(world.map.clone());
     }
     assert_eq!(world.map.cells[&cell].holders, [NodeId(1), NodeId(2)].into());
+}
+
+#[test]
+fn a_world_that_began_on_one_node_grows_a_seat_at_a_time_to_the_replicas_that_were_asked_for() {
+    let mut world = World::opened("a", 5);
+    assert_eq!((world.map.replicas, world.map.wanted_replicas()), (1, 5));
+    "bcde".chars().for_each(|zone| world.join(zone, 4));
+    while world.pass(AGES_S) > 0 {
+        for (cell, voters) in &world.voters {
+            let seats = world.map.layout().replicas(*cell).len();
+            assert!(seats <= voters.len() + 1, "cell {cell} has {seats} seats and the voters {voters:?}");
+        }
+        world.catch_up();
+    }
+    assert_eq!(world.burdens(), [(4, 20); 5]);
+}
+
+#[test]
+fn a_world_grows_only_as_far_as_its_nodes_allow_and_spares_do_not_count() {
+    let mut world = World::opened("a", 3);
+    world.join('b', 4);
+    world.join('c', SPARE);
+    world.reshape();
+    assert_eq!((world.burdens(), world.map.wanted_replicas()), (vec![(4, 8), (4, 8), (0, 0)], 3));
+}
+
+#[test]
+fn a_cell_that_grows_takes_its_replicas_from_other_zones() {
+    let mut world = World::opened("a", 3);
+    "aabbcc".chars().for_each(|zone| world.join(zone, 4));
+    while world.cells().any(|seats| seats.len() < 3) {
+        world.pass(1);
+        world.catch_up();
+        assert_eq!(world.most_in_one_zone(), 1);
+    }
+}
+
+#[test]
+fn a_map_of_format_6_that_has_one_replica_on_three_nodes_grows() {
+    let mut world = World::opened("aaa", 1);
+    let mut stored = serde_json::to_value(&world.map).unwrap();
+    stored.as_object_mut().unwrap().remove("asked_replicas").unwrap();
+    (world.map, world.planner) = (serde_json::from_value(stored).unwrap(), Planner::new(Policy::default()));
+    world.reshape();
+    assert_eq!(world.burdens(), [(4, 12); 3]);
+}
+
+#[test]
+fn the_lowest_number_of_replicas_that_a_node_names_counts_and_a_world_never_shrinks() {
+    let mut world = World::opened("abcd", 3);
+    let mut ask = |numbers: [Option<usize>; 4]| {
+        world.map.nodes.iter_mut().zip(numbers).for_each(|(it, number)| it.profile.replicas = number);
+        world.reshape();
+        assert!(world.cells().all(|seats| seats.len() == world.map.replicas));
+        world.map.wanted_replicas()
+    };
+    assert_eq!(ask([Some(4), Some(4), Some(3), None]), 3);
+    assert_eq!(ask([Some(4), Some(4), Some(4), None]), 4);
+    assert_eq!(ask([Some(1); 4]), 4);
 }

@@ -90,6 +90,9 @@ pub struct NodeConfig {
     /// This node's share of the world: how many cells it leads. With 0 it is a spare [default: one for every 8 cores, up to 8]
     #[arg(long, env = "UNZONED_CELLS_PER_NODE", value_name = "N")]
     pub cells_per_node: Option<u16>,
+    /// How many replicas each cell should have. A world grows to the lowest number that a node names, and never shrinks [default: 3]
+    #[arg(long, env = "UNZONED_REPLICAS", value_name = "N")]
+    pub replicas: Option<usize>,
     /// The memory for this node's caches and logs [default: half of the machine's, shared by its nodes]
     #[arg(long, env = "UNZONED_MEMORY", value_name = "SIZE")]
     pub memory: Option<ByteSize>,
@@ -180,9 +183,6 @@ pub struct NodeConfig {
     #[arg(long, env = "UNZONED_INSECURE_PORTS", value_delimiter = ',', value_name = "PORTS", help_heading = SECURITY)]
     pub insecure_ports: Vec<Port>,
 
-    /// How many replicas each cell has, if there are that many nodes
-    #[arg(long, env = "UNZONED_REPLICAS", default_value_t = 3, value_name = "N", help_heading = WORLD)]
-    pub replicas: usize,
     /// Make the world empty and shut, until `restore` has filled it from a backup
     #[arg(long, env = "UNZONED_AWAIT_RESTORE", help_heading = WORLD)]
     pub await_restore: bool,
@@ -320,7 +320,7 @@ impl NodeConfig {
         let bytes = |size: Option<ByteSize>| size.map(|size| size.0);
         for (flag, value, least) in [
             ("move-rate", bytes(self.move_rate), 1 << 10),
-            ("replicas", Some(self.replicas as u64), 1),
+            ("replicas", self.replicas.map(|n| n as u64), 1),
             ("gateways", self.gateways.map(u64::from), 1),
             ("max-connections", Some(self.max_connections as u64), 1),
             ("max-strangers", Some(self.max_strangers as u64), 1),
@@ -399,7 +399,8 @@ impl NodeConfig {
 
     /// A node that holds few replicas so far leaves room for the usual number.
     fn planned_replicas(&self, replicas: usize) -> usize {
-        replicas.max(usize::from(self.share().max(1)).saturating_mul(self.replicas))
+        let each = self.replicas.unwrap_or(unzoned_control::Policy::default().replicas);
+        replicas.max(usize::from(self.share().max(1)).saturating_mul(each))
     }
 
     /// The limits of the store, on a node that holds `replicas`.

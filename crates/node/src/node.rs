@@ -96,6 +96,8 @@ async fn serve(
         name: config.name.clone(),
         zone: config.zone.clone(),
         share: config.share(),
+        // A node that is a whole cluster by itself can never have company.
+        replicas: config.replicas.filter(|_| !config.etcd.is_empty()),
         peer: advertised(&config.peer_advertise, &peer_port)?,
         play: advertised(&config.advertise, &play_port)?,
         admin: advertised(&config.admin_advertise, &admin_port)?,
@@ -245,7 +247,6 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
         Backend::Etcd { endpoints: config.etcd.clone(), prefix: format!("/{}/", config.cluster_name) }
     };
     let policy = Policy {
-        replicas: config.replicas,
         restored: config.await_restore,
         replace_after: Duration::from_millis(config.replace_after_ms),
         ..Policy::default()

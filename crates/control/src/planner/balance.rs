@@ -1,6 +1,6 @@
 //! Moves replicas and leaders that are well where they are, so that each node has its share and no more.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use unzoned_cell::{CellId, NodeId, Stage, Wish};
 
@@ -12,10 +12,7 @@ use crate::{ClusterMap, Member};
 /// takes one at a time.
 pub(super) fn move_replicas(survey: &Survey, next: &mut ClusterMap) {
     let map = survey.map;
-    let votes = |cell, id| survey.led.get(cell).is_some_and(|led| led.voters.contains(id));
-    let seats = map.cells.iter().flat_map(|(cell, wish)| wish.seats.iter().map(move |id| (cell, id)));
-    let mut taking: BTreeSet<NodeId> =
-        seats.filter(|&(cell, id)| !votes(cell, id)).map(|(_, &id)| id).collect();
+    let mut taking = survey.taking();
     let (takers, surplus) = (survey.takers(), survey.surplus());
     // While cells come and go, it is too early to say who has too much.
     let is_steady =
@@ -26,7 +23,7 @@ pub(super) fn move_replicas(survey: &Survey, next: &mut ClusterMap) {
         takers.iter().copied().filter(|it| burdens.held(it.id) < it.share() * map.replicas).collect()
     };
     let mut short = short_of_share(&burdens);
-    let sharers = Vec::from_iter(takers.iter().copied().filter(|member| member.share() > 0));
+    let sharers = survey.sharers();
     let mut zones: BTreeMap<&str, usize> = BTreeMap::new();
     sharers.iter().for_each(|member| *zones.entry(&member.profile.zone).or_default() += 1);
     for (cell, wish) in &map.cells {

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use unzoned_cell::{CellId, NodeId, Stage, Wish};
 
 use super::Survey;
+use crate::ClusterMap;
 use crate::placement::Burdens;
-use crate::{ClusterMap, Member};
 
 /// So many names of drained nodes are remembered.
 const DEPARTED: usize = 1000;
@@ -34,11 +34,7 @@ pub(super) fn advance(survey: &Survey, next: &mut ClusterMap) {
 /// Takes out of the map the draining nodes that no cell needs. The map may have gone back in time, so a cell may need any
 /// unless its leader has the same roll.
 pub(super) fn release(survey: &Survey, next: &mut ClusterMap) {
-    let is_confirmed = |(cell, wish): (&CellId, &Wish)| {
-        let logged = survey.led.get(cell).and_then(|led| led.roll.as_ref());
-        !wish.doubted && logged.is_some_and(|roll| roll.edition == wish.roll.edition)
-    };
-    if !next.cells.iter().all(is_confirmed) || survey.has_forgotten_a_cell() {
+    if !next.cells.keys().all(|&cell| survey.is_confirmed(cell)) || survey.has_forgotten_a_cell() {
         return;
     }
     let is_needed = |id| next.cells.values().any(|wish| wish.needs(id));
@@ -51,7 +47,7 @@ pub(super) fn release(survey: &Survey, next: &mut ClusterMap) {
 pub(super) fn bear(survey: &Survey, next: &mut ClusterMap) {
     let count = |stages: &[Stage]| next.cells.values().filter(|wish| stages.contains(&wish.stage)).count();
     let (open, young) = (count(&[Stage::Open]), count(&[Stage::Founding, Stage::Filling]));
-    let takers: Vec<&Member> = survey.takers().into_iter().filter(|member| member.share() > 0).collect();
+    let takers = survey.sharers();
     let births = next.wanted_cells().min(2 * open).saturating_sub(open + young);
     // A forgotten cell's number must not be given out again.
     if births == 0 || takers.len() < next.replicas || survey.has_forgotten_a_cell() {

@@ -4,9 +4,9 @@
 //! registering ──enough nodes──> founded ──every cell whole──> opened
 //! ```
 //!
-//! From then on, a lost node's replicas come first ([`rebuilds`]). While no node is missing, cells are born and
-//! retired ([`lives`]), [`slots`] follow, and replicas and leaders are evened out ([`balance`]). The cells'
-//! [`rolls`] are kept at all times.
+//! From then on, a lost node's replicas come first ([`rebuilds`]). While no node is missing, cells get the
+//! [`replicas`] that were asked for, are born and retired ([`lives`]), [`slots`] follow, and replicas and leaders are
+//! evened out ([`balance`]). The cells' [`rolls`] are kept at all times.
 //!
 //! It has no I/O, clock or randomness, and remembers nothing that matters: a new planner can take over
 //! at any moment, and is only slower to conclude that a node is lost.
@@ -14,6 +14,7 @@
 mod balance;
 mod lives;
 mod rebuilds;
+mod replicas;
 mod rolls;
 mod slots;
 mod survey;
@@ -26,17 +27,17 @@ use unzoned_cell::{CellId, Era, Layout, NodeId, Stage, Time, Wish};
 use self::survey::Survey;
 use crate::map::MAX_CELLS;
 use crate::placement;
-use crate::{ClusterMap, Health, Member};
+use crate::{ClusterMap, Health};
 
 /// A planner that was not called for this long was paused or cut off, and cannot say who else was.
 const LONGEST_BLINK: Duration = Duration::from_secs(5);
 
-/// What the planner aims for. The first three matter only until the world is founded.
+/// What the planner aims for. `nodes` and `restored` matter only until the world is founded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Policy {
     /// The world is founded once this many nodes are alive. With 0, this node never founds one.
     pub nodes: usize,
-    /// Replicas of each cell, if there are that many nodes.
+    /// Replicas of each cell, unless the nodes ask for another number.
     pub replicas: usize,
     /// Whether the world is to be filled from a backup.
     pub restored: bool,
@@ -99,6 +100,9 @@ impl Planner {
         } else {
             self.tend(now, &survey, &mut next);
         }
+        if next.is_founded() {
+            next.asked_replicas = replicas::asked(map, self.policy.replicas);
+        }
         for (cell, wish) in &mut next.cells {
             // A new era sifts the holders, once. Only a report with a roll shows whether that may be done.
             let led = survey.led.get(cell).filter(|led| led.roll.is_some());
@@ -126,7 +130,7 @@ impl Planner {
         let mut steps: Vec<fn(&Survey, &mut ClusterMap)> = vec![slots::learn, lives::advance, lives::release];
         let may_reshape = survey.is_calm() && now - self.shares.1 >= self.policy.reshape_after;
         if may_reshape {
-            steps.extend([lives::bear, lives::retire, slots::plan, balance::move_replicas]);
+            steps.extend([replicas::grow, lives::bear, lives::retire, slots::plan, balance::move_replicas]);
         }
         for step in steps {
             if next == survey.map {
@@ -168,12 +172,11 @@ impl Planner {
 
     /// Every founder gets as many cells as the smallest has a share for. The larger ones' are born later.
     fn found(&self, survey: &Survey, next: &mut ClusterMap) {
-        let founders: Vec<&Member> =
-            survey.takers().into_iter().filter(|member| member.share() > 0).collect();
+        let founders = survey.sharers();
         let share = founders.iter().map(|member| member.share()).min();
         let is_due = (1..=founders.len()).contains(&self.policy.nodes);
         let Some(share) = share.filter(|_| is_due) else { return };
-        next.replicas = self.policy.replicas.clamp(1, founders.len());
+        next.replicas = replicas::asked(survey.map, self.policy.replicas).clamp(1, founders.len());
         let seats = placement::found(&founders, next.replicas, share.min(MAX_CELLS / founders.len()).max(1));
         let Layout { cells, founders, births, homes, .. } = Layout::founded(Vec::new(), seats, false);
         (next.cells, next.founders, next.births, next.homes) = (cells, founders, births, homes);

@@ -33,6 +33,19 @@ impl<'a> Survey<'a> {
         self.map.nodes.iter().filter(|it| self.health.contains_key(&it.id) && !it.draining).collect()
     }
 
+    /// Those of them that are no spares.
+    pub fn sharers(&self) -> Vec<&'a Member> {
+        self.takers().into_iter().filter(|member| member.share() > 0).collect()
+    }
+
+    /// The nodes that have a seat in which they do not vote yet.
+    pub fn taking(&self) -> BTreeSet<NodeId> {
+        let votes = |cell, id| self.led.get(cell).is_some_and(|led| led.voters.contains(id));
+        let seats =
+            self.map.cells.iter().flat_map(|(cell, wish)| wish.seats.iter().map(move |id| (cell, id)));
+        seats.filter(|&(cell, id)| !votes(cell, id)).map(|(_, &id)| id).collect()
+    }
+
     /// Whether the cell's voters are those that the map wants, and all have its data.
     pub fn is_whole(&self, cell: CellId) -> bool {
         // A founder is a voter before it has a single entry, and until then its disk looks like a lost one.
@@ -41,6 +54,13 @@ impl<'a> Survey<'a> {
         self.led.get(&cell).is_some_and(|led| {
             led.voters.len() == seats.len() && seats.iter().all(|id| led.voters.contains(id) && has_data(id))
         })
+    }
+
+    /// Whether the cell's leader has committed the roll that the map has.
+    pub fn is_confirmed(&self, cell: CellId) -> bool {
+        let logged = self.led.get(&cell).and_then(|led| led.roll.as_ref());
+        let wish = self.map.cells.get(&cell).filter(|wish| !wish.doubted);
+        wish.zip(logged).is_some_and(|(wish, roll)| roll.edition == wish.roll.edition)
     }
 
     /// Whether every node with a seat is alive. Each has then given etcd its own map, if that was newer, so

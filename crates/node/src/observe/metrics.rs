@@ -131,7 +131,7 @@ fn process(registry: &mut Registry, admin: &Admin, status: &NodeStatus) {
         gauge("cluster_moving_slots", "Slots that the planner has told cells to hand over", moving as u64);
         let is_draining = map.member(status.id).is_some_and(|member| member.draining);
         gauge("draining", "1 if this node is giving up all that it has", is_draining.into());
-        gauge("cluster_replicas", "How many replicas each cell should have", map.replicas as u64);
+        gauge("cluster_replicas", "How many replicas each cell should have", map.wanted_replicas() as u64);
     }
 }
 

@@ -35,7 +35,7 @@ use self::gatherer::Gatherer;
 use self::history::History;
 pub use self::inspection::{Inspection, Stored, Whereabouts};
 pub use self::migrations::Migration;
-pub use self::overview::{CellRow, NodeRow, Overview, Point};
+pub use self::overview::{CellRow, NodeRow, Overview, Point, shortfall};
 use crate::admin::Admin;
 use crate::{NodeConfig, clock, process};
 

@@ -159,7 +159,7 @@ impl Gathered {
             cells: map
                 .cells
                 .iter()
-                .map(|(&cell, wish)| cell_row(cell, wish.stage, accounts_of(cell), &names))
+                .map(|(&cell, wish)| cell_row(cell, wish.stage, accounts_of(cell), &names, map))
                 .collect(),
             migrations: migrations::under_way(map, &names, |cell| newest(accounts_of(cell))),
             recent,
@@ -261,12 +261,18 @@ fn node_row(member: &Member, word: Result<&Digest, &str>, is_led: impl Fn(CellId
     }
 }
 
-fn cell_row(cell: CellId, stage: Stage, accounts: &[Account], names: &Names) -> CellRow {
+/// The trouble of a cell with these voters, if they are too few.
+pub fn shortfall(voters: &[NodeId], wanted: usize) -> Option<String> {
+    (1..wanted).contains(&voters.len()).then(|| format!("only {} of {wanted} replicas", voters.len()))
+}
+
+fn cell_row(cell: CellId, stage: Stage, accounts: &[Account], names: &Names, map: &ClusterMap) -> CellRow {
     let best = newest(accounts);
     let (leader, voters) = (best.and_then(|best| best.leader), best.map_or(&[][..], |best| &best.voters));
     let missing = if best.is_none() { "no word from any replica" } else { "no leader" };
     let is_missed = leader.is_none() && stage != Stage::Founding;
     let mut troubles = Vec::from_iter(is_missed.then(|| missing.to_string()));
+    troubles.extend(shortfall(voters, map.wanted_replicas()));
     let unheard = voters.iter().filter(|&&node| !names.is_heard(node));
     troubles.extend(unheard.map(|&node| format!("no word from {}", names.of(node))));
     let is_led = best.is_some_and(|best| best.role == Role::Leader);

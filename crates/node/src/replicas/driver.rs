@@ -85,7 +85,9 @@ impl Driver {
             }
             Ok(_) => info!("the cell has moved on without this node, so its data here is erased"),
             Err(damaged) => {
-                let copied = self.layout.replicas(cell).iter().any(|&node| node != id);
+                // A cell that is growing has seats whose nodes have nothing yet.
+                let is_alone = self.layout.cells.get(&cell).is_some_and(|it| it.holders.iter().eq([&id]));
+                let copied = !is_alone && self.layout.replicas(cell).iter().any(|&node| node != id);
                 ensure!(copied, "cell {cell} has no other replica, and {damaged}. Restore the data folder");
                 error!("{damaged}. Erasing it, to catch up from the other replicas. Check this node's disk");
                 shared.router.board.count("replicas_damaged");

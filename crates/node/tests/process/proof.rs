@@ -70,7 +70,7 @@ async fn etcd_tells_a_node_that_has_run_elsewhere_that_its_proof_is_false() {
 #[tokio::test]
 async fn a_running_node_asks_etcd_whether_it_has_gone_back_when_another_connects() {
     use base64::prelude::{BASE64_STANDARD, Engine};
-    let world = World::start_with(3, |config| config.replicas = 1).await;
+    let world = World::start_with(3, |config| config.replicas = Some(1)).await;
     // It also looks 1.5 s after each milestone. If this wait is too short, the test only proves less.
     until(async || {
         let before = milestone(&world).await;

@@ -152,6 +152,10 @@ impl Node {
     }
 }
 
+fn wanted_replicas(nodes: &[Node]) -> usize {
+    nodes.iter().filter_map(Node::status).map(|status| status.wanted_replicas).max().unwrap_or(0)
+}
+
 fn cells(nodes: &[Node]) -> Vec<Cell> {
     let statuses = || nodes.iter().filter_map(Node::status);
     let names = BTreeMap::from_iter(statuses().flat_map(|node| &node.names));
@@ -162,9 +166,11 @@ fn cells(nodes: &[Node]) -> Vec<Cell> {
             replicas.entry(replica.cell).or_default().push((&node.name, replica));
         }
     }
+    let wanted = wanted_replicas(nodes);
     let cells = replicas.into_values().filter_map(|replicas| {
         let (_, best) = replicas.iter().max_by_key(|(_, it)| (it.term, it.role == Role::Leader))?;
         let mut troubles = Vec::from_iter(best.leader.is_none().then(|| "no leader".to_string()));
+        troubles.extend(unzoned_node::shortfall(&best.voters, wanted));
         let unseen = best.voters.iter().filter(|&&id| statuses().all(|node| node.id != id));
         troubles.extend(unseen.map(|&id| format!("no word from {}", label(id))));
         let is_led = best.role == Role::Leader;
@@ -213,6 +219,13 @@ fn tables(nodes: &[Node], cells: &[Cell]) -> String {
     let is_led = |cell| cells.iter().any(|it| it.cell == cell && it.is_led);
     for node in nodes.iter().filter_map(Node::status) {
         text.extend(node.waiting_given(is_led).map(|what| format!("\n{} is waiting for {what}.", node.name)));
+    }
+    let wanted = wanted_replicas(nodes);
+    if cells.iter().any(|cell| (1..wanted).contains(&cell.voters.len())) {
+        text += &format!(
+            "\n\nTOO FEW REPLICAS: one lost disk may lose data. Cells grow to {wanted} by themselves, once {wanted} \
+             nodes are up that are no spares."
+        );
     }
     let mut slowed: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
     for node in nodes.iter().filter_map(Node::status) {

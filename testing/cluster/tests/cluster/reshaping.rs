@@ -92,3 +92,28 @@ async fn a_restart_replaces_every_process_under_load() {
     assert!(cluster.file().nodes.iter().zip(before).all(|(new, old)| new.pid != old.pid));
     load.audit(&cluster).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_world_that_began_on_one_node_warns_until_it_has_grown_and_then_outlives_that_nodes_folder() {
+    let cluster = small_cluster(&["--nodes", "1"]).await;
+    append(&cluster.client(0, 1).await, "l", 7).await;
+    let status = async || cluster.command(&["status", "--cluster", "DIR"]).prints().await;
+    let warned = status().await;
+    assert!(warned.contains("only 1 of 3 replicas") && warned.contains("TOO FEW REPLICAS"), "{warned}");
+    assert!(crate::observing::metrics(&cluster, 0).await.contains("unzoned_cluster_replicas 3"));
+
+    let load = Load::start(&cluster).await;
+    on(&cluster, "add", &["--nodes", "2"]).succeeds().await;
+    let is_whole = |cell: &serde_json::Value| cell["voters"] == json!(["n1", "n2", "n3"]);
+    until("three replicas", async || {
+        cluster.status().await["cells"].as_array().unwrap().iter().all(is_whole)
+    })
+    .await;
+    assert!(!status().await.contains("TOO FEW REPLICAS"));
+
+    cluster.kill(0).await;
+    std::fs::remove_dir_all(cluster.node(0).data).unwrap();
+    assert_eq!(entries(&cluster.client(1, 1).await, "l").await, [7]);
+    cluster.up(&[]).await;
+    load.audit(&cluster).await;
+}

@@ -11,6 +11,7 @@ mod dormant;
 mod draining;
 mod forks;
 mod given_twice;
+mod growing;
 mod hooks;
 mod instants;
 mod large_worlds;

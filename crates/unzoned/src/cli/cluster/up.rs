@@ -29,7 +29,7 @@ pub(in crate::cli) struct Up {
     /// How many nodes [default: 3]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=500))]
     nodes: Option<u16>,
-    /// How many replicas each cell has, if there are that many nodes [default: 3]
+    /// How many replicas each cell has, once there are that many nodes [default: 3]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     replicas: Option<u16>,
     /// How many cells each node leads [default: 1 to 4, by its share of the cores]
