@@ -681,9 +681,11 @@ fn a_new_era_drops_the_old_holders_though_its_leader_reports_before_it_knows_its
 
 #[test]
 fn a_world_that_began_on_one_node_grows_a_seat_at_a_time_to_the_replicas_that_were_asked_for() {
-    let mut world = World::opened("a", 5);
+    let mut world = World::registered("", Policy { nodes: 1, replicas: 5, ..Policy::default() });
+    world.join('a', 1);
+    world.reshape();
     assert_eq!((world.map.replicas, world.map.wanted_replicas()), (1, 5));
-    "bcde".chars().for_each(|zone| world.join(zone, 4));
+    "bcde".chars().for_each(|zone| world.join(zone, 1));
     while world.pass(AGES_S) > 0 {
         for (cell, voters) in &world.voters {
             let seats = world.map.layout().replicas(*cell).len();
@@ -691,7 +693,7 @@ fn a_world_that_began_on_one_node_grows_a_seat_at_a_time_to_the_replicas_that_we
         }
         world.catch_up();
     }
-    assert_eq!(world.burdens(), [(4, 20); 5]);
+    assert_eq!(world.burdens(), [(1, 5); 5]);
 }
 
 #[test]

@@ -25,23 +25,29 @@ fn has_grown(world: &World) -> bool {
         && world.cluster.unhealthy().is_none()
 }
 
-/// Leaves the first cell's newcomers with data, but without a vote, and commits to `x` without them.
-fn commit_ahead_of_the_newcomers(stage: &mut Stage, x: &str) {
+/// Cuts the first cell's newcomers off, so long `after` they have got their first data, and commits to `x` without them.
+/// Returns false if one had a vote by then.
+fn commit_ahead_of_the_newcomers(stage: &mut Stage, x: &str, after: u64) -> bool {
     let player = stage.add_player(Some(N1));
     stage.commit(player, &[], &[x]);
-    let answers =
-        format!("cell: {A:?}, message: CellMessage(Replication(Raft(msg_type: MsgHeartbeatResponse ");
-    stage.cut(Cut { only: Some(answers), ..Cut::one_way(&[N2, N3], &[N1]) });
+    // So that they get as many seats as the planner will give, before any has a vote.
+    let apart = stage.isolate(N1);
     add_nodes(stage);
-    let has_data = |world: &World| [N2, N3].into_iter().any(|node| world.cluster.has_data(node, A));
-    stage.until("a newcomer with data", has_data);
-    let appends = format!("cell: {A:?}, message: CellMessage(Replication(Raft(msg_type: MsgAppend ");
-    stage.cut(Cut { only: Some(appends), ..Cut::one_way(&[N1], &[N2, N3]) });
-    for _ in 0..100 {
+    stage.run_for(5 * SECOND);
+    stage.apply(Fault::Heal(apart));
+    stage.until("newcomers with data", |World { cluster, .. }| {
+        cluster.layout().replicas(A).iter().all(|&node| cluster.has_data(node, A))
+    });
+    stage.run_for(after);
+    let raft = Some(format!("cell: {A:?}, message: CellMessage(Replication(Raft("));
+    stage.cut(Cut { only: raft.clone(), ..Cut::one_way(&[N2, N3], &[N1]) });
+    stage.cut(Cut { only: raft.map(|it| it + "msg_type: MsgAppend "), ..Cut::one_way(&[N1], &[N2, N3]) });
+    stage.run_for(200 * MS);
+    let is_alone = stage.cluster.leader(A).is_some_and(|(_, it)| it.voters == [N1]);
+    if is_alone {
         stage.commit(player, &[], &[x]);
     }
-    stage.run_for(2 * SECOND);
-    assert_eq!(stage.cluster.leader(A).expect("it needs nobody").1.voters, [N1]);
+    is_alone
 }
 
 #[test]
@@ -59,9 +65,14 @@ fn a_world_that_began_on_one_node_outlives_that_nodes_disk_once_it_has_grown() {
 
 #[test]
 fn newcomers_do_not_go_on_without_the_only_voter_of_a_cell_that_grows() {
-    play_on(on_one_node, |stage| {
+    let mut staged = 0;
+    for step in 0..40 {
+        let stage = &mut Stage::new(on_one_node(step));
         let x = &stage.list_in(A, "x");
-        commit_ahead_of_the_newcomers(stage, x);
+        if !commit_ahead_of_the_newcomers(stage, x, step * 5 * MS) {
+            continue;
+        }
+        staged += 1;
         stage.apply(Fault::PowerCut(N1));
         stage.heal_all();
         stage.run_for(20 * SECOND);
@@ -69,7 +80,9 @@ fn newcomers_do_not_go_on_without_the_only_voter_of_a_cell_that_grows() {
         stage.apply(Fault::Start(N1));
         stage.until("three replicas", has_grown);
         read(stage, N2, x);
-    });
+        stage.finish();
+    }
+    assert!(staged >= 10, "only {staged} runs have caught the cell with one voter");
 }
 
 #[test]
@@ -77,7 +90,7 @@ fn a_cell_that_grows_stops_if_its_only_full_disk_is_lost_just_after_a_muster() {
     for seed in 0..4 {
         let stage = &mut Stage::new(on_one_node(seed));
         let x = &stage.list_in(A, "x");
-        commit_ahead_of_the_newcomers(stage, x);
+        assert!(commit_ahead_of_the_newcomers(stage, x, 0));
         let granted = stage.cluster.map().cells[&A].granted;
         reboot(stage, N1);
         stage.until("a muster", |world| world.cluster.map().cells[&A].granted != granted);

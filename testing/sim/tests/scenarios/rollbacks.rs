@@ -182,6 +182,39 @@ fn with_four_replicas_a_machine_that_goes_back_loses_no_commit() {
     });
 }
 
+/// The remedy of docs/guarantees.md. A zone's machines may share a hypervisor, so they go back together. With three zones,
+/// one of them has two of a cell's replicas.
+#[test]
+fn with_four_replicas_in_four_zones_a_whole_zone_can_go_back_and_another_be_lost() {
+    let setup = |seed| unzoned_sim::Setup { zones: 4, ..unzoned_sim::Setup::quiet(seed, 8, 4) };
+    crate::stage::play_on(setup, |stage| {
+        let (nodes, x) = (stage.cluster.node_ids(), &stage.list_in(A, "x"));
+        let zone_of =
+            |node: &NodeId| Vec::from_iter(nodes.iter().copied().filter(|it| it.0 % 4 == node.0 % 4));
+        let zones = Vec::from_iter(stage.cluster.layout().replicas(A).iter().map(zone_of));
+        let [lost, resumed, _, behind] = zones.try_into().unwrap();
+        let player = stage.player_in(A);
+        stage.commit(player, &[], &[x]);
+        stage.run_for(SECOND);
+        let copies = Vec::from_iter(resumed.iter().map(|&node| (node, stage.cluster.copy_machine(node))));
+        behind.iter().for_each(|&node| _ = stage.isolate(node));
+        stage.commit(player, &[], &[x]);
+        all(stage, lost.iter().copied().map(Fault::Crash));
+        for (node, copy) in copies {
+            stage.cluster.go_back_to(node, copy);
+            stage.apply(Fault::Start(node));
+        }
+        stage.heal_all();
+        // Until the lost zone is back the cell may wait, since the witness has cost the resumed node its vote.
+        stage.run_for(20 * SECOND);
+        let reader = stage.add_player(Some(behind[0]));
+        stage.send(reader, &[x], &[], None);
+        stage.run_for(10 * SECOND);
+        all(stage, lost.iter().copied().map(Fault::Start));
+        must_go_on(stage, A, behind[0]);
+    });
+}
+
 /// A node is moved to another machine with an empty folder, and later goes back to the first.
 #[test]
 fn identities_from_before_a_muster_do_not_elect_a_leader_after_it() {
