@@ -309,6 +309,16 @@ mod tests {
     }
 
     #[test]
+    fn a_cell_that_has_grown_in_one_of_two_histories_keeps_its_seats() {
+        let seat = |map: &mut ClusterMap| map.cells.get_mut(&CellId(0)).unwrap().seats.push(NodeId(4));
+        let before = join(&opened(), "n4");
+        let grown = write(&write(&before, |map| map.replicas = 4), seat);
+        reconciled(&grown, &edit(&before, 5), |map| {
+            assert_eq!((map.replicas, map.cells[&CellId(0)].seats.len()), (4, 4));
+        });
+    }
+
+    #[test]
     fn a_map_that_descends_from_ours_is_taken_as_it_is_however_long_we_were_away() {
         let ours = opened();
         for writes in [0, 1, KEPT - 1, KEPT, 3 * KEPT] {
