@@ -2,6 +2,7 @@
 
 use serde::Deserialize;
 use serde_json::Value;
+use tokio::time::{Instant, timeout_at};
 
 use super::{Etcd, Setback, presence};
 use crate::{ClusterMap, ControlError, Profile, Settings, Terms, admission};
@@ -30,11 +31,18 @@ pub(super) async fn check(etcd: &Etcd, settings: &Settings, map: &ClusterMap) ->
     if admission::is_like_all(map, &profile) {
         return Ok(());
     }
-    let (entries, _) = etcd.client.list::<Value>(&etcd.live_prefix).await?;
-    let names = entries.iter().filter_map(|entry| {
-        let member = map.named(entry.key.strip_prefix(&etcd.live_prefix)?)?;
-        presence::is_registered(&entry.value, &member.profile).then(|| member.profile.name.clone())
-    });
-    let alive = Vec::from_iter(names);
-    Ok(admission::judge(map, &profile, &alive).map_err(ControlError::Unwelcome)?)
+    // Nodes that have just been stopped for an upgrade still hold their leases.
+    let give_up = Instant::now() + presence::PATIENCE;
+    loop {
+        let (entries, seen) = etcd.client.list::<Value>(&etcd.live_prefix).await?;
+        let names = entries.iter().filter_map(|entry| {
+            let member = map.named(entry.key.strip_prefix(&etcd.live_prefix)?)?;
+            presence::is_registered(&entry.value, &member.profile).then(|| member.profile.name.clone())
+        });
+        let Err(why) = admission::judge(map, &profile, &Vec::from_iter(names)) else { return Ok(()) };
+        if Instant::now() >= give_up || admission::judge(map, &profile, &[]).is_err() {
+            return Err(ControlError::Unwelcome(why).into());
+        }
+        timeout_at(give_up, etcd.client.watch(&etcd.live_prefix, seen)).await.unwrap_or(Ok(()))?;
+    }
 }

@@ -19,7 +19,7 @@ const LEASE_TTL: Duration = Duration::from_secs(5);
 const RENEW_INTERVAL: Duration = Duration::from_millis(1500);
 const ALARM_INTERVAL: Duration = Duration::from_secs(5);
 /// By now a dead holder's lease has run out, even if etcd has just restarted and extended it.
-const PATIENCE: Duration = Duration::from_secs(8);
+pub(super) const PATIENCE: Duration = Duration::from_secs(8);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Record {

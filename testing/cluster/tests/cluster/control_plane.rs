@@ -43,7 +43,7 @@ async fn put_in_etcd(cluster: &Cluster, map: &Value) {
     ask_etcd(cluster, "kv/put", put).await.unwrap();
 }
 
-async fn start_etcd(cluster: &Cluster) -> Running {
+pub async fn start_etcd(cluster: &Cluster) -> Running {
     let etcd = Program::new(cluster.etcd().command).start(&cluster.log("etcd"));
     until("etcd", async || ask_etcd(cluster, "kv/range", map_key()).await.is_some()).await;
     etcd

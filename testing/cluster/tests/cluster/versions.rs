@@ -37,6 +37,25 @@ fn contents(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     }
 }
 
+/// See `journal/bugs/stopped-nodes-bar-an-upgrade.md`.
+#[tokio::test]
+async fn nodes_of_another_wire_version_that_have_just_been_stopped_keep_nobody_out() {
+    let cluster = cluster(&[]).await;
+    append(&cluster.client(0, 1).await, "l", 7).await;
+    cluster.down().await;
+    let _etcd = crate::control_plane::start_etcd(&cluster).await;
+    let age = |node: &mut Value| node["profile"]["build"]["wire"] = json!([1, 1]);
+    edit_map(&cluster, |map| map["nodes"].as_array_mut().unwrap().iter_mut().for_each(age)).await;
+    let mut first = cluster.start_by_hand(0);
+    until("the first node to register", async || {
+        assert_eq!(first.try_wait().unwrap(), None, "a stopped node's lease has kept it out");
+        cluster.saved_map(0)["nodes"][1]["profile"]["build"]["wire"] == json!([1, 1])
+    })
+    .await;
+    cluster.up(&[]).await;
+    assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
+}
+
 #[tokio::test]
 async fn another_game_is_refused_by_the_folder_and_by_the_cluster_and_changes_nothing() {
     let cluster = cluster(&[]).await;
