@@ -1,6 +1,6 @@
 # heard-too-much: a node's news of resumes could let a late one in
 
-Fixed. Both cases need a client that does not number its resumes.
+Gone with its cause: [every resume has a number](late-resume.md#the-cure), and nodes hear no news of resumes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # late-resume: a task ran after a resume had said that it never would
 
-**Fixed for clients that number their resumes, as both of ours do. For others it is narrowed, and [open](#limits).**
+**Fixed. Every resume has a number: see [the cure](#the-cure).** The sections before that tell of the earlier fixes, of which only 1 and 3 remain.
 
 ## How it showed
 
@@ -115,3 +115,17 @@ By reading, a session's epoch after its first resume is exactly 2, or 3 with hoo
 
 A later reading found that the fix takes two resumes on connections of one number for copies, and that a resumed machine gave numbers out again. That is [numbers-given-twice](numbers-given-twice.md).
 It also found that a cell which is held after `recover` announces no term, so one that goes back to its lost majority leaves none behind.
+
+## The cure
+
+The limit above has no fix that serves clients without numbers, so they are no longer served. A resume without a `number` is `malformed`, with no flag to allow it, and a session takes a
+resume only if its number is the highest so far. That is one comparison. It deletes 2, 4 and 5, `--numbered-resumes-only`, and the announcing of resumes. At 400 nodes and 1,200 cells each
+resume had cost 400 packets, and carried up to 19 KB. A node that starts or wakes no longer keeps players out for up to a second.
+
+- **A program that has lost its count** used to send no number. Now every `superseded` has `highest`. Only a deliberate takeover may go above it, or two devices would fight for ever.
+  `highest` + 1 would not do: the other device's given-up resumes may have higher numbers, and be on their way. So a takeover adds 2^20.
+- **With hooks, a login is a resume** that the gateway makes. It has the number 0, which the session takes only on its own connection.
+- **Stored sessions keep their layout.** Four fields of the last resume are read past, and written as zeros.
+- A client that reaches 2^64 - 1 can never resume that session again. It harms nobody else.
+
+`a_resume_that_a_proxy_has_held_back_runs_no_task_with_a_number_or_without` was the expected failure, and now passes with the same assertion. The tests of the deleted rules went with them.

@@ -12,6 +12,7 @@ HANDSHAKE = (
     b"Sec-WebSocket-Protocol: unzoned.json\r\n\r\n"
 )
 PING = b"anybody there?"
+RESUMES = itertools.count(1)  # One count serves all sessions, since numbers may have gaps.
 BROKEN = (OSError, EOFError, asyncio.TimeoutError)
 
 
@@ -50,7 +51,6 @@ class Record:
         self.connections = itertools.count(1)
         self.ragged = None  # While this is a random generator, all connections send fragments.
         self.moves = False  # Whether sessions ask for hints, and follow them.
-        self.numbers = False  # Whether sessions number their resumes.
         self.packer = None  # While this is the module `msgpack`, every other connection speaks that.
 
     def add(self, kind, subject, detail):
@@ -60,7 +60,7 @@ class Record:
 class Unrecorded:
     """Stands in for the record, for players whom the judge is not to hear of."""
 
-    connections, commits, ragged, moves, numbers, packer = itertools.count(), 0, None, False, False, None
+    connections, commits, ragged, moves, packer = itertools.count(), 0, None, False, None
 
     def add(self, *_):
         pass
@@ -88,7 +88,7 @@ class Connection:
         self.record.add("connect", self.id, {"node": node.name, "account": account})
 
     def log_in(self, account, session, read=True, token=None, **more):
-        login = {"type": "resume", "session": session} if session else {"type": "open"}
+        login = {"type": "resume", "session": session, "number": next(RESUMES)} if session else {"type": "open"}
         self.send({**login, "token": token or "dev:" + account, **more})
         if read:
             self.pump = asyncio.create_task(self.read_all())
@@ -142,13 +142,9 @@ class Session:
         self.record, self.nodes, self.rng, self.account = record, nodes, rng, account
         self.inbox, self.name, self.link, self.old = asyncio.Queue(), None, None, []
         self.tasks, self.answers = {}, {}
-        self.last = self.sent = self.ack = self.resumes = 0
+        self.last = self.sent = self.ack = 0
         self.window, self.patience, self.refused = 1024, 3, False
         self.hint, self.wish = None, {"moves": True} if record.moves and rng.random() < 0.8 else {}
-
-    def number(self):
-        self.resumes += bool(self.name)
-        return {"number": self.resumes} if self.name and self.record.numbers else {}
 
     def submit(self, task):
         self.last += 1
@@ -167,7 +163,7 @@ class Session:
             self.old.pop(0).close()
         self.old.append(link)
         try:
-            await link.dial(self.rng.choice(self.nodes), self.account, self.name, **self.wish, **self.number())
+            await link.dial(self.rng.choice(self.nodes), self.account, self.name, **self.wish)
             while True:
                 source, message = await within(self.inbox.get(), 4)
                 if source is link:
@@ -190,7 +186,7 @@ class Session:
             return
         self.old.append(link)
         try:
-            await link.dial(nodes[0], self.account, self.name, moves=True, cell=hint["cell"], **self.number())
+            await link.dial(nodes[0], self.account, self.name, moves=True, cell=hint["cell"])
             sent = min(self.last, self.ack + 64)
             for seq in range(self.ack + 1, sent + 1):
                 self.send(seq, link)

@@ -43,7 +43,6 @@ def make_parser(description=__doc__):
     parser.add_argument("--looks", action="store_true", help="add players whose tasks may run as remote reads")
     parser.add_argument("--advances", action="store_true", help="gives the nodes --advances true, which only earlier builds heed")
     parser.add_argument("--moves", action="store_true", help="most sessions ask for hints, and follow them")
-    parser.add_argument("--numbers", action="store_true", help="sessions number their resumes")
     parser.add_argument("--snapshot-rate", help="for the nodes, such as 512KiB, to make catching up take long")
     parser.add_argument("--open-files", type=int, default=512, help="each node's limit, in a run with `throng`")
     parser.add_argument("--features", action="store_true", help="add watches, messages, hooks, collections, tokens")
@@ -166,7 +165,7 @@ async def main(options, exercise=exercise):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, asyncio.current_task().cancel)
     os.makedirs(options.out)
     record = Record(f"{options.out}/record.jsonl")
-    record.moves, record.numbers = options.moves, options.numbers
+    record.moves = options.moves
     record.add("options", None, vars(options))
     with tempfile.TemporaryDirectory(prefix="independent-") as data:
         cluster = Cluster(options, data)

@@ -37,5 +37,4 @@ pub use state::{disk, flatten};
 pub use wire::path::Path;
 pub use wire::postmark::Postmark;
 pub use wire::routes::Routes;
-pub use wire::takeover::{Takeover, Takeovers};
 pub use wire::{feed, packet, query, request};

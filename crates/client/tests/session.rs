@@ -47,6 +47,7 @@ fn input(session: &mut Session, now: &mut Duration, input: &str) {
         ["opened", next] => ServerMessage::Opened { session: "s".into(), next: n(next) },
         ["committed", seq] => ServerMessage::Committed { seq: n(seq), reply: Bytes::new() },
         ["busy", seq] => ServerMessage::Busy { seq: n(seq), retry_after_ms: 50 },
+        ["error", "superseded"] => ServerMessage::Superseded { highest: 1 },
         ["error", code] => ServerMessage::error(code, ""),
         _ => panic!("what is `{input}`?"),
     };

@@ -79,7 +79,7 @@ async fn a_client_carries_on_at_another_node_and_says_when_its_session_is_lost()
                 session: "s".into(),
                 moves: true,
                 cell: None,
-                number: Some(1)
+                number: 1
             }
         );
         peer.echo().await;

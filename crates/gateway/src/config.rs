@@ -51,8 +51,6 @@ pub struct Config {
     pub target_latency: Duration,
     /// When a player is told to move to the node that leads its session's cell. `None` is never.
     pub moves: Option<MovePolicy>,
-    /// Whether a resume without a `number` is refused.
-    pub numbered_resumes_only: bool,
 }
 
 impl Default for Config {
@@ -79,7 +77,6 @@ impl Default for Config {
             max_in_flight: 32_768,
             target_latency: Duration::from_millis(100),
             moves: Some(MovePolicy::default()),
-            numbered_resumes_only: false,
         }
     }
 }

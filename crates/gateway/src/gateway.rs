@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use unzoned_api::host::{SaltedMap, SaltedSet};
 use unzoned_cell::packet::LeaderNews;
 use unzoned_cell::request::{self, Outcome, Response};
-use unzoned_cell::{CellId, GatewayId, Latencies, Layout, Now, Takeovers, Time};
+use unzoned_cell::{CellId, GatewayId, Latencies, Layout, Now, Time};
 use unzoned_protocol::{ClientMessage, Malformed, Numbers, code};
 use unzoned_recording::Tape;
 
@@ -137,18 +137,11 @@ impl Gateway {
         self.connections.len() >= self.context.config.max_connections
     }
 
-    /// For a connection of which it is not known when it was made.
     pub fn handle_connected(&mut self, now: Now, id: ConnectionId) {
-        self.handle_connected_after(now, id, Takeovers::default());
-    }
-
-    /// The node must have `heard` of these before it answered the client's handshake.
-    pub fn handle_connected_after(&mut self, now: Now, id: ConnectionId, heard: Takeovers) {
         let is_full = self.is_full();
         self.context.counters.count(Event::Connections);
         let name = request::Connection { gateway: self.id, number: self.names.give(now, id) };
-        let scheduled =
-            Scheduled { connection: Connection::new(now, id, name, heard), alarm: None, is_due: false };
+        let scheduled = Scheduled { connection: Connection::new(now, id, name), alarm: None, is_due: false };
         assert!(self.connections.insert(id, scheduled).is_none(), "the driver gave two connections {id:?}");
         let (is_cut_off, is_leaving) = (self.is_cut_off, self.leaving.is_some());
         self.with(now, id, |connection, context| {

@@ -33,18 +33,9 @@ pub(crate) struct Session {
     pub is_leaving: bool,
     /// `None` for an operator.
     pub pace: Option<Pace>,
-    /// The cell knows that the handshake was answered after the last resume. But behind a proxy that answers it sooner, this
-    /// resume may still be older than that one, whose answer said that what was sent here would never run.
-    /// So the next new task gets `busy`, which holds back all behind it. Only a client that still wants it sends it again.
-    pub may_be_stale: bool,
 }
 
 impl Session {
-    /// Whether no other resume has been taken before this one. With hooks, a drop has raised the epoch too.
-    pub fn is_first_resume(&self) -> bool {
-        self.epoch <= 2 + u64::from(self.heartbeat.is_some())
-    }
-
     pub fn handle_task(
         &mut self,
         now: Now,
@@ -64,7 +55,6 @@ impl Session {
             Standing::Finished => {
                 self.lacks_room(context).or_else(|| self.is_too_fast(now.time, args.len(), &context.config))
             }
-            Standing::Next if std::mem::take(&mut self.may_be_stale) => Some(Event::BusyAfterResume),
             Standing::Next => self
                 .lacks_room(context)
                 .or_else(|| self.must_wait(now.time, is_stalled, context))

@@ -15,8 +15,6 @@ pub enum Event {
     SessionsOpened,
     /// A connection resumed a session.
     SessionsResumed,
-    /// Their connections could not be shown to be newer than their sessions' last resumes.
-    ResumesOvertaken,
     /// A new session was refused, because its account had opened too many.
     SessionsOverQuota,
     /// A player's token was not accepted.
@@ -45,8 +43,6 @@ pub enum Event {
     BusyTooFast,
     /// `busy`, because an earlier task was missing or had been refused.
     BusyOutOfTurn,
-    /// `busy`, because the task followed a resume without a number, which the client might have given up.
-    BusyAfterResume,
     /// `busy`, because the task had waited too long to be read.
     BusyLate,
     /// `busy`, because the session's cell does not answer.

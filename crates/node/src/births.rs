@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use unzoned_api::host::SaltedMap;
 use unzoned_cell::disk::{Damaged, DiskRequest, Recovered};
-use unzoned_cell::packet::{Body, Packet};
+use unzoned_cell::packet::Packet;
 use unzoned_cell::{CellId, Era};
 use unzoned_control::{Birth, ClusterMap};
 use unzoned_store::Store;
@@ -73,19 +73,14 @@ impl Births {
 
     pub fn decode(&self, bytes: &[u8]) -> postcard::Result<Decoded> {
         let (packet, mut labels) = postcard::take_from_bytes::<Packet>(bytes)?;
-        let mut last_birth = None;
         while !labels.is_empty() {
             let (cell, birth);
             ((cell, birth), labels) = postcard::take_from_bytes(labels)?;
             if self.of(cell).is_some_and(|ours| ours.excludes(birth)) {
                 return Ok(Decoded::OfAnotherHistory);
             }
-            last_birth = Some(birth);
         }
-        Ok(match packet.body {
-            Body::Takeover(takeover) if self.of(takeover.cell) != last_birth => Decoded::Unproven,
-            _ => Decoded::Packet(packet),
-        })
+        Ok(Decoded::Packet(packet))
     }
 }
 
@@ -93,9 +88,6 @@ pub enum Decoded {
     Packet(Packet),
     /// It is from or for another cell than the one that this node knows by its number.
     OfAnotherHistory,
-    /// News of resumes in a cell that may yet turn out to be another. A node keeps such news for good, and lets late
-    /// resumes in by it. Without it, resumes that have no number are refused until both nodes know the cell's birth.
-    Unproven,
 }
 
 /// The birth in a replica's log. It stands in front of the replica's state, which is in its very first write.
@@ -133,9 +125,9 @@ impl Label {
 #[cfg(test)]
 mod tests {
     use serde_json::json;
+    use unzoned_cell::NodeId;
     use unzoned_cell::disk::Append;
-    use unzoned_cell::packet::LeaderNews;
-    use unzoned_cell::{NodeId, Takeover};
+    use unzoned_cell::packet::{Body, LeaderNews};
     use unzoned_control::ClusterId;
 
     use super::*;
@@ -164,19 +156,6 @@ mod tests {
         let takes = |receiver: Births| matches!(receiver.decode(&bytes).unwrap(), Decoded::Packet(_));
         assert_eq!([Births::default(), knowing(1, None), knowing(1, Some(5))].map(takes), [true; 3]);
         assert_eq!([knowing(2, None), knowing(2, Some(5)), knowing(1, Some(6))].map(takes), [false; 3]);
-    }
-
-    #[test]
-    fn news_of_resumes_is_taken_only_if_its_cell_is_known_to_be_the_same() {
-        let is_taken = |sender: Births, receiver: Births| {
-            let (body, mut bytes) = (Body::Takeover(Takeover { cell: CELL, term: 9, count: 1 }), Vec::new());
-            sender.encode(&Packet { from: NodeId(1), to: NodeId(2), body }, &mut bytes);
-            matches!(receiver.decode(&bytes).unwrap(), Decoded::Packet(_))
-        };
-        let unsure = || [Births::default(), knowing(1, None)];
-        assert_eq!(unsure().map(|receiver| is_taken(knowing(1, Some(5)), receiver)), [false; 2]);
-        assert_eq!(unsure().map(|sender| is_taken(sender, knowing(1, Some(5)))), [false; 2]);
-        assert!(is_taken(knowing(1, Some(5)), knowing(1, Some(5))));
     }
 
     #[test]

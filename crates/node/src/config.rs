@@ -205,9 +205,6 @@ pub struct NodeConfig {
     /// Never tell a player to move to the node that leads its session's cell
     #[arg(long, env = "UNZONED_NO_PLAYER_MOVES", help_heading = TUNING)]
     pub no_player_moves: bool,
-    /// Refuse a resume that has no `number`. Set it on every node if a proxy answers players' handshakes itself
-    #[arg(long, env = "UNZONED_NUMBERED_RESUMES_ONLY", help_heading = TUNING)]
-    pub numbered_resumes_only: bool,
     /// The most players' connections that this node holds
     #[arg(long, env = "UNZONED_MAX_CONNECTIONS", default_value_t = 200_000, value_name = "N", help_heading = TUNING)]
     pub max_connections: usize,

@@ -203,7 +203,6 @@ async fn serve(
     let door = Door {
         gateways,
         greeters,
-        router: router.clone(),
         login,
         board,
         max_files: files.players,
@@ -287,7 +286,6 @@ fn gateway(config: &NodeConfig, control: &Control, tokens: Checker, shard: u16, 
         keep_alive: default.keep_alive.min(cell.session_ttl / 4),
         answer_deadline: default.answer_deadline.max(cell.task_deadline + Duration::from_secs(3)),
         moves: default.moves.filter(|_| !config.no_player_moves),
-        numbered_resumes_only: config.numbered_resumes_only,
         ..default
     };
     let id = GatewayId { node: control.id(), shard };

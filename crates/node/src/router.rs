@@ -54,10 +54,6 @@ impl Router {
                 self.gateways.iter().for_each(|mailbox| mailbox.push_news(news));
                 true
             }
-            Body::Takeover(takeover) => {
-                self.links.briefing.note(takeover);
-                true
-            }
         };
         if !fitted {
             self.board.count("packets_dropped_inbound");

@@ -102,6 +102,11 @@ impl Encoding {
             ServerMessage::WatchEnded { key, code, message } => {
                 frame.kind("error").field("key", key).field("code", code).field("message", message)
             }
+            ServerMessage::Superseded { highest } => frame
+                .kind("error")
+                .field("code", code::SUPERSEDED)
+                .field("message", "the session has been resumed on another connection")
+                .field("highest", highest),
             ServerMessage::Error { code, message } => {
                 frame.kind("error").field("code", code).field("message", message)
             }
@@ -122,10 +127,7 @@ impl Encoding {
             ClientMessage::Ping => frame.kind("ping"),
             ClientMessage::Resume { token, session, moves, cell, number } => {
                 let frame = frame.kind("resume").field("token", token).field("session", session);
-                frame
-                    .optional("moves", moves.then_some(true))
-                    .optional("cell", *cell)
-                    .optional("number", *number)
+                frame.optional("moves", moves.then_some(true)).optional("cell", *cell).field("number", number)
             }
             ClientMessage::Listen { cursors: None } => frame.kind("listen"),
             ClientMessage::Listen { cursors: Some(cursors) } => {

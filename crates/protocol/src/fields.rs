@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer};
 use smol_str::{SmolStr, ToSmolStr};
 
 use crate::payload::{self, NIL, Payload, Reader};
-use crate::{ClientMessage, Cursors, Delivery, Encoding, Malformed, NO_ARGS, ServerMessage, Task};
+use crate::{ClientMessage, Cursors, Delivery, Encoding, Malformed, NO_ARGS, ServerMessage, Task, code};
 
 #[derive(Default, Deserialize)]
 pub(crate) struct Fields {
@@ -37,6 +37,7 @@ pub(crate) struct Fields {
     moves: Option<bool>,
     address: Option<SmolStr>,
     cell: Option<u32>,
+    highest: Option<u64>,
 }
 
 impl Fields {
@@ -102,6 +103,7 @@ impl Fields {
             "moves" => self.moves = Deserialize::deserialize(reader)?,
             "address" => self.address = Deserialize::deserialize(reader)?,
             "cell" => self.cell = Deserialize::deserialize(reader)?,
+            "highest" => self.highest = Deserialize::deserialize(reader)?,
             _ => _ = payload::skip(reader)?,
         }
         Ok(())
@@ -126,7 +128,7 @@ impl Fields {
                 session: need(self.session, "session")?.0,
                 moves,
                 cell: self.cell,
-                number: self.number,
+                number: self.number.unwrap_or(0),
             },
             "watch" => ClientMessage::Watch { key: need(self.key, "key")? },
             "unwatch" => ClientMessage::Unwatch { key: need(self.key, "key")? },
@@ -196,6 +198,9 @@ impl Fields {
                 code: need(self.code, "code")?,
                 message: need(self.message, "message")?,
             },
+            "error" if self.code.as_deref() == Some(code::SUPERSEDED) => {
+                ServerMessage::Superseded { highest: need(self.highest, "highest")? }
+            }
             "error" => ServerMessage::Error {
                 code: need(self.code, "code")?,
                 message: need(self.message, "message")?,

@@ -35,3 +35,6 @@ pub const MAX_UNACKNOWLEDGED: u64 = 1024;
 pub const NO_ARGS: bytes::Bytes = bytes::Bytes::from_static(&[0x80]);
 /// A task with larger arguments gets `busy` if it is sent before `opened` has come.
 pub const MAX_EARLY_TASK_BYTES: usize = 1024;
+/// A program that takes a session over from another goes this far above the highest `number` that it knows of. That
+/// clears the other's resumes which are still on their way.
+pub const TAKEOVER_STEP: u64 = 1 << 20;

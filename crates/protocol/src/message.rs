@@ -23,8 +23,8 @@ pub enum ClientMessage {
         moves: bool,
         /// From the [`ServerMessage::Move`] that this follows.
         cell: Option<u32>,
-        /// Higher than that of the session's earlier resumes, so that one which comes late can be refused.
-        number: Option<u64>,
+        /// From 1, and higher than that of the session's earlier resumes, so that one which comes late can be refused.
+        number: u64,
     },
     Task(Task),
     /// Asks for the account's messages, from these cursors or from now.
@@ -78,12 +78,17 @@ pub enum ServerMessage {
     Changed { key: SmolStr, value: Option<Bytes> },
     /// A watch was refused, or is over. On the wire it is an `error` with a `key`.
     WatchEnded { key: SmolStr, code: SmolStr, message: String },
+    /// The session has been resumed on another connection, and this one is closed. On the wire it is an `error`.
+    Superseded {
+        /// Of the numbers of the resumes that the session has taken.
+        highest: u64,
+    },
     /// Never an answer to a task. The codes are in [`code`].
     Error { code: SmolStr, message: String },
 }
 
 impl ClientMessage {
-    /// Checks the lengths of the message's strings.
+    /// Checks what the message's types do not: mostly the lengths of its strings.
     pub(crate) fn check(&self) -> Result<(), Malformed> {
         let at_most = |field: &str, text: &str, most: usize| match text.len() {
             length if length > most => {
@@ -93,6 +98,9 @@ impl ClientMessage {
         };
         match self {
             ClientMessage::Open { token, .. } => at_most("token", token, MAX_TOKEN_BYTES),
+            ClientMessage::Resume { number: 0, .. } => Err(Malformed::new(
+                "a resume needs a `number`: 1 for a session's first, and a higher one for each after it",
+            )),
             ClientMessage::Resume { token, session, .. } => {
                 at_most("token", token, MAX_TOKEN_BYTES).and(at_most("session", session, MAX_NAME_BYTES))
             }
@@ -131,7 +139,7 @@ pub mod code {
     pub const OVER_QUOTA: &str = "over_quota";
     /// The session never existed, has expired, or is another account's. The connection is closed.
     pub const UNKNOWN_SESSION: &str = "unknown_session";
-    /// The session was resumed on another connection. This one is closed.
+    /// That of [`ServerMessage::Superseded`](super::ServerMessage::Superseded).
     pub const SUPERSEDED: &str = "superseded";
     /// The client did not log in soon enough. The connection is closed.
     pub const LOGIN_TIMEOUT: &str = "login_timeout";

@@ -46,13 +46,13 @@ fn both_encodings_read_the_same_messages() {
             ClientMessage::Open { token: "t".into(), moves: false },
         ),
         (
-            json!({"type": "resume", "token": "t", "session": "s"}),
+            json!({"type": "resume", "token": "t", "session": "s", "number": 1}),
             ClientMessage::Resume {
                 token: "t".into(),
                 session: "s".into(),
                 moves: false,
                 cell: None,
-                number: None,
+                number: 1,
             },
         ),
         (
@@ -62,7 +62,7 @@ fn both_encodings_read_the_same_messages() {
                 session: "s".into(),
                 moves: true,
                 cell: Some(0),
-                number: Some(3),
+                number: 3,
             },
         ),
         (json!({"type": "watch", "key": "ship/7"}), ClientMessage::Watch { key: "ship/7".into() }),
@@ -119,6 +119,8 @@ fn a_bad_frame_is_told_what_is_wrong_with_it() {
         (json!({}), "`type`"),
         (json!({"type": "dance"}), "not `dance`"),
         (json!({"type": "open"}), "`token`"),
+        (json!({"type": "resume", "token": "t", "session": "s"}), "needs a `number`"),
+        (json!({"type": "resume", "token": "t", "session": "s", "number": 0}), "needs a `number`"),
         (json!({"type": "task", "name": "pay"}), "`seq`"),
         (json!({"type": "task", "seq": -1, "name": "pay"}), "-1"),
         (json!({"type": "task", "seq": 1, "name": "x".repeat(129)}), "`name` is 129 bytes"),

@@ -196,23 +196,22 @@ class Protocol(Clocks):
 
     async def late_resume(self, how):
         """A resume and a purchase go to a node that is paused. The player resumes at another, and is told that the purchase has not
-        run, and so never will. Then the first node wakes. The resumes may be `numbered`, the game may have `hooks`, and the
+        run, and so never will. Then the first node wakes. The game may have `hooks`, and the
         first node's clock may be `ahead`. With `again`, the purchase is sent there again, whatever it has answered."""
         late = 0
         for round in range(6):
             await self.settle()
             (slow, *others), me = self.nodes if "ahead" in how else self.pick(len(self.nodes)), f"buyer{round}"
-            numbers = itertools.count(1) if "numbered" in how else itertools.repeat(None)
             purchase = {"type": "task", "seq": 1, "name": "step", "args": {"tag": 2, "plan": {"writes": [me]}, "hints": []}}
             first, opened = await self.login(account=me, node=others[0])
             earlier = Connection(Unrecorded(), asyncio.Queue())
             await earlier.greet(slow, me)
             slow.send(signal.SIGSTOP)
             await asyncio.sleep(0.1)
-            earlier.log_in(me, opened["session"], number=next(numbers))
+            earlier.log_in(me, opened["session"])
             earlier.send(purchase)
             await asyncio.sleep(2)
-            while (resumed := await self.login(opened["session"], me, others[1], number=next(numbers)))[1]["is"] != "opened":
+            while (resumed := await self.login(opened["session"], me, others[1]))[1]["is"] != "opened":
                 await asyncio.sleep(0.1)
             slow.send(signal.SIGCONT)
             heard = [(await self.hear(earlier, 2))["is"] for _ in range(2)]

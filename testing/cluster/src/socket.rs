@@ -1,5 +1,6 @@
 //! A bare connection that speaks JSON, for saying what a well-behaved client never would.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::{SinkExt, StreamExt};
@@ -20,9 +21,16 @@ impl Socket {
     }
 
     /// Sends an `open` or a `resume`, again if the node is `unavailable`, and returns the answer.
-    pub async fn log_in(url: &str, message: Value) -> (Socket, Value) {
+    ///
+    /// Unless it has a `number`, even a null one, each try gets one that is higher than all before it.
+    pub async fn log_in(url: &str, mut message: Value) -> (Socket, Value) {
+        static NUMBERS: AtomicU64 = AtomicU64::new(1);
+        let needs_numbers = message["type"] == "resume" && message.get("number").is_none();
         within("an answer to a login", async {
             loop {
+                if needs_numbers {
+                    message["number"] = NUMBERS.fetch_add(1, Ordering::Relaxed).into();
+                }
                 let mut socket = Socket::connect(url).await;
                 socket.send(message.to_string()).await;
                 let answer = socket.receive().await;

@@ -10,7 +10,7 @@ use serde_json::Value;
 use unzoned::Key;
 use unzoned_cell::disk::{DiskReply, DiskRequest, Recovered, Stored};
 use unzoned_cell::packet::{Body, Packet};
-use unzoned_cell::{CellId, Config, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Takeovers, Time};
+use unzoned_cell::{CellId, Config, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Time};
 use unzoned_gateway::{ConnectionId, DevTokens, Gateway, ToClient};
 use unzoned_protocol::{ClientMessage, ServerMessage, Task};
 
@@ -24,7 +24,6 @@ pub type Disks = BTreeMap<(NodeId, CellId), Disk>;
 pub struct Rig {
     pub now: Now,
     pub gateway: Gateway,
-    pub takeovers: Takeovers,
     pub disks: Disks,
     /// What the gateway has said to its clients.
     pub said: Vec<(ConnectionId, ToClient)>,
@@ -47,18 +46,7 @@ impl Rig {
         let (layout, id) = (layout(nodes, false), GatewayId { node: NodeId(1), shard: 0 });
         let gateway = Gateway::new(id, Default::default(), layout.clone(), Box::new(DevTokens), 1);
         let (said, wiretap, replicas, starts) = (Vec::new(), None, BTreeMap::new(), disks.len() as u64);
-        let mut rig = Rig {
-            now: START,
-            gateway,
-            takeovers: Takeovers::default(),
-            disks,
-            said,
-            wiretap,
-            replicas,
-            layout,
-            config,
-            starts,
-        };
+        let mut rig = Rig { now: START, gateway, disks, said, wiretap, replicas, layout, config, starts };
         (1..=nodes).for_each(|node| rig.start(NodeId(node)));
         let leaders = |rig: &Rig| rig.replicas.values().filter(|it| it.status().role == Role::Leader).count();
         while leaders(&rig) < CELLS as usize {
@@ -102,7 +90,7 @@ impl Rig {
 
     /// Opens a session, and sends these tasks. Returns all that was said.
     pub fn play(&mut self, id: ConnectionId, token: &str, tasks: &[(&str, Value)]) -> Vec<ServerMessage> {
-        self.gateway.handle_connected_after(self.now, id, self.takeovers.clone());
+        self.gateway.handle_connected(self.now, id);
         self.gateway.handle_message(self.now, id, ClientMessage::Open { token: token.into(), moves: false });
         for (seq, (name, args)) in (1..).zip(tasks) {
             let task = Task { seq, name: (*name).into(), args: game::pack(args).into(), ack: seq, id: None };
@@ -152,7 +140,6 @@ impl Rig {
                 replica.handle_message(self.now, from, message);
             }
             Body::Gateway { responses, .. } => self.gateway.handle_responses(self.now, responses),
-            Body::Takeover(takeover) => self.takeovers.note(takeover),
             Body::News(news) => {
                 replicas.for_each(|(_, replica)| replica.handle_news(self.now, news));
                 self.gateway.handle_news(self.now, news);

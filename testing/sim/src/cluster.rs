@@ -164,11 +164,6 @@ impl Cluster {
         page.stuck
     }
 
-    /// What the driver of the cell's leader would tell all nodes of its resumes.
-    pub fn latest_takeover(&self, cell: CellId) -> Option<unzoned_cell::Takeover> {
-        self.node(self.leader(cell)?.0).vitals.process.as_ref()?.latest_takeover(cell)
-    }
-
     /// The first thing that keeps the cluster from being as the planner wishes, with every replica voting.
     pub fn unhealthy(&self) -> Option<String> {
         let layout = self.layout();

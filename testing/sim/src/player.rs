@@ -369,10 +369,7 @@ impl Player {
         }
     }
 
-    fn send(&mut self, reach: &mut Reach<'_>, line: Option<LineId>, mut message: ClientMessage) {
-        if let ClientMessage::Resume { number, .. } = &mut message {
-            number.take_if(|_| reach.setup.strains.omits_numbers);
-        }
+    fn send(&mut self, reach: &mut Reach<'_>, line: Option<LineId>, message: ClientMessage) {
         reach.record.visits.sent(reach.env.now, self.account, self.session, &message);
         let line = line.expect("the client sends only while it is connected");
         if let ClientMessage::Task(task) = &message {

@@ -9,7 +9,7 @@ use unzoned_api::host::Logic;
 use unzoned_cell::disk::{Damaged, DiskReply};
 use unzoned_cell::packet::{Body, CellMessage, Packet};
 use unzoned_cell::query::{Query, Reply};
-use unzoned_cell::{CellId, Event, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Status, Takeovers};
+use unzoned_cell::{CellId, Event, GatewayId, Layout, NodeId, Now, Output, Replica, Role, Status};
 use unzoned_control::ClusterMap;
 use unzoned_gateway::{ConnectionId, DevTokens, Gateway, ToClient};
 use unzoned_recording::Spool;
@@ -108,7 +108,6 @@ pub struct Process {
     /// `None` until the node has a map.
     gateway: Option<Gateway>,
     gateway_due: Due,
-    takeovers: Takeovers,
     lines: BTreeSet<LineId>,
     spool: Spool,
 }
@@ -199,10 +198,6 @@ impl Process {
 
     pub fn turn_page(&mut self, cell: CellId) -> Option<unzoned_cell::page::Page> {
         Some(self.replicas.get_mut(&cell)?.replica.turn_page())
-    }
-
-    pub fn latest_takeover(&self, cell: CellId) -> Option<unzoned_cell::Takeover> {
-        self.replicas.get(&cell)?.replica.latest_takeover()
     }
 
     pub fn count(&self, event: unzoned_cell::Event) -> impl Iterator<Item = (CellId, u64)> {
@@ -351,7 +346,6 @@ impl Process {
                     .zip([responses])
                     .for_each(|(g, r)| g.handle_responses(gateway_now, r));
             }
-            Body::Takeover(takeover) => return self.takeovers.note(takeover),
             Body::News(news) => {
                 self.gateway.iter_mut().for_each(|gateway| gateway.handle_news(gateway_now, news));
                 for (&cell, hosted) in &mut self.replicas {
@@ -374,7 +368,7 @@ impl Process {
             Up::Connect => {
                 self.lines.insert(line);
                 around.lines.send_down(around.env, line, Down::Connected);
-                gateway.handle_connected_after(now, connection, self.takeovers.clone());
+                gateway.handle_connected(now, connection);
             }
             Up::Message(message) => gateway.handle_message(now, connection, message),
             Up::Close => {

@@ -154,8 +154,9 @@ impl Record {
                 };
                 (seq, Answer::Rejected { code: code.clone(), reads })
             }
+            ServerMessage::Superseded { .. } => return,
             ServerMessage::Error { code, message } => match code.as_str() {
-                code::UNAVAILABLE | code::SUPERSEDED | code::LOGIN_TIMEOUT | code::FORGOTTEN => return,
+                code::UNAVAILABLE | code::LOGIN_TIMEOUT | code::FORGOTTEN => return,
                 code::REFUSED if message == "not now" => return,
                 code::REFUSED if message.contains("`on_leave`") && self.farewells.has_logged_out(id) => {
                     return;

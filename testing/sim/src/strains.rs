@@ -40,8 +40,6 @@ pub struct Strains {
     pub eagerness: f64,
     /// The chance that both then crawl along a connection which the player gives up.
     pub strays: f64,
-    /// Players leave the numbers off their resumes, as the protocol allows.
-    pub omits_numbers: bool,
     /// Players watch a list again on the same connection.
     pub watches_again: bool,
     /// The chance that the word which ends a handover is lost or late.

@@ -10,10 +10,9 @@ use unzoned_api::Key;
 use unzoned_api::host::{HookSet, Value};
 
 use super::delta::Delta;
-use crate::Takeover;
 use crate::finding::SessionRecord;
 use crate::planted::{self, Bug};
-use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, Recency, Seq, answer_size};
+use crate::request::{Answer, Connection, Identity, MAX_UNACKNOWLEDGED, Outcome, Seq, answer_size};
 
 /// A session with this many bytes of answers unacknowledged runs no more tasks.
 const MAX_UNACKNOWLEDGED_BYTES: usize = 2 << 20;
@@ -27,9 +26,9 @@ pub(crate) struct Session {
     pub connection: Connection,
     /// Older backups have a time here.
     unused: u64,
-    /// Older backups lack it, so it is stored after all else, with `hooks`.
+    /// The highest `number` of a resume that it has taken, or 0. It is stored after all else, with `hooks`.
     #[serde(skip)]
-    last_resume: Option<LastResume>,
+    pub highest_resume: u64,
     /// Raised by each resume and drop, which shuts out the connections before it.
     pub epoch: u64,
     /// The one alarm that counts.
@@ -39,7 +38,7 @@ pub(crate) struct Session {
     /// Those of the tasks just before `next`.
     answers: VecDeque<Answer>,
     pub presence: Presence,
-    /// Those of the build that logged it in. They are stored after all else, with `last_resume` and `is_stuck`,
+    /// Those of the build that logged it in. They are stored after all else, with `highest_resume` and `is_stuck`,
     /// unless all three are empty.
     #[serde(skip)]
     pub hooks: HookSet,
@@ -48,13 +47,12 @@ pub(crate) struct Session {
     pub is_stuck: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct LastResume {
-    /// Its own, or a later one.
-    takeover: Takeover,
-    was_numbered: bool,
-    /// Of all the session's resumes.
-    highest_number: u64,
+/// How `highest_resume` is stored, unless it is 0.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct StoredResume {
+    /// Format 6 has a cell, a term, a count and a flag here.
+    unused: [u64; 4],
+    highest: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -78,7 +76,7 @@ impl Session {
             identity,
             connection,
             unused: 0,
-            last_resume: None,
+            highest_resume: 0,
             epoch: 1,
             alarm_ms,
             used_ms,
@@ -92,9 +90,10 @@ impl Session {
 
     pub fn from_value(value: &Value) -> Option<Session> {
         let (session, rest) = postcard::take_from_bytes(value.bytes()).ok()?;
-        let (hooks, last_resume, is_stuck) =
+        let (hooks, resume, is_stuck): (_, Option<StoredResume>, _) =
             if rest.is_empty() { (0, None, false) } else { postcard::from_bytes(rest).ok()? };
-        Some(Session { hooks: HookSet(hooks), last_resume, is_stuck, ..session })
+        let highest_resume = resume.map_or(0, |resume| resume.highest);
+        Some(Session { hooks: HookSet(hooks), highest_resume, is_stuck, ..session })
     }
 
     /// It is stored first, so this costs the same however many answers the session holds.
@@ -104,7 +103,8 @@ impl Session {
 
     pub fn to_value(&self) -> Value {
         let mut bytes = postcard::to_io(self, Vec::with_capacity(96 + self.unacknowledged_bytes()));
-        let trailer = (self.hooks.0, self.last_resume, self.is_stuck);
+        let resume = StoredResume { unused: [0; 4], highest: self.highest_resume };
+        let trailer = (self.hooks.0, (resume.highest > 0).then_some(resume), self.is_stuck);
         if trailer != (0, None, false) {
             bytes = bytes.and_then(|bytes| postcard::to_io(&trailer, bytes));
         }
@@ -128,35 +128,17 @@ impl Session {
         SessionRecord { identity, node, presence, epoch, used_ms, next, answers }
     }
 
-    /// What to say to a resume that the player may have sent before the last one, and given up. Two numbers settle
-    /// that. Otherwise its connection must have been made after the last one was taken.
-    pub fn outcome_if_late(&self, connection: Connection, recency: &Recency) -> Option<Outcome> {
-        let last = self.last_resume.filter(|_| connection != self.connection)?;
-        match recency.number {
-            Some(number) if number <= last.highest_number => Some(Outcome::Superseded),
-            Some(_) if last.was_numbered => None,
-            _ => (!recency.heard.includes(last.takeover)).then_some(Outcome::Overtaken),
-        }
+    /// Whether the player may have sent this resume before the last one, and given it up. The same resume may come twice.
+    pub fn is_late(&self, connection: Connection, number: u64) -> bool {
+        connection != self.connection && number <= self.highest_resume
     }
 
-    /// A connection that was made after this takeover was also made after the last resume.
-    pub fn renew_takeover(&mut self, takeover: Takeover) {
-        self.last_resume.iter_mut().for_each(|last| last.takeover = takeover);
-    }
-
-    /// Returns the connection that this shuts out. The same resume may come twice.
-    pub fn resume(
-        &mut self,
-        connection: Connection,
-        number: Option<u64>,
-        takeover: impl FnOnce() -> Takeover,
-    ) -> Option<Connection> {
+    /// Takes a resume that is not late. Returns the connection that this shuts out.
+    pub fn resume(&mut self, connection: Connection, number: u64) -> Option<Connection> {
         if connection == self.connection {
             return None;
         }
-        let highest_number = number.unwrap_or(self.last_resume.map_or(0, |last| last.highest_number));
-        self.last_resume =
-            Some(LastResume { takeover: takeover(), was_numbered: number.is_some(), highest_number });
+        self.highest_resume = number;
         self.epoch += u64::from(!planted::is(Bug::TaskAfterResume));
         Some(std::mem::replace(&mut self.connection, connection))
     }
@@ -213,7 +195,8 @@ fn place_of_answer(session: &[u8], seq: Seq) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{CellId, GatewayId, NodeId};
+    use crate::request::LOGIN;
+    use crate::{GatewayId, NodeId};
 
     fn connection(number: u64) -> Connection {
         Connection { gateway: GatewayId { node: NodeId(1), shard: 0 }, number }
@@ -279,44 +262,37 @@ mod tests {
     #[test]
     fn a_resume_that_comes_twice_raises_the_epoch_once() {
         let mut session = after_tasks(0);
-        assert_eq!(session.resume(connection(2), Some(1), || takeover(0, 1, 1)), Some(connection(1)));
-        assert_eq!(session.outcome_if_late(connection(2), &recency(Some(1), &[])), None);
-        assert_eq!(session.resume(connection(2), Some(1), || takeover(0, 1, 2)), None);
+        assert_eq!(session.resume(connection(2), 1), Some(connection(1)));
+        assert!(!session.is_late(connection(2), 1));
+        assert_eq!(session.resume(connection(2), 1), None);
         assert_eq!(session.epoch, 2);
     }
 
-    fn takeover(cell: u32, term: u64, count: u64) -> Takeover {
-        Takeover { cell: CellId(cell), term, count }
-    }
-
-    fn recency(number: Option<u64>, heard: &[Takeover]) -> Recency {
-        let mut recency = Recency { number, ..Recency::default() };
-        heard.iter().for_each(|&takeover| recency.heard.note(takeover));
-        recency
-    }
-
     #[test]
-    fn numbered_resumes_are_ordered_whatever_their_nodes_have_heard() {
+    fn a_resume_is_late_unless_its_number_is_the_highest_so_far() {
         let mut session = after_tasks(1);
-        session.resume(connection(2), Some(300), || takeover(0, 1, 5));
+        session.resume(connection(2), 300);
         let session = Session::from_value(&session.to_value()).unwrap();
-        let outcomes = [(299, 9), (300, 9), (301, 1)].map(|(number, count)| {
-            session.outcome_if_late(connection(3), &recency(Some(number), &[takeover(0, 1, count)]))
-        });
-        assert_eq!(outcomes, [Some(Outcome::Superseded), Some(Outcome::Superseded), None]);
+        assert_eq!([299, 300, 301].map(|number| session.is_late(connection(3), number)), [true, true, false]);
     }
 
     #[test]
-    fn unless_both_have_numbers_a_resume_needs_a_connection_that_was_made_after_the_last() {
-        for (last, next) in [(None, None), (Some(1), None), (None, Some(1))] {
-            let mut session = after_tasks(1);
-            session.resume(connection(2), last, || takeover(0, 3, 5));
-            let session = Session::from_value(&session.to_value()).unwrap();
-            let outcome = |heard: &[_]| session.outcome_if_late(connection(3), &recency(next, heard));
-            let too_little = [takeover(0, 3, 4), takeover(0, 2, 9), takeover(1, 9, 9)];
-            assert_eq!([outcome(&[]), outcome(&too_little)], [const { Some(Outcome::Overtaken) }; 2]);
-            assert_eq!(outcome(&[takeover(0, 3, 5), takeover(0, 3, 4)]), None);
-            assert_eq!(outcome(&[takeover(0, 4, 1)]), None);
+    fn a_login_is_taken_only_on_the_connection_that_made_the_session_and_only_until_another_resumes() {
+        let mut session = after_tasks(0);
+        assert_eq!([1, 2].map(|it| session.is_late(connection(it), LOGIN)), [false, true]);
+        session.resume(connection(2), 1);
+        assert!(session.is_late(connection(1), LOGIN));
+    }
+
+    /// The last resume was the 500th that cell 300 took in term 2^40, with or without a number.
+    #[test]
+    fn a_session_of_format_6_keeps_its_highest_number() {
+        let plain = [1, b'7', 0, 1, 0, 1, 0, 2, 9, 8, 2, 1, 0, 1, b'1', 3];
+        let takeover = [1, 0xac, 2, 0x80, 0x80, 0x80, 0x80, 0x80, 0x20, 0xf4, 3];
+        for was_numbered in [0, 1] {
+            let stored = [&plain[..], &[5], &takeover, &[was_numbered, 7, 1]].concat();
+            let session = Session::from_value(&Value::new(stored.into())).unwrap();
+            assert_eq!((session.hooks, session.highest_resume, session.is_stuck), (HookSet(5), 7, true));
         }
     }
 
@@ -325,7 +301,7 @@ mod tests {
         let stored: &[u8] = &[1, b'7', 0, 1, 0, 1, 5, 2, 9, 8, 2, 1, 0, 1, b'1', 0];
         let session = Session::from_value(&Value::new(stored.into())).unwrap();
         assert_eq!((session.connection, session.epoch, session.next), (connection(1), 2, 2));
-        assert_eq!(session.outcome_if_late(connection(2), &recency(Some(1), &[])), None);
+        assert!(!session.is_late(connection(2), 1));
         assert_eq!(session.to_value().bytes(), stored);
     }
 }

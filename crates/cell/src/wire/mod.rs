@@ -9,4 +9,3 @@ pub(crate) mod postmark;
 pub mod query;
 pub mod request;
 pub(crate) mod routes;
-pub(crate) mod takeover;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::request::{Request, Response};
 use crate::wire::mail::Mail;
-use crate::{CellId, NodeId, Postmark, Stuck, Takeover, replication};
+use crate::{CellId, NodeId, Postmark, Stuck, replication};
 
 /// `to` may equal `from`: a driver delivers such a packet without encoding it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,8 +24,6 @@ pub enum Body {
     Gateway { shard: u16, responses: Vec<Response> },
     /// For every replica and gateway on the node.
     News(LeaderNews),
-    /// For every gateway on the node: the latest resume that a cell has taken.
-    Takeover(Takeover),
 }
 
 /// A cell has a leader that is ready for work.
@@ -112,7 +110,6 @@ impl Packet {
                 message: CellMessage(Message::ForLeader { input: Input::Mail(_, mail), .. }),
             } => [Some(*cell), Some(mail.from.cell)],
             Body::Cell { cell, .. } | Body::News(LeaderNews { cell, .. }) => [Some(*cell), None],
-            Body::Takeover(takeover) => [Some(takeover.cell), None],
             Body::Gateway { .. } => [None, None],
         };
         cells.into_iter().flatten()

@@ -15,7 +15,7 @@ use unzoned_api::host::Rejection;
 pub use unzoned_api::host::SESSION_KIND;
 
 use crate::feed::{Orders, Push, Update, Verdict};
-use crate::{CellId, GatewayId, Path, Takeovers};
+use crate::{CellId, GatewayId, Path};
 
 /// A session with this many answers unacknowledged runs no more tasks.
 pub const MAX_UNACKNOWLEDGED: usize = 1024;
@@ -37,14 +37,9 @@ pub struct Identity {
     pub operator: bool,
 }
 
-/// What tells a resume from one that the player has given up, and that comes late.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Recency {
-    /// The client's own count of its resumes, if it keeps one.
-    pub number: Option<u64>,
-    /// What the node had heard before it answered the connection's handshake.
-    pub heard: Takeovers,
-}
+/// The number of the resume that logs a new session in, in a game with hooks. Clients count from 1, so only the
+/// connection that made the session is served with this.
+pub const LOGIN: u64 = 0;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
@@ -60,9 +55,9 @@ pub struct Request {
 pub enum Work {
     /// Answered by `Opened`, `Made` or `Busy`. The session is made in the cell that is asked.
     Open { identity: Identity },
-    /// Answered by `Opened`, `Refused`, `Dropped`, `Superseded`, `Overtaken`, `UnknownSession` or `Busy`. Best
+    /// Answered by `Opened`, `Refused`, `Dropped`, `Superseded`, `UnknownSession` or `Busy`. Best
     /// sent to the session's home.
-    Resume { identity: Identity, session: Key, recency: Recency },
+    Resume { identity: Identity, session: Key, number: u64 },
     /// Tasks in rising order, and the client's `ack`. Each is answered by `Finished` or `Forgotten`, until a
     /// `Busy`, `Superseded`, `Dropped` or `UnknownSession` ends the request. With no tasks, it keeps the session
     /// from expiring, and is answered by `Alive`. A task that takes long to find its objects is too, meanwhile.
@@ -127,7 +122,10 @@ pub enum Outcome {
     },
     Alive,
     /// The session was resumed on another connection. Also sent unasked, when that happens.
-    Superseded,
+    Superseded {
+        /// Of the numbers of the resumes that it has taken.
+        highest: u64,
+    },
     /// The session never existed, has expired, or is another account's.
     UnknownSession,
     /// The game has hooks, so the new session is of no use until it has been resumed, which logs it in.
@@ -144,8 +142,6 @@ pub enum Outcome {
     Verdict(Verdict),
     /// Also sent unasked. `session_at` is the cell that sends it.
     Push(Box<Push>),
-    /// The resume may have been sent before the session's last one. A new connection can show that it was not.
-    Overtaken,
 }
 
 impl Request {
@@ -153,7 +149,6 @@ impl Request {
     pub(crate) fn size(&self) -> usize {
         match &self.work {
             Work::Tasks { tasks, .. } => 64 + tasks.iter().map(|task| 64 + task.args.len()).sum::<usize>(),
-            Work::Resume { recency, .. } => 128 + recency.heard.size(),
             _ => 128,
         }
     }

@@ -241,7 +241,7 @@ impl Session {
 
     fn next_resume(&mut self, session: SmolStr, cell: Option<u32>) -> ClientMessage {
         self.resumes += 1;
-        let (token, moves, number) = (self.token.clone(), self.moves, Some(self.resumes));
+        let (token, moves, number) = (self.token.clone(), self.moves, self.resumes);
         ClientMessage::Resume { token, session, moves, cell, number }
     }
 
@@ -269,9 +269,17 @@ impl Session {
         match message {
             // Its tasks have gone to the spare connection, so this one has no say in when they are sent.
             ServerMessage::Busy { .. } if self.is_resuming_on_spare() => {}
-            // Most likely `superseded`, by that very resume.
             ServerMessage::Error { code, .. } if code != code::FORGOTTEN && self.is_resuming_on_spare() => {
                 self.handle_disconnected(now)
+            }
+            ServerMessage::Superseded { .. } if self.is_resuming_on_spare() => self.handle_disconnected(now),
+            ServerMessage::Superseded { .. } if self.stray_resumes > 0 => {
+                self.stray_resumes -= 1;
+                self.actions.push_back(Action::Disconnect);
+                self.go_down(now);
+            }
+            ServerMessage::Superseded { .. } => {
+                self.end(code::SUPERSEDED.into(), "the session has been resumed on another connection".into())
             }
             ServerMessage::Move { address, cell } => self.begin_move(now, address, cell),
             ServerMessage::Opened { session, next } => self.opened(session, next),
@@ -305,11 +313,6 @@ impl Session {
                 code::UNKNOWN_SESSION if self.logout == Logout::Sent => self.end_with(Error::LoggedOut),
                 code::REFUSED if self.logout != Logout::Sent => self.end_with(Error::Refused(message)),
                 code::UNAVAILABLE | code::LOGIN_TIMEOUT | code::TOO_MANY_CONNECTIONS => self.leave(now),
-                code::SUPERSEDED if self.stray_resumes > 0 => {
-                    self.stray_resumes -= 1;
-                    self.actions.push_back(Action::Disconnect);
-                    self.go_down(now);
-                }
                 // Only of a task that was sent twice, and whose answer has come.
                 code::FORGOTTEN => {}
                 _ => self.end(code, message),

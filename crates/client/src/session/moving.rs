@@ -83,7 +83,7 @@ impl Session {
                 self.busy(now, seq, Duration::from_millis(retry_after_ms))
             }
             // Even `bad_token`: a token that has expired is no reason to leave a connection that it has opened.
-            ServerMessage::Error { .. } => self.handle_spare_lost(now),
+            ServerMessage::Error { .. } | ServerMessage::Superseded { .. } => self.handle_spare_lost(now),
             _ => {}
         }
         false

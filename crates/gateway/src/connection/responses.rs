@@ -43,7 +43,6 @@ impl Connection {
                     heartbeat,
                     is_leaving: false,
                     pace: None,
-                    may_be_stale: false,
                 };
                 session.touch(now.time, &context.config);
                 self.opened(now, session, next, context);
@@ -78,19 +77,11 @@ impl Connection {
             Outcome::Alive if asked.is_some() => {
                 self.flight.iter_mut().for_each(|flight| flight.progressed_at = now.time)
             }
-            Outcome::Overtaken if matches!(self.phase, Phase::Opening { .. }) => {
-                context.counters.count(Event::ResumesOvertaken);
-                let message =
-                    "this connection may be older than the session's last resume; connect and resume again";
-                self.close(code::UNAVAILABLE, message, context);
-            }
-            Outcome::Busy { .. }
-            | Outcome::Alive
-            | Outcome::Overtaken
-            | Outcome::Verdict(_)
-            | Outcome::Push(_) => {}
-            Outcome::Superseded => {
-                self.close(code::SUPERSEDED, "the session has been resumed on another connection", context);
+            Outcome::Busy { .. } | Outcome::Alive | Outcome::Verdict(_) | Outcome::Push(_) => {}
+            Outcome::Superseded { highest } => {
+                context.counters.count(Event::Errors);
+                context.say(self.id, ServerMessage::Superseded { highest });
+                self.hang_up(context);
             }
             Outcome::UnknownSession => {
                 let message =
@@ -117,18 +108,13 @@ impl Connection {
         // A later copy of the resume may have taken the session back from a connection that was told that this one
         // would run nothing more. So the first epoch is kept.
         let Phase::Opening { identity: Some(identity), is_new, early, .. } = &mut self.phase else { return };
-        let may_be_late = !*is_new && self.recency.number.is_none() && !session.is_first_resume();
         session.pace = (!identity.operator).then(Pace::default);
         context.counters.count(if *is_new { Event::SessionsOpened } else { Event::SessionsResumed });
         context.say(self.id, ServerMessage::Opened { session: session.key.name().into(), next });
         let early = std::mem::take(early);
-        session.may_be_stale = may_be_late;
         (self.phase, self.flight) = (Phase::Open(session), None);
         for task in early {
-            match may_be_late && task.seq >= next {
-                true => context.busy(self.id, task.seq, Event::BusyAfterResume),
-                false => self.handle_task(now, task, context),
-            }
+            self.handle_task(now, task, context);
         }
     }
 

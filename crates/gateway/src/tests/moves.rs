@@ -130,7 +130,7 @@ fn a_move_asks_the_cell_that_it_names_and_a_nearly_full_gateway_sends_it_back() 
             session: "~0.1".into(),
             moves: true,
             cell: Some(2),
-            number: Some(1),
+            number: 1,
         };
         gateway.handle_connected(at_ms(0), id);
         gateway.handle_message(at_ms(0), id, resume);

@@ -40,7 +40,7 @@ impl Scene {
                 session: SESSION.into(),
                 moves: false,
                 cell: None,
-                number: number.first().map(|number| n(number)),
+                number: number.first().map_or(1, |number| n(number)),
             }),
             ["watch"] => say(ClientMessage::Watch { key: "ship/7".into() }),
             ["task", seq, "ack", ack] => say(task(n(seq), n(ack))),
@@ -87,8 +87,7 @@ impl Scene {
                     ["forgotten", seq] => Outcome::Forgotten { seq: n(seq) },
                     ["busy", seq] => Outcome::Busy { seq: n(seq) },
                     ["alive"] => Outcome::Alive,
-                    ["overtaken"] => Outcome::Overtaken,
-                    ["superseded"] => Outcome::Superseded,
+                    ["superseded", highest] => Outcome::Superseded { highest: n(highest) },
                     ["unknown"] => Outcome::UnknownSession,
                     _ => panic!("what is `{input}`?"),
                 };
@@ -117,6 +116,7 @@ impl Scene {
             ToClient::Message(ServerMessage::Busy { seq, .. }) => format!("busy {seq}"),
             ToClient::Message(ServerMessage::Error { code, .. }) => format!("error {code}"),
             ToClient::Message(ServerMessage::Delivery(delivery)) => format!("{delivery:?}"),
+            ToClient::Message(ServerMessage::Superseded { highest }) => format!("superseded by {highest}"),
             ToClient::Message(ServerMessage::LoggedOut) => "logged out".into(),
             ToClient::Message(other) => format!("{other:?}"),
             ToClient::Close => "close".into(),
@@ -425,25 +425,9 @@ transcripts! {
         #1 opened 1             => opened 1, c0 #2 [1 2]
         #1 opened 1             =>"
 
-    check tasks_may_follow_a_numbered_resume_without_waiting "
-        resume 0                => error malformed
+    check tasks_may_follow_a_resume_without_waiting "
         resume 2, task 1 2      => c0 #1 resume
         #1 opened 1 epoch 3     => opened 1, c0 #2 [1 2] epoch 3"
-
-    check tasks_may_follow_a_sessions_first_resume_without_waiting "
-        resume, task 1 2        => c0 #1 resume
-        #1 opened 1 epoch 2     => opened 1, c0 #2 [1 2] epoch 2"
-
-    check no_new_task_runs_that_came_right_behind_a_resume_which_may_be_late "
-        resume, task 1 2 2 3    => c0 #1 resume
-        resume 7                => error already_open
-        #1 opened 2 epoch 3     => opened 2, busy 2, busy 2, busy 3, c0 #2 [1] epoch 3"
-
-    check a_task_that_trails_a_resume_which_may_be_late_runs_only_when_it_is_sent_again "
-        resume                  => c0 #1 resume
-        #1 opened 1 epoch 3     => opened 1
-        task 1 2                => busy 1, busy 2
-        task 1 2                => c0 #2 [1 2] epoch 3"
 
     check a_late_copy_of_a_resume_does_not_revive_a_connection_that_has_been_shut_out "
         resume                  => c0 #1 resume
@@ -452,9 +436,9 @@ transcripts! {
         #1 opened 1 epoch 4     =>
         task 1                  => c0 #3 [1] epoch 2"
 
-    check nothing_runs_behind_a_resume_that_has_been_overtaken "
+    check nothing_runs_behind_a_resume_that_has_been_superseded "
         resume, task 1              => c0 #1 resume
-        #1 overtaken                => error unavailable, close
+        #1 superseded 4             => superseded by 4, close
         task 1, wait 100, task 1    =>"
 
     check messages_out_of_place_get_errors_and_change_nothing "
@@ -494,5 +478,5 @@ transcripts! {
     check a_connection_that_never_logs_in_is_closed "wait 10000 => error login_timeout, close"
     check nobody_gets_in_before_the_world_is_made "unopened, open dev:1 => error unavailable, close"
     check an_unknown_session_is_never_a_fresh_start "resume => c0 #1 resume \n #1 unknown => error unknown_session, close"
-    check_open a_resume_elsewhere_closes_the_connection "#0 superseded => error superseded, close"
+    check_open a_resume_elsewhere_closes_the_connection "#0 superseded 1 => superseded by 1, close"
 }

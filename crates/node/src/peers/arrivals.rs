@@ -81,7 +81,6 @@ impl Arrival {
             Arrival::Packet(packet, bytes) => router.deliver(packet, bytes),
             Arrival::Probe(sent_us) => router.links.send_frame(from, &frame::of(Kind::Echo, &sent_us)),
             Arrival::Echo(sent_us) => {
-                router.links.briefing.note_echo();
                 // One from the future answers a process that had this node's name before.
                 if let Some(took_us) = clock::time().0.checked_sub(sent_us) {
                     router.board.round_trips.lock().record(Duration::from_micros(took_us));

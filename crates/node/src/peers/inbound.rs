@@ -178,7 +178,6 @@ async fn read_frames(
                 Kind::Packet => {
                     let packet = match router.links.births.decode(&body)? {
                         Decoded::Packet(packet) => packet,
-                        Decoded::Unproven => continue,
                         Decoded::OfAnotherHistory => {
                             router.board.count("packets_of_another_history");
                             if COMPLAINTS.allows() {

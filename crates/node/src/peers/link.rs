@@ -14,12 +14,10 @@ use tracing::{debug, info, warn};
 use unzoned_cell::NodeId;
 
 use super::Caller;
-use super::briefing::Briefing;
 use super::connection::{Connection, Doubt};
 use super::outbound::Outboxes;
 use super::outbox::Outbox;
 use super::search::Search;
-use crate::births::Births;
 use crate::board::Board;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
@@ -35,8 +33,6 @@ const LONG_PAUSE: Duration = Duration::from_millis(1500);
 pub struct Link {
     pub to: NodeId,
     pub caller: Arc<Caller>,
-    pub births: Arc<Births>,
-    pub briefing: Arc<Briefing>,
     pub outbox: Arc<Outbox>,
     pub others: Arc<Outboxes>,
     pub board: Arc<Board>,
@@ -49,7 +45,6 @@ impl Link {
         loop {
             let (relay, doubt) = (connection.relay, Doubt::new(false));
             self.outbox.is_indirect.store(relay.is_some(), Relaxed);
-            self.outbox.push_first(self.briefing.frames(&self.births, self.caller.id, self.to));
             let outcome = tokio::select! {
                 biased;
                 error = connection.carry(&self.outbox, &self.caller.lock, &doubt) => Err(error),

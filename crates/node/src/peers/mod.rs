@@ -14,10 +14,8 @@
 //! While a node cannot be reached directly, its connection runs through a third: see [`search`] and [`relay`].
 //! Replication's packets are written by the thread that sends them: see [`wire`].
 //! [`arrivals`] measures the round trip, and can lengthen it on purpose.
-//! Each connection begins with what its sender has heard of resumes: see [`briefing`].
 
 mod arrivals;
-pub mod briefing;
 mod caller;
 mod connection;
 mod delay;

@@ -12,7 +12,6 @@ use unzoned_cell::NodeId;
 use unzoned_cell::packet::{Body, Packet};
 
 use super::Caller;
-use super::briefing::Briefing;
 use super::frame::{self, Kind};
 use super::link::Link;
 use super::outbox::Outbox;
@@ -40,7 +39,6 @@ fn report_too_long(packet: &Packet) {
 /// This node's links to all the others.
 pub struct Links {
     pub births: Arc<Births>,
-    pub briefing: Arc<Briefing>,
     pub(super) caller: Arc<Caller>,
     reactor: Handle,
     outboxes: Arc<Outboxes>,
@@ -49,8 +47,8 @@ pub struct Links {
 
 impl Links {
     pub fn new(caller: Caller, reactor: Handle, board: Arc<Board>) -> Links {
-        let (births, briefing, outboxes) = Default::default();
-        Links { births, briefing, caller: caller.into(), reactor, outboxes, board }
+        let (births, outboxes) = Default::default();
+        Links { births, caller: caller.into(), reactor, outboxes, board }
     }
 
     /// Sends packets, with one write for each link. Returns how many were dropped at once. More may be later.
@@ -77,7 +75,7 @@ impl Links {
         let is_urgent = match &packet.body {
             Body::Cell { message, .. } => message.is_replication(),
             Body::Gateway { .. } => false,
-            Body::News(_) | Body::Takeover(_) => true,
+            Body::News(_) => true,
         };
         SCRATCH.with_borrow_mut(|scratch| {
             let framed = frame::write(scratch, Kind::Packet, |body| self.births.encode(packet, body));
@@ -132,8 +130,6 @@ impl Links {
             let link = Link {
                 to,
                 caller: self.caller.clone(),
-                births: self.births.clone(),
-                briefing: self.briefing.clone(),
                 outbox: Arc::default(),
                 others: self.outboxes.clone(),
                 board: self.board.clone(),

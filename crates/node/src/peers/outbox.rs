@@ -103,15 +103,6 @@ impl Outbox {
         ORDINARY_BYTES.max(2 * LINK_WINDOW_BYTES + self.leaders_here.load(Relaxed) * MAX_OBJECT_BYTES)
     }
 
-    /// Puts frames ahead of all that waits.
-    pub fn push_first(&self, frames: Vec<Vec<u8>>) {
-        let (urgent, bytes) = (&mut self.lanes.lock().0, frames.concat());
-        if !bytes.is_empty() {
-            urgent.bytes += bytes.len();
-            urgent.chunks.push_front((bytes, frames.len() as u64));
-        }
-    }
-
     /// Has what was pushed sent. It may cost a system call, so push all that there is first.
     pub fn flush(&self) {
         self.arrival.notify_one();

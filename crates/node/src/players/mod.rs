@@ -29,7 +29,6 @@ use tokio_tungstenite::tungstenite::http::header::{CONTENT_LENGTH, SEC_WEBSOCKET
 use tokio_tungstenite::tungstenite::http::{HeaderValue, StatusCode};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tracing::warn;
-use unzoned_cell::Takeovers;
 use unzoned_protocol::Encoding;
 
 pub use self::mailbox::Mailbox;
@@ -38,9 +37,7 @@ use self::strangers::{Place, Strangers};
 use crate::board::Board;
 use crate::clock::Throttle;
 use crate::login::{Excess, Login, Seat};
-use crate::peers::briefing::{self, Briefing};
 use crate::process;
-use crate::router::Router;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A gateway keeps an idle player's session alive, so it must learn when the player's machine is gone.
@@ -60,7 +57,6 @@ pub struct Door {
     pub gateways: Vec<Arc<Mailbox>>,
     /// One for each gateway.
     pub greeters: Vec<Handle>,
-    pub router: Arc<Router>,
     pub login: Arc<Login>,
     pub board: Arc<Board>,
     pub max_files: u64,
@@ -80,8 +76,6 @@ struct Greeted {
     stream: std::net::TcpStream,
     tls: Option<Box<ServerConnection>>,
     encoding: Encoding,
-    /// Just before the handshake was answered.
-    heard: Takeovers,
 }
 
 /// Deals new connections to the gateways in turn, for ever.
@@ -89,11 +83,10 @@ struct Greeted {
 /// This thread only accepts, and each gateway has a greeter's thread for its handshakes. When a node dies
 /// its players all come at once, and one who finds the kernel's backlog full is not heard for a second.
 pub async fn serve(listener: TcpListener, door: Door) {
-    let Door { gateways, greeters, router, login, board, max_files, max_strangers, drop_after } = door;
+    let Door { gateways, greeters, login, board, max_files, max_strangers, drop_after } = door;
     let mut strangers = Strangers::new(max_strangers);
-    briefing::ask(&router.links).await;
     for (gateway, greeter) in gateways.into_iter().zip(greeters).cycle() {
-        let (stream, from) = briefing::ask_if_paused_in(&router.links, process::accept(&listener)).await;
+        let (stream, from) = process::accept(&listener).await;
         let Ok(mut stream) = stream.into_std() else { continue };
         // A new file gets the lowest free number, so all below this one are taken.
         let fits = |stream: &std::net::TcpStream| (stream.as_raw_fd() as u64) < max_files;
@@ -110,11 +103,11 @@ pub async fn serve(listener: TcpListener, door: Door) {
         };
         // Meanwhile, further connections wait in the kernel's backlog.
         let mut place = strangers.enter().await;
-        let (tls, board, briefing) = (login.tls(), board.clone(), router.links.briefing.clone());
+        let (tls, board) = (login.tls(), board.clone());
         greeter.spawn(async move {
             tokio::select! {
                 biased;
-                greeted = timeout(HANDSHAKE_TIMEOUT, greet(stream, tls, drop_after, &briefing)) => {
+                greeted = timeout(HANDSHAKE_TIMEOUT, greet(stream, tls, drop_after)) => {
                     if let Ok(Some(greeted)) = greeted {
                         gateway.push_connection(Arrival { greeted, seat, place });
                     }
@@ -152,14 +145,13 @@ async fn greet(
     stream: std::net::TcpStream,
     tls: Option<TlsAcceptor>,
     drop_after: Option<Duration>,
-    briefing: &Briefing,
 ) -> Option<Greeted> {
     let mut stream = TcpStream::from_std(stream).ok()?;
     stream.set_nodelay(true).ok()?;
     watch_over(&SockRef::from(&stream), drop_after).ok()?;
     let Some(acceptor) = tls else {
-        let (encoding, heard) = shake_hands(&mut rationed(&mut stream), briefing).await?;
-        return Some(Greeted { stream: stream.into_std().ok()?, tls: None, encoding, heard });
+        let encoding = shake_hands(&mut rationed(&mut stream)).await?;
+        return Some(Greeted { stream: stream.into_std().ok()?, tls: None, encoding });
     };
     let mut first = [0];
     if stream.peek(&mut first).await.is_err() || first != [TLS_HANDSHAKE] {
@@ -171,9 +163,9 @@ async fn greet(
     // Boxed, so that a node without TLS does not make room for it in every greeting.
     Box::pin(async {
         let mut sealed = acceptor.accept(rationed(&mut stream)).await.ok()?;
-        let (encoding, heard) = shake_hands(&mut sealed, briefing).await?;
+        let encoding = shake_hands(&mut sealed).await?;
         let tls = sealed.into_inner().1;
-        Some(Greeted { stream: stream.into_std().ok()?, tls: Some(Box::new(tls)), encoding, heard })
+        Some(Greeted { stream: stream.into_std().ok()?, tls: Some(Box::new(tls)), encoding })
     })
     .await
 }
@@ -195,32 +187,27 @@ fn watch_over(socket: &SockRef<'_>, drop_after: Option<Duration>) -> std::io::Re
         .set_tcp_keepalive(&TcpKeepalive::new().with_time(limit / 3).with_interval(interval).with_retries(4))
 }
 
-pub(crate) async fn shake_hands(
-    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    briefing: &Briefing,
-) -> Option<(Encoding, Takeovers)> {
-    let mut terms = (Encoding::Json, Takeovers::default());
+pub(crate) async fn shake_hands(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Option<Encoding> {
+    let mut encoding = Encoding::Json;
     // Its WebSocket is never used, so it needs no buffer.
     let config = WebSocketConfig::default().read_buffer_size(0);
-    let upgraded = accept_hdr_async_with_config(&mut *stream, Negotiate(&mut terms, briefing), Some(config));
+    let upgraded = accept_hdr_async_with_config(&mut *stream, Negotiate(&mut encoding), Some(config));
     match upgraded.await.map(drop) {
-        Ok(()) => return Some(terms),
+        Ok(()) => return Some(encoding),
         Err(Error::Http(_) | Error::Io(_)) => {}
         Err(_) => drop(stream.write_all(NOT_A_WEBSOCKET).await),
     }
     None
 }
 
-/// Checks the path, and picks the first of the client's subprotocols that we speak. Notes what the node has heard of resumes.
-struct Negotiate<'a>(&'a mut (Encoding, Takeovers), &'a Briefing);
+/// Checks the path, and picks the first of the client's subprotocols that we speak.
+struct Negotiate<'a>(&'a mut Encoding);
 
 impl Callback for Negotiate<'_> {
     fn on_request(self, request: &Request, mut response: Response) -> Result<Response, ErrorResponse> {
         if request.uri().path() != "/play" {
             return Err(refusal(StatusCode::NOT_FOUND, "There is nothing here: connect to /play.\n"));
         }
-        let Negotiate((chosen, heard), briefing) = self;
-        *heard = briefing.heard();
         if !request.headers().contains_key(SEC_WEBSOCKET_PROTOCOL) {
             return Ok(response);
         }
@@ -230,7 +217,7 @@ impl Callback for Negotiate<'_> {
             let advice = "Unsupported subprotocol: ask for unzoned.json or unzoned.msgpack.\n";
             return Err(refusal(StatusCode::BAD_REQUEST, advice));
         };
-        *chosen = encoding;
+        *self.0 = encoding;
         response
             .headers_mut()
             .insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(encoding.subprotocol()));

@@ -359,14 +359,14 @@ impl Shard {
     }
 
     fn let_in(&mut self, now: Now, arrival: Arrival) {
-        let Arrival { greeted: Greeted { stream, tls, encoding, heard }, seat, place } = arrival;
+        let Arrival { greeted: Greeted { stream, tls, encoding }, seat, place } = arrival;
         self.last_id += 1;
         let (mut stream, id) = (TcpStream::from_std(stream), ConnectionId(self.last_id));
         let interest = Interest::READABLE | Interest::WRITABLE;
         if self.poll.registry().register(&mut stream, Token(id.0 as usize), interest).is_ok() {
             self.connections.insert(id, Connection::new(Socket::new(stream, tls), encoding, seat, place));
             self.strangers.push(id);
-            self.gateway.handle_connected_after(now, id, heard);
+            self.gateway.handle_connected(now, id);
         }
     }
 

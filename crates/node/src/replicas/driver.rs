@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::ensure;
 use tracing::{error, info, warn};
 use unzoned_cell::disk::{Damaged, DiskReply};
-use unzoned_cell::packet::{Body, Packet};
 use unzoned_cell::{CellId, Layout, Output, Replica, Role, Status, Time};
 use unzoned_store::{Disk, Progress};
 
@@ -100,7 +99,7 @@ impl Driver {
         let (mut congestion, mut tally) = (Congestion::default(), Tally::default());
         let mut complaint = Complaint::default();
         let (mut questions, mut turn_at) = (Questions::default(), clock::time());
-        let (mut askers, mut announced_term) = (Askers::default(), 0);
+        let mut askers = Askers::default();
         replica.set_stopwatch(clock::time);
         let mut post_at = clock::time();
         let (mut wake_at, mut listens_from) = (post_at, post_at);
@@ -144,12 +143,6 @@ impl Driver {
             }
             if has_turn {
                 disk.end_turn();
-            }
-            // If all nodes have restarted, none remembers the resumes of earlier terms.
-            if let Some(takeover) = replica.latest_takeover().filter(|it| it.term != announced_term) {
-                announced_term = takeover.term;
-                let (from, nodes) = (self.shared.router.id, self.layout.nodes.iter());
-                output.packets.extend(nodes.map(|&to| Packet { from, to, body: Body::Takeover(takeover) }));
             }
             self.shared.router.send(&mut output.packets);
             output.findings.drain(..).for_each(|finding| questions.answer(finding));

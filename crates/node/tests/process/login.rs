@@ -132,7 +132,8 @@ async fn only_the_operator_claim_opens_operators_tasks_and_nothing_opens_schedul
 async fn a_session_is_resumed_only_by_its_own_account() {
     let node = Secured::start(false, |_| {}).await;
     let ann = node.open(node.sign("secret", "ann", false)).await.unwrap();
-    let resume = |token| node.ask(json!({"type": "resume", "token": token, "session": ann.session()}));
+    let resume =
+        |token| node.ask(json!({"type": "resume", "token": token, "session": ann.session(), "number": 1}));
     assert_eq!(resume(node.sign("secret", "bob", false)).await["code"], "unknown_session");
     assert_eq!(resume(node.sign("secret", "ann", true)).await["code"], "unknown_session");
     assert_eq!(resume(node.sign("forger", "ann", false)).await["code"], "bad_token");

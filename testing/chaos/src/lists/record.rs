@@ -115,8 +115,9 @@ impl Record {
                 };
                 (seq, Answer::Rejected { code: code.clone(), reads })
             }
+            ServerMessage::Superseded { .. } => return Ok(()),
             ServerMessage::Error { code, message } => match code.as_str() {
-                code::UNAVAILABLE | code::SUPERSEDED | code::LOGIN_TIMEOUT | code::FORGOTTEN => return Ok(()),
+                code::UNAVAILABLE | code::LOGIN_TIMEOUT | code::FORGOTTEN => return Ok(()),
                 _ => bail!("session {} got the error {code}: {message}", line.session),
             },
         };

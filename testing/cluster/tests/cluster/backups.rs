@@ -88,7 +88,7 @@ async fn a_new_cluster_admits_nobody_until_it_is_restored_and_then_takes_no_othe
             && fs::read_to_string(new.log("status")).unwrap().contains("`restore` to fill the world")
     })
     .await;
-    for login in [json!({"type": "open"}), json!({"type": "resume", "session": session})] {
+    for login in [json!({"type": "open"}), json!({"type": "resume", "session": session, "number": 1})] {
         let (mut socket, mut login) = (Socket::connect(&new.node(0).url).await, login);
         login["token"] = "dev:1".into();
         socket.send(login.to_string()).await;

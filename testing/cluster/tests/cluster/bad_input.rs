@@ -36,8 +36,8 @@ async fn bad_logins_are_refused() {
     let (_, session) = Socket::open(&url, "dev:1").await;
     for (message, code) in [
         (json!({"type": "open", "token": "guess"}), "bad_token"),
-        (json!({"type": "resume", "token": "dev:1", "session": "never-was"}), "unknown_session"),
-        (json!({"type": "resume", "token": "dev:2", "session": session}), "unknown_session"),
+        (json!({"type": "resume", "token": "dev:1", "session": "never-was", "number": 1}), "unknown_session"),
+        (json!({"type": "resume", "token": "dev:2", "session": session, "number": 1}), "unknown_session"),
         (json!({"type": "task", "seq": 1, "name": "gold", "args": {"of": 1}}), "not_open"),
     ] {
         assert_eq!(Socket::log_in(&url, message.clone()).await.1["code"], code, "{message}");

@@ -1,9 +1,9 @@
 //! What a session promises: send order, at most once, and resuming anywhere.
 
 use futures_util::future::join_all;
-use serde_json::{Value, json};
+use serde_json::json;
 use unzoned_client::{Call, Client, Encoding, Options};
-use unzoned_e2e::{Cluster, Socket, until, within};
+use unzoned_e2e::{Socket, until, within};
 
 use crate::backups::{back_up, restore};
 use crate::{append, cluster, entries};
@@ -89,79 +89,41 @@ async fn an_unused_session_expires_and_is_never_started_afresh() {
     assert!(is_unknown().await);
 }
 
-/// A session that has been resumed once, so that its next resume without a number needs a connection that is newer.
-async fn resumed_session(cluster: &Cluster) -> Value {
-    let session = Socket::open(&cluster.node(0).url, "dev:1").await.1;
-    assert_eq!(Socket::resume(&cluster.node(0).url, "dev:1", &session).await.1["type"], "opened");
-    session
-}
-
-/// On a slow machine a node may be `unavailable` for other reasons, which end the connection before any cell has judged it.
-async fn resume_unsuspected(cluster: &Cluster, node: usize, session: &Value) {
-    let resume = json!({"type": "resume", "token": "dev:1", "session": session}).to_string();
-    until("the resume to be taken", async || {
-        let mut socket = Socket::connect(&cluster.node(node).url).await;
-        socket.send(resume.as_str()).await;
-        let answer = socket.receive().await;
-        assert!(!answer.to_string().contains("may be older"), "{answer}");
-        answer["type"] == "opened"
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn a_node_that_has_restarted_takes_a_resume_without_a_number_at_the_first_try() {
-    let cluster = cluster(&[]).await;
-    let session = resumed_session(&cluster).await;
-    for node in [1, 2] {
-        cluster.kill(node).await;
-        cluster.up(&[]).await;
-        resume_unsuspected(&cluster, node, &session).await;
-    }
-}
-
-#[tokio::test]
-async fn so_does_a_world_that_has_restarted_or_been_restored() {
-    let old = cluster(&["--nodes", "1"]).await;
-    let session = resumed_session(&old).await;
-    for _ in 0..2 {
-        old.kill(0).await;
-        old.up(&[]).await;
-        resume_unsuspected(&old, 0, &session).await;
-    }
-    let new = restore(&back_up(&old, &[]).await, "1").await;
-    resume_unsuspected(&new, 0, &session).await;
-}
-
 /// A proxy has answered a handshake itself, and holds what the client sends: a resume, and a task again and again. The
 /// client gives up and resumes elsewhere. Then the proxy reaches its node. See journal/bugs/late-resume.md.
 #[tokio::test]
-#[should_panic(expected = "a task ran after a resume had said that it never would")]
-async fn a_resume_without_a_number_that_a_proxy_has_held_back_runs_no_task() {
+async fn a_resume_that_a_proxy_has_held_back_runs_no_task_with_a_number_or_without() {
     let cluster = cluster(&[]).await;
-    let url = cluster.node(0).url;
-    let (_, session) = Socket::open(&url, "dev:1").await;
-    let (_present, opened) = Socket::resume(&url, "dev:1", &session).await;
-    assert_eq!(opened["next"], 1);
-
-    let (mut proxy, _) = Socket::resume(&url, "dev:1", &session).await;
-    proxy.task(1, "append", json!({"list": "l", "entry": 7})).await;
-    let entries = entries(&cluster.client(0, 2).await, "l").await;
-    assert!(entries.is_empty(), "a task ran after a resume had said that it never would");
-}
-
-#[tokio::test]
-async fn a_node_that_takes_only_numbered_resumes_runs_nothing_that_a_proxy_has_held_back() {
-    let cluster = cluster(&["--nodes", "1", "--", "--numbered-resumes-only"]).await;
     let url = cluster.node(0).url;
     let (_, session) = Socket::open(&url, "dev:1").await;
     let resume = |number| json!({"type": "resume", "token": "dev:1", "session": session, "number": number});
     let (_present, opened) = Socket::log_in(&url, resume(Some(2))).await;
     assert_eq!(opened["next"], 1);
-    assert_eq!(Socket::log_in(&url, resume(Some(1))).await.1["code"], "superseded");
 
-    let (mut proxy, refusal) = Socket::log_in(&url, resume(None)).await;
-    assert_eq!(refusal["code"], "malformed");
-    assert_eq!(proxy.task(1, "append", json!({"list": "l", "entry": 7})).await["code"], "not_open");
-    assert!(entries(&cluster.client(0, 2).await, "l").await.is_empty());
+    for (number, code) in [(None, "malformed"), (Some(1), "superseded")] {
+        let (mut proxy, refusal) = Socket::log_in(&url, resume(number)).await;
+        proxy.task(1, "append", json!({"list": "l", "entry": 7})).await;
+        let entries = entries(&cluster.client(0, 2).await, "l").await;
+        assert!(entries.is_empty(), "a task ran after a resume had said that it never would");
+        assert_eq!(refusal["code"], code);
+    }
+}
+
+#[tokio::test]
+async fn superseded_tells_the_highest_number_even_after_a_restart_and_a_restore() {
+    let old = cluster(&["--nodes", "1"]).await;
+    let (mut first, session) = Socket::open(&old.node(0).url, "dev:1").await;
+    let resume =
+        |number: u64| json!({"type": "resume", "token": "dev:1", "session": session, "number": number});
+    assert_eq!(Socket::log_in(&old.node(0).url, resume(7)).await.1["type"], "opened");
+    let notice = first.receive().await;
+    assert_eq!((&notice["code"], &notice["highest"]), (&json!("superseded"), &json!(7)));
+
+    old.kill(0).await;
+    old.up(&[]).await;
+    let new = restore(&back_up(&old, &[]).await, "1").await;
+    for url in [old.node(0).url, new.node(0).url] {
+        assert_eq!(Socket::log_in(&url, resume(7)).await.1["highest"], 7);
+        assert_eq!(Socket::log_in(&url, resume(8)).await.1["type"], "opened");
+    }
 }

@@ -131,7 +131,7 @@ fn players() {
         panic!("the session was not opened");
     };
     let resume =
-        ClientMessage::Resume { token: "dev:0".into(), session, moves: false, cell: None, number: None };
+        ClientMessage::Resume { token: "dev:0".into(), session, moves: false, cell: None, number: 1 };
     for encoding in Encoding::ALL {
         let frame = |message: &ClientMessage| encoding.encode_client(message).unwrap();
         let watch = ClientMessage::Watch { key: "ship/1".into() };

@@ -92,7 +92,7 @@ pub fn gateway(input: &[u8]) -> bool {
         let Some((&how, frame)) = part.split_first() else { continue };
         let player = &mut connections[usize::from(how & 3)];
         let id = *player.get_or_insert_with(|| {
-            rig.gateway.handle_connected_after(rig.now, ConnectionId(number), rig.takeovers.clone());
+            rig.gateway.handle_connected(rig.now, ConnectionId(number));
             ConnectionId(number)
         });
         let encoding = if frame.starts_with(b"{") { Encoding::Json } else { Encoding::MessagePack };

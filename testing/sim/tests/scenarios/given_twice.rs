@@ -52,7 +52,7 @@ fn a_cell_hears_a_gateway_that_has_gone_back_however_many_packets_it_has_forgott
     assert_eq!(answered_by, Some(node.0), "the cell takes the gateway's packets for copies");
 }
 
-/// The resumes that it forgets have reached no follower, so nothing refutes it, and it counts the same stretch again.
+/// The resumes that it forgets have reached no follower, so nothing refutes it.
 #[test]
 fn a_task_that_trails_a_late_resume_does_not_run_though_its_leader_has_gone_back() {
     let (mut stage, mut twin, [player, forgotten @ ..]) =
@@ -66,7 +66,7 @@ fn a_task_that_trails_a_late_resume_does_not_run_though_its_leader_has_gone_back
     stage.until("three resumes", |world| world.coverage().times("sessions_resumed") == resumes + 3);
     go_back(&mut stage, &mut twin, leader);
     stage.apply(Fault::Heal(cut));
-    trail_a_late_resume_twice(&mut stage, player, false, false);
+    trail_a_late_resume_twice(&mut stage, player);
 }
 
 /// The task is in the node's socket at the snapshot. The forgotten process sends it on. The resumed one reads it later,

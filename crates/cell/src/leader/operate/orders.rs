@@ -12,7 +12,7 @@ use crate::request::SESSION_KIND;
 use crate::state::books::{Alarm, Note, Op, Tenure};
 use crate::state::overlay::Change;
 use crate::state::session::Session;
-use crate::{CellId, Era, Stage, Takeover};
+use crate::{CellId, Era, Stage};
 
 /// Whether the world waits for a backup to be loaded. Until it has begun, no task or alarm may see its objects.
 pub(crate) fn awaits_restore(cx: &Context, draft: &Draft) -> bool {
@@ -90,18 +90,9 @@ fn load(cx: &Context, draft: &mut Draft, objects: Vec<(Key, Bytes)>) -> Result<(
         if let Some(due_ms) = alarm_ms(&key, &bytes) {
             draft.set_alarm(Alarm { due_ms, key: key.clone() });
         }
-        let change = Change::Put(for_this_world(&key, bytes));
-        draft.record(Op::Write { key, change });
+        draft.record(Op::Write { key, change: Change::Put(bytes) });
     }
     Ok(())
-}
-
-/// A session names its last resume by a cell and a term of the world that it came from.
-fn for_this_world(key: &Key, bytes: Bytes) -> Bytes {
-    let session = (key.kind() == SESSION_KIND).then(|| Session::from_value(&Value::new(bytes.clone())));
-    let Some(mut session) = session.flatten() else { return bytes };
-    session.renew_takeover(Takeover::BEFORE_ALL);
-    session.to_value().bytes().clone()
 }
 
 /// A timer or a session says itself which alarm counts, so a backup holds no alarms.

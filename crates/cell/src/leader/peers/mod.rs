@@ -10,7 +10,7 @@ use crate::packet::{Body, CellMessage, Input, LeaderNews, Packet};
 use crate::request::{Request, Response};
 use crate::state::books::{Letter, LetterNo};
 use crate::wire::mail::{Dateline, Hint, Load, Mail, Parcel, Unnumbered};
-use crate::{CellId, Event, GatewayId, Layout, NodeId, Routes, Stage, Takeover, Time, Wish};
+use crate::{CellId, Event, GatewayId, Layout, NodeId, Routes, Stage, Time, Wish};
 
 const FIRST_RESEND: Duration = Duration::from_millis(150);
 const LAST_RESEND: Duration = Duration::from_millis(1200);
@@ -35,8 +35,6 @@ const RESEND_BYTES: usize = 4 * FULL_PACKET_BYTES;
 #[derive(Debug)]
 pub(crate) struct Peers {
     here: LeaderNews,
-    /// The latest, until the nodes have been told of it.
-    takeover: Option<Takeover>,
     routes: Routes,
     peers: BTreeMap<CellId, Peer>,
     /// Includes every peer that is not [settled](Peer::is_settled), so that a sweep need not look at the others.
@@ -95,9 +93,8 @@ impl Peers {
         );
         let (routes, peers) = (cx.routes.fork(seed), BTreeMap::from_iter(peers));
         let unsettled = peers.keys().copied().collect();
-        let (takeover, doubted, suspected, bags, responses) = Default::default();
-        let mut peers =
-            Peers { here, takeover, routes, peers, unsettled, doubted, suspected, bags, responses };
+        let (doubted, suspected, bags, responses) = Default::default();
+        let mut peers = Peers { here, routes, peers, unsettled, doubted, suspected, bags, responses };
         peers.suspect_the_lost(cx, None);
         peers
     }
@@ -125,15 +122,6 @@ impl Peers {
 
     pub fn term(&self) -> u64 {
         self.here.term
-    }
-
-    /// Counts a resume. Every node is told once it has committed. Until then, a leader that goes back to a snapshot
-    /// could give its count to a later resume.
-    pub fn count_takeover(&self, cx: &mut Context, draft: &mut Draft) -> Takeover {
-        cx.takeovers += 1;
-        let takeover = Takeover { cell: self.here.cell, term: self.here.term, count: cx.takeovers };
-        draft.announce(takeover);
-        takeover
     }
 
     /// Sends a hint now.
@@ -185,7 +173,6 @@ impl Peers {
             peer.unanswered.get_or_insert(Unanswered { since: now, resend_at: now + FIRST_RESEND });
             self.bags.entry(to).or_default().parcels.push(parcel);
         }
-        self.takeover = outputs.takeover.or(self.takeover);
         outputs.taken.into_iter().for_each(|(from, letter)| self.unsettle(from).taken = letter);
         outputs.unnumbered.into_iter().for_each(|(to, message)| self.pack(to, message));
         outputs.responses.into_iter().for_each(|(gateway, response)| self.respond(gateway, response));
@@ -431,11 +418,6 @@ impl Peers {
                     break;
                 }
             }
-        }
-        if let Some(takeover) = self.takeover.take() {
-            let packets =
-                cx.layout.nodes.iter().map(|&to| Packet { from, to, body: Body::Takeover(takeover) });
-            cx.output.packets.extend(packets);
         }
         while let Some((GatewayId { node, shard }, mut all)) = self.responses.pop_first() {
             while !all.is_empty() {

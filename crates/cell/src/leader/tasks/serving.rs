@@ -15,7 +15,7 @@ use crate::leader::objects::Objects;
 use crate::leader::peers::Peers;
 use crate::leader::placement::Placement;
 use crate::planted::Bug;
-use crate::request::{Connection, Identity, Outcome, Recency, Request, Response, SESSION_KIND, Task, Work};
+use crate::request::{Connection, Identity, Outcome, Request, Response, SESSION_KIND, Task, Work};
 use crate::state::books::{Alarm, Tenure};
 use crate::state::session::{Presence, Session};
 use crate::wire::errand::{Age, Need, Needs};
@@ -86,7 +86,7 @@ impl Serving<'_> {
                 Outcome::UnknownSession
             }
             (Some(session), _) if session.presence == Presence::Leaving => presence::still_leaving(),
-            (Some(session), Work::Resume { recency, .. }) => self.resume(request, recency, key, session)?,
+            (Some(session), Work::Resume { number, .. }) => self.resume(request, *number, key, session)?,
             (Some(session), Work::Tasks { epoch, .. }) if session.epoch == *epoch => {
                 return Ok(self.run_tasks(request, key, session, owner)?);
             }
@@ -96,7 +96,11 @@ impl Serving<'_> {
             (Some(session), Work::Tasks { .. } | Work::Logout { .. }) => {
                 let is_dropped =
                     session.presence == Presence::Dropped && session.connection == request.connection;
-                if is_dropped { Outcome::Dropped } else { Outcome::Superseded }
+                if is_dropped {
+                    Outcome::Dropped
+                } else {
+                    Outcome::Superseded { highest: session.highest_resume }
+                }
             }
             (Some(mut session), Work::Drop { .. }) => {
                 if session.connection == request.connection {
@@ -133,26 +137,20 @@ impl Serving<'_> {
     fn resume(
         &mut self,
         request: &Request,
-        recency: &Recency,
+        number: u64,
         key: Key,
         mut session: Session,
     ) -> Result<Outcome, Halt> {
-        if let Some(refusal) = session.outcome_if_late(request.connection, recency) {
-            if refusal == Outcome::Overtaken {
-                // The node may have missed the last one, whose cell may be gone. It hears of this.
-                session.renew_takeover(self.peers.count_takeover(self.cx, &mut self.objects.draft));
-                self.write(key, &session);
-            }
-            return Ok(refusal);
+        if session.is_late(request.connection, number) {
+            return Ok(Outcome::Superseded { highest: session.highest_resume });
         }
         let is_login = session.presence == Presence::Arriving;
-        if let Some(refusal) = presence::arrive(self, &key, &mut session, request.connection)? {
+        if let Some(refusal) = presence::arrive(self, &key, &mut session, request.connection, number)? {
             return Ok(refusal);
         }
         self.cx.counters.add(Event::SessionsResumed, (!is_login).into());
-        let takeover = || self.peers.count_takeover(self.cx, &mut self.objects.draft);
-        if let Some(shut_out) = session.resume(request.connection, recency.number, takeover) {
-            self.notify(shut_out, Outcome::Superseded);
+        if let Some(shut_out) = session.resume(request.connection, number) {
+            self.notify(shut_out, Outcome::Superseded { highest: number });
         }
         let outcome = self.opened(&key, &session);
         self.save(key, &mut session);

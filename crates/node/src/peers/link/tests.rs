@@ -5,14 +5,13 @@ use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
+use unzoned_cell::CellId;
 use unzoned_cell::packet::{Body, LeaderNews, Packet};
-use unzoned_cell::{CellId, Takeover};
 use unzoned_control::{ClusterId, ClusterMap, Profile};
 
 use super::*;
-use crate::peers::frame::Reader;
+use crate::peers::Links;
 use crate::peers::hello::{self, Call, Card};
-use crate::peers::{Links, briefing};
 
 const SENDER: NodeId = NodeId(99);
 
@@ -123,27 +122,6 @@ async fn an_idle_connection_is_replaced_after_its_sender_has_been_paused() {
     std::thread::sleep(LONG_PAUSE);
     let called = tokio::time::timeout(Duration::from_secs(30), stage.accept(0)).await;
     stage.greet(&mut called.expect("it calls again")).await;
-}
-
-#[tokio::test]
-async fn a_node_that_wakes_calls_the_others_and_a_connection_begins_with_what_it_has_heard() {
-    let (stage, takeover) = (Stage::new(1).await, Takeover { cell: CellId(0), term: 2, count: 3 });
-    stage.links.briefing.note(takeover);
-    let wakes = async {
-        briefing::ask_if_paused_in(&stage.links, async { std::thread::sleep(LONG_PAUSE) }).await;
-        std::future::pending().await
-    };
-    let first_frame = async {
-        let (mut stream, mut reader) = (stage.accept(0).await, Reader::default());
-        stage.greet(&mut stream).await;
-        assert!(reader.fill(&mut stream).await.unwrap());
-        reader.next(4096).unwrap().expect("it is small").1
-    };
-    let either = async {
-        tokio::select! { frame = first_frame => frame, never = wakes => never }
-    };
-    let frame = tokio::time::timeout(Duration::from_secs(30), either).await.expect("it calls");
-    assert!(matches!(Packet::decode(&frame).unwrap().body, Body::Takeover(it) if it == takeover));
 }
 
 #[tokio::test]
