@@ -96,6 +96,8 @@ async fn serve(
         name: config.name.clone(),
         zone: config.zone.clone(),
         share: config.share(),
+        // A node that is a whole cluster by itself can never have company.
+        replicas: config.replicas.filter(|_| !config.etcd.is_empty()),
         peer: advertised(&config.peer_advertise, &peer_port)?,
         play: advertised(&config.advertise, &play_port)?,
         admin: advertised(&config.admin_advertise, &admin_port)?,
@@ -131,11 +133,6 @@ async fn serve(
     hand_over(admin_port, "admin", |port| guarded.serve(port, files.lobby, admin::routes(admin.clone())))?;
 
     let contents = Contents::of(&config)?;
-    if config.initial_nodes.is_some() && !config.etcd.is_empty() && contents.owner().is_some() {
-        warn!(
-            "take --initial-nodes away: with it, empty folders and an empty etcd would make a second world"
-        );
-    }
     let credentials = security::credentials::follow(&config, certificate.clone())?;
     let settings = Settings { credentials, ..control_settings(&config, profile.clone(), contents.owner()) };
     let control = Control::join(settings).await?;
@@ -200,7 +197,6 @@ async fn serve(
     let door = Door {
         gateways,
         greeters,
-        router: router.clone(),
         login,
         board,
         max_files: files.players,
@@ -244,16 +240,12 @@ fn advertised(given: &Option<String>, port: &TcpListener) -> std::io::Result<Str
 }
 
 fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>) -> Settings {
-    let (backend, nodes) = if config.etcd.is_empty() {
-        (Backend::Embedded, 1)
+    let backend = if config.etcd.is_empty() {
+        Backend::Embedded
     } else {
-        let backend =
-            Backend::Etcd { endpoints: config.etcd.clone(), prefix: format!("/{}/", config.cluster_name) };
-        (backend, if config.only_joins { 0 } else { config.initial_nodes.unwrap_or(3) })
+        Backend::Etcd { endpoints: config.etcd.clone(), prefix: format!("/{}/", config.cluster_name) }
     };
     let policy = Policy {
-        nodes,
-        replicas: config.replicas,
         restored: config.await_restore,
         replace_after: Duration::from_millis(config.replace_after_ms),
         ..Policy::default()
@@ -284,7 +276,6 @@ fn gateway(config: &NodeConfig, control: &Control, tokens: Checker, shard: u16, 
         keep_alive: default.keep_alive.min(cell.session_ttl / 4),
         answer_deadline: default.answer_deadline.max(cell.task_deadline + Duration::from_secs(3)),
         moves: default.moves.filter(|_| !config.no_player_moves),
-        numbered_resumes_only: config.numbered_resumes_only,
         ..default
     };
     let id = GatewayId { node: control.id(), shard };
