@@ -1,6 +1,6 @@
 # The review's own reproductions, on 06d371e
 
-Fixes had been layered on each other, and our tests are not always the review's. So somebody who wrote none of the fixes took the review's own tests and scripts, and ran them against 06d371e.
+Fixes had been layered on each other, and our tests are not always the review's. So an AI model that wrote none of the fixes took the review's own tests and scripts, and ran them against 06d371e.
 They were debug builds, most with their files in memory, at load averages of 40 to 130. Each ran once. Most controls were left out, and so were the scripts that attack a gateway, whose pages have their own reruns.
 
 They passed unchanged, but for these.

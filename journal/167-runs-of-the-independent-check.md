@@ -79,7 +79,7 @@ For lack of time, `unread_rot` was stopped half way, and these lines of `runs.tx
 - By `put_off` in `ringer.rs`, an alarm that keeps failing has its eighth try 19.7 to 22.9 s after it was due, and its ninth after 33.5 s at the soonest. The ten were due from 170.8 to 172.8 s. So the eighth try could fall in the outage, and the ninth not before 204.3 s. Their lists had been asked for by 203.7 s.
 - The nine that waited and were due next, from 173.5 to 176.1 s, all rang, from 194.6 s on: that fits their eighth try.
 - That `churn` was scripted and run nine times, with a second reading 30 s after the first. In the six runs with a longer outage, 32 timers missed the first reading, and none the second.
-- A second reader ran the script too. Four of six runs failed as this seed did, and each of the 39 timers that were in no list had come, once, 35 s later. Two more rang while the lists were being read.
+- A second AI model ran the script too. Four of six runs failed as this seed did, and each of the 39 timers that were in no list had come, once, 35 s later. Two more rang while the lists were being read.
 
 `churn` has since got [a narrow excuse](../docs/independent-check.md#losses-and-chores). An earlier one, for the timers that `stuck` lists as `churn` ends, was taken back: it was gentler, and two of those six runs failed in spite of it.
 With it, the seed itself ran twice more, and no timer was late. Now a run that lacks timers reads their lists again 35 s later, and says whether they came. It fails either way.
@@ -152,7 +152,7 @@ These ran by hand, once each.
 
 ### On `c1445e6` and `848d000`
 
-Another reader made these runs and reported the results. Their logs were not kept.
+Another AI model made these runs and reported the results. Their logs were not kept.
 
 On `c1445e6` all 196 lines ran: **187 passed, four showed the open bugs that they are marked with, and five failed.** There was no new wrong answer.
 
@@ -303,7 +303,7 @@ This fixes finding 8, and keeps a place for tasks in a full cell. Only four line
 | 9001 | `--features`, with all the usual faults | 339,284 |
 | 9027 | `trickle overload rude corrupt_disk` | 139,804 |
 
-A second reader found the old wipe of etcd wrong, and that of `f7cd28f` as strict: etcd still starts with no data, and no limit, timing, seed or judge changed.
+A second AI model found the old wipe of etcd wrong, and that of `f7cd28f` as strict: etcd still starts with no data, and no limit, timing, seed or judge changed.
 A seed does not fix the timing, so finding 8 was also staged directly. No run aims at a cell that is full of watches' renewals, so these say little about that fix.
 
 ### On `2289260`
@@ -385,7 +385,7 @@ Line 30 of `runs.txt` stayed in the set, and passed on `ff9b863`.
 The new paths were reached. In seed 3027, 7,706 tasks committed after they had got `busy`, and 13,562 were bound not to run. Clients began 2,945 moves, of which 2,827 were answered.
 With advances, a node counted up to 5 returns of loans that had never committed, and after a death the world went on within 2.2 s. The two new plants were caught.
 
-The check was changed in these ways. The first two [await a second reader](bugs.md#tests-that-were-replaced).
+The check was changed in these ways. The first two [await a second AI model](bugs.md#tests-that-were-replaced).
 
 - In seeds 3009 and 3034, 25 tasks remained after `recover` with another outcome than the lost majority had answered, as in seed 708. This time their gateways had sent them again, and not their clients.
   The judge now allows for that, and the same records pass.
@@ -521,7 +521,7 @@ The first four are those that failed on `8e81991`, repeated once with the check 
 | `--seed 209 --nodes 4 --seconds 130 --features --grace 30 --faults hand_back stutter flapping pause kill lossy` | 599,242 | passed |
 
 In seed 203 a leave raced with `listen`, and `listening` gave a cursor one past the end of that membership. The judge had taken `listening` for one snapshot,
-which is not promised. Nothing was lost or wrongly delivered. The rule was [replaced and checked by somebody else](bugs.md#tests-that-were-replaced), and the same
+which is not promised. Nothing was lost or wrongly delivered. The rule was [replaced and checked by another AI model](bugs.md#tests-that-were-replaced), and the same
 record passes it. The run was not repeated. [The protocol](../docs/protocol.md#channels-and-direct-messages) now mentions this race.
 
 ### On `8e81991`
@@ -591,7 +591,7 @@ changed, and both seeds were run again.
 
 ### After the last fixes
 
-Others repeated the check, unchanged, with `--features`, on three nodes, on five, on five with five replicas, and with `--lose-node`. All passed.
+Other AI models repeated the check, unchanged, with `--features`, on three nodes, on five, on five with five replicas, and with `--lose-node`. All passed.
 
 | commit | seeds | seconds | committed |
 |---|---|--:|---|

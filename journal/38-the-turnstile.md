@@ -30,6 +30,6 @@ Both were fixed in one commit, so we do not know each one's share.
 
 ## Who is refused
 
-At first a slow turnstile made the whole cell answer `busy`. A reviewer pointed out that a stream of tasks for one dead cell would then shut out
+At first a slow turnstile made the whole cell answer `busy`. A review by an AI model pointed out that a stream of tasks for one dead cell would then shut out
 everybody, and that a queued task had no deadline. Now only a task that would have to join a slow queue is refused, and one that has queued too long
 is refused after all.

@@ -1,6 +1,6 @@
 # Trying to break growing and shrinking
 
-Growing and shrinking came with simulator seeds that passed. Somebody who had not written it then read it against the five
+Growing and shrinking came with simulator seeds that passed. An AI model that had not written it then read it against the five
 promises, modelled it, and ran it on real processes. That found [eight bugs](bugs.md), none of which gave a wrong answer.
 
 | means | found |
@@ -12,7 +12,7 @@ promises, modelled it, and ran it on real processes. That found [eight bugs](bug
 
 ## The model had to be hurried
 
-The reader had gone through the stamps by hand, and thought them sound. The model broke them in ten steps, once it could hand the
+That AI model had reasoned through the stamps, and thought them sound. The model broke them in ten steps, once it could hand the
 slot on twice. With leaders that run ahead it could not: two loans and one move are 1,292,519 states. Most of those differ only in which
 entries have committed and which receipts have come, and neither has any bearing on the order of news. So `--ahead 0` commits each
 entry as it is made, and brings its receipt at once. Two loans and two moves, with no writes, are then 78,835 states, and four loans

@@ -6,7 +6,7 @@ A muster hears every seat, so a minority of old disks cannot hide a commit. But 
 disks. Take seats 1, 2 and 3. While 2 hears nothing, 3's seat goes to 4, and 1 and 4 commit. Then 1 gets an old disk, which is one
 fault. If 3 has forgotten too, the three found the cell again, and nobody asks 4. Random seeds met this about once in thousands.
 
-The first fix kept 3 from being erased until every voter knew. Somebody who had not written it then looked for other ways for 3 to
+The first fix kept 3 from being erased until every voter knew. An AI model that had not written it then looked for other ways for 3 to
 forget, since a node without a seat is in nobody's count of faults. There were three, and each lost commits in the simulator:
 
 | how 3 forgets | why the muster went ahead | now |
@@ -38,7 +38,7 @@ The `restart` model then had three fixed seats, so it could show none of this. S
 
 Two of those 4,000, seeds 9000002973 and 9000003554, failed a new check: that a drain ends within 100 seconds while the players play on.
 We blamed the check, since these seeds allow only 8 and 2 keys in a batch, and let its limit begin anew whenever a slot moved. That left no real
-bound, and 9000002973 had no verdict after eleven minutes. Somebody else then traced it. **The check had found a fault in the mover.**
+bound, and 9000002973 had no verdict after eleven minutes. Another AI model then traced it. **The check had found a fault in the mover.**
 
 Every caller's id is a new key, kept for good. Its crowd made 533 a second, and the mover took about 85. The slots that are left keep
 filling, so each batch holds fewer of them, and the time grows exponentially with the ratio of the two rates. Only the rule that a batch
@@ -66,7 +66,7 @@ The mover still keeps to `--move-rate`, so players can still outrun that. Raisin
 Seed 9000002973 now meets the first limit, in two simulated seconds. For 9000003554 the check really was wrong: with a cache of 841 bytes its batches
 stay at 2 keys, so it allows 20 keys a second while its players make 241. The limit is 100 seconds again, with that one excuse, which is measured:
 more new keys than the seed's settings can move. The players then slow to half the mover's pace, and the drain has 100 seconds more.
-A second reader found our first excuse so wide that it covered the old mover too. It now holds only for a cell that is still retiring, and counts
+A second AI model found our first excuse so wide that it covered the old mover too. It now holds only for a cell that is still retiring, and counts
 the larger batches. With the old mover put back, 9000002973 fails again.
 The other seed's drain ends after 133 seconds. Seeds 2,000,000,000 to 2,000,000,299 and 9,000,000,000 to 9,000,000,299 pass without the excuse.
 

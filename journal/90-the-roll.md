@@ -47,7 +47,7 @@ hellos say exactly whether some replica could win an election.
 - While it waited for etcd, the caller kept the others waiting by repeating its call under their new identities. A late copy then ended an identity that had gone to work. One seed in about 10,000 showed it.
 - At first only nodes with a seat could be enrolled again. A node that came back just after its seat was given away could not have stood in, though it still had its vote.
 - A muster on a roll that had just changed could never be granted, and still held its replicas for three seconds. It now ends as soon as they see the new edition.
-- A muster gave a vote to every empty disk, so that a newcomer later looked like a lost disk. Now one votes only if there is no majority without it. Our first form of that change had two faults, which a reader found and no seed did:
+- A muster gave a vote to every empty disk, so that a newcomer later looked like a lost disk. Now one votes only if there is no majority without it. Our first form of that change had two faults, which an AI model found by reading and no seed did:
   it could go on after a majority of disks had been emptied, and it miscounted the majority in a cell of five.
 
 ## Rules that nothing needed

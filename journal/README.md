@@ -2,6 +2,7 @@
 
 One entry for each decision that mattered: the problem, what was tried, and why we chose as we did.
 [bugs.md](bugs.md) lists the open bugs, and the older ones with what found each. The newer ones have a page each in [bugs/](bugs).
+AI models did all of this work, the reviews and the attempts to break a fix included. None of it is human review. "The model" by itself is one of [the protocols' models](../docs/models.md).
 
 ## The goal
 
@@ -83,6 +84,9 @@ One entry for each decision that mattered: the problem, what was tried, and why 
 - [110](110-what-the-fixes-cost.md) What the fixes since fc20509 cost
 - [111](111-suspicions.md) Suspicions from reading, and what became of each
 - [112](112-the-first-cases-again.md) The review's own reproductions, on 06d371e
+- [166](166-long-simulator-runs.md) Long runs of the simulator, and names for its seeds
+- [167](167-runs-of-the-independent-check.md) Runs of the independent check
+- [168](168-runs-of-faults-fuzzers-and-overload.md) Runs of the fault tests, the fuzzers and the overload tool
 
 ## Speed
 

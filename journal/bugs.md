@@ -45,7 +45,7 @@ Since fc20509, each bug has a page in [bugs/](bugs): how it showed, its cause, i
 
 ## Tests that were replaced
 
-When a fault test fails, we fix the system. A test that is itself wrong is replaced by one as strict, and somebody who did not
+When a fault test fails, we fix the system. A test that is itself wrong is replaced by one as strict, and an AI model that did not
 write the change checks it. These verdicts come from reading the changes to tests up to `14b7a16`, and the later ones that are named.
 
 | commit | change | verdict |
@@ -86,7 +86,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `f25c6f2` | The scenario of a snapshot under load takes its sizes as arguments, and has a slower twin. | **Stricter.** The old one has the same numbers. |
 | from `8e81991` to `cd455be` | The transcript of messages out of place expects `not_open` for an early `watch`, not `unsupported`. The test of too many players looks for the 503. Other tests only gained cases. | **Stricter,** or in step with a new feature. |
 | `a9110d8` | The independent check lets a cursor of `listening` pass the end of its membership, if the leave was sent before `listening` came. | **The old judge was wrong, and no promise was broken.** It demanded one snapshot of the inbox and the channels, which are not in step. In seed 203 a leave was sent 1 ms after `listen`, and the cursor was one past the end. `left` followed, and nothing was lost or wrongly delivered. The same record was judged again, not rerun. **The new judge is stricter in two ways:** a channel's cursor may skip nothing sent after `listening` came, and a message must belong to the membership that the client has been told of. **But it was gentler than it had to be,** in two ways that have since been closed: it also excused a leave that was answered before `listen` was sent, which is no race. And neither judge checks that the inbox's cursor skips nothing sent after `listening` came. All 19 `listening`s of that record meet both demands, which `a2e25c5` added. |
-| `64ba4d8`, and two commits after | A drain under load gets a second 100 s, with slower players, if they made keys faster than the seed allows a cell to move them. | **The old test was wrong for such seeds, and the new one is a little gentler than it has to be.** Two readers narrowed the excuse: a cell must be retiring, and its mover must have kept half its pace. That last rule was not read again. New keys are still counted over the whole world, and the cache's size is the one it began with. See [79](79-seats-that-move.md). |
+| `64ba4d8`, and two commits after | A drain under load gets a second 100 s, with slower players, if they made keys faster than the seed allows a cell to move them. | **The old test was wrong for such seeds, and the new one is a little gentler than it has to be.** Two AI models narrowed the excuse: a cell must be retiring, and its mover must have kept half its pace. That last rule was not read again. New keys are still counted over the whole world, and the cache's size is the one it began with. See [79](79-seats-that-move.md). |
 | `ab8ae70` | The TypeScript client puts up with eight late copies of a login, not four. | **As strict.** It follows a change to the client, and still pins the exact number. No test pins it in Rust. |
 | `sim/src/pieces.rs` | Seed 2750100367 failed because the channels' lists were too long for one reply. They are now read in pieces, which must match a digest taken at one instant. | **The old test was wrong, and the new one is as strict,** but for a collision of a 64-bit digest. The checkers see one whole reading, with the first task's times. [The argument](95-rebuilding-and-its-evidence.md#reading-in-pieces). |
 | `sim/src/cluster.rs` | A cluster with a dead node counts as healthy though a leaving voter stays, or a newborn cell has not begun. | **The old judge was wrong for these, and the new one was gentler than it had to be.** It allowed any number of extra voters, and excused a newborn even after the dead node had lost its seats. Now there may be no more voters than seats, and the dead node must have one. A world with a dead node is still excused from finishing a reshaping, and more seeds now use that. |
@@ -116,18 +116,18 @@ write the change checks it. These verdicts come from reading the changes to test
 | `tidefall-load`, `by_waits` | A session that followed a hint no longer counts as having lost its node. | **The old rule would have been wrong, and the new one is as strict.** Counting such moves would dilute the affected with sessions that nothing happened to. One that is held up still counts, and the report for a known node takes a move as an escape. No test covers `fled_after`. |
 | `judge_operations.py`, `Sequel` | After `--recover behind`, an answer is also unknown though the client sent the task only once, if it was sent before the cut was complete, and only lost nodes answered, after that and over 250 ms after the cut began. No answer that agrees with the surviving lists is set aside. | **The old test was wrong, and the new one is as strict as the promise allows.** [backup.md](../docs/backup.md#when-a-cell-has-lost-its-majority-for-good) lets a survivor's earlier run remain, whoever sent the task again. A first replacement was too gentle, and was narrowed: it now sets aside 17 and 8 more answers in seeds 3009 and 3034, and three planted answers just outside it are caught. Both records predate the `severed` event. Seed 5009 has since written it and passed, but had no answer that only this rule sets aside. |
 | `independent/run.py` | After `lost_cells` the audit was made to wait 35 s for timers, not 5. | **The old test is wrong, but the new one was gentler, so it was taken back.** [handlers.md](../docs/handlers.md) lets a timer that has waited for a lost cell pause for 30 s, and once three rang between the audit's readings of their two lists. But the longer wait excused every other timer too. The next row replaces it. |
-| `independent/judge_chores.py`, `late_timers` | If `stuck` listed timers as waiting during `lost_cells`, the audit reads at 5 s, at 35 s after each return of the cells, and 30 s after its first reading. A reading may lack only the rings of those timers, and only if their cells had been back for less than 35 s. The features' audit follows the first reading, so a watch may end on that or on an excused ring after it. | **The old audit was wrong.** The first replacement was as strict for timers that were never listed as waiting, but gave an excused timer up to 65 s and the features' audit up to 30 s more; both are closed in the commit "End a timer's excuse 35 s after its cells are back". The reader accepted that the check takes `stuck`'s word for which timers waited during a real outage. A second reader found both gaps closed, and the rule for watches as strict as the promise allows. That was read, and not run. |
+| `independent/judge_chores.py`, `late_timers` | If `stuck` listed timers as waiting during `lost_cells`, the audit reads at 5 s, at 35 s after each return of the cells, and 30 s after its first reading. A reading may lack only the rings of those timers, and only if their cells had been back for less than 35 s. The features' audit follows the first reading, so a watch may end on that or on an excused ring after it. | **The old audit was wrong.** The first replacement was as strict for timers that were never listed as waiting, but gave an excused timer up to 65 s and the features' audit up to 30 s more; both are closed in the commit "End a timer's excuse 35 s after its cells are back". The checking model accepted that the check takes `stuck`'s word for which timers waited during a real outage. A second AI model found both gaps closed, and the rule for watches as strict as the promise allows. That was read, and not run. |
 | `trial.rs`, `audit` | A list of over 40,000 marks is read in pieces. Seed 2750030067 had one that was too long for a reply. | **The old test was wrong, and the new one is as strict.** The pieces are checked against a digest that one task took. The check of a restored world has no such way out, and stops with a message if it meets such a list. |
-| `sim/src/outrunning.rs`, `settle` | While slots are moving, the simulator gives back the time that the seed's own `move_bytes_per_s` has cost. Seed 9000030328 has to move some 50,000 objects at 305 a second, and had 100 s. | **The old test was wrong, and the first replacement was gentler than it had to be.** It excused every obstacle while a move was pending, and added up the time of movers that run side by side. As the reader asked, every cell must now be well after 100 s, but for a newborn one that waits for slots, and only the busiest replica's time is given back. A second reader found that the first form of that still added up a node's cells. |
-| `sim/src/outrunning.rs`, `settle` | A cell that is closing counts as still moving, for 2 s after the last move. | **The old test was wrong, and the first replacement was gentler than it had to be.** It looks again each time the time that it has given back runs out. In seed 9000030328 one such look fell 0.1 s after the last slot had moved, while the cell was closing, and failed the run with time still left. The first replacement also gave that time to a cell that had hung in closing since long before. The reader added the 2 s, and the seed passes. A second reader agrees. One that passes that look gets all the time that is left, as it would have 2 s earlier. |
+| `sim/src/outrunning.rs`, `settle` | While slots are moving, the simulator gives back the time that the seed's own `move_bytes_per_s` has cost. Seed 9000030328 has to move some 50,000 objects at 305 a second, and had 100 s. | **The old test was wrong, and the first replacement was gentler than it had to be.** It excused every obstacle while a move was pending, and added up the time of movers that run side by side. As the checking model asked, every cell must now be well after 100 s, but for a newborn one that waits for slots, and only the busiest replica's time is given back. A second AI model found that the first form of that still added up a node's cells. |
+| `sim/src/outrunning.rs`, `settle` | A cell that is closing counts as still moving, for 2 s after the last move. | **The old test was wrong, and the first replacement was gentler than it had to be.** It looks again each time the time that it has given back runs out. In seed 9000030328 one such look fell 0.1 s after the last slot had moved, while the cell was closing, and failed the run with time still left. The first replacement also gave that time to a cell that had hung in closing since long before. The checking model added the 2 s, and the seed passes. A second AI model agrees. One that passes that look gets all the time that is left, as it would have 2 s earlier. |
 | `a_task_that_trails_a_late_resume_twice_does_not_run` | It moved from the gateway's transcripts to the simulator. | **The old test was wrong, and the new one is as strict.** The old one played the cell, took the late resume, and then demanded `busy` for the very bytes that an honest client sends after `busy`: no gateway that serves such a client could pass. The new one has real cells, the same two copies, a clock that is ahead and three mixes of numbers, and demands that the task never runs. That was read. |
-| TypeScript, "watchers that keep joining" | The third watcher joins after the second has had a value. | **The old test was wrong, and the new one is as strict, with one more beside it.** It expected a fresh start for each newcomer at once, which is what starved the others. All must see what they had to before. The case of three that join at once had been lost, and the reader added "watchers that join at once share a start". |
+| TypeScript, "watchers that keep joining" | The third watcher joins after the second has had a value. | **The old test was wrong, and the new one is as strict, with one more beside it.** It expected a fresh start for each newcomer at once, which is what starved the others. All must see what they had to before. The case of three that join at once had been lost, and the checking model added "watchers that join at once share a start". |
 | `outrunning.rs`, `BATCHES_PER_S` | 40, and not 10. | **The old figure no longer described the mover, and the new one is stricter:** the excuse is harder to earn. |
-| `Setup::late_listings` | The simulated disk answers listings late, in new seeds and in one scenario, and `checkpoint-while-listing` is sought there. | **The simulated disk was too quick, and the change is as strict:** 3 of 93 such seeds catch the bug. Its first form changed the dice of every recorded seed, and was rejected for that. The reader asked for the new seeds to be run without the bug too, and they now are. |
+| `Setup::late_listings` | The simulated disk answers listings late, in new seeds and in one scenario, and `checkpoint-while-listing` is sought there. | **The simulated disk was too quick, and the change is as strict:** 3 of 93 such seeds catch the bug. Its first form changed the dice of every recorded seed, and was rejected for that. The checking model asked for the new seeds to be run without the bug too, and they now are. |
 | `founding.rs`, the test of empty disks | e061ee6 dropped an assertion that a muster is refused if no leader has followed the last one. | **The old test was right, and the change was rejected.** It hid a fault in the runtime. The assertion is back. |
 | `trial.rs`, `came_early` | A task that is `unavailable` within 600 ms of the healing keeps its excuse, however long the rest of the audit takes (seed 80236). | **The old test was wrong, and the new one is as strict.** The older excuse, which goes by when the batch was sent, is looser than the promise, and is still there. |
 | `independent/losses.py`, `wipe_etcd` | It removes etcd's folder only if there is one (seed 8015). | **The old check was wrong, and the new one is as strict.** etcd had been killed before it made its folder. The seed was then run once more, and passed. |
-| `fairness.rs`, `vacant` | A node whose vote a muster took while it was away counts as faulty, so no second is killed for good until it has caught up (seed 80482). | **This narrows a promise, and is not as strict.** The guarantees did not clearly excuse that stall, and now do. The fault is withheld, so the seed no longer reaches that state: 20 deaths in 120 seeds, where there were 21. As the reader asked, a cell now counts as well only when no live node's vote is vacant. A scenario now stages that state, and checks that nothing is lost. It demands no progress there. |
+| `fairness.rs`, `vacant` | A node whose vote a muster took while it was away counts as faulty, so no second is killed for good until it has caught up (seed 80482). | **This narrows a promise, and is not as strict.** The guarantees did not clearly excuse that stall, and now do. The fault is withheld, so the seed no longer reaches that state: 20 deaths in 120 seeds, where there were 21. As the checking model asked, a cell now counts as well only when no live node's vote is vacant. A scenario now stages that state, and checks that nothing is lost. It demands no progress there. |
 | `02db422` | `a_newer_field_is_noticed_however_serde_hides_it` demanded that its flattened struct be refused, not read. | **The old test was right, and is back unchanged.** That struct has no room for a skipped field, so the runtime can now tell that it is sound. The expected failure that had taken its place passed then, and was given a struct with padding. |
 | `02db422` | The expected failure of `skipped-looks-renamed` has its object written by the newer type, not planted. | **The old test was wrong, and the new one is as strict.** It stores the same bytes today, and has the same demand. But a cure would have to store more, and another test demands that such planted bytes be refused. |
 | `02db422` | Two expected failures of `renamed-out-of-sight` became ordinary tests. | **Stricter.** They have the same objects, and one now also demands the message, and that the sound object be read. |
@@ -167,45 +167,45 @@ write the change checks it. These verdicts come from reading the changes to test
 | `038bdc4`, `b7e409e` | Its timed sessions do not dial nodes that it has paused, and it does not demand a resume after the grace period. | **The old checks were wrong.** The first timed its own dialling, and the limits are the same. The second is lenient by the time of one login. |
 | `dd4f917` | It judges a trace from when the command prints `Recording`, and not from 3 s after its start. | **Right, but gentler:** nothing bounded how late that was printed. |
 | `35c0e46`, `6805a0a` | Two new stages take a refused logout for an end, and give timers 30 s after an outage. | **Both match the documents.** The second followed a failure, seed 20186, whose record could not say whether a timer was late or lost. With the wait, it rang. |
-| `chaos`, `commit` and `insist` | They try again only after `unavailable`, and not after any rejection. | **Stricter,** as a second reader confirms. |
-| `chaos/tests/faults/rebuild.rs` | Each of the three power cuts is the first in a test of its own, so each is shown to come during the rebuild. | **Stricter,** as a second reader confirms. The old test is the first of the three, unchanged. |
-| `e2e`, `moving.rs`; `cluster.test.ts` | In both clients, a new test kills the node that players are moving to. | **Stricter,** as a second reader confirms. The old TypeScript test keeps its steps, and still allows no rejection. |
-| `fuzz`, `recovered` | A second poll keeps the ops of all entries that the first did not apply. | **Stricter,** as a second reader confirms. The old poll is still made. |
-| `relayed_by` | It passes over a call only if the sender hung up, and at most five. | **Stricter,** as a second reader confirms. |
-| `gateway/src/tests/transcripts.rs` | Transcripts run with `early_below` 1 and with the default. The six that differ have a twin each, for the default. | **Stricter,** as a second reader confirms. No old line changed. |
-| `scenarios/planted.rs` | One table has each planted bug, its scenario, and the words that the failure must have. Every bug that the seeds are spared must be in it. | **Stricter,** as a second reader confirms. It has all 20 old pairs. `skip-freeze` used to be caught by the scenario's own count of orphans, and is now caught by a checker. |
-| `restarts.rs` | After a death that follows a muster, the cell must find a leader and commit without the dead node. Two stagings assert that they reach their point. | **Stricter,** as a second reader confirms. It showed that `muster_on_an_old_roll` no longer comes to a petition unless a bug is planted: another log shows that the roll is old, and the caller objects. The planner's own test covers its refusal of an old petition. Its new assertion is loose, since a leader satisfies it too, but the planted bugs pin that staging. |
-| `node/tests/process/bad_input.rs` | The crowd that uses up a node's files logs in. | **The old tests relied on [a bug](bugs/strangers-keep-players-out.md)** if they took over 2 s. Their assertions are the same. A second reader finds them **as strict:** the door counts files before it knows who has them, and `hoarders.rs` has strangers at that limit. |
-| `74ff3b1` | `a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock` became `two_recoveries_that_share_neither_etcd_nor_a_clock_both_stop_and_keep_their_data`. | **The old test was wrong,** a second reader finds: the two orders leave the same evidence, so no rule can pick the later. **The new one is as strict about answers,** in both orders, and also follows a task. It demands no progress without an operator. The variant with etcd keeps all its assertions. |
+| `chaos`, `commit` and `insist` | They try again only after `unavailable`, and not after any rejection. | **Stricter,** as a second AI model confirms. |
+| `chaos/tests/faults/rebuild.rs` | Each of the three power cuts is the first in a test of its own, so each is shown to come during the rebuild. | **Stricter,** as a second AI model confirms. The old test is the first of the three, unchanged. |
+| `e2e`, `moving.rs`; `cluster.test.ts` | In both clients, a new test kills the node that players are moving to. | **Stricter,** as a second AI model confirms. The old TypeScript test keeps its steps, and still allows no rejection. |
+| `fuzz`, `recovered` | A second poll keeps the ops of all entries that the first did not apply. | **Stricter,** as a second AI model confirms. The old poll is still made. |
+| `relayed_by` | It passes over a call only if the sender hung up, and at most five. | **Stricter,** as a second AI model confirms. |
+| `gateway/src/tests/transcripts.rs` | Transcripts run with `early_below` 1 and with the default. The six that differ have a twin each, for the default. | **Stricter,** as a second AI model confirms. No old line changed. |
+| `scenarios/planted.rs` | One table has each planted bug, its scenario, and the words that the failure must have. Every bug that the seeds are spared must be in it. | **Stricter,** as a second AI model confirms. It has all 20 old pairs. `skip-freeze` used to be caught by the scenario's own count of orphans, and is now caught by a checker. |
+| `restarts.rs` | After a death that follows a muster, the cell must find a leader and commit without the dead node. Two stagings assert that they reach their point. | **Stricter,** as a second AI model confirms. It showed that `muster_on_an_old_roll` no longer comes to a petition unless a bug is planted: another log shows that the roll is old, and the caller objects. The planner's own test covers its refusal of an old petition. Its new assertion is loose, since a leader satisfies it too, but the planted bugs pin that staging. |
+| `node/tests/process/bad_input.rs` | The crowd that uses up a node's files logs in. | **The old tests relied on [a bug](bugs/strangers-keep-players-out.md)** if they took over 2 s. Their assertions are the same. A second AI model finds them **as strict:** the door counts files before it knows who has them, and `hoarders.rs` has strangers at that limit. |
+| `74ff3b1` | `a_second_recovery_outranks_a_first_with_neither_etcd_nor_a_clock` became `two_recoveries_that_share_neither_etcd_nor_a_clock_both_stop_and_keep_their_data`. | **The old test was wrong,** a second AI model finds: the two orders leave the same evidence, so no rule can pick the later. **The new one is as strict about answers,** in both orders, and also follows a task. It demands no progress without an operator. The variant with etcd keeps all its assertions. |
 | `e4a8105` | `may_retire` let a node die beside one that had rebooted off the roll. | **It was stricter, but demanded something unsafe,** and none of 500 seeds drew it. It is as it was before, and a stretch of seeds draws that death. |
-| `one_death.rs`, `die_beside_a_reboot` | It demands progress without the dead node only if the survivors can vouch for etcd. Otherwise that node returns, and progress and a sound history are demanded then. | **The old test was wrong:** to go on after the third node has restarted [loses commits](bugs/death-and-reboot.md#attempts-to-break-it). The seeds and the faults are the same. It is gentler in 18 of its 28 early deaths, and takes the runtime's word for who vouches, so it also demands that five go on. A second reader agrees. It also excused a cell that had a leader, and no longer does: all 18 really wait. A replica that wrongly ceased to vouch would be noticed only by that count of five. |
+| `one_death.rs`, `die_beside_a_reboot` | It demands progress without the dead node only if the survivors can vouch for etcd. Otherwise that node returns, and progress and a sound history are demanded then. | **The old test was wrong:** to go on after the third node has restarted [loses commits](bugs/death-and-reboot.md#attempts-to-break-it). The seeds and the faults are the same. It is gentler in 18 of its 28 early deaths, and takes the runtime's word for who vouches, so it also demands that five go on. A second AI model agrees. It also excused a cell that had a leader, and no longer does: all 18 really wait. A replica that wrongly ceased to vouch would be noticed only by that count of five. |
 | `c574e95` | `no_step_of_a_handover_grows_with_its_slot` is an ordinary test, whose pieces send titles. The test of books from a checkpoint expects four letters, not three. The simulated disk lists keys slot by slot. | **As strict.** The first has the same keys and limit, and fails if no title goes ahead. The fourth letter is the one that went ahead. The real store lists in that order too. |
 | `3ec20ea`, `e0095f8` | The test of a disk that stalls again and again is an ordinary one. The test of a full disk limits the size of files where it used to skip itself. | **As strict, and stricter.** The first is unchanged, and fails without its fix. The second keeps every assertion (by reading). |
-| `draining.rs`, `drain_while_players_make_keys` | The cell has 400 idle keys, not 100 fresh ones, and the players go on only when the drain has begun. The limit is still 40 s. | **The old expected failure did not show [its bug](bugs/drain-is-outrun.md#how-it-showed).** Its twin is stricter now, with four times the keys. A second reader agrees: the rates, the limit and the final checks are the same. Only the planner's first step now comes before the load and the 40 s, under the scenarios' own limit. |
-| `paused_recording`, read by another | A stage of the independent check: a node is paused as a recording begins. | **It checks what it says, and can fail, but was gentler than it had to be.** It failed on `fc20509` (seed 42032). Naming the paused node excused the other nodes' tasks too, and even losses in the control, and it went only by the trace's first task. Its reader has closed all three, and a second reader finds that stricter. |
+| `draining.rs`, `drain_while_players_make_keys` | The cell has 400 idle keys, not 100 fresh ones, and the players go on only when the drain has begun. The limit is still 40 s. | **The old expected failure did not show [its bug](bugs/drain-is-outrun.md#how-it-showed).** Its twin is stricter now, with four times the keys. A second AI model agrees: the rates, the limit and the final checks are the same. Only the planner's first step now comes before the load and the 40 s, under the scenarios' own limit. |
+| `paused_recording`, read by another | A stage of the independent check: a node is paused as a recording begins. | **It checks what it says, and can fail, but was gentler than it had to be.** It failed on `fc20509` (seed 42032). Naming the paused node excused the other nodes' tasks too, and even losses in the control, and it went only by the trace's first task. Its checking model has closed all three, and a second AI model finds that stricter. |
 | `death_in_replacement`, read by another | It kills a node at the first change of a cell's voters, and no longer waits for a cell that has two. | **As strict, and it can fail.** On `fc20509` it struck at two voters, and the world stopped (seed 42033). It finds its moment by polling, and does not assert that the change was still under way, so a pass says less than the simulator's scenario does. |
 | `cold_start_without_etcd`, read by another | After a reboot without etcd it demands that the replicas say that they need etcd, and progress only once that is back. | **Right for the narrowed promise, and it can fail:** it did on `fc20509` (seed 42034). The control demands progress without etcd. A node that did not answer was passed over, and now fails it. |
 | `5aa7070` | `prompt_recordings` and `absent_recording` allow 4 s from the command's start to `Recording`. | **Stricter, and it closes the gap of `dd4f917`.** The stage failed on `fc20509` (seed 42035). The time includes the check's own delays, so it errs towards failing. `operate.py` still judges no `record` that ends with an error. The stage does. |
-| `judge.resumes` | `unknown_session` is allowed after the session has sent `logout`, on a connection that no later resume shut out, if its diary ends with that logout. A resume that succeeds after `logged_out` now fails the check. | **The old rule was wrong** (seed 32008). The new stage `late_logout` meets the case: the old judge fails the record of seed 42036, and the new one passes it. Five new plants are caught. **A second reader agrees, and finds it as strict:** a session that has sent no `logout` has no excuse. One without a diary is excused on its `logout` alone. |
-| `judge_operations.Sequel` | The excuse for a task that ran on both sides of `recover`'s cut begins when the first task that the survivors lack was answered, if that is before the cut was reported complete. As before, it never begins within 250 ms of the cut's start. | **The old rule was wrong** (seed 21034): it took the time of the report for that of the cut. With such an answer forged into the record of seed 42021, the old verdict changes when only the report is made 4 s later, and the new one does not. Four plants just outside the excuse are caught. **A second reader agrees, but it is a little gentler than it has to be.** The survivors may also lack a task because they lagged, so the excuse can begin early. It still needs a task that only lost nodes answered, 250 ms or more into the cut. |
+| `judge.resumes` | `unknown_session` is allowed after the session has sent `logout`, on a connection that no later resume shut out, if its diary ends with that logout. A resume that succeeds after `logged_out` now fails the check. | **The old rule was wrong** (seed 32008). The new stage `late_logout` meets the case: the old judge fails the record of seed 42036, and the new one passes it. Five new plants are caught. **A second AI model agrees, and finds it as strict:** a session that has sent no `logout` has no excuse. One without a diary is excused on its `logout` alone. |
+| `judge_operations.Sequel` | The excuse for a task that ran on both sides of `recover`'s cut begins when the first task that the survivors lack was answered, if that is before the cut was reported complete. As before, it never begins within 250 ms of the cut's start. | **The old rule was wrong** (seed 21034): it took the time of the report for that of the cut. With such an answer forged into the record of seed 42021, the old verdict changes when only the report is made 4 s later, and the new one does not. Four plants just outside the excuse are caught. **A second AI model agrees, but it is a little gentler than it has to be.** The survivors may also lack a task because they lagged, so the excuse can begin early. It still needs a task that only lost nodes answered, 250 ms or more into the cut. |
 | `runaway_timers`, `runaway_hooks`, `try_tokens` | The vandals' own timers and hooks must run after the mended release. A session's grace is counted from its drop, not from before its login. | **Stricter.** The last takes back the leniency of `b7e409e`. |
-| `18b2547` | The simulator's check for forks starts afresh after each snapshot and each start. | **The old check was wrong, and the new one was gentler than it had to be.** In seeds 790000001811 and 790861630972 it looked within 8 ms of a snapshot, and took the log that was being replaced for applied. But the new one also skipped all that a replica applied in up to 100 ms after a start, which is when a restarted leader would apply its wrong branch. It now skips that only if the disk has a replaced log. After a snapshot it still skips one look. A second reader confirms that `f27c1db` is stricter. One new scenario turns the check off, since its fork is meant. |
-| `8dfcf1b` | The check of recordings excuses a task that was sent to a node in the stretch which that node forgot. | **The old check would have been wrong for these new seeds, and the new one was gentler than it had to be.** Nobody can know of such a task if no chunk was fetched. But it also excused one that was sent again afterwards, and no longer does. It still does not ask whether a chunk was fetched. Other seeds have no such stretch. A second reader confirms that `f27c1db` excuses nothing new. |
+| `18b2547` | The simulator's check for forks starts afresh after each snapshot and each start. | **The old check was wrong, and the new one was gentler than it had to be.** In seeds 790000001811 and 790861630972 it looked within 8 ms of a snapshot, and took the log that was being replaced for applied. But the new one also skipped all that a replica applied in up to 100 ms after a start, which is when a restarted leader would apply its wrong branch. It now skips that only if the disk has a replaced log. After a snapshot it still skips one look. A second AI model confirms that `f27c1db` is stricter. One new scenario turns the check off, since its fork is meant. |
+| `8dfcf1b` | The check of recordings excuses a task that was sent to a node in the stretch which that node forgot. | **The old check would have been wrong for these new seeds, and the new one was gentler than it had to be.** Nobody can know of such a task if no chunk was fetched. But it also excused one that was sent again afterwards, and no longer does. It still does not ask whether a chunk was fetched. Other seeds have no such stretch. A second AI model confirms that `f27c1db` excuses nothing new. |
 | `51578c4` | The expected failure of a node that has lost both its maps became an ordinary test. `a_damaged_copy_is_mended_at_a_start` calls the mending itself. | **The first is stricter:** it has the same staging, starts the node twice, and reads all the data afterwards. **The second is gentler in one respect:** it no longer shows that a start mends the copy. `a_start_mends_the_copy_of_the_map_without_etcd` now does, on real processes. |
 | `9346535` | The rehearsal makes its world with `found`. A test of `descent.rs` gained a rival era. | **As strict, and stricter.** No assertion was dropped. |
 | `19e99d2` | The expected failure with an empty disk and a restored etcd became an ordinary test, and its staging backs the leader's disk up. | **As strict.** The backup is not used by that test, and the times and checks are the same. The old disk is a new expected failure. |
 | `9a53418` | The test of flipped bits and two tests of a damaged map expect the file to be renamed later. The packed maps include their foundings. | **The old tests pinned a write to a folder that might yet be refused, and the new ones are stricter.** The first now calls the renaming itself, but real nodes must leave the file alone when they are refused, and keep it aside when they are not. A start with no map at all has tests of its own. The packed maps are larger, under the same limits. |
 | `f384c2e` | `check_roll` passes over a leader that is out of touch with an etcd that was restored in silence. The vigil's unit test gives the time at which it caught up. | **The old check was wrong there:** that roll is older than the leader's, and only the leader could say so. No seed restores etcd in that way, and the check is back once the leader is in touch. The unit test keeps every case, and is **stricter** by two words that come from before a break. |
-| `losses.blackout` | It may wait for the dead node only if, by some running node's map or replica, that is still a member of a cell which has no majority without it and the others that were struck. | **Stricter,** and it ends the gentleness of `2edba1f` and `9231ba7`: the same draws and limits, and one more demand. Seeds 51020 to 51022 made that demand eight times, and passed. A second reader agrees. The reboot that allows `recover` could be from the fault's earlier round, which had settled. It must now be from the same round. No seed was run for that. |
-| `operate.py --recover behind`, `Sequel` | The cut's rules are put in place beforehand, and bite on all nodes at one instant. The excuse for a task that ran on both sides begins 250 ms after that. | **Stricter:** a survivor's lag can no longer make the excuse begin early, and tasks that were sent after that instant have none. The links used to go one by one, within some milliseconds. The 5 s before and the 1.5 s after are the same. Four plants just outside the excuse are caught (seed 51017). A second reader agrees, from reading: the plant that was dropped guarded a rule that is gone, and has a successor. Records from before this change can no longer be judged. |
+| `losses.blackout` | It may wait for the dead node only if, by some running node's map or replica, that is still a member of a cell which has no majority without it and the others that were struck. | **Stricter,** and it ends the gentleness of `2edba1f` and `9231ba7`: the same draws and limits, and one more demand. Seeds 51020 to 51022 made that demand eight times, and passed. A second AI model agrees. The reboot that allows `recover` could be from the fault's earlier round, which had settled. It must now be from the same round. No seed was run for that. |
+| `operate.py --recover behind`, `Sequel` | The cut's rules are put in place beforehand, and bite on all nodes at one instant. The excuse for a task that ran on both sides begins 250 ms after that. | **Stricter:** a survivor's lag can no longer make the excuse begin early, and tasks that were sent after that instant have none. The links used to go one by one, within some milliseconds. The 5 s before and the 1.5 s after are the same. Four plants just outside the excuse are caught (seed 51017). A second AI model agrees, from reading: the plant that was dropped guarded a rule that is gone, and has a successor. Records from before this change can no longer be judged. |
 | `f3340c8` | The expected failure of `moved-seat-forgotten` became an ordinary test. It ends by reading the commit back, and not with the audit of the whole world. | **The old end was wrong, and was never reached.** The staging empties a node that the other cells still have, beside an old disk, so those must wait. The faults, the four seeds and the 20 s without a leader are the same, and the history is checked. The test on real processes has the whole world go on. |
-| `f3340c8`, `3409d46` | The seeds with rollbacks run `recover` in the calm if a cell says that its replica may have been moved. | **The old demand was unsafe, but the new one was gentler than it had to be.** It took the cell's word once any disk had been harmed or any voter struck off, in any cell, and it recovered every other cell without a leader too. Now the simulator judges each cell that `recover` would touch, by its own record of blank disks and reboots. A planted wait at any blank disk fails seeds 700000000016 and 700000000024. A plant that ignores the disks' proofs passed 300 seeds, so only the unit test guards that. The doubt gets its own 100 s to end, before the usual wait for leaders. A second reader found two faults in the judge. **It was gentler than it had to be:** it counted an erased replica that every disk knew to have left. **And it was wrong** about a blank newcomer beside a voter that is off the roll: it read the roll from a field that only leaders fill, so it never excused that wait. Both are mended. It still takes the size of a majority from the seats, even during a move. The mended judge has had no reader of its own. |
-| `losses.recover_if_asked` | `blackout` and `window` run `recover` if they have wiped etcd, emptied a disk and rebooted another node, and a cell says that its replica may have been moved. | **The old demand was unsafe, and the new one is gentler** in that one state, which is that of [moved-seat-forgotten](bugs/moved-seat-forgotten.md#what-it-cost). The world must then go on in place, and the judge allows nothing to be lost. Without the reboot no operator comes. **A second reader agrees:** the check goes by its own record of the wipe, the empty disk and the reboot, and not by the cell's word alone. |
-| `large_world` | In its first two rounds a leader may have a cell's size more memory for each snapshot that another node has begun, up to the number of cells that it has led. | **The old check was wrong, and the new one is gentler** only if a snapshot begins. It assumed that none does without a fault. In seed 54202, on a crowded machine, a follower began 13, and a leader had 753 MiB where 708 were allowed. [configuration.md](../docs/configuration.md) allows that log, and more. A second reader agrees that it is within that promise, but it is **gentler than we would like:** every leader gets the allowance, whosever snapshot was pulled, since `/status` counts snapshots by node and not by cell. The last reading, which has none, is judged as before. |
+| `f3340c8`, `3409d46` | The seeds with rollbacks run `recover` in the calm if a cell says that its replica may have been moved. | **The old demand was unsafe, but the new one was gentler than it had to be.** It took the cell's word once any disk had been harmed or any voter struck off, in any cell, and it recovered every other cell without a leader too. Now the simulator judges each cell that `recover` would touch, by its own record of blank disks and reboots. A planted wait at any blank disk fails seeds 700000000016 and 700000000024. A plant that ignores the disks' proofs passed 300 seeds, so only the unit test guards that. The doubt gets its own 100 s to end, before the usual wait for leaders. A second AI model found two faults in the judge. **It was gentler than it had to be:** it counted an erased replica that every disk knew to have left. **And it was wrong** about a blank newcomer beside a voter that is off the roll: it read the roll from a field that only leaders fill, so it never excused that wait. Both are mended. It still takes the size of a majority from the seats, even during a move. The mended judge has had no check of its own. |
+| `losses.recover_if_asked` | `blackout` and `window` run `recover` if they have wiped etcd, emptied a disk and rebooted another node, and a cell says that its replica may have been moved. | **The old demand was unsafe, and the new one is gentler** in that one state, which is that of [moved-seat-forgotten](bugs/moved-seat-forgotten.md#what-it-cost). The world must then go on in place, and the judge allows nothing to be lost. Without the reboot no operator comes. **A second AI model agrees:** the check goes by its own record of the wipe, the empty disk and the reboot, and not by the cell's word alone. |
+| `large_world` | In its first two rounds a leader may have a cell's size more memory for each snapshot that another node has begun, up to the number of cells that it has led. | **The old check was wrong, and the new one is gentler** only if a snapshot begins. It assumed that none does without a fault. In seed 54202, on a crowded machine, a follower began 13, and a leader had 753 MiB where 708 were allowed. [configuration.md](../docs/configuration.md) allows that log, and more. A second AI model agrees that it is within that promise, but it is **gentler than we would like:** every leader gets the allowance, whosever snapshot was pulled, since `/status` counts snapshots by node and not by cell. The last reading, which has none, is judged as before. |
 | `b8fd5de` | The link tests' map is `opened`. | **As strict.** Only the new briefing reads that, and no assertion changed. |
 | `dbfb7ba`, seeds from 791,000,000,000 | After stalls in 6 of 200 seeds and 1 of 600, the rebooted node returns only after the death, and the death waits until all know of the strike. | **It changed a workload after failures, and is gentler.** The first wait is needed for safety. The second's cause is a guess. Both are cases of [the open bug](bugs/death-and-reboot.md#what-is-left), but the README and the guarantees said that the cell would go on, and have been corrected. Neither has an expected failure of its own. The seeds are new, and at least 10 of the first 20 must draw the death. **Since undone:** both stalls are cured, and the seeds no longer ask who vouches. |
-| `planted.rs`, musters on an old roll | They may also be found out by a player who resumes, and whose commit is gone. | With the new timing of rolls and promotions that check came first. Each is the harm that the rule prevents. A second reader agrees: **as strict.** The new words are those of a check that only a lost or invented commit can fail, and the scenarios must still pass with the rules in. |
-| `die_beside_a_reboot` and `death_in_replacement`, again | The first excuses a wait only after a fault that can end a vigil, and judges each cell by itself. The second is repeated until its death has come while the voters change, and fails if none of eight has. | **Stricter,** with the same seeds and faults. The first now also excuses a death that is early only in another cell than the first, which it wrongly did not. A second reader agrees, from reading. Every try of the second is judged, so it is not rerun until it passes. |
+| `planted.rs`, musters on an old roll | They may also be found out by a player who resumes, and whose commit is gone. | With the new timing of rolls and promotions that check came first. Each is the harm that the rule prevents. A second AI model agrees: **as strict.** The new words are those of a check that only a lost or invented commit can fail, and the scenarios must still pass with the rules in. |
+| `die_beside_a_reboot` and `death_in_replacement`, again | The first excuses a wait only after a fault that can end a vigil, and judges each cell by itself. The second is repeated until its death has come while the voters change, and fails if none of eight has. | **Stricter,** with the same seeds and faults. The first now also excuses a death that is early only in another cell than the first, which it wrongly did not. A second AI model agrees, from reading. Every try of the second is judged, so it is not rerun until it passes. |
 | `losses.recover_if_asked`, read again | `recover` was run as soon as any one cell asked for it. | **Gentler than it had to be,** since `recover` also ends another cell's stall, whatever its cause. Now every cell without a leader must ask. |
 | `run.py`, `supervise` | A node that may be killed may also abort for lack of memory. | **Gentler than it had to be:** that held in the older stage of a killing handler too, which refuses no memory. It now holds only where memory is refused. |
 | `planted.py` | Each plant runs in a forked process, on one loaded history. | **As strict.** Each still starts from the clean history, and an exception counts as a miss. |
@@ -224,27 +224,27 @@ write the change checks it. These verdicts come from reading the changes to test
 | `a28b9ad3`, `catching_up.rs` | `cramped` is public. | **The same test.** |
 | `5b6a1f56`, `forget_a_muster` | The expected failure must pass, and a twin with a silent restore is expected to fail. | **Stricter.** The faults, their order and the 20 s are the same, and the cell must now also go on when the first node is back. |
 | `5b6a1f56` to `97cbd9e8`, the model | Two pinned counts rose by 1%, since its musters left out a check. A doubted roll bars a returning voter. | **As strict:** the sizes and properties were the same, and it took more steps than before. The bar withholds only what the runtime does. But no size had both a second machine and erasures, so it could not see that [leaving out the check was unsafe](bugs/first-machine-taken-for-proof.md). |
-| [first-machine-taken-for-proof](bugs/first-machine-taken-for-proof.md) | `a_cell_elects_or_musters_...` after a wipe, and the scenario of a struck node and its blank heir, demand the wait and then `recover`. `machine_with_etcd_lost --how dead,control` and `blackout` allow it. `may_hide_a_move` counts a voter that is off the roll as rebooted, and one that is lacking as blank. | **The old demand was unsafe, and the new one is gentler** in those states only. The faults are the same, the cell must say why it waits, and nothing may be lost. A new scenario demands the muster where no disk is blank. In the model five counts fell by up to 4%, and three losses that it must find now use an old disk, not an empty one. A second reader's verdicts follow. |
+| [first-machine-taken-for-proof](bugs/first-machine-taken-for-proof.md) | `a_cell_elects_or_musters_...` after a wipe, and the scenario of a struck node and its blank heir, demand the wait and then `recover`. `machine_with_etcd_lost --how dead,control` and `blackout` allow it. `may_hide_a_move` counts a voter that is off the roll as rebooted, and one that is lacking as blank. | **The old demand was unsafe, and the new one is gentler** in those states only. The faults are the same, the cell must say why it waits, and nothing may be lost. A new scenario demands the muster where no disk is blank. In the model five counts fell by up to 4%, and three losses that it must find now use an old disk, not an empty one. A second AI model's verdicts follow. |
 | `c7a0c0fe`, `a_cell_elects_or_musters_...` and the blank heir | After a wipe, both demand a wait, its reason, and a `recover` in place. | **The old tests demanded something unsafe, and the new ones are as strict as right ones can be.** By reading, each ends with the disks and identities of a scenario in `wipes.rs` that loses a commit if the cell goes on. The wait is demanded, not just allowed, and the history is still checked. The half with a silent restore is unchanged. Nothing demanded that the blank heir needs no operator *without* the reboot. `without_the_reboot_they_need_no_operator` now does. |
 | `c7a0c0fe`, `machine_with_etcd_lost --how dead,control`, `blackout` | They run `recover` if a cell asks, beside an empty disk and a node that was struck off, with no reboot. | **The old demand was unsafe,** for the same reason. Faults and limits are the same, nothing may be lost, and the plain control still gets no operator. **They are a little gentler than they have to be:** they take each cell's word, so with more than three nodes a cell that lacks one of those two nodes could ask too. |
 | `c7a0c0fe`, `may_hide_a_move` | A voter that is off the roll counts as rebooted, and one that is lacking as blank. | **The old judge demanded something unsafe, and the new one is gentler than it has to be** in two states: a struck voter and its blank heir with no reboot, and a lacking voter whose learner has data. The runtime waits in neither. The judge was left, since the last long runs had begun. `a_voter_that_is_lacking_or_off_the_roll_makes_a_cell_wait_only_beside_another_doubt` pins both. |
 | `c7a0c0fe`, `waits` in `founding.rs` | A reboot changes the identity, all voters are on the roll, and a cell with too few is of a later era. | **As strict.** No assertion changed, and those cases always said "just after `recover`". In the first era two voters must now [wait](bugs/stranger-stands-in.md), which the new unit test demands. |
 | `c7a0c0fe`, the model | Five counts fell by up to 4%. Three losses that it must find use an old disk, and one of those tests was given `old_disks`. | **As strict.** The properties are the same, and so are the sizes of the tests that must hold. The new rule withholds only musters that the runtime withholds. It also stops those three losses with an empty disk, so an old one is what still shows that their own rules are needed. |
-| `51cf2ba9`, `old_etcd` with an empty disk | The pause came 3 s after the cell had gone on. It now comes after 1 s, and the world must go on, or after the strike, and it must wait for `recover`. | **It changes a fault test's timing. The old test was wrong:** at 3 s the strike may or may not have happened, and after it to go on is unsafe. Each side now has its own strict demand. **But the 1 s form still has the race,** since a strike that is only proposed is enough: seed 80115 [failed by it](bugs/waits-after-a-wipe.md). The reader did not try that form on fc20509. |
+| `51cf2ba9`, `old_etcd` with an empty disk | The pause came 3 s after the cell had gone on. It now comes after 1 s, and the world must go on, or after the strike, and it must wait for `recover`. | **It changes a fault test's timing. The old test was wrong:** at 3 s the strike may or may not have happened, and after it to go on is unsafe. Each side now has its own strict demand. **But the 1 s form still has the race,** since a strike that is only proposed is enough: seed 80115 [failed by it](bugs/waits-after-a-wipe.md). The checking model did not try that form on fc20509. |
 | `55997966` | Two tests of [converted-by-hand](bugs/converted-by-hand.md) became expected failures, and two were removed. | **Gentler, and rightly:** their fix paid gold twice, and was undone. The two keep their assertion, and a refusal would now pass. The removed ones tested only that fix, and two new ones guard against its fault. |
 | `9fe1d701` to `9734efeb`, the rest | Scenarios, the store's `Growth` and `forget_the_newcomers` were split to be shared. `forked_logs` allows its second writer 120 s, not 60, and two property tests save their failures. | **The same tests,** with the same faults and assertions. The 120 s are for a form with 25 times the writes, but hold for the older forms too, which is a little gentler. |
 | `466c0503`, `may_hide_a_move` | A blank disk that is a voter to no other also counts beside a membership that is short of voters. | **The old judge was wrong.** In all five seeds the cell was a voter short, with a blank node on its roll, which a forgotten muster could have given a vote. The rule must wait there. The new one took the word of any disk, even a stale one, and **was tightened** to the newest. It is still a little gentler than a right one, since it cannot see who is a learner. Of the five only 714643428601 still ends in the wait. |
 | `466c0503`, `may_hide_a_muster` | A doubted cell may wait for a dead node, if it has no majority without a voter that was struck off. `recover` must then lose nothing. | **The old judge was wrong:** that wait is the [recorded cost](bugs/forgotten-muster.md#what-it-cost) of a rule without which commits are lost. **The new one was too gentle, and was tightened:** it excused a wait for anybody, even a node that runs. The cell must now name exactly the dead. It still takes the replica's word for who was struck off, and denies a rebooted node its vote until all its cells are whole. |
-| `3d4ab31` | `recover_if_asked` goes by the cause that a cell gave when the operator was called, and not by what it says after the survey (seed 719226991090). | **The old judge was wrong, and the new one is a little gentler than it has to be.** A second reader replayed the seed. The simulator's own record gave the cell a right to wait at both times, and the cell said why again 0.2 s after the survey. Every cell that is recovered must still have had a true cause, and have said so. But one whose cause ends during the survey, and which then waits without any, is no longer noticed. One that is doubted only after the call now fails. The reader then closed that gap in `fd7b178`: the cause must be there again after the survey. |
+| `3d4ab31` | `recover_if_asked` goes by the cause that a cell gave when the operator was called, and not by what it says after the survey (seed 719226991090). | **The old judge was wrong, and the new one is a little gentler than it has to be.** A second AI model replayed the seed. The simulator's own record gave the cell a right to wait at both times, and the cell said why again 0.2 s after the survey. Every cell that is recovered must still have had a true cause, and have said so. But one whose cause ends during the survey, and which then waits without any, is no longer noticed. One that is doubted only after the call now fails. The checking model then closed that gap in `fd7b178`: the cause must be there again after the survey. |
 | `03ab1e7` | `two_leaders_on` also accepts an empty log, if the replica has applied just the old branch. | **The old test was wrong, and the new one is as strict.** A checkpoint may hold the whole branch. The replica must still report the fork. |
 | `f99c59d` | The independent check's power cut tries for 5 s to unmount a disk that is busy (seed 80229). | **The old check was wrong, and the new one is as strict.** It ended with no verdict. The file system has been shut down by then, so nothing more is saved. |
 | `490bb42` | In `glutton --how refused`, a node that cannot start a thread has died for want of memory. | **It excuses one more way to die, and is as strict.** The log must still show a refused allocation, and the limit of two deaths is the same. |
-| `dc83c76` | A restored world gets the same 600 ms after its faults as any other (seed 4245208261). | **The old test was wrong, and the new one is as strict as the others.** It demanded commits 20 ms after a partial split had healed. The wait first began when the restore had ended, which was gentler than it had to be. At the reader's word it now begins when the faults end. |
+| `dc83c76` | A restored world gets the same 600 ms after its faults as any other (seed 4245208261). | **The old test was wrong, and the new one is as strict as the others.** It demanded commits 20 ms after a partial split had healed. The wait first began when the restore had ended, which was gentler than it had to be. At the checking model's word it now begins when the faults end. |
 | `17ac28a` | The simulator drops a resumed process's messages to a player, on a connection on which the forgotten process had written. | **The simulator was wrong, and is as strict.** Those bytes have places in the stream that the player has passed, so no real connection delivers them. The checkers and the draws are unchanged, the close still arrives, and a connection that was silent since the snapshot still carries everything. |
 | `9a756a12` | A rig holds its loopback addresses with a listener, and draws again if they are taken ([rigs-share-addresses](bugs/rigs-share-addresses.md)). | **The old rig was wrong, and the new one is as strict.** By reading: the addresses come from the same range and from no test's seed, and no fault, limit or check has changed. The listener has an address and a port that no node uses, no child inherits it, and it is dropped after the processes. That two rigs had drawn the same is inferred, and was not seen. |
 | `471da263` | The scenarios' `survey` of stuck tasks calls `Stuck::count_missing`, the test of an election sets the entry for a loss aside, and a setup became `strand_timers`. | **As strict.** `survey` copied the command's rule, and now uses it. That rule doubts less, so a short list is caught no less. The test of an election also demands the new entry, and no number or wait changed. |
 | `6e42cbf2` | The body of `a_task_that_trails_a_late_resume_twice_does_not_run` became a function. | **As strict.** Its steps, three cases and assertion are the same. |
-| `038e7d0e`, `settle` | A run that waits as in [waits-after-a-wipe](bugs/waits-after-a-wipe.md) runs `recover`, plays on for 30 s, and is audited. | **Stricter.** The stall is recorded first and still fails the run, and the audit allows no loss. The bug's name rests on the replicas' own words, so a new cause of the same wait would get it too. A line that is marked with another open bug could have passed with such a stall: the reader made `all.sh` fail it. |
+| `038e7d0e`, `settle` | A run that waits as in [waits-after-a-wipe](bugs/waits-after-a-wipe.md) runs `recover`, plays on for 30 s, and is audited. | **Stricter.** The stall is recorded first and still fails the run, and the audit allows no loss. The bug's name rests on the replicas' own words, so a new cause of the same wait would get it too. A line that is marked with another open bug could have passed with such a stall: the checking model made `all.sh` fail it. |
 | `038e7d0e`, `stuck` | No list in 70 s is a stall, not a wrong answer. The last list counts even if the command failed afterwards. | **As strict.** The same runs fail, some with status 2 for 1. `operate.py`, whose judge lacks `slowness`, cannot have this chore. |
 | `038e7d0e`, `lost_cells` | No hermit need commit (seed 93043). Some of 16 lodgers and some of 16 settlers must, within the same limits. | **The old check was wrong:** every hermit may rightly need a lost cell. **The new one is as strict as a right one can be.** Hermits that commit are timed as before, each bystander must still commit, and settlers now show that a new name can be made. That a page can be filled during the outage is no longer demanded. The three plants are caught. |
 | `038e7d0e`, `changed_voters` | It ignores a replica that is behind, and a cell that did not have the absent node (seed 92152). | **The old stage was wrong, and the new one is as strict.** It passes over only moments that are not the fault to be staged. The 40 s, the tries and the demand that a death come in time are the same. |
@@ -253,7 +253,7 @@ write the change checks it. These verdicts come from reading the changes to test
 | `33de78f0` | `a_forgotten_branch_is_kept_though_its_replica_is_away_until_its_cell_is_retired` no longer demands that a fork is reported. Two tests of marks expect the first of each term. | **Stricter where it can be.** Nobody is left to show that replica a fork. Its log is now compared entry by entry, over two restarts, and it must have stopped. The case that has seen the fork must still report it. The tests of marks still pin the exact sets. |
 | `17e78a48`, the tests of advances | Nine scenarios, 120 seeds and seven planted bugs went with the sender. Three seeds in `failed-seeds.txt` now run without advances. | **Gentler at first, and now mended.** Nothing showed any more that a frozen leader lends nothing, declines reads, keeps no gift and says that it is stuck. Seeds 104000000067 and 106315886988 are other runs now, so they cannot be relied on to guard their fixes. Four unit tests now do, and each fails with its rule taken out. The rule of 100500073170 had one already. The freeze is no longer tried under random faults. |
 | `17e78a48`, `a_leader_that_has_gone_back_advances_no_old_value` | The expected failure must pass, and tells the recording's check what the node forgets. | **As strict.** Its assertion and the check of the history are unchanged. The excuse covers only that node's forgotten stretch, which is the open [resumed-recording](bugs/resumed-recording.md), and that has its own expected failure. |
-| `check_recording`, `Record::copies` | The check of recordings goes by the node that each copy of a task was sent to, not by the connection that its session had dialled last (seed 200428705756). | **The old judge was wrong, and the new one is as strict.** After a move was given up, a task went to the old node, in a hole that was reported, and the judge looked for a hole at the spare's node. It could also have excused a task by a hole at a node that was never sent it. The task must still be overtaken and counted as missing. A second reader, who did not write it, agrees: every send notes its time and its connection's node in one place, only the choice of node has changed, and the seed passes. |
+| `check_recording`, `Record::copies` | The check of recordings goes by the node that each copy of a task was sent to, not by the connection that its session had dialled last (seed 200428705756). | **The old judge was wrong, and the new one is as strict.** After a move was given up, a task went to the old node, in a hole that was reported, and the judge looked for a hole at the spare's node. It could also have excused a task by a hole at a node that was never sent it. The task must still be overtaken and counted as missing. A second AI model, which did not write it, agrees: every send notes its time and its connection's node in one place, only the choice of node has changed, and the seed passes. |
 | `4990f57f` | The simulated disk ends a dormant replica's writes before the next one starts (`Volume::vacate`). | **The simulator was wrong, and is as strict now.** `Store::recover` waits for those writes too. Both assertions are unchanged, and it runs only when a dormant replica gets its seat again, so a crash before that can still lose the writes. A checkpoint that was under way stays half merged, which is harsher than the real store. The six seeds fail without it and pass with it. |
 | `52f3bbd9` | `nor_does_it_wait_if_the_cells_that_shared_a_majority_with_that_one_have_no_replica_left_either` is no longer expected to fail. Another test of not-rejected-at-once is. | **Stricter.** Its body is unchanged, and it fails without the search. The new expected failure has the same check, and its task is rejected at once if etcd is left up. |
 | `f2d32f0b` | The overload tests' players keep their unanswered tasks in a tree, not a list (`e2e/src/crowd.rs`). | **As strict, with the same workload.** An answer is still matched to the earliest task of its number, and one to a task that was never sent still panics. No rate, count or assertion changed, and both tests passed in one run. Players with a long backlog spend less time on each answer, so the benchmark's rude phases may differ from earlier runs. Its new options default to the old phases. |
@@ -261,17 +261,17 @@ write the change checks it. These verdicts come from reading the changes to test
 | `60bcd281` | `a_branch_that_nobody_can_compare_is_kept_though_its_node_gets_a_seat_again` is no longer expected to fail, and looks for the branch in a preserved copy. | **As strict about the data.** The same entries must be there, in exactly one copy, and the node must also catch up. It no longer demands that the branch stay in the live log. The simulator makes a copy in one step, so only the tests on real files cover a crash within one. |
 | `bafe0ca1` | `after_a_recovery_without_it_it_takes_a_seat_and_its_data_is_preserved` replaces a test that demanded a stall. | **The old test pinned the bug, and the new one is as strict.** The same log must survive a reboot, and the seat must be filled. No test now empties the folder of a replica that is kept in doubt and blocks a seat, which is still the cure after two recoveries. |
 | `bafe0ca1` | A snapshot trap also springs on a copy, and `ReplicasPreserved` is no bait. | **As strict.** The list of baits, and so each draw, is as before, and no check changed. But a trap usually springs at the snapshot's first piece, so it will seldom strike at a copy. |
-| `independent`, `pulse` | What the periodic timer was due is worked out from the machine's clock as the count is read, not from `now_ms()` (seed 96182). The judge is unchanged. | **The old check was wrong:** `now_ms()` may be older than what a task reads. **The new one is as strict,** by its author: it is the same clock, read in the same attempt, and so earlier than the reply's arrival. Of 480 readings around cuts, the two times gave another count in 7. Six of those failed the old rule, and none the new. A build that counts one run twice was caught (seed 98521). **A second reader agrees,** from reading `2655073e`: the promise is about a node's clock, and that is read straight after the count, so no earlier time could rightly be used. |
-| `losses.with_outages` | In `churn`, a timer that `stuck` lists while a cell has no leader may ring after the audit's first reading (seed 94017). | **The old check was wrong,** since a timer that has waited for a lost cell may pause. **The new one excuses that pause and nothing else,** by its author. The first reading is as early as before. Unlike in `031c06a9`, the check must itself have seen a cell without a leader, the time counts from the last moment at which it did, and each timer gets only the pause that its own wait can have earned. Four runs of the new stage `long_outage` had 90 timers that the old rule would have called lost, and all were listed and rang once, in time. Plants of a lost ring, a double one and late ones are caught. **A second reader finds the old check wrong too:** the guarantees set no time, [handlers.md](../docs/handlers.md#timers-that-cannot-run) allows pauses of 30 s, and it allowed 5. The new one still demands one ring, not early, and for any other timer within 5 s. **But `06aa7151` was gentler than the promise:** it counted every timer's pause from the fault's last outage, even a brief one long after its own. Now a later outage counts only if it began before that timer had to ring, or lists it again. `long_outage` passes so, with 14 late timers (seed 99601). **A third reader finds `26619763` stricter,** from reading: no pause can end later than it did before, and the outage that listed a timer always counts. |
-| `forked_logs`, `losses.recover_if_asked` | The second writer has 60 s again, but for the form with 25 times the writes. `recover` is run only if every cell that asks has a replica on the emptied node. | **Stricter,** by their author. Their eight stages pass, and so do two runs of `blackout` on five nodes that were made to wipe etcd beside an empty disk. **A second reader agrees,** from reading `d9ed1e91`: 60 s is the stage's first limit, and the new condition can only withhold `recover`, which fails the run. |
-| `1a746572`, `stages/dismissals.py` | Three new lines of `stages.txt`. `temper_all` takes a count. | **No test is replaced,** a second reader finds, from reading: the count's default is the old one. The stages look for words that the runtime logs, and fail if a replica is neither erased nor kept. That two thirds of the space come back is a limit from measurement, not an earlier promise. |
-| `outrunning.rs`, `reshape_under_load` | Only the keys that a retiring cell gains excuse a slow drain, not the whole world's. `Christen`'s tokens count, and seeds from 20,000,000,000 draw it under a drain too. | **Stricter,** by its author. Older seeds keep their workload. The first 300 pass, and so do 472 that were given a slow mover and `Christen` as half of their tasks. No run reached the excuse, and seed 9000002973 no longer does, so the new count itself has not been exercised. **A second reader agrees,** from reading `81c3d41d`: a cell's new keys are among the world's, with no retiring cell there are none, and tokens count only in the new seeds. For ids and tokens a cell's share is an estimate. |
-| `may_hide_a_move` | A voter that is off the roll and its blank heir are no reason to wait, unless another has rebooted or a voter is lacking. | **Stricter,** by its author. The first 500 seeds with rollbacks pass, 24 of them with an operator, and so do those in `failed-seeds.txt`. **A second reader agrees,** from reading `81c3d41d`: each of the two new conditions implies the old one. |
-| `check_recording`, `note_going_back` | A forgotten stretch has no excuse if a chunk that was first sent in it was fetched. | **Stricter,** by its author. The first 400 seeds that may resume a process pass. Of the 294 that did, 124 have lost the excuse. **A second reader agrees,** from reading `81c3d41d`: the new condition can only take the excuse away, and a chunk that may have been sent before the stretch does not count. |
+| `independent`, `pulse` | What the periodic timer was due is worked out from the machine's clock as the count is read, not from `now_ms()` (seed 96182). The judge is unchanged. | **The old check was wrong:** `now_ms()` may be older than what a task reads. **The new one is as strict,** by its author: it is the same clock, read in the same attempt, and so earlier than the reply's arrival. Of 480 readings around cuts, the two times gave another count in 7. Six of those failed the old rule, and none the new. A build that counts one run twice was caught (seed 98521). **A second AI model agrees,** from reading `2655073e`: the promise is about a node's clock, and that is read straight after the count, so no earlier time could rightly be used. |
+| `losses.with_outages` | In `churn`, a timer that `stuck` lists while a cell has no leader may ring after the audit's first reading (seed 94017). | **The old check was wrong,** since a timer that has waited for a lost cell may pause. **The new one excuses that pause and nothing else,** by its author. The first reading is as early as before. Unlike in `031c06a9`, the check must itself have seen a cell without a leader, the time counts from the last moment at which it did, and each timer gets only the pause that its own wait can have earned. Four runs of the new stage `long_outage` had 90 timers that the old rule would have called lost, and all were listed and rang once, in time. Plants of a lost ring, a double one and late ones are caught. **A second AI model finds the old check wrong too:** the guarantees set no time, [handlers.md](../docs/handlers.md#timers-that-cannot-run) allows pauses of 30 s, and it allowed 5. The new one still demands one ring, not early, and for any other timer within 5 s. **But `06aa7151` was gentler than the promise:** it counted every timer's pause from the fault's last outage, even a brief one long after its own. Now a later outage counts only if it began before that timer had to ring, or lists it again. `long_outage` passes so, with 14 late timers (seed 99601). **A third AI model finds `26619763` stricter,** from reading: no pause can end later than it did before, and the outage that listed a timer always counts. |
+| `forked_logs`, `losses.recover_if_asked` | The second writer has 60 s again, but for the form with 25 times the writes. `recover` is run only if every cell that asks has a replica on the emptied node. | **Stricter,** by their author. Their eight stages pass, and so do two runs of `blackout` on five nodes that were made to wipe etcd beside an empty disk. **A second AI model agrees,** from reading `d9ed1e91`: 60 s is the stage's first limit, and the new condition can only withhold `recover`, which fails the run. |
+| `1a746572`, `stages/dismissals.py` | Three new lines of `stages.txt`. `temper_all` takes a count. | **No test is replaced,** a second AI model finds, from reading: the count's default is the old one. The stages look for words that the runtime logs, and fail if a replica is neither erased nor kept. That two thirds of the space come back is a limit from measurement, not an earlier promise. |
+| `outrunning.rs`, `reshape_under_load` | Only the keys that a retiring cell gains excuse a slow drain, not the whole world's. `Christen`'s tokens count, and seeds from 20,000,000,000 draw it under a drain too. | **Stricter,** by its author. Older seeds keep their workload. The first 300 pass, and so do 472 that were given a slow mover and `Christen` as half of their tasks. No run reached the excuse, and seed 9000002973 no longer does, so the new count itself has not been exercised. **A second AI model agrees,** from reading `81c3d41d`: a cell's new keys are among the world's, with no retiring cell there are none, and tokens count only in the new seeds. For ids and tokens a cell's share is an estimate. |
+| `may_hide_a_move` | A voter that is off the roll and its blank heir are no reason to wait, unless another has rebooted or a voter is lacking. | **Stricter,** by its author. The first 500 seeds with rollbacks pass, 24 of them with an operator, and so do those in `failed-seeds.txt`. **A second AI model agrees,** from reading `81c3d41d`: each of the two new conditions implies the old one. |
+| `check_recording`, `note_going_back` | A forgotten stretch has no excuse if a chunk that was first sent in it was fetched. | **Stricter,** by its author. The first 400 seeds that may resume a process pass. Of the 294 that did, 124 have lost the excuse. **A second AI model agrees,** from reading `81c3d41d`: the new condition can only take the excuse away, and a chunk that may have been sent before the stretch does not count. |
 | `85080bfa`, `1375a29f`, `68fedf81` | `membership.rs`'s `wish` names no holders. Four scenarios are no longer expected to fail. The model's counts of states for holders and eras have changed. | **As strict.** That function listed every node, so those tests never met the check, which has moved to the steward. The scenarios' bodies are the same. No model's size or property was cut: a leader may go by more maps, and fewer nodes are listed. The model has no answer that is kept or late. |
 | `27017343`, `68fedf81` | Four pinned counts of the restart model have changed: three in `holders.rs`, and one in `vigil.rs`. | **Stricter.** No size or opening changed, and two properties were added. With `stand-once-listed`, the planner's new doubt and those properties taken out, all four old counts come back exactly. The runtime has both rules. |
-| `so_it_is_if_its_own_item_is_merged_with_another` | It is no longer expected to fail. | **Stricter.** Only that mark was removed. **A second reader agrees,** and saw it fail without `e187a803`. |
-| `note_going_back` | A chunk counts as forgotten if it was fetched after the snapshot was taken, not after the time for which that was planned (seed 790098460070). | **The old check was wrong:** the snapshot came 1.4 ms late, and had the one chunk that was fetched. The node then forgot 92 ms, which is [an open bug](bugs/resumed-recording.md). **A second reader agrees that it was wrong, and finds the new one as strict:** it differs only for chunks fetched before the snapshot, which the node cannot forget, and it excuses less than `8199f8dd` did. In 200 seeds from 790000000000, both pass and both withhold the excuse in 60 of 147 resumptions. |
+| `so_it_is_if_its_own_item_is_merged_with_another` | It is no longer expected to fail. | **Stricter.** Only that mark was removed. **A second AI model agrees,** and saw it fail without `e187a803`. |
+| `note_going_back` | A chunk counts as forgotten if it was fetched after the snapshot was taken, not after the time for which that was planned (seed 790098460070). | **The old check was wrong:** the snapshot came 1.4 ms late, and had the one chunk that was fetched. The node then forgot 92 ms, which is [an open bug](bugs/resumed-recording.md). **A second AI model agrees that it was wrong, and finds the new one as strict:** it differs only for chunks fetched before the snapshot, which the node cannot forget, and it excuses less than `8199f8dd` did. In 200 seeds from 790000000000, both pass and both withhold the excuse in 60 of 147 resumptions. |
 
 **Still gentler than they could be.** No machine reboots while a dead node is on a roll, in the simulator or in `second-failure`, since that is [an open bug](bugs/death-and-reboot.md). And the simulator
 gives a drain under load more time if players make keys faster than the seed lets a cell move them. That is [an open bug](bugs/drain-is-outrun.md) too.

@@ -43,7 +43,7 @@ A simulator was built, and not kept, in which each leader ran either 9a756a12's 
 - With advances simply dropped, an old cell could not retire, in 15 of 500 seeds: its gifts went back and were advanced again. `lending/dropped.rs` now has such a letter sent again.
 - It first did so for each letter in turn, though the sender's new leader had lost all the values. A hail waited behind them for seconds, in one seed. It now gives up after the first.
 
-Somebody else then ran real processes of 9a756a12, with `--advances true`, and of this build, under Tidefall's bots. Every run passed the full check and the audit, and no node panicked.
+Another AI model then ran real processes of 9a756a12, with `--advances true`, and of this build, under Tidefall's bots. Every run passed the full check and the audit, and no node panicked.
 
 | what was done | runs |
 |---|---|

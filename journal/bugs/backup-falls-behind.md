@@ -30,6 +30,6 @@ Without the fix it is 83,749 entries behind after 3 s. The seed is in `failed-se
 
 ## Attempts to break it
 
-Somebody else read the fix, staged nothing, and found no new bug. An empty answer counts as nothing and is followed by the pause, so an idle log causes no busy loop.
+Another AI model read the fix, staged nothing, and found no new bug. An empty answer counts as nothing and is followed by the pause, so an idle log causes no busy loop.
 With the usual settings, each answer that skips the pause has brought 128 KiB as a replica counts it, and only one query for a cell's log is out at a time.
 The pace counts only the bytes written. So a backlog of tiny entries is fetched almost back to back, and what that costs a replica was not measured.

@@ -23,5 +23,5 @@ Nothing. Only runs that used to end in that error take another course.
 
 ## Attempts to break it
 
-Somebody else read the fix, ran 100 neighbouring seeds, and found nothing. A cut with an answer missing is thrown away, and an answer is missing only if its cell has left the layout, so the tries end.
+Another AI model read the fix, ran 100 neighbouring seeds, and found nothing. A cut with an answer missing is thrown away, and an answer is missing only if its cell has left the layout, so the tries end.
 A backup during a restore was not staged.

@@ -32,7 +32,7 @@ The first case was run again for 20 s: 143,000 of those names took 8.8 s, with n
 
 ## Attempts to break it
 
-Somebody else found that the secret had reached the game: [salted-references](salted-references.md). By reading, no hash of a `Key` is stored or sent. The fingerprints of runaways hash text, and the pause before an alarm's next try is the leader's alone.
+Another AI model found that the secret had reached the game: [salted-references](salted-references.md). By reading, no hash of a `Key` is stored or sent. The fingerprints of runaways hash text, and the pause before an alarm's next try is the leader's alone.
 Five runs of three nodes under kills and pauses, each process with a secret of its own, had no wrong answer.
 
 By reading, the only other tables whose keys a player can make up are those of the logins, which have a keyed hash already. A `Map` of a game is a sorted tree, which collisions do not slow.

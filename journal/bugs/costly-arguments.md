@@ -48,5 +48,5 @@ So he can still keep a cell's thread busy, since the rate is for each connection
 By reading only. Stored timers are decoded without the limit, both when they are set and when they run. Numbers do count within a tagged or untagged enum or a flattened struct, which the documents now say.
 They have to: serde buffers those before anybody knows whether a number is a reference.
 
-Somebody who had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. Beside 16 connections that sent the largest frames, honest players had 1,960 of 2,000 tasks answered, with no `busy` and 99% within 15 ms. With no attacker it was 1,960 and 13 ms.
+An AI model that had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. Beside 16 connections that sent the largest frames, honest players had 1,960 of 2,000 tasks answered, with no `busy` and 99% within 15 ms. With no attacker it was 1,960 and 13 ms.
 Large frames that are no new tasks were still free: [free-bytes](free-bytes.md).

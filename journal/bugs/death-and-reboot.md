@@ -108,5 +108,5 @@ of its return on, and then wakes the first machine beside that one, without etcd
 never helped a leader to stay. That was before the two rules above; 20 of each run with the other tests. After a collision the old voter is taken for the stand-in's own, which cannot vouch while that has a vote. So the cell waits, once in 65,536 times,
 until the old voter has been removed, and then Raft itself keeps it out. The two machines never run at the same time in the simulator.
 
-**The wait for a voucher kept no learner from its vote.** Somebody who did not write it made 1,300 runs in the simulator, with 1 to 5 replicas: a death, a reboot, an empty disk, a drain or a `recover`, while the newcomer or every node
+**The wait for a voucher kept no learner from its vote.** An AI model that did not write it made 1,300 runs in the simulator, with 1 to 5 replicas: a death, a reboot, an empty disk, a drain or a `recover`, while the newcomer or every node
 lost etcd about once a second. All seats came to vote while that went on. The named tests of `testing/chaos` then passed on real processes, but for the two of three minutes, which were not run.

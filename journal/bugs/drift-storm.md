@@ -29,5 +29,5 @@ Several leads changed in both runs, which begins the five minutes again.
 
 ## Attempts to break it
 
-A drain or a retiring cell does not wait for drift, since the mover has its own rate. Somebody else built a runtime in which nothing ever drifts, and 16 scenarios of drains and moves, and the three sets of seeds that grow and shrink, still passed.
+A drain or a retiring cell does not wait for drift, since the mover has its own rate. Another AI model built a runtime in which nothing ever drifts, and 16 scenarios of drains and moves, and the three sets of seeds that grow and shrink, still passed.
 By reading, a disk that is slow to read lets more sweeps begin before the first is paid for. That is 32 objects for each 25 ms that a read takes, and drift then pauses for as long as they cost, up to five minutes.

@@ -36,7 +36,7 @@ We hoped that this would keep any branch that has lost its seat. But in that sce
 
 ## Attempts to break it
 
-By somebody who did not write the fix.
+By an AI model that did not write the fix.
 
 - **A kept replica needs an operator after a later `recover`.** It was dismissed with an entry that never committed. The cell then lost its majority, was recovered, and gave that node a seat. The replica stopped as one of an earlier era, and the seat stayed vacant
   until its folder was emptied. It used to be erased long before. After a reboot of all, the cell waited for that too. Nothing is lost, and `status` says why.

@@ -23,4 +23,4 @@ memory levelled off at 756 MiB, and a restart needed 31. Neither the manifest's 
 
 ## Attempts to break it
 
-Somebody else repeated the measurement: at most 759 MiB at the looks that it prints, and 20 for a restart. By reading, milestones are small, and push maps out of the writes that etcd keeps in memory.
+Another AI model repeated the measurement: at most 759 MiB at the looks that it prints, and 20 for a restart. By reading, milestones are small, and push maps out of the writes that etcd keeps in memory.

@@ -38,5 +38,5 @@ The review's test was run again, and passes. `place_of_answer` was read against 
 
 With the charge in place, the script's 16 connections got 813 tasks a second, the node logged 0.8 MB/s, and the bystander's median was 12 ms.
 
-Somebody who had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. On a `--secure` cluster, 16 connections made a node log 20 MB in ten seconds with late acknowledgements, and 25 MB with prompt ones. In both, honest players had 1,960 of 2,000 tasks answered and no `busy`.
+An AI model that had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. On a `--secure` cluster, 16 connections made a node log 20 MB in ten seconds with late acknowledgements, and 25 MB with prompt ones. In both, honest players had 1,960 of 2,000 tasks answered and no `busy`.
 Their 99% was 28 ms against 12. In the other script the node logged 0.9 MB/s against 4.1, and the bystander's median was 4 ms against 5. Large answers were too cheap: [free-bytes](free-bytes.md).

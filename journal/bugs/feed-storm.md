@@ -44,7 +44,7 @@ At first each cell had 1 MiB, however many its node led. `the_feeds_of_a_node_th
 
 The first case was run again with the shared windows: no feed broke, the links were idle within 15 s, and the slowest payment took 101 ms.
 
-Somebody who had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. After the pause, with 1,536 watches, the links were idle again within 15 s and no feed broke. The bystander's slowest payment took 107 ms, against 28 in the control, and none was `unavailable`.
+An AI model that had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. After the pause, with 1,536 watches, the links were idle again within 15 s and no feed broke. The bystander's slowest payment took 107 ms, against 28 in the control, and none was `unavailable`.
 
 ## With hundreds of cells
 
@@ -56,4 +56,4 @@ The links were idle within 31 s, of which the values need 21. But a bystander's 
 
 `the_feeds_of_many_leaders_fit_though_each_goes_a_value_beyond_its_window` fails with the fixed limit.
 
-Somebody else only read that change, and found no fault. A link to a node that takes nothing can now hold 1 MiB for each cell that is led here, which `--memory` does not count.
+Another AI model only read that change, and found no fault. A link to a node that takes nothing can now hold 1 MiB for each cell that is led here, which `--memory` does not count.

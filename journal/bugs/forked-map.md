@@ -93,4 +93,4 @@ After two maps are joined, a muster also waits for the nodes that only the older
 - With the checks in `births.rs` taken out, both tests of a node that has lost both its maps fail, and so does `a_replica_does_not_follow_the_leader_of_another_cell_of_its_number`.
 - On real processes, a map from before a `recover` was put back into an empty etcd by the lost majority, before the survivor came with the later one. [Nothing was lost](survivor-forgets-release.md#attempts-to-break-it).
 
-Somebody else took `name_founding` out, and its test failed. The rest was only read. It takes two cells for one only if etcd goes back to the same founding twice, and all the seats' disks are emptied in between.
+Another AI model took `name_founding` out, and its test failed. The rest was only read. It takes two cells for one only if etcd goes back to the same founding twice, and all the seats' disks are emptied in between.

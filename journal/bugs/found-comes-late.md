@@ -45,7 +45,7 @@ In `sim/tests/scenarios/late_founding.rs`:
 
 `a_late_founding_loses_no_commit_among_other_faults` lets the word arrive among restarts, cuts, losses of etcd and an old disk. It found [two-musters-one-term](two-musters-one-term.md), which is older. It then passed for 400 seeds, and 20 are kept.
 
-Somebody else then found that **the same stall remained with other callers:** [late-found-bars-a-second-muster](late-found-bars-a-second-muster.md), since fixed. No commit was lost, and no term had two leaders:
+Another AI model then found that **the same stall remained with other callers:** [late-found-bars-a-second-muster](late-found-bars-a-second-muster.md), since fixed. No commit was lost, and no term had two leaders:
 
 - `copies_of_a_late_founding_lose_no_commit_with_three_or_five_replicas` scatters dozens of copies of the word over a minute, among restarts, cuts and an old disk. It ran for 200 seeds, and for 400 with wipes of etcd. One of those could not stage its wipe, and the rest passed. 16 are kept.
 - `a_late_founding_does_no_harm_before_during_or_after_a_decree`.

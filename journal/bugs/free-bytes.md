@@ -40,7 +40,7 @@ Each failed without its part of the fix.
 
 ## Attempts to break it
 
-Somebody else found that an honest watcher could be disconnected: [watcher-in-debt](watcher-in-debt.md). The rest held, on real nodes with signed tokens, with the TypeScript client:
+Another AI model found that an honest watcher could be disconnected: [watcher-in-debt](watcher-in-debt.md). The rest held, on real nodes with signed tokens, with the TypeScript client:
 
 | an honest player | what came of it |
 |---|---|

@@ -33,5 +33,5 @@ Honest players got no `busy`, and a median of 14 ms. Without ids it was 1,402 lo
 Four ids committed on three real nodes, which were then restarted one by one. The handler now panicked, never settled, looped or aborted, and each id was repeated.
 All four got their first reply. The last two cost a change of leader each, as the same call would have without an id.
 
-Somebody who had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. With ids, 8,981 tasks came with 7,068 loans, and without, 11,821 with 396. In both, honest players had 1,960 of 2,000 tasks answered, with no `busy` and a median of 4 ms.
+An AI model that had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. With ids, 8,981 tasks came with 7,068 loans, and without, 11,821 with 396. In both, honest players had 1,960 of 2,000 tasks answered, with no `busy` and a median of 4 ms.
 Then 39,700 rejected tasks, each with a new id and a made-up name, left the honest median at 4 ms.

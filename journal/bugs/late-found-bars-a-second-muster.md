@@ -24,7 +24,7 @@ Such a replica may need one more hello, and one more copy of the word. If it has
 
 ## Attempts to break it
 
-None did. Its author ran the random tests of found-comes-late. Somebody else then held back `Found` in the simulator, with three and five replicas, various stand-ins and best logs,
+None did. Its author ran the random tests of found-comes-late. Another AI model then held back `Found` in the simulator, with three and five replicas, various stand-ins and best logs,
 and in musters after `recover`, which name an [anchor](empty-disks-while-regrowing.md). Other packets of the muster were held or lost at random. That test was not kept.
 
 - **Lost commits.** 1,588 runs added restarts, reboots, cuts, losses of etcd, and one old or empty disk. 1,561 went on, and passed the check of their history. The other 27 were after `recover`, and refused to start because of empty disks.

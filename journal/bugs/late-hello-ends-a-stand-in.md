@@ -32,4 +32,4 @@ At first every caller that does without a node joined last. That is more than is
 
 ## Attempts to break it
 
-Somebody else read it, and the model: a slow muster offers each awaited node's report at any time, so the caller's may be the last. Its test failed on the code from before. The random tests of [found-comes-late](found-comes-late.md#attempts-to-break-it) have it in.
+Another AI model read it, and the model: a slow muster offers each awaited node's report at any time, so the caller's may be the last. Its test failed on the code from before. The random tests of [found-comes-late](found-comes-late.md#attempts-to-break-it) have it in.

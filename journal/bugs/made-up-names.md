@@ -40,7 +40,7 @@ The first case was run again for 45 s: the node went from 31 to 33 MiB, kept one
 
 Now that repeats count against the rate, a client may get `busy` for old answers. The TypeScript client, and that of fc20509, played for 40 s with `--session-tasks-per-s 60`, under faults and through a proxy that breaks connections. No call hung or ran twice.
 
-Somebody who had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. On a `--secure` cluster, 131,691 repeats under made-up names left two names, and `/status` had 5 KB. Honest players had 3,952 of 4,000 tasks answered, with no `busy` and 99% within 10 ms,
+An AI model that had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. On a `--secure` cluster, 131,691 repeats under made-up names left two names, and `/status` had 5 KB. Honest players had 3,952 of 4,000 tasks answered, with no `busy` and 99% within 10 ms,
 as in the control. With a scrape each second it was 11 ms. Repeats of a `seq` for 45 s left one name and 32 MiB, against 33 in the control. Made-up names of *objects* could do harm: [colliding-names](colliding-names.md).
 
 The TypeScript client also played under kills and pauses, three times for 90 s, with watches, messages and hooks, and 320,000 commits had no problem. Two more runs with hooks, through the proxy that breaks connections, failed the script's demand that every

@@ -23,5 +23,5 @@ A world that old cannot get back a cell that it retires. The way on is a backup 
 
 ## Attempts to break it
 
-Somebody else gave the planner worlds with 0 to 7 births left, and replaced six nodes in each by smaller and then larger ones, with the drain at four moments after each join. Then a node died.
+Another AI model gave the planner worlds with 0 to 7 births left, and replaced six nodes in each by smaller and then larger ones, with the drain at four moments after each join. Then a node died.
 Every drain ended, every replica was rebuilt, and no cell was left half open. That is `drains_end_and_dead_nodes_are_replaced_whenever_the_last_birth_comes`. It has no real cells, and no etcd.

@@ -27,7 +27,7 @@ The seed, which failed first, and `so_they_do_a_checkpoint_before_the_first_hear
 
 ## Attempts to break it
 
-By somebody who did not write the fix. The numbers are from a test of `Marks` alone, with and without the fix, which was not kept. No cluster was run, nor the seed.
+By an AI model that did not write the fix. The numbers are from a test of `Marks` alone, with and without the fix, which was not kept. No cluster was run, nor the seed.
 
 - The unit test fails without the fix, and passes with it.
 - **The checkpoints of a cell of one replica grow.** With 20,000 entries between restarts, their marks took 180 kB, 377 kB, 573 kB, 770 kB and then stayed at 786 kB, which is the bound of 65,536 marks. Without the fix they took 12 bytes.

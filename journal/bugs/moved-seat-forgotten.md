@@ -68,7 +68,7 @@ all three that are left. That case was found by reading. It has a unit test, and
 
 The first staging of the learner lost commits for another reason: [stand-ins-forgotten](stand-ins-forgotten.md).
 
-**Somebody else then broke it twice more,** in the simulator. Both tests are in `wipes.rs`, and failed first.
+**Another AI model then broke it twice more,** in the simulator. Both tests are in `wipes.rs`, and failed first.
 
 - **After `recover`, no blank voter is needed.** n2 and n3 lose their disks, and `recover` goes on from n1, whose disk is copied then. The cell grows onto n4 and n5, and commits. They go down, etcd is wiped, n1 gets the copy, and n2 and n3 start
   with empty folders. The only voter was n1, which is not blank, so the muster went on without the commit. Now it waits whenever the voters could have forgotten, blank or not, and `recover` accepts that state:

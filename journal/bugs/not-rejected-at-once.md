@@ -85,7 +85,7 @@ Once neighbours were probed too, that was tried in 64 simulated runs, with 3 or 
 
 The search was tried in 96 simulated runs, with 3 or 5 replicas. One cell was lost, and tasks kept needing a sound one beside it. In half of the runs that one's leader lost power too, 0.3 to 3 s later. None of 5,760 tasks was rejected.
 
-A second reader ran the same seeds with and without the search. There were 12 nodes and 24 cells, and tasks went to random cells.
+A second AI model ran the same seeds with and without the search. There were 12 nodes and 24 cells, and tasks went to random cells.
 
 | fault | tasks | rejected without | with |
 |---|---|---|---|

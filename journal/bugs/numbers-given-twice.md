@@ -37,7 +37,7 @@ In `gateway/src/tests/watching.rs`. Both failed before the fix. No real process 
 
 A connection that is older than the snapshot keeps its number, rightly: it is the same player.
 
-Somebody who did not write the fix went through every counter and every source of random numbers in `cell`, `gateway`, `node` and `recording`. No hole was found in the fix itself, by reading. But it had other cases:
+An AI model that did not write the fix went through every counter and every source of random numbers in `cell`, `gateway`, `node` and `recording`. No hole was found in the fix itself, by reading. But it had other cases:
 
 | what was given twice | what came of it | cure | its test, which failed before |
 |---|---|---|---|

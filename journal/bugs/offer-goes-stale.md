@@ -27,7 +27,7 @@ The seed passes on 9a756a1, so the newer rules for holders and learners were sus
 
 ## Attempts to break it
 
-By someone who did not write the fix. No bug was found. The first two are staged in `a_replica_catches_up_though_its_first_pull_comes_after_many_checkpoints`, with the history checked.
+By an AI model that did not write the fix. No bug was found. The first two are staged in `a_replica_catches_up_though_its_first_pull_comes_after_many_checkpoints`, with the history checked.
 
 - **A snapshot whose log is gone.** The first pull waits for 100 writes. The old snapshot is installed, the replica is not counted, and the next snapshot brings it up to date.
   The books are chosen by the offer's index and the objects are scanned after them, as when a checkpoint follows the first pull.

@@ -24,4 +24,4 @@ Nothing but the places that were given in error.
 
 ## Attempts to break it
 
-Somebody else compared `with_places` with the counts that `gathering` subtracts, and found no job left out that has a place. They staged no overload.
+Another AI model compared `with_places` with the counts that `gathering` subtracts, and found no job left out that has a place. They staged no overload.

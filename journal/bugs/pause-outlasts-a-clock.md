@@ -38,7 +38,7 @@ A pause with at most 30 s left when the clock goes back is not cut short. So tha
 
 ## Attempts to break it
 
-Somebody who did not write the fix ran scenarios that are not kept, with four seeds each. 500 or 2,000 timers were stuck and 100 were due later, with 16, 256 and 16,384 alarms in memory.
+An AI model that did not write the fix ran scenarios that are not kept, with four seeds each. 500 or 2,000 timers were stuck and 100 were due later, with 16, 256 and 16,384 alarms in memory.
 The leader's clock was ten minutes ahead for 5 s, or ten times for half a second, or while the leader was replaced. Or it was 90 s or an hour behind, for a minute. The first case was also run with 25,000 stuck timers.
 
 Nothing broke. The stuck timers had all run 31 s after their cause was mended, none of the later ones had, and in the end as many had run as were set. In the minute after a fault, tries and sheets were no more frequent than before it.

@@ -37,7 +37,7 @@ One more copy of the map for each plan. Plans are no faster. While one takes ove
 
 ## Attempts to break it
 
-Somebody who did not write the fix ran a test that is not kept, with 3,000 nodes on a real etcd and plans of about 3 s. During a plan, the planner's key was overwritten, or its lease was revoked and the key taken, or the node's handle was dropped.
+An AI model that did not write the fix ran a test that is not kept, with 3,000 nodes on a real etcd and plans of about 3 s. During a plan, the planner's key was overwritten, or its lease was revoked and the key taken, or the node's handle was dropped.
 No plan was written in the next 11 s. In the first two cases the key was then freed, and the node wrote the rebuild under a new lease.
 
 From reading: a plan cannot be cancelled, so it runs to its end beside the next lease's, and is thrown away with its planner. A node that stops does not wait for it, and a panic on that thread stops the node as any other does.

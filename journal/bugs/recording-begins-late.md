@@ -42,5 +42,5 @@ Each node's quickest round trip now counts. That is enough, since every exchange
 `a_pause_is_not_taken_for_a_round_trip_and_times_are_as_good_as_the_quickest` fails if the slowest counts. A link that is always slow still delays the word by its round trip.
 With seed 57234 the stage then saw the word after 3.07 and 3.03 s.
 
-Somebody who did not write that fix saw its test fail with the slowest round trip put back. They then gave the recorder 20,000 random series of exchanges, each way taking up to 5 ms, up to 1 s, or no time.
+An AI model that did not write that fix saw its test fail with the slowest round trip put back. They then gave the recorder 20,000 random series of exchanges, each way taking up to 5 ms, up to 1 s, or no time.
 No task's time was off by more than the round trip that the recorder claimed when the task was sent. The clocks there did not drift.

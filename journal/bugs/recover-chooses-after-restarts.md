@@ -23,5 +23,5 @@ Each survivor must hear every other, and have the decree itself. It used to be e
 
 ## Attempts to break it
 
-By somebody who did not write the fix. Two of three survivors lost each other's hellos, summonses, reports or foundings for 0.4 to 5.4 s, in 48 simulated runs that were not kept. `recover` finished within 10 s in each.
+By an AI model that did not write the fix. Two of three survivors lost each other's hellos, summonses, reports or foundings for 0.4 to 5.4 s, in 48 simulated runs that were not kept. `recover` finished within 10 s in each.
 By reading, a blank replica is no survivor, and one that is led or has stopped held up a decree before too.

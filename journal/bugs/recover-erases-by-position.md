@@ -28,8 +28,8 @@ In `replication/survivors.rs`:
 `so_it_does_though_old_disks_had_elected_a_leader_before_recover_ran` and `so_it_does_though_its_id_has_been_given_out_again_and_named_as_lost` failed first.
 
 `a_lost_majority_is_erased_by_a_survivor_that_has_rebooted_and_waits_for_etcd` demanded the erasure while etcd is down. It now demands that all six replicas have stopped then, and are erased within 2 s of etcd's return.
-A second reader added that none leads after a restart in between, and that no old log is left.
+A second AI model added that none leads after a restart in between, and that no old log is left.
 
 ## Attempts to break it
 
-By somebody who did not write the fix. A replica that was [kept in doubt](erased-without-proof.md#attempts-to-break-it) before the recovery is such an old disk, though its node is healthy.
+By an AI model that did not write the fix. A replica that was [kept in doubt](erased-without-proof.md#attempts-to-break-it) before the recovery is such an old disk, though its node is healthy.

@@ -40,7 +40,7 @@ The first three were seen to fail without the fix.
 
 ## Attempts to break it
 
-By someone who did not write the fix, in the simulator. No new bug was found. The tests that were kept are in `scenarios/backups.rs`.
+By an AI model that did not write the fix, in the simulator. No new bug was found. The tests that were kept are in `scenarios/backups.rs`.
 
 - A cell that an interrupted run had left held, with etcd down, stayed held through a preview, and the next run released it.
 - A cell that was closing committed the note. So did a world that awaited a restore, which was then recovered. Surveys at 40 moments of a cell's retirement named no cell. These last two were not kept.

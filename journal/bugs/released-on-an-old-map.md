@@ -38,6 +38,6 @@ These were staged on the planner and on the command's logic, and not on real pro
 
 **A node that had lost both its maps believed the old map's list too,** and stopped with the advice to empty its folder. That was staged on real processes, with a map in etcd that was edited to say so:
 `a_node_that_has_lost_both_its_maps_is_not_told_to_empty_its_folder_by_an_old_map` failed first. Such a node now waits for a later map, and says to keep the folder. The cost: one that really was drained, and has lost both maps, waits too,
-where it used to exit. Somebody else only read this fix, and found no new bug: the node writes nothing while it waits, and one with either map still exits.
+where it used to exit. Another AI model only read this fix, and found no new bug: the node writes nothing while it waits, and one with either map still exits.
 
-Somebody else read the first three cures, and found nothing. No new case was staged.
+Another AI model read the first three cures, and found nothing. No new case was staged.

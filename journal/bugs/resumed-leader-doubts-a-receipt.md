@@ -25,5 +25,5 @@ Those three seeds have since been given other draws. Their runs are now those of
 
 ## Attempts to break it
 
-Somebody who did not write the fix took it out, and the three seeds failed again. With it, 200 new seeds with resumed machines passed, from 790000006100.
+An AI model that did not write the fix took it out, and the three seeds failed again. With it, 200 new seeds with resumed machines passed, from 790000006100.
 Only read: the mail is dropped whole, before anything is noted from it, so nothing is released early. The check is weaker for honest machines too: a letter that left before its commit would no longer be reported here.

@@ -91,7 +91,7 @@ Nothing stages this on real processes, since we cannot put one back.
 - To give way only when named was first tried without keeping the names. Seven of fewer than 600 seeds then failed, such as 790000004333. In that one, the only one read, the resumed replica stayed out for good. With the names, the same seeds passed, among 1,500.
 - With marks in checkpoints, two of 3,500 seeds failed, for want of progress. One did so without them too, and the other was [hail-comes-late](hail-comes-late.md).
 
-By somebody who did not write the fix:
+By an AI model that did not write the fix:
 
 - **The last copy of the old branch was erased.** Its replica had seen the fork and said so, but as soon as the leader had dropped that part of its log, it took a snapshot, and the warning went away. It now refuses, also after a
   restart, and logs an error. `the_last_copy_of_a_forgotten_branch_is_not_replaced_by_a_snapshot` fails without that.
@@ -100,7 +100,7 @@ By somebody who did not write the fix:
   None panicked, and none stalled.
 - Only read: the commit that was heard of cannot keep out a candidate that Raft could elect, since such a one has every commit, and `recover` and musters make the replica forget it. But where it does keep one out, `status` gives no reason.
 - It was read, and later staged, that two leaders in one term each take the fork for their own doing. That and two more are [above](#fix). The model `witnesses` does not have their fixes.
-- **Samples and kept marks stranded no honest replica,** in 150 runs by somebody else, with 3 and 5 replicas and hardly any log retained. Three times in each, a leader or a follower was cut off under load, and came back to a snapshot: as it was, after another's reboot, with an old disk, or after a `recover` that had given it up.
+- **Samples and kept marks stranded no honest replica,** in 150 runs by another AI model, with 3 and 5 replicas and hardly any log retained. Three times in each, a leader or a follower was cut off under load, and came back to a snapshot: as it was, after another's reboot, with an old disk, or after a `recover` that had given it up.
 - Entries now name their proposer. On real processes under load, this build went on from the folders of 06d371e, and that build from this one's (`stage.py older_wire`, seeds 61001 and 61002). That found [refused-for-a-past-build](refused-for-a-past-build.md).
 - **Marks in checkpoints were tried on real processes,** under the independent check's load and judge. Three nodes went from 06d371e to this build, back, and forward again, once by full stops and once by crashes. One node was away for 25 or 40 s
   before the way back, and the old build then served checkpoints that had up to 2,410 marks. Each build's `restore --check` took the other's backups. `operate.py` passed twice with `recover` in place and a restore, one of them by 06d371e.

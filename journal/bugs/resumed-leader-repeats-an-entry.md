@@ -29,5 +29,5 @@ The model `witnesses` has no reads, and no two of its entries are alike, so it c
 
 ## Attempts to break it
 
-Somebody who did not write the fix ran the scenario 48 times more, with 3, 4 and 5 replicas, one to three forgotten reads, and in half of the runs a follower that had just restarted. No read was stale.
+An AI model that did not write the fix ran the scenario 48 times more, with 3, 4 and 5 replicas, one to three forgotten reads, and in half of the runs a follower that had just restarted. No read was stale.
 No honest leader gave way in the runs listed for [the fork](resumed-leader-forks-its-log.md#attempts-to-break-it): they fail if a fork is reported. With two replicas the staging itself stops the reader's cell, so that was not tried.

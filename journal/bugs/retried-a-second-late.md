@@ -21,10 +21,10 @@ The longest pause is 23 s (`leader/tasks/ringer.rs`). So a timer that stays stuc
 
 ## Attempts to break it
 
-Somebody else read it. The longest pause is now 29.75 s, whether a try gets no answer or is refused. That is counted from the refusal, so two tries can begin up to 30.75 s apart if the first took nearly a second to be refused.
+Another AI model read it. The longest pause is now 29.75 s, whether a try gets no answer or is refused. That is counted from the refusal, so two tries can begin up to 30.75 s apart if the first took nearly a second to be refused.
 The promise is about the pauses, and holds. The test does not cover how late a busy leader rings an alarm.
 
-Somebody who did not write it then ran it in the simulator, with four seeds for each row, and watched each timer's tries for 100 s.
+An AI model that did not write it then ran it in the simulator, with four seeds for each row, and watched each timer's tries for 100 s.
 
 | stuck timers | longest time between two tries |
 |---|--:|

@@ -35,7 +35,7 @@ Staged on a real node with `RUST_BACKTRACE=1`: one runaway kept the lock, and th
 `errors_take_no_lock_though_the_game_has_made_one_before_its_node_started` showed that.
 Nothing makes the library read it again. So the node now looks whether backtraces are still captured, and if so refuses to start. The test demands that refusal, and that its advice works.
 
-Somebody else asked whether that can refuse our own commands. With `RUST_BACKTRACE=1`, they traced the reads of the environment in a build of Tidefall from just before the refusal, whose command line is the same.
+Another AI model asked whether that can refuse our own commands. With `RUST_BACKTRACE=1`, they traced the reads of the environment in a build of Tidefall from just before the refusal, whose command line is the same.
 `dev`, in a new folder and in an old one, and `node`, with a file of settings and with `--etcd`, all set the variable before anything had read it. So none would be refused. TLS was not tried.
 
 ## What is left

@@ -89,5 +89,5 @@ It also looked for a false rivalry after a single recovery, in the random runs t
 
 It also cured what this page had listed as left: an era had only eight bits of its survivor's id, so ids 1 and 257 could choose one. `no_two_survivors_choose_one_era_and_each_goes_above_what_it_knows` failed before.
 
-**That cure was then read by somebody else.** Eras of 06d371e count time on the same scale, so a new one still goes above them. One of each kind can be equal only if the ids agree in their low eight bits, as before.
+**That cure was then read by another AI model.** Eras of 06d371e count time on the same scale, so a new one still goes above them. One of each kind can be equal only if the ids agree in their low eight bits, as before.
 Two recoveries without etcd that are less than eight seconds apart now get their eras in the order of the survivors' ids. If that is the wrong one, both sides stop and keep their data. The test on real processes was run again, and passed.

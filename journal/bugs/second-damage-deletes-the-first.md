@@ -29,7 +29,7 @@ A node that is damaged again and again before it has caught up keeps every copy,
 
 A lone real node whose log had been deleted set its data aside, waited, and did not call that replaced. By reading, a copy that an operator puts back brings its `replaced` along, so that is now removed when data is set aside.
 
-Somebody else found that a copy which was put back with an `earlier/` inside could not be set aside again: the node stopped with "Directory not empty", and lost nothing. The other copy now goes into the innermost.
+Another AI model found that a copy which was put back with an `earlier/` inside could not be set aside again: the node stopped with "Directory not empty", and lost nothing. The other copy now goes into the innermost.
 `a_copy_that_is_put_back_with_an_earlier_one_inside_can_be_set_aside_again` failed before. The removal of `replaced` is now synced too.
 
 Only read: a crash between the two renames leaves the first copy in `data/earlier`, which the next start sets aside with the rest. One during the deletion leaves a part of a copy that had been replaced. On a full disk a rename or the

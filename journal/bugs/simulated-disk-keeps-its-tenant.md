@@ -21,4 +21,4 @@ The six seeds are in `failed-seeds.txt`.
 
 ## Attempts to break it
 
-A second reader compared it with `Store::recover`, and saw all six seeds fail without it and pass with it. [The verdict](../bugs.md#since-fc20509) is that the simulator is as strict as before.
+A second AI model compared it with `Store::recover`, and saw all six seeds fail without it and pass with it. [The verdict](../bugs.md#since-fc20509) is that the simulator is as strict as before.

@@ -72,7 +72,7 @@ The tests in `table.rs` compare a table and its copies with an `IndexMap`, byte 
 That test passed with 2,000 seeds, 500 of each kind. But its usual 48 also pass if a title that changes is not sent again, since that seldom happens in time.
 So `books/wandering.rs` has three cells' books pass one slot and three keys around at random, with late letters, in 2,000 runs. It passes, and catches that fault, a missing `DropTitles` and a wrong stamp, each within 16 runs.
 
-Somebody else then tried, and found no fault. A trial build made the mover cut every handover into a few pieces, up to 30 ms apart, and give up at one piece in 25, calling the move off or not. It also checked after each handover
+Another AI model then tried, and found no fault. A trial build made the mover cut every handover into a few pieces, up to 30 ms apart, and give up at one piece in 25, calling the move off or not. It also checked after each handover
 that every guest at home has a title, and that no title is of another cell's slot.
 
 - 3,060 seeds that grow and shrink passed, with backups, advances, late listings, deletions and hanging disks. They had about 330,000 pieces, 10,000 moves called off and 66,000 `Untitle`. In the middle of a departure came
@@ -85,4 +85,4 @@ that every guest at home has a title, and that no title is of another cell's slo
 
 By reading, a new leader sends no title twice, but logs all of the slot's stored keys again. So a crowded slot moves only if one leader lasts through all its pieces.
 
-Somebody else only read `Table`, with empty tables, equal hashes and a record that is swapped with itself in mind, and found no fault. Its hash has no secret, so keys can be aimed at one shard. That one then grows as a whole, but has only eight bytes for each.
+Another AI model only read `Table`, with empty tables, equal hashes and a record that is swapped with itself in mind, and found no fault. Its hash has no secret, so keys can be aimed at one shard. That one then grows as a whole, but has only eight bytes for each.

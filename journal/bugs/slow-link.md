@@ -32,4 +32,4 @@ The first cases were run again. The Rust client had its reply in 5 s on one conn
 
 The other direction was tried on real processes, at 100 kbit/s. The Rust client got a task of 120 KB through in 23 s, on four connections, and the TypeScript one 200 KB in 49 s, on five.
 
-Somebody who had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. The Rust client had its answer after 5 s at 400 kbit/s, on one connection. The TypeScript client had it after 26 s at 200 kbit/s, on its fourth.
+An AI model that had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. The Rust client had its answer after 5 s at 400 kbit/s, on one connection. The TypeScript client had it after 26 s at 200 kbit/s, on its fourth.

@@ -38,7 +38,7 @@ The fix at first held only while a voter was silent, since one that answers cann
 
 ## Attempts to break it
 
-Somebody who did not write it compared random runs in the simulator, with the fix and without.
+An AI model that did not write it compared random runs in the simulator, with the fix and without.
 
 **The gap remained in a drain,** if a voter died just as the newcomer got its vote, and the leader's heartbeats then missed the newcomer until the strike. Of 243 such runs with three replicas, 58 waited without the fix, 51 with its first form,
 and none now. Of 1,000 runs in which the spare lost etcd or restarted just before the strike, 37 still wait, against 65.

@@ -30,4 +30,4 @@ The first case was run again with the TypeScript client: none of 200 first value
 
 The fix had made a new bug in both clients: see [starved-by-newcomers](starved-by-newcomers.md).
 
-Somebody who had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. None of 200 first values was too old, with a watch made again, with a second watcher, or in the control.
+An AI model that had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. None of 200 first values was too old, with a watch made again, with a second watcher, or in the control.

@@ -34,4 +34,4 @@ That is `end-the-group-before`. With both, a rebuild with two musters, a wipe, a
 To n1 the absent are no quorum, so it holds a muster with n4. But n2 still has the old voters in force. After the wipe n3 elects it, in the term that n1 has used, and the logs fork with no disk harmed.
 So the absent are now counted against the seats. `voters_of_the_outgoing_set_elect_no_second_leader_after_a_wipe` failed before.
 
-Somebody else then staged five replicas while a sixth voter is being added: `three_voters_of_five_elect_no_second_leader_after_a_wipe_though_they_are_only_half_of_six`. With the first cure put back its logs fork, and the swap's test fails too. With the present rule both pass.
+Another AI model then staged five replicas while a sixth voter is being added: `three_voters_of_five_elect_no_second_leader_after_a_wipe_though_they_are_only_half_of_six`. With the first cure put back its logs fork, and the swap's test fails too. With the present rule both pass.

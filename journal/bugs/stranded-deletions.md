@@ -33,7 +33,7 @@ So **the small sizes overstate the bug.** At real sizes we saw nearly three time
 
 ## Attempts to break it
 
-These were made by somebody who did not write the fix, and cover [empty-level-panics](empty-level-panics.md) too. None succeeded.
+These were made by an AI model that did not write the fix, and cover [empty-level-panics](empty-level-panics.md) too. None succeeded.
 
 - **A lost value, or one that comes back.** A process with tables of 1 to 8 KB wrote, deleted and erased, and was killed 150 times. It was compared with a model after each start, and every 50 checkpoints.
   It met 3,360 stranded tables and 15 empty levels. By reading, no record can have a key of ballast: no name has the byte 0xff, and all other keys are shorter.

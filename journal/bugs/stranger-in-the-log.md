@@ -24,4 +24,4 @@ Nothing.
 
 Before the fix, text with newlines was also sent to the peers' and the players' ports, with TLS and without, and as the names of 39,700 tasks. No line of a log was forged.
 
-After it, somebody else put U+2028 and U+202E into methods, paths and headers at all three ports, and into tokens, accounts, tasks' names, ids and keys. None of that was logged. The admin port of that node asked for no token, so the fix itself was only read.
+After it, another AI model put U+2028 and U+202E into methods, paths and headers at all three ports, and into tokens, accounts, tasks' names, ids and keys. None of that was logged. The admin port of that node asked for no token, so the fix itself was only read.

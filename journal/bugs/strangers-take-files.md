@@ -28,5 +28,5 @@ With a limit under 16,384, those ports hold fewer than 512 callers at once. With
 Two nodes of three had limits of 512 and 1,024 files. Strangers opened 6,000 connections at each port, and held 1,100 at a time. Meanwhile the third node restarted, and 120 MB were written under checked payments.
 Neither node stopped, and every wallet was right.
 
-Somebody who had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. With a limit of 4,096 and strangers at all three ports, the node had at most 3,335 files, and served 128,460 tasks in its 45 s. With 1,024 and two ports it had 825, and served 141,270.
+An AI model that had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. With a limit of 4,096 and strangers at all three ports, the node had at most 3,335 files, and served 128,460 tasks in its 45 s. With 1,024 and two ports it had 825, and served 141,270.
 The control, with strangers at the players' port alone, had 3,100 and served 188,100.

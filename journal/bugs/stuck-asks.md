@@ -37,5 +37,5 @@ Asks themselves could be made costly: see [watches-of-a-fat-session](watches-of-
 
 The first case was run again after renewals had been let past the queue: no value came later than 2.1 s after its right had ended, and the ninth watch had its value in 263 ms.
 
-Somebody who had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. With two nodes of five killed, no value came later than 2.0 s after its right had ended, and none at all where the session's cell was lost. The ninth watch had its value in 253 ms.
+An AI model that had written none of the fixes ran the review's scripts again on 06d371e, in debug builds on a crowded machine. With two nodes of five killed, no value came later than 2.0 s after its right had ended, and none at all where the session's cell was lost. The ninth watch had its value in 253 ms.
 In the control it was 1.9 s and 3 ms.

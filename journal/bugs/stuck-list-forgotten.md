@@ -21,7 +21,7 @@ On three real nodes with twelve stuck timers, 2.5 s after one node was killed, t
 A new leader's books do say which alarms have been put off. It now names those of which it knows nothing yet, for a minute at most. `stuck` counts them, says that there may be more, and fails, as it does for a silent cell.
 `cancel --task` waits up to 35 s for them. They are never shown or cancelled, since they may only have been late. No encoding has changed.
 
-Somebody else then staged two gaps in the simulator. With alarms on sheets, 21 of 40 timers passed for all. With timers that had followed their slots to a new cell, whose leader then crashed, 5 of 40 did.
+Another AI model then staged two gaps in the simulator. With alarms on sheets, 21 of 40 timers passed for all. With timers that had followed their slots to a new cell, whose leader then crashed, 5 of 40 did.
 The first cure was for a leader to look at its alarms again whenever it heard of a new leader in another cell. The two tests are named `a_list_of_stuck_tasks_does_not_pass_for_whole_…`, and each failed without its rule.
 
 ### Without news
@@ -58,7 +58,7 @@ The rest was only read.
 - The list is not urgent, and the handover is. So a new leader may list too little for a moment.
 - The message has at most 2,048 entries, each with 1 KiB of words and three short names: a few MB, where a link's queue takes 32 MiB.
 
-Somebody else tried the cure without news on real nodes with twelve stuck timers: through `cluster add` and a drain, with 20,000 distant timers, and beside a node of the build before, with a kill of each kind of node.
+Another AI model tried the cure without news on real nodes with twelve stuck timers: through `cluster add` and a drain, with 20,000 distant timers, and beside a node of the build before, with a kill of each kind of node.
 `stuck` listed all twelve or said that there may be more, which it did only after the kills. `cancel --task` cancelled all twelve. The `$loss` entry was not in `stuck`, `top stuck`, `/status` or `/metrics`.
 With the distant timers, the earlier build's `stuck` failed every time. Two things were only read:
 

@@ -35,7 +35,7 @@ The first cases were run again in the kit. Each timer waited, and the newer buil
 
 ## Attempts to break it
 
-Somebody else compared 64 values of 34 types with what plain serde makes of them: tagged, untagged, flattened, converted, clamped, sorted and deeply nested ones, and fields that are skipped in one direction. Each was set and run by this build.
+Another AI model compared 64 values of 34 types with what plain serde makes of them: tagged, untagged, flattened, converted, clamped, sorted and deeply nested ones, and fields that are skipped in one direction. Each was set and run by this build.
 Each was also run from the bytes that plain serde writes, which is what fc20509 and 06d371e stored. No real backup was restored for this. None ran with another value.
 
 Three that used to run now wait, and are `bad_value` when they are set. Two are untagged variants that an earlier one hides, and were misread. The third did no harm: an `f32` whose `serialize_with` writes it as a short `f64`, such as 0.1.

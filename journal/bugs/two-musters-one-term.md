@@ -25,5 +25,5 @@ Nothing.
 
 ## Attempts to break it
 
-Somebody else read it, and saw its test fail on the code from before. The new term cannot carry a muster into a later era: a replica hears only of memberships in which it votes, and a decree gives votes only to those who have joined it.
+Another AI model read it, and saw its test fail on the code from before. The new term cannot carry a muster into a later era: a replica hears only of memberships in which it votes, and a decree gives votes only to those who have joined it.
 The model gives a muster the lowest term that the reports allow, which is the likeliest to have been used.
