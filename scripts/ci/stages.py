@@ -48,9 +48,13 @@ class Runner:
         self._print(f"== {stage.name} has begun\n")
         # Not a pipe, which a server that the stage has left behind would keep open.
         with log.open("wb") as output:
-            code = subprocess.call(
-                stage.command, cwd=stage.folder, env=stage.env, stdin=subprocess.DEVNULL, stdout=output, stderr=output
-            )
+            try:
+                code = subprocess.call(
+                    stage.command, cwd=stage.folder, env=stage.env, stdin=subprocess.DEVNULL, stdout=output, stderr=output
+                )
+            except OSError as error:
+                output.write(f"error: cannot start it: {error}\n".encode())
+                code = 127
         result = Result(stage.name, code == 0, began - self._started, time.monotonic() - began, log)
         self._results.append(result)
         verdict = "passed" if result.passed else f"FAILED with status {code}"

@@ -20,7 +20,8 @@ class Checks(unittest.TestCase):
     def test_a_stage_that_fails_stops_no_other_and_fails_the_run(self):
         with tempfile.TemporaryDirectory() as logs, contextlib.redirect_stdout(io.StringIO()) as printed:
             runner = Runner(Path(logs))
-            runner.run_all([Stage("first", ["false"]), Stage("second", ["echo", "its output"])])
+            runner.run_all([Stage("first", ["false"]), Stage("gone", [f"{logs}/gone"]), Stage("last", ["echo", "its output"])])
             self.assertFalse(runner.conclude())
         self.assertIn("first FAILED: see", printed.getvalue())
+        self.assertIn("gone FAILED: see", printed.getvalue())
         self.assertIn("its output", printed.getvalue())
