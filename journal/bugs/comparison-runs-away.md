@@ -1,6 +1,12 @@
 # `comparison-runs-away`: to write or read a large object could make a task a runaway
 
-**Narrowed.** Nothing is lost, and no answer is wrong.
+**Fixed** by [a declared revision](../130-a-declared-revision.md).
+
+## How it ended
+
+A build compares nothing that it has written itself. For another build's value there is one walk, with no trials: a fixed number of decodings and encodings, and one more decoding for each field that the type lacks in it. The journal's entry has the times.
+
+The rest of this page is from before that. Most of the files and tests that it names have gone.
 
 ## How it showed
 

@@ -1,6 +1,14 @@
 # `converted-by-hand`: what a game's own conversion ignores is lost
 
-**Open.** [Each cure has a worse fault](#why-it-stays). One was merged, paid gold twice, and was undone. A mark from the writer [was built too](#a-mark-from-the-writer-was-built-and-failed).
+**Fixed** by [a declared revision](../130-a-declared-revision.md).
+
+## How it ended
+
+The comparison covers the whole value, so it sees what a conversion drops from a map or a string, and the read is `outdated`. A build compares nothing that it has written itself, so it may drop keys on purpose, in a tagged enum too. Its next release says that it means to by raising the revision. What a higher revision's own function ignores is lost, as is what it ignores in format 6, which has no stamps.
+
+Tests, in `crates/api/tests/handlers/revisions.rs`: `what_a_conversion_from_a_map_would_drop_is_refused` and `what_a_conversion_from_a_string_would_drop_is_refused_under_an_alias_too`. In `changing_types.rs`: `a_map_inside_a_tagged_enum_may_drop_keys_on_purpose`. All three were expected failures.
+
+The rest of this page is from before that. Most of the files and tests that it names have gone.
 
 ## How it showed
 

@@ -1,6 +1,14 @@
 # `loss-offset-by-a-gain`: a write dropped an unknown field, if a field of that name was filled in nearby
 
-**Narrowed.** [Two rare shapes](#what-is-left) still lose the field.
+**Fixed** by [a declared revision](../130-a-declared-revision.md).
+
+## How it ended
+
+Between builds, names are no longer counted. Each stored part must come back in its own place, and only the items of a type that is a set may change places. A build's own values are not compared, so they are never frozen for it.
+
+Tests, in `crates/api/tests/handlers/revisions.rs`: `a_list_that_is_read_as_a_tuple_keeps_its_items_in_their_places` and `a_set_that_merges_pads_and_adds_items_as_it_is_read_is_refused`, which are the two losses that were left, and `a_lost_field_is_not_made_up_for_by_one_of_its_name_that_another_item_gains`.
+
+The rest of this page is from before that. Most of the files and tests that it names have gone.
 
 ## How it showed
 

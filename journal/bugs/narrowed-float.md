@@ -1,6 +1,14 @@
 # `narrowed-float`: an older build rounded a widened float, and stored it so
 
-**Fixed.** One [false refusal](#what-is-left) that the fix causes is open.
+**Fixed.** The false refusal that was left went with [a declared revision](../130-a-declared-revision.md).
+
+## How it ended
+
+A plain float is still read exactly or not at all. Out of our sight, a number that another build stored and that would be rounded or capped is `outdated`, and a higher revision reads it. There are no more trials. A write is still `bad_value` if a number that it stores comes back as a float near it.
+
+Tests: `a_number_that_would_be_rounded_or_capped_out_of_sight_is_refused` in `revisions.rs`, and the property test in `exactness.rs`.
+
+The rest of this page is from before that. Most of the files and tests that it names have gone.
 
 ## How it showed
 

@@ -1,6 +1,16 @@
 # `untagged-falls-through`: an older build can read one untagged variant as another
 
-**Fixed where the stored bytes show it.** Two forms stay open, and [no reader can cure either](#what-cannot-be-cured). A cure by the writer [was built, and failed](#a-mark-from-the-writer-was-built-and-failed).
+**Fixed** by [a declared revision](../130-a-declared-revision.md), but for one rule of use: the same bytes with a new meaning need a new version.
+
+## How it ended
+
+A build now refuses another build's value unless it would write all of it back. So a new variant, or one with a renamed or widened part, is `outdated`, and is not read as a later variant with less in it. The price is that a field which was added to an untagged variant is `outdated` too, since the bytes are the same.
+
+`Slot(300)` and `Id(300)` are both `300`, and each build writes back just what was stored. Nothing is lost, and no reader can tell. That is specified: [such a change needs a new version](../../docs/changing-types.md#when-an-older-build-meets-newer-data).
+
+Tests, in `crates/api/tests/handlers/revisions.rs`: `an_untagged_variant_that_is_new_or_has_changed_is_not_read_as_a_later_one`, whose first case was an expected failure, and `the_same_bytes_with_a_new_meaning_are_told_apart_only_by_a_version`.
+
+The rest of this page is from before that. Most of the files and tests that it names have gone.
 
 ## How it showed
 

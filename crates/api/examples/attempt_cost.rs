@@ -113,7 +113,7 @@ fn main() {
     attempt("the same, not yet decoded", "strike", Always::Undecoded(ship.clone()));
     attempt("the same, cached, with Vec<u8> for Bytes", "ram", cached(&barge));
     attempt("write an object that holds 256 structs", "quest", cached(&journal));
-    attempt("the same, not yet decoded", "quest", Always::Undecoded(journal));
+    attempt("the same, not yet decoded", "quest", Always::Undecoded(journal.clone()));
     let quests = |quest| encode(serde_json::json!({"quests": vec![quest; 256]}));
     attempt(
         "the same, stored without a field",
@@ -123,6 +123,10 @@ fn main() {
     let newer =
         encode(serde_json::json!({"quests": vec![Quest { id: 1, progress: 0 }; 256], "title": "Sir"}));
     attempt("the same, cached, stored with an unknown field", "quest", cached(&newer));
+    let of_another_build =
+        |bytes: &[u8]| Always::Undecoded([b"\x92\xd7s\0\x01\0\0anew", bytes].concat().into());
+    attempt("the same, not yet decoded, from another build", "quest", of_another_build(&journal));
+    attempt("the same, with an unknown field", "quest", of_another_build(&newer));
     attempt("read 1,024 objects", "survey", cached(&ship));
     attempt("give up at a missing object", "strike", Always::Elsewhere);
     time("find the references in the arguments", || game.references("strike", &args));

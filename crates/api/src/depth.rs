@@ -55,7 +55,7 @@ macro_rules! wrap_visitor {
         #[inline]
         fn $method<V: Visitor<'de>>(self, $($name: $type,)* visitor: V) -> Result<V::Value, Self::Error> {
             let visitor = self.wrap(visitor);
-            self.inner.$method($($name,)* visitor).map_err(Self::Error::from)
+            self.inner.$method($($name,)* visitor)
         }
     )*};
 }
@@ -116,8 +116,6 @@ macro_rules! pass_on {
     )*};
 }
 
-pub(crate) use {pass_on, wrap_visitor};
-
 /// Visits that go one level down.
 macro_rules! descend {
     ($($method:ident($access:ident))*) => {$(
@@ -145,42 +143,55 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Shallow<'_, V> {
     }
 }
 
-impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Shallow<'_, S> {
-    type Value = S::Value;
+/// Has a wrapper pass itself on to each item of a list and each part of a map.
+macro_rules! wrap_parts {
+    ($wrapper:ident $(<$flag:ident>)?) => {
+        impl<'de, S: DeserializeSeed<'de>, $(const $flag: bool)?> DeserializeSeed<'de> for $wrapper<'_, S, $($flag)?> {
+            type Value = S::Value;
 
-    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<S::Value, D::Error> {
-        let deserializer = self.wrap(deserializer);
-        self.inner.deserialize(deserializer)
-    }
+            #[inline]
+            fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<S::Value, D::Error> {
+                let deserializer = self.wrap(deserializer);
+                self.inner.deserialize(deserializer)
+            }
+        }
+
+        impl<'de, A: SeqAccess<'de>, $(const $flag: bool)?> SeqAccess<'de> for $wrapper<'_, A, $($flag)?> {
+            type Error = A::Error;
+
+            #[inline]
+            fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
+                self.inner.next_element_seed(self.wrap(seed))
+            }
+
+            fn size_hint(&self) -> Option<usize> {
+                self.inner.size_hint()
+            }
+        }
+
+        impl<'de, A: MapAccess<'de>, $(const $flag: bool)?> MapAccess<'de> for $wrapper<'_, A, $($flag)?> {
+            type Error = A::Error;
+
+            #[inline]
+            fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
+                self.inner.next_key_seed(self.wrap(seed))
+            }
+
+            #[inline]
+            fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
+                self.inner.next_value_seed(self.wrap(seed))
+            }
+
+            fn size_hint(&self) -> Option<usize> {
+                self.inner.size_hint()
+            }
+        }
+    };
 }
 
-impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Shallow<'_, A> {
-    type Error = A::Error;
+wrap_parts!(Shallow);
 
-    fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
-        self.inner.next_element_seed(self.wrap(seed))
-    }
-
-    fn size_hint(&self) -> Option<usize> {
-        self.inner.size_hint()
-    }
-}
-
-impl<'de, A: MapAccess<'de>> MapAccess<'de> for Shallow<'_, A> {
-    type Error = A::Error;
-
-    fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
-        self.inner.next_key_seed(self.wrap(seed))
-    }
-
-    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
-        self.inner.next_value_seed(self.wrap(seed))
-    }
-
-    fn size_hint(&self) -> Option<usize> {
-        self.inner.size_hint()
-    }
-}
+pub(crate) use {pass_on, wrap_parts, wrap_visitor};
 
 impl<'de, 'v, A: EnumAccess<'de>> EnumAccess<'de> for Shallow<'v, A> {
     type Error = A::Error;

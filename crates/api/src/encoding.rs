@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::depth::{MAX_VALUES, Shallow};
 use crate::host::{CACHING_AS_WRITTEN, Decoded, MAX_OBJECT_BYTES, Value};
-use crate::schema::{self, Unknown};
+use crate::schema::{self, Reading, Stamp, Unknown};
 use crate::{Key, Object, Result, Task, code, nesting, panics, reference, reject};
 
 /// Room for a few numbers to grow, so that a rewritten object seldom outgrows its buffer.
@@ -31,7 +31,8 @@ pub(crate) fn encode(
     let mut buffer = buffer(expected_bytes);
     append(&mut buffer, value, &what)?;
     nesting::check(&buffer, None, &what)?;
-    finish(buffer, &what, max_bytes)
+    check_size(buffer.len(), &what, max_bytes)?;
+    Ok(finish(buffer))
 }
 
 #[inline]
@@ -46,19 +47,27 @@ pub(crate) fn append(buffer: &mut Vec<u8>, value: &impl Serialize, what: &dyn Di
 }
 
 #[inline]
-pub(crate) fn finish(mut buffer: Vec<u8>, what: &dyn Display, max_bytes: usize) -> Result<Bytes> {
-    let length = buffer.len();
+pub(crate) fn check_size(length: usize, what: &dyn Display, max_bytes: usize) -> Result<()> {
     if length > max_bytes {
         return Err(reject!(
             code = code::TOO_LARGE,
             "{what} would take {length} bytes, and the limit is {max_bytes}: split it up"
         ));
     }
+    Ok(())
+}
+
+#[inline]
+pub(crate) fn finish(mut buffer: Vec<u8>) -> Bytes {
     // The cell keeps the buffer for long, and counts only its length.
-    if buffer.capacity() - length > 2 * SPARE_BYTES {
+    if buffer.capacity() - buffer.len() > 2 * SPARE_BYTES {
         buffer.shrink_to_fit();
     }
-    Ok(buffer.into())
+    buffer.into()
+}
+
+pub(crate) fn unreadable(what: &dyn Display, why: &dyn Display) -> crate::Error {
+    reject!(code = code::BAD_VALUE, "{what} could not be read back: {why}; check its serde attributes")
 }
 
 /// An [`Object`] of any type.
@@ -66,6 +75,7 @@ pub(crate) trait AnyObject: Any + Send + Sync {
     fn into_value(
         self: Arc<Self>,
         key: &Key,
+        stamp: Stamp,
         unknown: Option<Arc<Unknown>>,
         before: Option<&[u8]>,
     ) -> Result<Value>;
@@ -85,13 +95,14 @@ impl<T: Object> AnyObject for T {
     fn into_value(
         self: Arc<Self>,
         key: &Key,
+        stamp: Stamp,
         unknown: Option<Arc<Unknown>>,
         before: Option<&[u8]>,
     ) -> Result<Value> {
-        let bytes = schema::write(&*self, unknown.as_deref(), key, before, MAX_OBJECT_BYTES)?;
+        let bytes = schema::write(&*self, stamp, unknown.as_deref(), key, before, MAX_OBJECT_BYTES)?;
         let as_written = CACHING_AS_WRITTEN.get().then(|| to_cache(self, unknown));
         // Cache what any other replica would see, so that a failover changes no answer.
-        let (decoded, unknown) = schema::read_back::<T>(&bytes, key)?;
+        let (decoded, unknown) = Reading::new(&bytes, stamp, key).read_back::<T>()?;
         let decoded = to_cache(Arc::new(decoded), unknown.map(Arc::from));
         Ok(Value::with_decoded(bytes, as_written.unwrap_or(decoded)))
     }
@@ -107,6 +118,7 @@ pub(crate) const fn decodings<T>() -> usize {
 pub(crate) fn decode_object<T: Object>(
     key: &Key,
     value: &Value,
+    stamp: Stamp,
     unknown: &OnceCell<Arc<Unknown>>,
 ) -> Result<Arc<T>> {
     if let Some(cached) = value.decoded().get() {
@@ -118,10 +130,11 @@ pub(crate) fn decode_object<T: Object>(
             return Ok(object.clone());
         }
     }
-    let (object, more) = schema::read::<T>(value.bytes(), key)?;
+    let reading = Reading::new(value.bytes(), stamp, key);
+    let (object, more) = reading.read::<T>()?;
     // Two panics in one drop are an abort. Here that stops only the task, and in the cache it would end the node.
     if decodings::<T>() > 1 {
-        panics::discard(schema::read_again::<T>(value.bytes(), key));
+        panics::discard(reading.read_again::<T>());
     }
     let (object, more) = (Arc::new(object), more.map(Arc::<Unknown>::from));
     if let Some(more) = &more {

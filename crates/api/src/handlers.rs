@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::hooks::Hooks;
 use crate::host::{
-    CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Origin, Patience, Rejection,
+    CANCEL_TASK, Call, Effects, HookSet, Host, Logic, MAX_OBJECTS, Origin, Patience, Rejection, Stamp, Stored,
 };
 use crate::shape::{Shape, Signature};
 use crate::watch::Views;
@@ -25,6 +25,7 @@ type NewWorld = dyn Fn(&mut Tx<'_>) -> Result<()> + Send + Sync;
 pub struct Handlers {
     /// The crate of the first task.
     game: &'static str,
+    pub(crate) stamp: Stamp,
     tasks: BTreeMap<&'static str, Registered>,
     new_world: Option<Box<NewWorld>>,
     messages: Vec<Shape>,
@@ -85,6 +86,19 @@ impl Handlers {
     ) -> Handlers {
         assert!(self.new_world.is_none(), "`on_new_world` is set twice: let one handler call the other");
         self.new_world = Some(Box::new(handler));
+        self
+    }
+
+    /// Declares that this build reads all that builds of lower revisions have stored. See `unzoned::Game::revision`.
+    pub fn revision(mut self, revision: u16) -> Handlers {
+        self.stamp.revision = revision;
+        self
+    }
+
+    /// Tells this build from others of its revision. With `None` it compares even what it has written itself.
+    #[doc(hidden)]
+    pub fn built_as(mut self, build: Option<u32>) -> Handlers {
+        self.stamp.build = build.unwrap_or(Stamp::NO_BUILD);
         self
     }
 
@@ -170,15 +184,14 @@ impl Handlers {
             task: TypeId::of::<T>(),
             attempt: |handlers, call, host| {
                 Tx::attempt(handlers, call, host, |tx| {
-                    let decode = if call.origin == Origin::Timer {
-                        timers::decode::<T>
-                    } else {
-                        encoding::decode_arguments::<T>
+                    let task: T = match call.origin {
+                        Origin::Timer => timers::decode(call.args, handlers.stamp)?,
+                        _ => encoding::decode_arguments(call.args)?,
                     };
-                    decode(call.args)?.run(tx)
+                    task.run(tx)
                 })
             },
-            decode: |args| encoding::decode_arguments::<T>(args).map(drop),
+            decode: |args| encoding::decode_arguments::<T>(Stored::of(args).body).map(drop),
             signature: T::signature,
             panics: AtomicU64::new(0),
         };

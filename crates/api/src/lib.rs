@@ -82,6 +82,6 @@ pub mod prelude {
 pub mod __private {
     pub use serde;
 
-    pub use crate::schema::{Older, version_before};
+    pub use crate::schema::{Reading, version_before};
     pub use crate::task::Outcome;
 }

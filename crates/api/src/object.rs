@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::schema::Older;
+use crate::schema::Reading;
 use crate::shape::Shape;
 use crate::touched::{Place, Touched};
 
@@ -34,7 +34,7 @@ use crate::touched::{Place, Touched};
 ///
 /// Add a field, and older objects have it as zero, `false`, `None` or empty. For any other change, keep the
 /// old type under another name, and give the new one a version and a function that is applied on read.
-/// `docs/changing-types.md` specifies every case.
+/// `docs/changing-types.md` specifies every case, and says when to raise the game's revision.
 ///
 /// ```
 /// # use unzoned_api::prelude::*;
@@ -61,7 +61,7 @@ pub trait Object: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
     const VERSION: u16 = 1;
 
     #[doc(hidden)]
-    fn upgrade_stored(older: Older<'_>) -> crate::Result<Self> {
+    fn upgrade_stored(older: Reading<'_>) -> crate::Result<Self> {
         older.refuse()
     }
 

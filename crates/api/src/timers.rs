@@ -7,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smol_str::SmolStr;
 
 use crate::host::{CANCEL_TASK, MAX_NAME_BYTES, MAX_OBJECT_BYTES, SESSION_KIND, TIMER_KIND, Timer, Value};
+use crate::schema::{Reading, STAMP_BYTES, Stamp, Stored};
 use crate::{Error, Key, Result, Storable, Task, Tx, code, encoding, reject, schema};
 
 /// Names a scheduled task. Store it in an object, to [`cancel`](crate::Tx::cancel) the task later.
@@ -34,17 +35,23 @@ impl<'de> Deserialize<'de> for TimerHandle {
 }
 
 /// The object that will start `task`.
-pub(crate) fn encode<T: Task>(task: T, caller: &str, due_ms: u64, period_ms: Option<u64>) -> Result<Value> {
+pub(crate) fn encode<T: Task>(
+    task: T,
+    stamp: Stamp,
+    caller: &str,
+    due_ms: u64,
+    period_ms: Option<u64>,
+) -> Result<Value> {
     let what = format_args!("the scheduled task `{}`", T::NAME);
     // What is too deep, or what `decode` would refuse, is refused now, while there is a caller to tell.
     drop(encoding::decode_scheduled::<T>(&encoding::encode(&task, what, 0, MAX_OBJECT_BYTES)?)?);
-    let args = schema::write(&Pending(task), None, &what, None, MAX_OBJECT_BYTES)?;
-    if let (_, Some(unknown)) = schema::read_back::<Pending<T>>(&args, &what)? {
-        return Err(schema::unreadable(&what, &format_args!("the field `{}` is lost", unknown.example())));
+    let args = schema::write(&Pending(task), stamp, None, &what, None, MAX_OBJECT_BYTES)?;
+    if let (_, Some(unknown)) = Reading::new(&args, stamp, &what).read_back::<Pending<T>>()? {
+        return Err(encoding::unreadable(&what, &format_args!("the field `{}` is lost", unknown.example())));
     }
     let expected_bytes = T::NAME.len() + args.len() + caller.len();
     let timer = Timer { period_ms, ..once(T::NAME, args, caller, due_ms) };
-    encoding::encode(&timer, what, expected_bytes, MAX_OBJECT_BYTES).map(Value::new)
+    encoding::encode(&timer, what, expected_bytes, MAX_OBJECT_BYTES + STAMP_BYTES).map(Value::new)
 }
 
 pub(crate) fn once(name: &'static str, args: Bytes, caller: &str, due_ms: u64) -> Timer {
@@ -79,12 +86,18 @@ impl<T: Serialize + de::DeserializeOwned> Storable for Pending<T> {}
 
 /// Reads a timer's arguments as an object is read, so what has been added since is filled in. They fitted
 /// the build that stored them, so any misfit is `outdated`.
-pub(crate) fn decode<T: Task>(args: &[u8]) -> Result<T> {
-    let why = match schema::read::<Pending<T>>(encoding::or_empty_map(args), &"it") {
+pub(crate) fn decode<T: Task>(args: &[u8], stamp: Stamp) -> Result<T> {
+    let why = match Reading::new(encoding::or_empty_map(args), stamp, &"it").read::<Pending<T>>() {
         Ok((Pending(task), None)) => return Ok(task),
         Ok((_, Some(unknown))) => format!("it does not know the field `{}`", unknown.example()),
         // Plain serde names the argument at fault. But if it finds none, it has misread one.
-        Err(misfit) => encoding::decode_scheduled::<T>(args).err().unwrap_or(misfit).into_rejection().message,
+        Err(misfit) => {
+            encoding::decode_scheduled::<T>(Stored::of(args).body)
+                .err()
+                .unwrap_or(misfit)
+                .into_rejection()
+                .message
+        }
     };
     Err(outdated(T::NAME, &why))
 }

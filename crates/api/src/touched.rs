@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 
 use crate::encoding::{self, AnyObject};
 use crate::host::{Access, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, Value};
-use crate::schema::Unknown;
+use crate::schema::{Stamp, Stored, Unknown};
 use crate::{Error, Key, Object, Result, code, panics, reject};
 
 /// Up to this many entries need no allocation, and are found by a scan.
@@ -87,7 +87,7 @@ impl Touched {
     }
 
     /// Encodes what has changed, in the order in which it was first touched.
-    pub fn take_effects(&mut self) -> Result<Effects> {
+    pub fn take_effects(&mut self, stamp: Stamp) -> Result<Effects> {
         let mut effects = Effects::default();
         let mut written_bytes = 0;
         for Entry { key, before, unknown, state, .. } in &mut self.entries {
@@ -98,14 +98,14 @@ impl Touched {
                 State::Held => return Err(in_use(key)),
                 State::Written(object) => {
                     let before = before.as_ref().map(|value| &value.bytes()[..]);
-                    Some(object.into_value(key, unknown.take(), before)?)
+                    Some(object.into_value(key, stamp, unknown.take(), before)?)
                 }
                 State::Scheduled { timer, due_ms } => {
                     effects.alarms.push((key.clone(), due_ms));
                     Some(timer)
                 }
             };
-            written_bytes += after.as_ref().map_or(0, |value| value.bytes().len());
+            written_bytes += after.as_ref().map_or(0, |value| Stored::of(value.bytes()).body.len());
             if written_bytes > MAX_WRITTEN_BYTES {
                 return Err(reject!(
                     code = code::TOO_LARGE,
@@ -159,7 +159,7 @@ impl Entry {
     }
 
     /// The object as this attempt has left it so far.
-    pub fn object<T: Object>(&self) -> Result<Option<Arc<T>>> {
+    pub fn object<T: Object>(&self, stamp: Stamp) -> Result<Option<Arc<T>>> {
         let key = &self.key;
         let wrong_type = || {
             let wanted = type_name::<T>();
@@ -172,7 +172,7 @@ impl Entry {
             State::Unchanged => self
                 .before
                 .as_ref()
-                .map(|value| encoding::decode_object(key, value, &self.unknown))
+                .map(|value| encoding::decode_object(key, value, stamp, &self.unknown))
                 .transpose(),
             State::Held => Err(in_use(key)),
             State::Written(object) => {

@@ -110,7 +110,7 @@ impl Options {
         let items = quote! {
             const VERSION: u16 = #version;
 
-            fn upgrade_stored(older: #api::__private::Older<'_>) -> #api::Result<Self> {
+            fn upgrade_stored(older: #api::__private::Reading<'_>) -> #api::Result<Self> {
                 older.upgrade::<_, Self>(#upgrade)
             }
         };

@@ -1,7 +1,7 @@
 //! Which build this node runs, and what it does about a task that it cannot run while other builds are about.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -15,13 +15,25 @@ use crate::{NodeConfig, clock};
 /// How long another build counts as present after its last frame.
 const MEMORY: Duration = Duration::from_secs(10);
 
-/// Unless it is given a name, a build is known by a hash of the program.
-pub fn this_build(config: &NodeConfig, logic: &dyn Logic) -> Build {
-    let hash = || {
+/// Tells this build from others in what it stores: by its program, and by its name if it is given one.
+pub fn build_hash(name: Option<&str>) -> Option<u32> {
+    Some(xxhash_rust::xxh3::xxh3_64_with_seed(name.unwrap_or_default().as_bytes(), program_hash()?.into())
+        as u32)
+}
+
+/// `None` if the program cannot be read.
+fn program_hash() -> Option<u32> {
+    static HASH: LazyLock<Option<u32>> = LazyLock::new(|| {
         // The link leads to the program that runs, even if an upgrade has replaced its file.
         let program = std::fs::read("/proc/self/exe").or_else(|_| std::fs::read(std::env::current_exe()?));
-        format!("{:08x}", xxhash_rust::xxh3::xxh3_64(&program.unwrap_or_default()) as u32)
-    };
+        Some(xxhash_rust::xxh3::xxh3_64(&program.ok()?) as u32)
+    });
+    *HASH
+}
+
+/// Unless it is given a name, a build is known by a hash of the program.
+pub fn this_build(config: &NodeConfig, logic: &dyn Logic) -> Build {
+    let hash = || format!("{:08x}", program_hash().unwrap_or_default());
     let game = config.game.clone().unwrap_or_else(|| logic.game().into());
     Build { game, id: config.build.clone().unwrap_or_else(hash), ..Build::default() }
 }

@@ -1,7 +1,6 @@
 //! A game: its handlers, and the `main` that turns them into a server.
 
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::time::Duration;
 
 use unzoned_api::prelude::Serialize;
@@ -42,6 +41,15 @@ impl Game {
         Game(self.0.on_new_world(handler))
     }
 
+    /// Declares that this build reads all that builds of lower revisions have stored. The default is 0.
+    ///
+    /// A build gives `outdated` for a value from another build, if it would change or drop some of it. Raise the
+    /// revision when that is what you mean, as with an alias in a tagged enum. Write the number in the source, so that a
+    /// revert takes it back, and never take it from a CI counter. `docs/changing-types.md` specifies every case.
+    pub fn revision(self, revision: u16) -> Game {
+        Game(self.0.revision(revision))
+    }
+
     /// Names a type that handlers send as a message, so that clients' generated types include it.
     pub fn message<T: unzoned_api::schemars::JsonSchema>(self) -> Game {
         Game(self.0.message::<T>())
@@ -65,7 +73,7 @@ impl Game {
 
     /// Does what the command line says: `dev`, `node`, `cluster` and so on. Return the result from `main`.
     pub fn main(self) -> ExitCode {
-        crate::cli::main(Arc::new(self.0))
+        crate::cli::main(self.0)
     }
 }
 

@@ -246,7 +246,8 @@ fn lists_in(folder: &InMemory, history: &History) -> Cut {
     for (key, bytes) in archive.batches().flat_map(|batch| batch.expect("it has been checked")) {
         assert!(keys.insert(key.clone()), "the backup has {key} twice");
         if key.kind() == "list" {
-            let list: List = rmp_serde::from_slice(&bytes).expect("a list is stored as a map");
+            let list: List = rmp_serde::from_slice(unzoned_api::host::Stored::of(&bytes).body)
+                .expect("a list is stored as a map");
             cut.lists.insert(key.name().into(), list.marks);
             children.extend(list.children);
         }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use super::{CHANNEL_WINDOW, Entry, INBOX_WINDOW, Log};
+use crate::schema::Stored;
 use crate::{Object, Result};
 
 /// A channel's members, and its latest messages as MessagePack.
@@ -72,7 +73,7 @@ impl Object for Inbox {
 impl Channel {
     /// From its stored bytes, of which a channel that does not exist has none.
     pub fn decode(stored: &[u8]) -> Result<Channel> {
-        decode(stored)
+        decode(Stored::of(stored).body)
     }
 
     /// Decodes the members. `S` is `&str` to change them, and an owned string to keep them.
@@ -84,7 +85,7 @@ impl Channel {
 impl Inbox {
     /// From its stored bytes, of which an inbox that does not exist has none.
     pub fn decode(stored: &[u8]) -> Result<Inbox> {
-        decode(stored)
+        decode(Stored::of(stored).body)
     }
 }
 

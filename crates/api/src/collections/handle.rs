@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
 use super::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
-use crate::schema::{self, Unknown};
+use crate::schema::{self, Reading, Unknown};
 use crate::{Key, Object, ReadGuard, Ref, Result, Storable, Tx, code, encoding, panics, reject};
 
 /// A value weighs one for each this many bytes, so that an object is full by count or by size.
@@ -63,45 +63,60 @@ impl Handle {
         let what = format_args!("a key of {}", self.key);
         match rmp_serde::from_slice(&self.encode_key(key, MAX_KEY_BYTES)?) {
             Ok(again) if is_same(&again) => Ok(()),
-            Ok(_) => Err(schema::unreadable(&what, &"it comes back as another key")),
-            Err(error) => Err(schema::unreadable(&what, &error)),
+            Ok(_) => Err(encoding::unreadable(&what, &"it comes back as another key")),
+            Err(error) => Err(encoding::unreadable(&what, &error)),
         }
     }
 
     /// Values are encoded one by one. So a task pays only for those that it uses, and never rewrites others.
     pub fn encode<V: Storable>(
         &self,
+        tx: &Tx,
         value: &V,
         unknown: Option<&Unknown>,
         before: Option<&Bytes>,
     ) -> Result<Bytes> {
-        let bytes = schema::write(value, unknown, self, before.map(|bytes| &bytes[..]), MAX_VALUE_BYTES)?;
-        panics::discard(schema::read_back::<V>(&bytes, self)?);
+        let bytes = schema::write(
+            value,
+            tx.handlers.stamp,
+            unknown,
+            self,
+            before.map(|bytes| &bytes[..]),
+            MAX_VALUE_BYTES,
+        )?;
+        panics::discard(self.reading(tx, &bytes).read_back::<V>()?);
         Ok(bytes)
     }
 
-    pub fn decode<V: Storable>(&self, bytes: &[u8]) -> Result<V> {
-        Ok(schema::read(bytes, self)?.0)
+    pub fn decode<V: Storable>(&self, tx: &Tx, bytes: &[u8]) -> Result<V> {
+        Ok(self.reading(tx, bytes).read()?.0)
     }
 
     /// Decodes a value that is about to be removed.
-    pub fn decode_all_of<V: Storable>(&self, bytes: &[u8]) -> Result<V> {
-        match schema::read(bytes, self)? {
+    pub fn decode_all_of<V: Storable>(&self, tx: &Tx, bytes: &[u8]) -> Result<V> {
+        match self.reading(tx, bytes).read()? {
             (value, None) => Ok(value),
             (_, Some(unknown)) => Err(unknown.refuse_removal(self)),
         }
     }
 
+    fn reading<'a>(&'a self, tx: &Tx, bytes: &'a [u8]) -> Reading<'a> {
+        Reading::new(bytes, tx.handlers.stamp, self)
+    }
+
     /// Has `change` work on a stored value. Returns its outcome, and what to store.
     pub fn change<V: Storable, R>(
         &self,
+        tx: &Tx,
         stored: Option<&Bytes>,
         change: impl FnOnce(&mut Option<V>) -> R,
     ) -> Result<(R, Option<Bytes>)> {
-        let (mut slot, unknown) = stored.map(|bytes| schema::read(bytes, self)).transpose()?.unzip();
+        let (mut slot, unknown) = stored.map(|bytes| self.reading(tx, bytes).read()).transpose()?.unzip();
         let outcome = change(&mut slot);
         match (slot, unknown.flatten()) {
-            (Some(value), unknown) => Ok((outcome, Some(self.encode(&value, unknown.as_deref(), stored)?))),
+            (Some(value), unknown) => {
+                Ok((outcome, Some(self.encode(tx, &value, unknown.as_deref(), stored)?)))
+            }
             (None, Some(unknown)) => Err(unknown.refuse_removal(self)),
             (None, None) => Ok((outcome, None)),
         }

@@ -82,7 +82,7 @@ impl<V: Storable> Queue<V> {
 
     /// Adds a value at the back.
     pub fn push(&self, tx: &Tx, value: V) -> Result<()> {
-        let (value, [_, back]) = (self.handle.encode(&value, None, None)?, self.ends());
+        let (value, [_, back]) = (self.handle.encode(tx, &value, None, None)?, self.ends());
         tx.check_room(MOST_OBJECTS)?;
         let mut back = write_or_create(tx, &back)?;
         if back.values.iter().map(weight).sum::<usize>() >= self.handle.capacity.weight {
@@ -101,7 +101,9 @@ impl<V: Storable> Queue<V> {
 
     /// Removes the oldest value, and returns it.
     pub fn pop(&self, tx: &Tx) -> Result<Option<V>> {
-        self.take(tx, |values| tx.note_misfit(self.handle.decode_all_of(&values[0])).map(|value| (1, value)))
+        self.take(tx, |values| {
+            tx.note_misfit(self.handle.decode_all_of(tx, &values[0])).map(|value| (1, value))
+        })
     }
 
     /// Removes the oldest value without reading it, so it need not fit `V`. Says whether there was one.
@@ -117,7 +119,7 @@ impl<V: Storable> Queue<V> {
             Some(front) => front.oldest(tx)?,
             None => handle::open(tx, &back)?.map_or(Ok(None), |back| back.oldest(tx))?,
         };
-        oldest.map(|bytes| tx.note_misfit(self.handle.decode(&bytes))).transpose()
+        oldest.map(|bytes| tx.note_misfit(self.handle.decode(tx, &bytes))).transpose()
     }
 
     /// How many values it has. This reads both ends, so it conflicts with every push and pop.

@@ -52,7 +52,10 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
 
     /// The key's value, if it has one.
     pub fn get(&self, tx: &Tx, key: &K) -> Result<Option<V>> {
-        self.tree_at(tx, key)?.get(key)?.map(|bytes| tx.note_misfit(self.handle.decode(&bytes))).transpose()
+        self.tree_at(tx, key)?
+            .get(key)?
+            .map(|bytes| tx.note_misfit(self.handle.decode(tx, &bytes)))
+            .transpose()
     }
 
     /// Whether the key has a value.
@@ -122,7 +125,7 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
         let tree = self.tree_at(tx, key)?;
         let before = tree.get_to_change(key)?;
         let held = tx.updating.hold(&self.handle.key, key.clone());
-        let (outcome, after) = tx.note_misfit(self.handle.change(before.as_ref(), change))?;
+        let (outcome, after) = tx.note_misfit(self.handle.change(tx, before.as_ref(), change))?;
         drop(held);
         if before.is_none() && after.is_some() {
             check_key()?;
@@ -183,7 +186,7 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static, V: S
         }
         let tree = self.map.tree(tx, |key| (span.from, span.to).contains(key))?;
         let Page { entries, next } = scan::page(&tree, span, limit)?;
-        let entries = entries.into_iter().map(|(key, bytes)| Ok((key, self.map.handle.decode(&bytes)?)));
+        let entries = entries.into_iter().map(|(key, bytes)| Ok((key, self.map.handle.decode(tx, &bytes)?)));
         Ok(Page { entries: tx.note_misfit(entries.collect())?, next })
     }
 }

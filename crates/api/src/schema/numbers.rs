@@ -4,11 +4,14 @@
 //! same. One whose top bit is set gets a 17th byte in front, for its sign. Earlier releases stored none, and
 //! what they stored is taken for the type that is asked for.
 
+use std::collections::HashMap;
 use std::fmt;
 
+use rmpv::ValueRef;
 use serde::de::{Error, Visitor};
 use serde::ser::Serializer;
 
+use super::within::{Plain, walk};
 use crate::depth::pass_on;
 
 /// Acts as the visitor of a float, which is an `f32` if it `is_narrow`.
@@ -24,7 +27,29 @@ impl<V> Float<V> {
     }
 }
 
-pub(super) fn would_be_rounded(stored: impl fmt::Debug) -> String {
+/// Fails if one of the `long` numbers has gone from what was `stored`, and a float that it rounds to has come. Serde
+/// does that out of our sight, since it gives any number to an untagged enum's first float variant.
+pub(super) fn check_hidden(stored: &ValueRef, written: &ValueRef, long: &[Plain]) -> Result<(), String> {
+    let mut gains = HashMap::<Plain, i64>::new();
+    for (value, step) in [(stored, -1), (written, 1)] {
+        walk(value, &mut |part| *gains.entry(Plain::of(part).unwrap_or(Plain::Nil)).or_default() += step);
+    }
+    let gain = |number: Plain| gains.get(&number).copied().unwrap_or(0);
+    for &number in long.iter().filter(|number| gain(**number) < 0) {
+        let (near, refusal) = match number {
+            Plain::Whole(it) => (it as f64, would_be_rounded(it)),
+            Plain::Float(bits) => (f64::from_bits(bits), would_be_rounded(f64::from_bits(bits))),
+            _ => continue,
+        };
+        let narrow = if let Plain::Whole(it) = number { it as f32 } else { near as f32 };
+        if gain(Plain::float(near)) > 0 || gain(Plain::float(narrow.into())) > 0 {
+            return Err(refusal);
+        }
+    }
+    Ok(())
+}
+
+fn would_be_rounded(stored: impl fmt::Debug) -> String {
     format!("the number {stored:?} would be rounded")
 }
 

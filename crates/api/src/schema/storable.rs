@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::Older;
+use super::Reading;
 use crate::{Bytes, Object, Ref, Result, TimerHandle};
 
 /// What a collection can hold: any [`Object`], and the usual numbers, strings, tuples and containers.
@@ -22,7 +22,7 @@ pub trait Storable: Serialize + DeserializeOwned {
     const STORED_VERSION: u16 = 1;
 
     #[doc(hidden)]
-    fn from_older(older: Older<'_>) -> Result<Self> {
+    fn from_older(older: Reading<'_>) -> Result<Self> {
         older.refuse()
     }
 }
@@ -31,7 +31,7 @@ pub trait Storable: Serialize + DeserializeOwned {
 impl<T: Object> Storable for T {
     const STORED_VERSION: u16 = T::VERSION;
 
-    fn from_older(older: Older<'_>) -> Result<T> {
+    fn from_older(older: Reading<'_>) -> Result<T> {
         T::upgrade_stored(older)
     }
 }

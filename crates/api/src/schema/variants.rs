@@ -24,11 +24,11 @@ pub(super) fn with_fields<'de, A: VariantAccess<'de>, V: Visitor<'de>>(
     }
 }
 
-/// Reads a variant that has no fields, and says whether it was stored as one that has.
-pub(super) fn without_fields<'de, A: VariantAccess<'de>>(stored: A) -> Result<bool, A::Error> {
+/// Reads a variant that has no fields, and gives the names of those that it was stored with.
+pub(super) fn without_fields<'de, A: VariantAccess<'de>>(stored: A) -> Result<Vec<&'de str>, A::Error> {
     match stored.newtype_variant::<Option<BTreeMap<&str, IgnoredAny>>>() {
-        Err(error) if is_bare(&error, "newtype variant") => Ok(false),
-        outcome => outcome.map(|fields| fields.is_some()),
+        Err(error) if is_bare(&error, "newtype variant") => Ok(Vec::new()),
+        outcome => outcome.map(|fields| fields.unwrap_or_default().into_keys().collect()),
     }
 }
 

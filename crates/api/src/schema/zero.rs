@@ -11,17 +11,11 @@ use serde::de::{Deserializer, Error as _, IntoDeserializer, Visitor};
 pub(super) struct Zero;
 
 macro_rules! zeros {
-    ($($($method:ident)|+ $(($($type:ty),*))? => $visit:ident($($zero:expr)?),)*) => {$(
-        zeros!(@each [$($method)+] [$($($type),*)?] $visit ($($zero)?));
-    )*};
-    (@each [$($method:ident)+] $types:tt $visit:ident $zero:tt) => {$(
-        zeros!(@one $method $types $visit $zero);
-    )+};
-    (@one $method:ident [$($type:ty),*] $visit:ident $zero:tt) => {
+    ($($($method:ident($($type:ty),*))|+ => $visit:ident $zero:tt,)*) => {$($(
         fn $method<V: Visitor<'de>>(self, $(_: $type,)* visitor: V) -> Result<V::Value, Error> {
             visitor.$visit $zero
         }
-    };
+    )+)*};
 }
 
 impl<'de> Deserializer<'de> for Zero {
@@ -34,19 +28,19 @@ impl<'de> Deserializer<'de> for Zero {
     serde::forward_to_deserialize_any!(char enum identifier);
 
     zeros! {
-        deserialize_bool => visit_bool(false),
-        deserialize_u8 | deserialize_u16 | deserialize_u32 | deserialize_u64 | deserialize_u128 => visit_u8(0),
-        deserialize_i8 | deserialize_i16 | deserialize_i32 | deserialize_i64 | deserialize_i128 => visit_i8(0),
-        deserialize_ignored_any => visit_u8(0),
-        deserialize_f32 | deserialize_f64 => visit_f32(0.0),
-        deserialize_str | deserialize_string => visit_borrowed_str(""),
-        deserialize_bytes | deserialize_byte_buf => visit_borrowed_bytes(&[]),
-        deserialize_option => visit_none(),
-        deserialize_unit => visit_unit(),
+        deserialize_bool() => visit_bool(false),
+        deserialize_u8() | deserialize_u16() | deserialize_u32() | deserialize_u64() | deserialize_u128() => visit_u8(0),
+        deserialize_i8() | deserialize_i16() | deserialize_i32() | deserialize_i64() | deserialize_i128() => visit_i8(0),
+        deserialize_ignored_any() => visit_u8(0),
+        deserialize_f32() | deserialize_f64() => visit_f32(0.0),
+        deserialize_str() | deserialize_string() => visit_borrowed_str(""),
+        deserialize_bytes() | deserialize_byte_buf() => visit_borrowed_bytes(&[]),
+        deserialize_option() => visit_none(),
+        deserialize_unit() => visit_unit(),
         deserialize_unit_struct(&'static str) => visit_unit(),
         deserialize_newtype_struct(&'static str) => visit_newtype_struct(Zero),
-        deserialize_seq => visit_seq(SeqDeserializer::new(empty::<Zero>())),
-        deserialize_map => visit_map(MapDeserializer::new(empty::<(Zero, Zero)>())),
+        deserialize_seq() => visit_seq(SeqDeserializer::new(empty::<Zero>())),
+        deserialize_map() => visit_map(MapDeserializer::new(empty::<(Zero, Zero)>())),
         deserialize_struct(&'static str, &'static [&'static str])
             => visit_map(MapDeserializer::new(empty::<(Zero, Zero)>())),
     }

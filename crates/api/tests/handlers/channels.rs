@@ -6,7 +6,10 @@ use unzoned_api::prelude::*;
 use crate::world::{World, assert_rejected};
 
 fn stored<T: Object>(world: &World, name: &str) -> T {
-    rmp_serde::from_slice(world.objects[Ref::<T>::named(name).key()].bytes()).unwrap()
+    rmp_serde::from_slice(
+        unzoned_api::host::Stored::of(world.objects[Ref::<T>::named(name).key()].bytes()).body,
+    )
+    .unwrap()
 }
 
 #[test]

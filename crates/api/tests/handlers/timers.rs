@@ -167,12 +167,16 @@ mod other_builds {
     macro_rules! ring {
         ($setter:ident, $value:expr, $ringer:ident) => {{
             let mut world = World::new();
-            world.run_in($setter::game(), |tx| tx.schedule($setter::ring($value)).map(drop)).and_then(|set| {
-                let timer = Timer::from_value(&world.objects[&set.alarms[0].0]).unwrap();
-                let firing = Call { origin: Origin::Timer, ..call(&timer.name, &timer.args) };
-                let effects = world.attempt(&$ringer::game(), firing)?;
-                Ok(rmp_serde::from_slice::<String>(&effects.reply).unwrap())
-            })
+            world
+                .use_build(stringify!($setter))
+                .run_in($setter::game(), |tx| tx.schedule($setter::ring($value)).map(drop))
+                .and_then(|set| {
+                    let timer = Timer::from_value(&world.objects[&set.alarms[0].0]).unwrap();
+                    let firing = Call { origin: Origin::Timer, ..call(&timer.name, &timer.args) };
+                    world.use_build(stringify!($ringer));
+                    let effects = world.attempt(&$ringer::game().built_as(Some(world.build)), firing)?;
+                    Ok(rmp_serde::from_slice::<String>(&effects.reply).unwrap())
+                })
         }};
     }
 
@@ -198,7 +202,7 @@ mod other_builds {
         );
         assert_rejected(ring!(wide, 1_000_000_031.0, narrow), "outdated", "would be rounded");
         let inside = ring!(wide_inside, wide_inside::Fee::Flat { gold: 1_000_000_031.0 }, narrow_inside);
-        assert_rejected(inside, "outdated", "would be rounded");
+        assert_rejected(inside, "outdated", "would change or drop `gold`");
         assert_eq!(ring!(wide, 0.5, narrow).unwrap(), "0.5");
         assert_eq!(ring!(narrow, 0.1, narrow).unwrap(), "0.1");
     }

@@ -8,21 +8,20 @@ use rmpv::Value;
 use serde::{Serialize, Serializer};
 use serde_json::value::{RawValue, to_raw_value};
 use unzoned_api::Key;
+use unzoned_api::host::Stored;
 use unzoned_cell::finding::SessionRecord;
 
 /// As the decoder counts it, which is twice for each level.
 const MAX_DEPTH: usize = 200;
-/// The extension that holds a type's version.
-const VERSION: i8 = b'v' as i8;
 
 /// The version of the object's type, and its value.
 pub fn to_json(key: &Key, bytes: &Bytes) -> (u16, Box<RawValue>) {
     let (version, value) = match SessionRecord::read(key, bytes) {
         Some(record) => (1, session(record)),
         None if key.kind().starts_with(['@', '$']) && key.kind() != "$id" && key.kind() != "$operator_id" => {
-            (1, unpack(decode(bytes)))
+            (1, unpack(unstamp(bytes).1))
         }
-        None => unstamp(decode(bytes)),
+        None => unstamp(bytes),
     };
     (version, to_raw_value(&Readable(&value)).expect("every key has been made a string"))
 }
@@ -33,21 +32,16 @@ fn decode(mut bytes: &[u8]) -> Value {
     value.ok().filter(|_| bytes.is_empty()).unwrap_or_else(|| Value::Binary(whole.into()))
 }
 
-fn unstamp(value: Value) -> (u16, Value) {
-    if let Value::Array(parts) = &value
-        && let [Value::Ext(VERSION, version), body] = &parts[..]
-        && let [high, low] = version[..]
-    {
-        return (u16::from_be_bytes([high, low]), body.clone());
-    }
-    (1, value)
+fn unstamp(bytes: &[u8]) -> (u16, Value) {
+    let stored = Stored::of(bytes);
+    (stored.version, decode(stored.body))
 }
 
 /// The runtime's own objects hold the game's values as bytes: a timer's arguments, a collection's entries.
 fn unpack(value: Value) -> Value {
     match value {
         Value::Binary(bytes) if bytes.is_empty() => Value::Nil,
-        Value::Binary(bytes) => unstamp(decode(&bytes)).1,
+        Value::Binary(bytes) => unstamp(&bytes).1,
         Value::Array(items) => Value::Array(items.into_iter().map(unpack).collect()),
         Value::Map(fields) => Value::Map(fields.into_iter().map(unpack_field).collect()),
         other => other,
@@ -147,6 +141,7 @@ mod tests {
     #[test]
     fn a_types_version_is_taken_off_its_value() {
         check("a/1", b"\x92\xd5v\x00\x03\x81\x07\xc3", 3, r#"{"7":true}"#);
+        check("a/1", b"\x92\xd7s\x00\x03\x00\x01abcd\x81\x07\xc3", 3, r#"{"7":true}"#);
     }
 
     #[test]

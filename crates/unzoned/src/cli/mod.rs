@@ -84,8 +84,14 @@ enum Command {
     Types(types::Types),
 }
 
-pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
-    match run(Cli::parse().command, logic) {
+pub(crate) fn main(logic: Handlers) -> ExitCode {
+    let command = Cli::parse().command;
+    let logic = match &command {
+        Command::Dev(_) => logic.built_as(unzoned_node::build_hash(None)),
+        Command::Node(node) => logic.built_as(unzoned_node::build_hash(node.0.build.as_deref())),
+        _ => logic,
+    };
+    match run(command, Arc::new(logic)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

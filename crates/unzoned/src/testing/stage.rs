@@ -16,6 +16,8 @@ const MAX_TIMERS_AT_ONCE: u32 = 100_000;
 
 pub(super) struct Stage {
     pub game: Handlers,
+    /// How often the game has been replaced.
+    pub deploys: u32,
     pub state: State,
     pub sessions_opened: u64,
     rehearse: bool,
@@ -76,7 +78,7 @@ impl Stage {
             rng,
             improvised: 0,
         };
-        let mut stage = Stage { game, state, sessions_opened: 0, rehearse };
+        let mut stage = Stage { game, deploys: 0, state, sessions_opened: 0, rehearse };
         if let Err(rejection) = stage.run(Order { name: "", args: &[], caller: "", origin: Origin::NewWorld })
         {
             panic!("`on_new_world` was rejected, so nobody could ever log in: {rejection}");
@@ -86,7 +88,7 @@ impl Stage {
 
     #[track_caller]
     pub fn run(&mut self, Order { name, args, caller, origin }: Order<'_>) -> Result<Bytes, Rejection> {
-        let Stage { game, state, rehearse, .. } = self;
+        let Stage { game, deploys: 0, state, rehearse, .. } = self;
         let call = Call { name, args, caller, origin, now_ms: state.now_ms, seed: state.rng.random() };
         let name = if origin == Origin::NewWorld { "on_new_world" } else { name };
         // Not in a closure, which would hide the test's line from a failure.
@@ -140,7 +142,7 @@ impl Stage {
         &mut self,
         task: impl FnOnce(&mut Tx<'_>) -> crate::Result<R>,
     ) -> Result<R, Rejection> {
-        let Stage { game, state, .. } = self;
+        let Stage { game, deploys: 0, state, .. } = self;
         state.improvised += 1;
         let (origin, now_ms, seed) = (Origin::Operator, state.now_ms, state.improvised);
         let call = Call { name: "the test's closure", args: &[], caller: "", origin, now_ms, seed };

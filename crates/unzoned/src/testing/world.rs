@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use serde::Serialize;
-use unzoned_api::host::{Rejection, Value};
+use unzoned_api::host::{Rejection, Stamp, Value};
 use unzoned_api::{Handlers, Key, Object, Ref, Result, Tx};
 
 use super::stage::{Stage, State};
@@ -214,10 +214,12 @@ impl World {
     }
 
     /// Carries on with another version of the game, as after a restart with a new binary. Objects and timers
-    /// stay as they were stored, and `on_new_world` does not run again.
+    /// stay as they were stored, and `on_new_world` does not run again. It counts as another build, so it shows
+    /// what would be `outdated` without a higher [`revision`](crate::Game::revision).
     pub fn deploy(&self, game: impl Into<Handlers>) {
         let mut stage = self.stage();
-        stage.game = game.into();
+        stage.deploys += 1;
+        stage.game = game.into().built_as(Some(Stamp::default().build + stage.deploys));
         stage.state.shelf.objects.values_mut().for_each(|value| *value = Value::new(value.bytes().clone()));
     }
 }

@@ -121,7 +121,7 @@ impl Table {
     /// Changes an object behind the game's back.
     pub fn tamper<T: Piece>(&mut self, number: u32, change: impl FnOnce(&mut T)) {
         let value = self.objects.0.get_mut(Ref::<T>::named(number).key()).unwrap();
-        let mut object = rmp_serde::from_slice(value.bytes()).unwrap();
+        let mut object = rmp_serde::from_slice(unzoned::host::Stored::of(value.bytes()).body).unwrap();
         change(&mut object);
         *value = Value::new(rmp_serde::to_vec_named(&object).unwrap().into());
     }
