@@ -88,7 +88,7 @@ impl Stage {
 
     #[track_caller]
     pub fn run(&mut self, Order { name, args, caller, origin }: Order<'_>) -> Result<Bytes, Rejection> {
-        let Stage { game, deploys: 0, state, rehearse, .. } = self;
+        let Stage { game, state, rehearse, .. } = self;
         let call = Call { name, args, caller, origin, now_ms: state.now_ms, seed: state.rng.random() };
         let name = if origin == Origin::NewWorld { "on_new_world" } else { name };
         // Not in a closure, which would hide the test's line from a failure.
@@ -142,7 +142,7 @@ impl Stage {
         &mut self,
         task: impl FnOnce(&mut Tx<'_>) -> crate::Result<R>,
     ) -> Result<R, Rejection> {
-        let Stage { game, deploys: 0, state, .. } = self;
+        let Stage { game, state, .. } = self;
         state.improvised += 1;
         let (origin, now_ms, seed) = (Origin::Operator, state.now_ms, state.improvised);
         let call = Call { name: "the test's closure", args: &[], caller: "", origin, now_ms, seed };
