@@ -130,6 +130,7 @@ impl ClusterMap {
             map.take_cells(other);
             map.recall_seated(other);
             map.opened |= other.opened;
+            map.replicas = map.replicas.max(other.replicas);
             map.terms.format = map.terms.format.max(other.terms.format);
             map.ancestry.writes.extend(&other.ancestry.writes);
             map.ancestry.foundings.extend(&other.ancestry.foundings);
@@ -230,7 +231,8 @@ impl ClusterMap {
             }
             let Some(mut wish) = wish else { continue };
             if let Some(mut older) = older {
-                if older.era > wish.era {
+                // A cell that has grown must not give up replicas.
+                if (older.era, older.seats.len()) > (wish.era, wish.seats.len()) {
                     older.stage = wish.stage;
                     std::mem::swap(&mut wish, &mut older);
                 }
@@ -304,6 +306,16 @@ mod tests {
             assert!(map.descends_from(one) && map.descends_from(other));
             check(&map);
         }
+    }
+
+    #[test]
+    fn a_cell_that_has_grown_in_one_of_two_histories_keeps_its_seats() {
+        let seat = |map: &mut ClusterMap| map.cells.get_mut(&CellId(0)).unwrap().seats.push(NodeId(4));
+        let before = join(&opened(), "n4");
+        let grown = write(&write(&before, |map| map.replicas = 4), seat);
+        reconciled(&grown, &edit(&before, 5), |map| {
+            assert_eq!((map.replicas, map.cells[&CellId(0)].seats.len()), (4, 4));
+        });
     }
 
     #[test]
