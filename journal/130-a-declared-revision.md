@@ -49,11 +49,9 @@ rollback would do the same, so it gets the writer's.
 - A game whose values change as they are read must raise its revision at each release.
 - Format 6 is never compared, so that every world opens. A field that 4caf4877 was keeping frozen inside a tagged enum is dropped by the next write.
 
-The times are in [the next entry](131-changes-from-the-types.md#another-builds-values).
-
 ## Tests
 
-81 of 235 handler tests failed at first. Eight were expected failures that had ceased to fail. The rest met a new refusal or another code, counted passes, or
+81 of 235 handler tests failed at first. Ten were expected failures that no longer failed in the same way. The rest met a new refusal or another code, counted passes, or
 read the stored bytes. Most were counter-examples to one step of the inference, which now all meet the same refusal. They made way for `revisions.rs`, which has a case of each family,
 and asks three things of it: that the same revision refuses it, that a higher one reads it, and that format 6 is read. The property tests that six builds and four builds neither misread
 nor spoil each other's values stay, and allow refusals only between builds.
