@@ -1,21 +1,14 @@
 #!/usr/bin/env python3
 """Usage: compact.py REPORT...
 
-Prints each of tidefall-load's reports as one line of under 1,900 characters, which is all that plot.py needs.
-A failover's timeline takes one letter for each value, so its waits are good to 8% and its rates to 1% of the peak.
+Prints each of tidefall-load's reports as one line, which is all that plot.py needs. That is how bench/results keeps runs.
 """
 
 import json
-import math
-import string
 import sys
 from pathlib import Path
 
 MARK = '{"tidefall":'
-LETTERS = string.digits + string.ascii_letters
-TOP = len(LETTERS) - 1
-NOTHING = "-"
-LEAST_MS, MOST_MS = 1, 10_000
 STEP_MS, STEPS, STEPS_BEFORE = 100, 350, 50
 
 
@@ -29,19 +22,8 @@ def pick(source, names):
     return {name: rounded(source[name]) for name in names.split()}
 
 
-def pack_waits(waits_ms):
-    def letter(ms):
-        share = math.log(max(ms, LEAST_MS) / LEAST_MS, MOST_MS / LEAST_MS)
-        return LETTERS[min(round(share * TOP), TOP)]
-    return "".join(NOTHING if ms is None else letter(ms) for ms in waits_ms)
-
-
-def unpack_waits(text):
-    return [None if it == NOTHING else LEAST_MS * (MOST_MS / LEAST_MS) ** (LETTERS.index(it) / TOP) for it in text]
-
-
-def unpack_rates(recovery):
-    return [LETTERS.index(it) / TOP * recovery["most_per_s"] for it in recovery["commits"]]
+def coarse(values):
+    return [None if it is None else round(float(f"{it:.2g}")) for it in values]
 
 
 def compact_recovery(recovery):
@@ -56,9 +38,9 @@ def compact_recovery(recovery):
         "others_p99_ms": rounded(recovery["others"]["p99_ms"]),
         "from_ms": steps[0]["from_ms"],
         "most_per_s": most * 1000 // STEP_MS,
-        "commits": "".join(LETTERS[round(it["commits_answered"] / most * TOP)] for it in steps),
-        "affected": pack_waits(it["affected_p99_ms"] for it in steps),
-        "others": pack_waits(it["others_p99_ms"] for it in steps),
+        "commits": coarse(it["commits_answered"] * 1000 / STEP_MS for it in steps),
+        "affected": coarse(it["affected_p99_ms"] for it in steps),
+        "others": coarse(it["others_p99_ms"] for it in steps),
     }
 
 

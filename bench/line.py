@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Prints the main figures of tidefall-load's reports, one line for each. Fails if a check did.
+"""Prints the main figures of tidefall-load's reports, a few lines for each. Fails if a check did.
 
+A wait of X is that of a task that was refused, or never answered.
 With DETAILS=1 in the environment, it also prints the nodes' counters and the slowest tasks.
 """
 
@@ -11,7 +12,7 @@ import sys
 
 
 def figure(value, digits=0):
-    return "-" if value is None else f"{value:.{digits}f}"
+    return "-" if value is None else "X" if value >= 3.6e6 else f"{value:.{digits}f}"
 
 
 def line(report):
@@ -28,12 +29,24 @@ def line(report):
         f"beside {figure(report.get('beside_share'), 2)} after {report.get('player_moves')} moves",
         f"busiest {figure(max(tasks) * len(tasks) / sum(tasks), 2) if sum(tasks) else '-'}",
         f"busy {report['refused']}",
-        f"lag {figure(report['generator_lateness']['p99_ms'], 1)}",
+        f"lag {figure(report['generator_lateness']['p99_ms'], 1)} at {figure(report.get('generator_cpu_us_per_task'), 1)}us",
         f"check {report['check']} audit {report['audit']}",
     ]
     if report.get("settled_within_ms") is not None:
         parts.append(f"settled within {report['settled_within_ms']:.0f} ms")
-    return "; ".join(parts) + (recovery(report) if report.get("recovery") else "")
+    return "; ".join(parts) + start(report) + storm(report) + (recovery(report) if report.get("recovery") else "")
+
+
+def start(report):
+    seconds = [second for second in report["timeline"] if second["offered"]][:10]
+    return ("\n  first seconds: p99 " + " ".join(figure(second["p99_ms"]) for second in seconds)
+            + "; busy " + " ".join(str(second["refused"]) for second in seconds))
+
+
+def storm(report):
+    parts = [f"{name} {it['committed'] / report['seconds']:.0f}/s {figure(it['p50_ms'], 1)}/{figure(it['p99_ms'], 1)} busy {it['refused']}"
+             for name in ("storm", "participants", "bystanders") if (it := report.get(name))]
+    return "\n  p50/99: " + "; ".join(parts) if parts else ""
 
 
 def recovery(report):

@@ -8,6 +8,7 @@
 #
 # UP_FLAGS go to `cluster up`. REPORT names the report. DURING is a command that runs beside the load, with
 # the cluster's folder in WORLD. GAME is another build of `tidefall`, for the same load generator to play on.
+# With RESTART=1 it then stops the cluster, starts it on the same data, and plays again.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 target=${CARGO_TARGET_DIR:-target}
@@ -25,10 +26,17 @@ clean_up() {
 }
 trap clean_up EXIT
 
-# shellcheck disable=SC2086
-scripts/tools.sh "$game" cluster up --dir "$WORLD" --nodes "$nodes" ${UP_FLAGS:-} >/dev/null
-bash -c "${DURING:-}" &
-rm -f "$report"
-"$bin/tidefall-load" run --cluster "$WORLD" --report "$report" "$@" >"$WORLD/load.log" 2>&1 || tail -n 5 "$WORLD/load.log"
-wait
-bench/line.py "$report"
+play() {
+    # shellcheck disable=SC2086
+    scripts/tools.sh "$game" cluster up --dir "$WORLD" --nodes "$nodes" ${UP_FLAGS:-} >/dev/null
+    bash -c "${DURING:-}" &
+    rm -f "$report"
+    "$bin/tidefall-load" run --cluster "$WORLD" --report "$report" "$@" >"$WORLD/load.log" 2>&1 || tail -n 5 "$WORLD/load.log"
+    wait
+    bench/line.py "$report"
+}
+play "$@"
+if [[ -n ${RESTART:-} ]]; then
+    "$game" cluster down --dir "$WORLD" >/dev/null
+    play "$@"
+fi

@@ -123,8 +123,8 @@ def load(*arguments):
 def failover(path):
     run = compact.read(path)[-1]
     fault = run.get("recovery") or sys.exit(f"{path} has no fault in it; make one with bench/failover.sh")
-    took_ms, rates = fault["time_to_recover_ms"], compact.unpack_rates(fault)
-    waits = [compact.unpack_waits(fault[who]) for who in ("affected", "others")]
+    took_ms, rates = fault["time_to_recover_ms"], fault["commits"]
+    waits = [fault[who] for who in ("affected", "others")]
     times_s = [(fault["from_ms"] + compact.STEP_MS * (nth + 0.5)) / 1000 for nth in range(len(rates))]
 
     harm = {"kill": "killed", "pause": "paused", "cut": "cut off", None: "out"}[fault.get("fault")]

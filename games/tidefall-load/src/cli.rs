@@ -183,7 +183,7 @@ pub struct Run {
     /// Threads for the players [default: one for each 12,000 tasks a second, up to half of the cores, or all but one with --summary]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=256))]
     pub threads: Option<u32>,
-    /// Processes for the players [default: as few as the limit on open files allows]
+    /// Processes for the players [default: enough for the limit on open files]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=256))]
     pub processes: Option<u32>,
     /// Play only this share of the players, and leave a file for `combine` or `merge`

@@ -20,8 +20,6 @@ use crate::servers::Watch;
 use crate::traffic::{Generator, Plan, SECOND_US, Scenario, trace};
 use crate::world::World;
 
-/// This keeps a thread well under half busy. At twice as many it fell behind, and its lateness counts as waiting.
-const TASKS_PER_THREAD_PER_S: f64 = 12_000.0;
 /// Time for every thread and worker to hear of the start before it comes.
 const START_DELAY_US: u64 = 200_000;
 
@@ -110,8 +108,8 @@ fn run(options: Run) -> Result<bool> {
     let most_threads = if options.summary.is_some() { (cores - 1).max(1) } else { cores.div_ceil(2) };
     // After a fault, the same threads must also connect a node's players anew.
     let headroom = if judging.fault.is_some() || options.summary.is_some() { 2.0 } else { 1.0 };
-    let needed = (headroom * script.most_per_s() / f64::from(share.of) / TASKS_PER_THREAD_PER_S).ceil();
-    let threads = options.threads.unwrap_or((needed as usize).clamp(1, most_threads) as u32);
+    let needed = script.threads(headroom / f64::from(share.of));
+    let threads = options.threads.unwrap_or(needed.min(most_threads as u32));
     let job =
         Job { script, urls: cluster.addresses.play.clone(), share, threads, patience_us: options.patience };
     let crowd = workers::connect(&job, options.processes)?;

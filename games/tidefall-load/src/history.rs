@@ -88,6 +88,11 @@ pub struct History {
 }
 
 impl History {
+    /// It will not have to grow, which copies it, until it has about this many records.
+    pub fn with_room(records: usize) -> History {
+        History { packed: Vec::with_capacity(64 * records), starts: Vec::with_capacity(records) }
+    }
+
     pub fn len(&self) -> usize {
         self.starts.len()
     }

@@ -44,6 +44,7 @@ pub fn judge(
         fault.map(|it| Recovery::of(&it, &played, script.size(), start_unix_us, script.timed_us(), &nodes));
     let depth = depth.unwrap_or(Depth::for_tasks(played.history.len()));
     let to_watchers = Reach::of(&played.history, &played.pushes, script.timed_us());
+    let generator_cpu_us_per_task = Some(played.cpu_us as f64 / played.history.len().max(1) as f64);
     let mut verdict = verdict(world, played.history, opening, depth, tolerance_us);
     if verdict.check == PASSED && !played.pushes.complaints.is_empty() {
         verdict.check = format!("FAILED watching: {}", played.pushes.complaints.join("; "));
@@ -54,6 +55,7 @@ pub fn judge(
         cost: Cost::new(&nodes, &timing),
         timing,
         resumes: played.resumes,
+        generator_cpu_us_per_task,
         recovery,
         to_watchers,
         fleet: None,

@@ -98,6 +98,7 @@ pub fn combine(summaries: Vec<Summary>, start_unix_us: Option<u64>) -> Result<Re
         cost: Cost::new(&run.nodes, &timing),
         timing,
         resumes: run.resumes,
+        generator_cpu_us_per_task: None,
         recovery: run.passage.map(|passage| passage.finish(&run.nodes)),
         to_watchers: None,
         fleet: Some(fleet),

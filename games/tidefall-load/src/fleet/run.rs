@@ -57,11 +57,8 @@ impl Run {
             outage_us.as_ref().is_none_or(|it| timed_us.contains(&it.start) && it.start < it.end),
             "a fault must come in the timed part of the run, and before it is undone"
         );
-        let (mut tallies, mut steps) = (Tallies::new(timed_us.clone()), Steps::default());
-        for (_, record) in history.iter() {
-            tallies.add(&record);
-            steps.add(&record);
-        }
+        let (mut tallies, mut steps) = (Tallies::of(history, timed_us.clone()), Steps::default());
+        history.iter().for_each(|(_, record)| steps.add(&record));
         tallies.coarsen();
         Ok(Run {
             script: part.script.clone(),

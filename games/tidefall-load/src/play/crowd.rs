@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, oneshot};
 use unzoned_client::{Client, Lookout, Options, Since};
 
@@ -59,11 +60,12 @@ impl Crowd {
     /// Returns when every player of the job has a session.
     pub fn connect(job: &Job) -> Result<Crowd> {
         let (traffic, raiders) = (job.script.traffic()?, job.script.raiders()?);
+        let tasks = (job.script.most_per_s() * job.script.timed_us().end as f64 / 1e6) as usize;
         let (connected, all_connected) = blocking::channel();
         let (mut shards, mut hands) = (Vec::new(), Vec::new());
         for share in job.share.split(job.threads) {
-            let ledger =
-                SharedLedger(Arc::new(Mutex::new(Ledger::new(share.players(job.script.size()).len()))));
+            let ledger = Ledger::new(share.players(job.script.size()).len(), 2 * tasks / share.of as usize);
+            let ledger = SharedLedger(Arc::new(Mutex::new(ledger)));
             let (hand, slices) = mpsc::channel(SLICES_AHEAD);
             let (start, started) = oneshot::channel();
             let (job, books, connected) = (Job { share, ..job.clone() }, ledger.clone(), connected.clone());
@@ -105,22 +107,35 @@ impl Crowd {
 
 impl Players for Crowd {
     fn play(self: Box<Self>, clock: Clock, report: &mut dyn FnMut(Pulse)) -> Result<Played> {
-        let (mut ledgers, mut threads) = (Vec::new(), Vec::new());
+        let (mut ledgers, mut threads, cpu_before_us) = (Vec::new(), Vec::new(), process_cpu_us());
         for Shard { ledger, start, thread } in self.shards {
             ledger.lock().clock = Some(clock);
             let _ = start.send(clock);
             ledgers.push(ledger);
             threads.push(thread);
         }
+        let (mut cpu_us, mut finished) = (0, 0);
         while !threads.iter().all(JoinHandle::is_finished) {
             thread::sleep(PULSE_EVERY);
-            report(ledgers.iter().fold(Pulse::default(), |sum, ledger| sum + ledger.lock().pulse));
+            let pulse = ledgers.iter().fold(Pulse::default(), |sum, ledger| sum + ledger.lock().pulse);
+            // Not at the very end, by when the connections have been closed.
+            if std::mem::replace(&mut finished, pulse.finished) < pulse.finished
+                && pulse.finished < pulse.sent
+            {
+                cpu_us = process_cpu_us() - cpu_before_us;
+            }
+            report(pulse);
         }
         threads.into_iter().chain([self.dealer]).try_for_each(join)?;
-        let mut played = Played { clocks: 1, ..Played::default() };
+        let mut played = Played { clocks: 1, cpu_us, ..Played::default() };
         ledgers.iter().for_each(|ledger| played.absorb(ledger.lock().close()));
         Ok(played)
     }
+}
+
+fn process_cpu_us() -> u64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
 }
 
 fn sit_out_the_round() {

@@ -5,11 +5,14 @@ use std::collections::VecDeque;
 use unzoned_client::{Call, Client, Error, Event};
 
 use super::{Clock, Itinerary, Played, Pulse, Watch};
-use crate::history::{Fate, NEVER, Record};
+use crate::history::{Fate, History, NEVER, Record};
 use crate::object::Object;
 use crate::reply::Reply;
 use crate::report::is_slow;
 use crate::traffic::Arrival;
+
+/// Five minutes of a busy thread's tasks. Room that is not used takes no memory.
+const MOST_ROOM: usize = 8_000_000;
 
 #[derive(Default)]
 pub struct Ledger {
@@ -31,8 +34,10 @@ struct Session {
 }
 
 impl Ledger {
-    pub fn new(sessions: usize) -> Ledger {
-        Ledger { sessions: (0..sessions).map(|_| Session::default()).collect(), ..Ledger::default() }
+    /// To copy a long history as it grows would stop a thread's players for longer than a tick.
+    pub fn new(sessions: usize, tasks: usize) -> Ledger {
+        let played = Played { history: History::with_room(tasks.min(MOST_ROOM)), ..Played::default() };
+        Ledger { sessions: (0..sessions).map(|_| Session::default()).collect(), played, ..Ledger::default() }
     }
 
     pub fn logged_in(&mut self, place: usize, player: u32, name: &str, node: usize) {

@@ -26,6 +26,9 @@ pub use pushes::{Pushes, Watch};
 use crate::history::History;
 use crate::traffic::{Generator, Plan, Scenario, Traffic, play_per_s, trace};
 
+/// This keeps a thread well under half busy. At twice as many it fell behind, and its lateness counts as waiting.
+const TASKS_PER_THREAD_PER_S: f64 = 12_000.0;
+
 /// What is to be played.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Script {
@@ -66,6 +69,11 @@ impl Script {
             }
             Script::Trace { size, .. } => play_per_s(*size, true),
         }
+    }
+
+    /// How many threads it takes to play this many times its rate.
+    pub fn threads(&self, times: f64) -> u32 {
+        (times * self.most_per_s() / TASKS_PER_THREAD_PER_S).ceil().max(1.0) as u32
     }
 
     /// Those who watch the boss, if this is a script in which players watch and listen.
@@ -186,6 +194,8 @@ pub struct Played {
     pub sessions: Vec<Itinerary>,
     /// How many processes kept the time.
     pub clocks: u32,
+    /// The processor time that they used while playing.
+    pub cpu_us: u64,
     pub pushes: Pushes,
 }
 
@@ -195,6 +205,7 @@ impl Played {
         self.resumes += other.resumes;
         self.sessions.extend(other.sessions);
         self.clocks += other.clocks;
+        self.cpu_us += other.cpu_us;
         self.pushes.absorb(other.pushes);
     }
 }

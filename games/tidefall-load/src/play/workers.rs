@@ -30,7 +30,8 @@ pub fn connect(job: &Job, processes: Option<u32>) -> Result<Box<dyn Players>> {
         spare + SPARE_FILES / 2
     );
     let needed = players.div_ceil(files - spare).max(1) as u32;
-    let processes = processes.unwrap_or(needed);
+    // A player who moves has two connections for a moment, and at the start many move at once.
+    let processes = processes.unwrap_or((players + players / 4).div_ceil(files - spare).max(1) as u32);
     ensure!(
         processes >= needed,
         "a process may open only {files} files, so {players} players need --processes {needed} or more"

@@ -42,6 +42,8 @@ pub struct Report {
     pub timing: Timing,
     /// How often a session lost its connection, and made another.
     pub resumes: u64,
+    /// Of the processes that played, from the start to the last answer. Not in a report from summaries.
+    pub generator_cpu_us_per_task: Option<f64>,
     pub recovery: Option<Recovery>,
     /// Only if players watched.
     pub to_watchers: Option<Reach>,

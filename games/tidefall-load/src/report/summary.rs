@@ -11,6 +11,8 @@ use crate::fleet::Fleet;
 
 /// Of more nodes than this, only the busiest are shown.
 const NODES_SHOWN: usize = 12;
+/// How much of the start is shown second by second, be it warm-up or not.
+const FIRST_SECONDS: usize = 10;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -35,7 +37,13 @@ impl Display for Report {
         if !mishaps.is_empty() {
             line(f, "also", mishaps.join(", "))?;
         }
-        line(f, "generator", format_args!("{} ms behind at p99", ms(timing.generator_lateness.p99_ms)))?;
+        if let Some(Figures { refused, .. }) = timing.bystanders {
+            line(f, "bystanders", format_args!("{} told busy", HumanCount(refused)))?;
+        }
+        self.first_seconds(f)?;
+        let cpu =
+            self.generator_cpu_us_per_task.map_or(String::new(), |us| format!(", {us:.0} µs of CPU a task"));
+        line(f, "generator", format_args!("{} ms behind at p99{cpu}", ms(timing.generator_lateness.p99_ms)))?;
         if let Some(late_ms) = timing.settled_within_ms {
             line(f, "the lot", format_args!("settled within {} ms of its time", ms(late_ms)))?;
         }
@@ -57,8 +65,13 @@ impl Report {
             "", "tasks", "p50 ms", "p99 ms", "p99.9 ms", "max ms"
         )?;
         let timing = &self.timing;
-        let sides = [("storm", timing.storm.as_ref()), ("outside the storm", timing.outside_storm.as_ref())];
-        let sides = sides.into_iter().filter_map(|(name, figures)| Some((name, figures?)));
+        let sides = [
+            ("storm", &timing.storm),
+            ("outside the storm", &timing.outside_storm),
+            ("participants", &timing.participants),
+            ("bystanders", &timing.bystanders),
+        ];
+        let sides = sides.into_iter().filter_map(|(name, figures)| Some((name, figures.as_ref()?)));
         let kinds = timing.kinds.iter().map(|(name, figures)| (name.as_str(), figures));
         for (name, Figures { offered, wait, .. }) in kinds.chain(sides).chain([("all", &timing.all)]) {
             let [p50, p99, p999, max] = [wait.p50_ms, wait.p99_ms, wait.p999_ms, wait.max_ms].map(ms);
@@ -66,6 +79,16 @@ impl Report {
             writeln!(f, "{name:>18} {offered:>11} {p50:>9} {p99:>9} {p999:>9} {max:>9}")?;
         }
         writeln!(f)
+    }
+
+    fn first_seconds(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let seconds = self.timing.timeline.iter().take(FIRST_SECONDS).map(|second| &second.figures);
+        let (p99, busy): (String, String) = seconds
+            .filter(|it| it.offered > 0)
+            .map(|it| (format!("{:>7}", ms(it.wait.p99_ms)), format!("{:>7}", it.refused)))
+            .unzip();
+        line(f, "first seconds: p99", p99)?;
+        line(f, "told busy", busy)
     }
 
     fn servers(&self, f: &mut Formatter<'_>) -> fmt::Result {

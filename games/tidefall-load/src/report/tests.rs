@@ -103,3 +103,15 @@ fn a_lot_is_settled_by_the_time_that_a_bidder_hears_so() {
     });
     assert_eq!(timing.settled_within_ms, Some(25.0));
 }
+
+#[test]
+fn a_player_who_sends_any_of_a_storm_is_no_bystander() {
+    let timing = time(|ms, record| {
+        (record.player, record.storm) = (ms as u32 % 4, ms % 8 == 0);
+        record.refused = record.player == 0;
+    });
+    let counts = [timing.storm, timing.outside_storm, timing.participants, timing.bystanders]
+        .map(|figures| figures.map(|it| (it.offered, it.refused)));
+    assert_eq!(counts, [(3_750, 3_750), (26_250, 3_750), (7_500, 7_500), (22_500, 0)].map(Some));
+    assert_eq!(time(|_, _| {}).bystanders, None);
+}

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::settling::Settling;
@@ -89,6 +90,10 @@ pub struct Timing {
     pub settled_within_ms: Option<f64>,
     pub storm: Option<Figures>,
     pub outside_storm: Option<Figures>,
+    /// All tasks of the players who sent any of a storm's. A session's tasks run in order, so the others wait behind those.
+    pub participants: Option<Figures>,
+    /// In a storm, the tasks of the players who sent none of it.
+    pub bystanders: Option<Figures>,
     pub kinds: BTreeMap<String, Figures>,
     pub windows: Vec<Stretch>,
     /// Every second from the start of the warm-up to the last answer.
@@ -97,9 +102,7 @@ pub struct Timing {
 
 impl Timing {
     pub fn of(history: &History, timed_us: Range<u64>) -> Timing {
-        let mut tallies = Tallies::new(timed_us);
-        history.iter().for_each(|(_, record)| tallies.add(&record));
-        tallies.finish()
+        Tallies::of(history, timed_us).finish()
     }
 }
 
@@ -108,7 +111,9 @@ impl Timing {
 pub struct Tallies {
     timed_us: Range<u64>,
     storm: Tally,
-    calm: Tally,
+    /// The participants' tasks outside the storm.
+    aside: Tally,
+    bystanders: Tally,
     kinds: BTreeMap<String, Tally>,
     answered: Spread,
     lateness: Spread,
@@ -118,13 +123,18 @@ pub struct Tallies {
 }
 
 impl Tallies {
-    pub fn new(timed_us: Range<u64>) -> Tallies {
+    /// `history` must have all the tasks of its players.
+    pub fn of(history: &History, timed_us: Range<u64>) -> Tallies {
         let windows = Series { from_us: timed_us.start, step_us: WINDOW_US, stretches: Vec::new() };
         let timeline = Series { from_us: 0, step_us: SECOND_US, stretches: Vec::new() };
-        Tallies { timed_us, windows, timeline, ..Tallies::default() }
+        let mut tallies = Tallies { timed_us, windows, timeline, ..Tallies::default() };
+        let participants: FxHashSet<u32> =
+            history.iter().filter_map(|(_, record)| record.storm.then_some(record.player)).collect();
+        history.iter().for_each(|(_, record)| tallies.add(&record, participants.contains(&record.player)));
+        tallies
     }
 
-    pub fn add(&mut self, record: &Record) {
+    fn add(&mut self, record: &Record, takes_part: bool) {
         self.settling.add(record);
         self.timeline.at(record.due_us).0.add(record);
         if record.reply().is_some() {
@@ -134,7 +144,11 @@ impl Tallies {
             }
         }
         if self.timed_us.contains(&record.due_us) {
-            let side = if record.storm { &mut self.storm } else { &mut self.calm };
+            let side = match (record.storm, takes_part) {
+                (true, _) => &mut self.storm,
+                (false, true) => &mut self.aside,
+                (false, false) => &mut self.bystanders,
+            };
             let kind = match self.kinds.get_mut(record.task.name()) {
                 Some(kind) => kind,
                 None => self.kinds.entry(record.task.name().into()).or_default(),
@@ -157,7 +171,8 @@ impl Tallies {
     /// `other` must be of the same run.
     pub fn absorb(&mut self, other: Tallies) {
         self.storm.absorb(other.storm);
-        self.calm.absorb(other.calm);
+        self.aside.absorb(other.aside);
+        self.bystanders.absorb(other.bystanders);
         other.kinds.into_iter().for_each(|(name, tally)| self.kinds.entry(name).or_default().absorb(tally));
         self.answered.absorb(other.answered);
         self.lateness.absorb(other.lateness);
@@ -167,14 +182,29 @@ impl Tallies {
     }
 
     pub fn finish(self) -> Timing {
-        let Tallies { timed_us, storm, calm, kinds, answered, lateness, windows, timeline, settling } = self;
-        let mut all = calm.clone();
-        all.absorb(storm.clone());
-        let (all, windows) = (all.finish(), windows.finish());
+        let Tallies {
+            timed_us,
+            storm,
+            aside,
+            bystanders,
+            kinds,
+            answered,
+            lateness,
+            windows,
+            timeline,
+            settling,
+        } = self;
+        let sum = |parts: &[&Tally]| {
+            let mut sum = Tally::default();
+            parts.iter().for_each(|&part| sum.absorb(part.clone()));
+            sum.finish()
+        };
+        let in_a_storm =
+            |parts: &[&Tally]| Some(sum(parts)).filter(|it| it.offered > 0 && storm.figures.offered > 0);
+        let (all, windows) = (sum(&[&storm, &aside, &bystanders]), windows.finish());
         let kinds: BTreeMap<_, _> = kinds.into_iter().map(|(name, tally)| (name, tally.finish())).collect();
         let common_kinds = kinds.values().filter(|kind| kind.offered >= ENOUGH_OF_A_KIND);
         let seconds = (timed_us.end - timed_us.start) as f64 / 1e6;
-        let storm = Some(storm.finish()).filter(|storm| storm.offered > 0);
         Timing {
             within_tick: all.offered > 0
                 && windows
@@ -189,8 +219,10 @@ impl Tallies {
             answered: answered.finish(),
             generator_lateness: lateness.finish(),
             settled_within_ms: settling.finish(),
-            outside_storm: storm.is_some().then(|| calm.finish()),
-            storm,
+            storm: in_a_storm(&[&storm]),
+            outside_storm: in_a_storm(&[&aside, &bystanders]),
+            participants: in_a_storm(&[&storm, &aside]),
+            bystanders: in_a_storm(&[&bystanders]),
             kinds,
             windows,
             timeline: timeline.finish(),
