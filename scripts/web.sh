@@ -8,6 +8,7 @@ cd "$(dirname "$0")/.."
 
 client=clients/typescript
 page=games/tidefall/web
+bench=bench/peers/typescript
 
 have() { command -v "$1" >/dev/null; }
 
@@ -17,7 +18,7 @@ install() {
     fi
 }
 
-for package in $client $page; do
+for package in $client $page $bench; do
     install $package
     (cd $package && npm run --silent build)
 done
@@ -49,5 +50,6 @@ export CHROMIUM UNZONED_BINARIES
 "$UNZONED_BINARIES/tidefall" types --out $client/test/tidefall.ts
 (cd $client && npm test)
 (cd $page && npm test)
+(cd $bench && npm test)
 install console
 (cd console && npm test)

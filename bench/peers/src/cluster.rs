@@ -10,9 +10,23 @@ use unzoned_client::Options;
 
 use crate::machine::output;
 
+pub struct Game {
+    pub program: PathBuf,
+    /// These are set in its environment.
+    pub variables: Vec<&'static str>,
+}
+
+impl Game {
+    /// The program that was asked for, or else the one of this name that was built beside this one.
+    pub fn new(asked_for: Option<&Path>, name: &str) -> Result<Game> {
+        let own = std::env::current_exe()?.with_file_name(name);
+        Ok(Game { program: std::path::absolute(asked_for.unwrap_or(&own))?, variables: Vec::new() })
+    }
+}
+
 /// Dropping it stops it.
 pub struct Cluster {
-    game: PathBuf,
+    game: Game,
     dir: PathBuf,
     nodes: Vec<Node>,
 }
@@ -34,10 +48,7 @@ struct Status {
 }
 
 impl Cluster {
-    /// Without a `game`, it runs the one that was built beside this program.
-    pub fn up(game: Option<&Path>, dir: &Path, nodes: usize, flags: &[String]) -> Result<Cluster> {
-        let own = std::env::current_exe()?.with_file_name("peers-bank");
-        let game = std::path::absolute(game.unwrap_or(&own))?;
+    pub fn up(game: Game, dir: &Path, nodes: usize, flags: &[String]) -> Result<Cluster> {
         let mut this = Cluster { game, dir: dir.into(), nodes: Vec::new() };
         output(this.command("up").args(["--nodes", &nodes.to_string()]).args(flags))?;
         this.nodes =
@@ -46,7 +57,8 @@ impl Cluster {
     }
 
     fn command(&self, verb: &str) -> Command {
-        let mut command = Command::new(&self.game);
+        let mut command = Command::new(&self.game.program);
+        command.envs(self.game.variables.iter().map(|name| (name, "1")));
         command.current_dir(&self.dir).args(["cluster", verb, "--dir"]).arg(self.dir.join("world"));
         command
     }

@@ -1,7 +1,8 @@
-//! The yardsticks that Unzoned is measured against. Start them with `bench/bank.sh` and `bench/peak.sh`.
+//! The yardsticks that Unzoned is measured against. Start them with `bank.sh`, `peak.sh` and `features.sh` in `bench/`.
 
 mod bank;
 mod cluster;
+mod features;
 mod floor;
 mod machine;
 mod servers;
@@ -21,6 +22,8 @@ enum Command {
     Bank(bank::Args),
     /// Play traffic like Tidefall's `peak` on the floor: the least work that a replicated task needs
     Floor(floor::peak::Args),
+    /// Time what `peak` leaves out, through the Rust and the TypeScript client
+    Features(features::Args),
     #[command(hide = true)]
     FloorNode(floor::node::Args),
     #[command(hide = true)]
@@ -38,6 +41,7 @@ fn execute(command: Command) -> Result<()> {
     match command {
         Command::Bank(args) => bank::compare(&args),
         Command::Floor(args) => floor::peak::measure(&args),
+        Command::Features(args) => features::measure(&args),
         Command::FloorNode(args) => floor::node::serve(&args),
         Command::FloorPlayers(args) => floor::players::play(&args),
     }

@@ -16,7 +16,7 @@ use super::Args;
 use super::load::{Attempt, Clients, Gauge, Step, Tally, Teller};
 use super::system::{LONG_LADDER, System};
 use super::workload::{STARTING_GOLD, Transfer, Workload};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Game};
 use crate::machine::runtime;
 
 /// How many accounts one task opens or reads, and how many such tasks run at once.
@@ -38,7 +38,12 @@ impl Unzoned {
             compute_us: args.compute_us,
             sessions: Clients::new()?,
             runtime: runtime()?,
-            cluster: Cluster::up(args.game.as_deref(), dir, args.nodes, &args.settings)?,
+            cluster: Cluster::up(
+                Game::new(args.game.as_deref(), "peers-bank")?,
+                dir,
+                args.nodes,
+                &args.settings,
+            )?,
         };
         this.for_all_accounts::<()>("open", json!({ "gold": STARTING_GOLD }))?;
         Ok(this)
