@@ -106,7 +106,6 @@ async fn stand_in() -> Result<()> {
     }
 }
 
-#[expect(clippy::result_large_err, reason = "the WebSocket library chooses the error of its callback")]
 async fn answer(stream: TcpStream) -> Result<()> {
     let encoding = Encoding::MessagePack;
     let agree = |_: &Request, mut response: Response| {
