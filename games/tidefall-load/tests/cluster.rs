@@ -10,7 +10,7 @@ use serde_json::Value;
 use unzoned_e2e::{Cluster, Program, until, within};
 
 fn main() -> ExitCode {
-    if let Some("cluster" | "node" | "status" | "backup") = std::env::args().nth(1).as_deref() {
+    if let Some("cluster" | "node" | "found" | "status" | "backup") = std::env::args().nth(1).as_deref() {
         return tidefall::game().main();
     }
     let trial =
