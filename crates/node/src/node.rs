@@ -96,6 +96,8 @@ async fn serve(
         name: config.name.clone(),
         zone: config.zone.clone(),
         share: config.share(),
+        // A node that is a whole cluster by itself can never have company.
+        replicas: config.replicas.filter(|_| !config.etcd.is_empty()),
         peer: advertised(&config.peer_advertise, &peer_port)?,
         play: advertised(&config.advertise, &play_port)?,
         admin: advertised(&config.admin_advertise, &admin_port)?,
@@ -195,7 +197,6 @@ async fn serve(
     let door = Door {
         gateways,
         greeters,
-        router: router.clone(),
         login,
         board,
         max_files: files.players,
@@ -247,7 +248,6 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
         Backend::Etcd { endpoints: config.etcd.clone(), prefix: format!("/{}/", config.cluster_name) }
     };
     let policy = Policy {
-        replicas: config.replicas,
         restored: config.await_restore,
         replace_after: Duration::from_millis(config.replace_after_ms),
         ..Policy::default()
@@ -278,7 +278,6 @@ fn gateway(config: &NodeConfig, control: &Control, tokens: Checker, shard: u16, 
         keep_alive: default.keep_alive.min(cell.session_ttl / 4),
         answer_deadline: default.answer_deadline.max(cell.task_deadline + Duration::from_secs(3)),
         moves: default.moves.filter(|_| !config.no_player_moves),
-        numbered_resumes_only: config.numbered_resumes_only,
         ..default
     };
     let id = GatewayId { node: control.id(), shard };
