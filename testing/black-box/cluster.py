@@ -14,7 +14,7 @@ import time
 # A range that is reserved for examples. It exists only inside the namespaces of the check.
 HUB = "192.0.2.254"
 # It guards nothing, as the nodes are `--insecure`. machine.sh has the same.
-SECRET = "independent" * 6
+SECRET = "3b9f6e0d41c7a2585d1e9c04f7a36b28"
 # The ioctl that stops an ext4 at once, and its flag for writing out neither the journal nor any data.
 EXT4_SHUTDOWN, NO_FLUSH = 0x8004587D, struct.pack("I", 2)
 

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::Serialize;
 
 use crate::depth::{MAX_VALUES, Shallow};
+use crate::error::BAD_ARGUMENT;
 use crate::host::{CACHING_AS_WRITTEN, Decoded, MAX_OBJECT_BYTES, Value};
 use crate::schema::{self, Unknown};
 use crate::{Key, Object, Result, Task, code, nesting, panics, reference, reject};
@@ -166,7 +167,7 @@ fn explain<T: Task>(bytes: &[u8], error: rmp_serde::decode::Error) -> crate::Err
         other => other.to_string(),
     };
     match again.and_then(Result::err).filter(|again| again.path().iter().len() > 0) {
-        Some(again) => reject!(code = code, "bad argument `{}` for `{}`: {error}", again.path(), T::NAME),
-        None => reject!(code = code, "bad arguments for `{}`: {error}", T::NAME),
+        Some(again) => reject!(code = code, "{BAD_ARGUMENT} `{}` for `{}`: {error}", again.path(), T::NAME),
+        None => reject!(code = code, "{BAD_ARGUMENT}s for `{}`: {error}", T::NAME),
     }
 }

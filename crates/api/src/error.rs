@@ -41,6 +41,29 @@ pub mod code {
     pub const RUNAWAY: &str = "runaway";
 }
 
+/// How a message begins that is not for players, where its code does not say so.
+const PRIVATE: &str = "not shown to players: ";
+/// How a message begins that is about what the caller has sent.
+pub(crate) const BAD_ARGUMENT: &str = "bad argument";
+
+/// Whether a rejection's message may quote what the game never meant to tell a player: a panic, a path in its source,
+/// another library's error or a stored value.
+pub fn is_private(code: &str, message: &str) -> bool {
+    match code {
+        code::PANICKED | code::OUTDATED | code::BAD_VALUE => true,
+        code::WRONG_TYPE => !message.starts_with(BAD_ARGUMENT),
+        _ => message.starts_with(PRIVATE),
+    }
+}
+
+impl Rejection {
+    /// The message, for passing on under another code. If it is private, it stays so.
+    pub fn into_message(self) -> String {
+        let needs_mark = is_private(&self.code, &self.message) && !self.message.starts_with(PRIVATE);
+        if needs_mark { format!("{PRIVATE}{}", self.message) } else { self.message }
+    }
+}
+
 /// Rejections are stored in sessions, and may quote what a client sent.
 const MAX_MESSAGE_BYTES: usize = 1024;
 
@@ -52,16 +75,20 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub struct Error {
     code: &'static str,
     message: Cow<'static, str>,
+    /// The message is another library's.
+    is_foreign: bool,
 }
 
 impl Error {
     /// An object is elsewhere. The cell runs the task again, and no client sees this. It has no message,
     /// so that abandoning an attempt allocates nothing.
-    pub(crate) const MISSING: Error = Error { code: "missing", message: Cow::Borrowed("") };
+    pub(crate) const MISSING: Error =
+        Error { code: "missing", message: Cow::Borrowed(""), is_foreign: false };
 
     /// Usually written as [`reject!`](crate::reject). A message without arguments allocates nothing.
     pub fn new(code: &'static str, message: fmt::Arguments<'_>) -> Error {
-        Error { code, message: message.as_str().map_or_else(|| message.to_string().into(), Cow::Borrowed) }
+        let message = message.as_str().map_or_else(|| message.to_string().into(), Cow::Borrowed);
+        Error { code, message, is_foreign: false }
     }
 
     /// One of [`code`], or the game's own.
@@ -69,7 +96,10 @@ impl Error {
         self.code
     }
 
-    pub(crate) fn into_rejection(self) -> Rejection {
+    pub(crate) fn into_rejection(mut self) -> Rejection {
+        if self.is_foreign {
+            self.message.to_mut().insert_str(0, PRIVATE);
+        }
         if self.message.len() <= MAX_MESSAGE_BYTES {
             return Rejection::new(self.code, self.message);
         }
@@ -84,10 +114,10 @@ impl fmt::Display for Error {
     }
 }
 
-/// Lets `?` pass on any library's error, with the code `rejected`.
+/// Lets `?` pass on any library's error, with the code `rejected`. Its text goes to the log, and not to the player.
 impl<E: std::error::Error> From<E> for Error {
     fn from(error: E) -> Error {
-        crate::reject!("{error}")
+        Error { is_foreign: true, ..crate::reject!("{error}") }
     }
 }
 

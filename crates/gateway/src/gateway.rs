@@ -17,6 +17,7 @@ use unzoned_recording::Tape;
 use crate::cells::Cells;
 use crate::connection::Connection;
 use crate::context::{Context, Load};
+use crate::discretion::Discretion;
 use crate::farewells::Farewells;
 use crate::feeds::Feeds;
 use crate::leaving::{self, Leaving};
@@ -26,7 +27,7 @@ use crate::moves::{self, Addresses, Moves};
 use crate::names::Names;
 use crate::pause::Pause;
 use crate::watches::Watches;
-use crate::{Authenticator, Config, ConnectionId, Counters, Event, Held, Output, Proof, Status};
+use crate::{Authenticator, Config, ConnectionId, Counters, Event, Held, Output, Proof, Status, ToClient};
 
 const CUT_OFF: &str =
     "this node is cut off from the others; resume at another, and send unanswered tasks again";
@@ -46,6 +47,7 @@ pub struct Gateway {
     new_terms: Vec<CellId>,
     is_cut_off: bool,
     leaving: Option<Leaving>,
+    discretion: Discretion,
     farewells: Farewells,
     moves: Moves,
     feeds: Feeds,
@@ -97,6 +99,7 @@ impl Gateway {
             new_terms,
             is_cut_off,
             leaving: None,
+            discretion: Discretion::default(),
             farewells: Farewells::default(),
             moves: Moves::new(id.node),
             feeds: Feeds::new(id, rng.random()),
@@ -293,6 +296,12 @@ impl Gateway {
     pub fn poll(&mut self, now: Now, output: &mut Output) -> Option<Time> {
         self.run_due(now);
         self.context.cells.flush(&mut output.packets);
+        for (id, what) in &mut self.context.clients {
+            let is_operator = || self.connections.get(id).is_some_and(|it| it.connection.is_operator());
+            if let ToClient::Message(message) = what {
+                self.discretion.screen(now.time, message, is_operator);
+            }
+        }
         if output.clients.is_empty() {
             std::mem::swap(&mut output.clients, &mut self.context.clients);
         } else {

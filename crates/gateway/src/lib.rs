@@ -10,6 +10,7 @@ mod cells;
 mod config;
 mod connection;
 mod context;
+mod discretion;
 mod farewells;
 mod feeds;
 mod flight;

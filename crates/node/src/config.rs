@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use unzoned_gateway::Rate;
 use unzoned_store::Identity;
 
+use crate::logging::{self, LogFormat};
 use crate::memory::{Budget, LogShare};
-use crate::process::LogFormat;
 use crate::security::{self, Port};
 
 const WORLD: &str = "A new world (read only when it is made)";
@@ -115,9 +115,10 @@ pub struct NodeConfig {
     /// What a token's `iss` must be
     #[arg(long, env = "UNZONED_TOKEN_ISSUER", value_name = "NAME", help_heading = LOGIN)]
     pub token_issuer: Option<String>,
-    /// What a token's `aud` must be. Without this, a token may have no `aud`
-    #[arg(long, env = "UNZONED_TOKEN_AUDIENCE", value_name = "NAME", help_heading = LOGIN)]
-    pub token_audience: Option<String>,
+    /// What a token's `aud` must be: any one of these, with commas between them. Without this, a token may have no `aud`
+    #[arg(long, env = "UNZONED_TOKEN_AUDIENCE", value_name = "NAMES", value_delimiter = ',', help_heading = LOGIN)]
+    #[serde(deserialize_with = "names")]
+    pub token_audience: Vec<String>,
     /// A token in which this claim is `true` is an operator's
     #[arg(long, env = "UNZONED_TOKEN_OPERATOR_CLAIM", default_value = "unzoned_operator", value_name = "NAME", help_heading = LOGIN)]
     pub token_operator_claim: String,
@@ -307,6 +308,7 @@ impl NodeConfig {
             self.tls_cert_file.is_some() == self.tls_key_file.is_some(),
             "TLS needs a certificate and its key: pass both --tls-cert-file and --tls-key-file"
         );
+        logging::filter(&self.log)?;
         security::check_exposure(self)?;
         self.check_simulated_delays()?;
         ensure!(
@@ -450,6 +452,20 @@ impl NodeConfig {
     }
 }
 
+/// A list, or one string as the flag takes it.
+fn names<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "a name, or a list of names")]
+    enum Names {
+        Joined(String),
+        Listed(Vec<String>),
+    }
+    Ok(match Names::deserialize(from)? {
+        Names::Joined(names) => names.split(',').map(String::from).collect(),
+        Names::Listed(names) => names,
+    })
+}
+
 /// The arguments of a `node` command: every flag of [`NodeConfig`], and `--config FILE` beneath them.
 #[derive(Clone, Debug)]
 pub struct NodeArgs(pub NodeConfig);
@@ -541,5 +557,13 @@ mod tests {
     fn a_node_that_listens_everywhere_must_say_where_peers_find_it() {
         let config = parse("name = 'n1'\netcd = ['e']\npeer_listen = '0.0.0.0:1'", &[]).unwrap();
         assert!(config.validate().unwrap_err().to_string().contains("--peer-advertise"));
+    }
+
+    #[test]
+    fn audiences_are_one_or_several_in_a_flag_or_the_file() {
+        let audiences = |file, flags| parse(file, flags).unwrap().token_audience;
+        assert_eq!(audiences("token_audience = 'web'", &[]), ["web"]);
+        assert_eq!(audiences("token_audience = ['web', 'ios']", &[]), ["web", "ios"]);
+        assert_eq!(audiences("\u{feff}name = 'n1'\r\n", &["--token-audience=web,ios"]), ["web", "ios"]);
     }
 }

@@ -20,23 +20,28 @@ use unzoned_store::{Identity, Store};
 use crate::admin::{self, Admin};
 use crate::board::Board;
 use crate::folder::Contents;
+use crate::logging::{self, LogFormat};
 use crate::login::{Checker, Login};
 use crate::observe::{self, Observer};
 use crate::peers::{self, Arrivals, Caller, Links, Lock};
 use crate::players::{self, Door, Mailbox, Shard};
-use crate::process::{self, Fatal, LogFormat};
+use crate::process::{self, Fatal};
 use crate::rollout::{self, Rollout};
 use crate::router::Router;
 use crate::runaway::{self, Bans, Deaths};
 use crate::security::{self, AdminClient, AdminPort, Certificate};
-use crate::{NodeConfig, leaving, replicas, stalls};
+use crate::{NodeConfig, environment, leaving, replicas, stalls};
 
 /// Runs a node until SIGTERM or SIGINT, or until it cannot go on. It takes over the process's logging,
 /// signals and panics, and leaves its threads running: call it once, from a plain `main`, and then exit.
 pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
     runaway::forgo_backtraces()?;
     config.validate()?;
-    process::start_logging(&config.log, config.log_format)?;
+    let strange = environment::check(std::env::vars_os().filter_map(|(name, _)| name.into_string().ok()))?;
+    logging::start(&config.log, config.log_format)?;
+    if !strange.is_empty() {
+        warn!("these variables are no settings of a node, and are ignored: {}", strange.join(", "));
+    }
     if !unzoned_api::host::salt_tables(rand::random()) {
         tracing::warn!(
             "players can slow this node with names that collide, since a cell or a gateway ran in this process \
@@ -47,9 +52,12 @@ pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
     let ending = live(config, logic);
     // The caller would print the reason as plain text.
     if runaway::any_parked() || log_format == LogFormat::Json && ending.is_err() {
-        runaway::exit_now(ending.inspect_err(|error| error!("{error:#}")).is_err().into());
+        let code = ending.inspect_err(|error| error!("{error:#}")).is_err().into();
+        logging::flush();
+        runaway::exit_now(code);
     }
-    ending
+    logging::flush();
+    ending.inspect_err(|_| process::exit_soon(1))
 }
 
 fn live(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {

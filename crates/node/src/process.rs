@@ -1,22 +1,19 @@
-//! What belongs to the process as a whole: its log, its limits, its folder, its ports and how it dies.
+//! What belongs to the process as a whole: its limits, its folder, its ports and how it dies.
 
 use std::fs::{File, TryLockError};
-use std::io::{ErrorKind, IsTerminal};
+use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
 use tracing::{error, warn};
-use tracing_subscriber::EnvFilter;
 
 use crate::clock::Throttle;
-use crate::runaway;
+use crate::{logging, runaway};
 
 const RESERVED_FILES: u64 = 4096;
 
@@ -35,32 +32,6 @@ impl Fatal {
     }
 }
 
-/// How the log is written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum LogFormat {
-    Text,
-    /// One object on each line
-    Json,
-}
-
-/// Logs to standard error, unless the game has already set up logging of its own.
-pub fn start_logging(filter: &str, format: LogFormat) -> anyhow::Result<()> {
-    let parsed = EnvFilter::try_new(format!("fjall=warn,lsm_tree=warn,raft_engine=warn,{filter}"));
-    let filter = parsed.map_err(|_| anyhow!("--log {filter:?} is not a filter: try `info` or `debug`"))?;
-    // Not through `stderr()`, whose lock a runaway handler may hold for good.
-    let file = File::from(std::io::stderr().as_fd().try_clone_to_owned()?);
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(file.is_terminal());
-    let logger = logger.log_internal_errors(false).with_writer(file);
-    drop(match format {
-        LogFormat::Text => logger.with_target(false).try_init(),
-        LogFormat::Json => {
-            logger.with_ansi(false).json().flatten_event(true).with_span_list(false).try_init()
-        }
-    });
-    Ok(())
-}
-
 /// From now on a panic stops the process. It means a broken invariant, and a node that limps on without
 /// one of its threads is worse than a dead one. A handler's panic never gets here: the game's hook, which
 /// is set later, keeps those to itself.
@@ -68,18 +39,30 @@ pub fn stop_on_panic() {
     let previous = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         runaway::Probe::excuse();
+        if unzoned_store::contains_panic() {
+            return error!("{panic}");
+        }
+        exit_soon(101);
+        logging::flush();
         // The usual hook takes the lock on backtraces, which a parked thread may have.
         if runaway::any_parked() {
             error!("{panic}")
         } else {
             previous(panic)
         }
-        if unzoned_store::contains_panic() {
-            return;
-        }
         error!("the node is stopping on a bug outside any handler. Please report it, with this log");
+        logging::flush();
         runaway::exit_now(101);
     }));
+}
+
+/// For a process that is ending, and is about to write to standard error itself. If nobody reads that, it ends all the same.
+pub fn exit_soon(code: i32) {
+    let exit = move || {
+        std::thread::sleep(2 * logging::LAST_WORDS);
+        runaway::exit_now(code)
+    };
+    drop(std::thread::Builder::new().name("exit".into()).spawn(exit));
 }
 
 /// How the limit on open files is shared out. A store that cannot open a file stops its node, so whatever

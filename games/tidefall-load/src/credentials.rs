@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use unzoned_client::{Options, Trust};
 use unzoned_control::local::SecretsFolder;
-use unzoned_node::Signer;
+use unzoned_node::{Signer, read_key_file};
 
 /// Longer than any run, since a player must be able to resume at its end.
 const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -45,7 +45,8 @@ impl Credentials {
         let signer =
             |file: &PathBuf| Signer::new(file, self.token_issuer.clone(), self.token_audience.clone());
         let signer = self.token_secret_file.as_ref().map(signer).transpose()?;
-        let trust = |file: &PathBuf| -> Result<Trust> { Ok(Trust::from_pem(&std::fs::read(file)?)?) };
+        let trust =
+            |file: &PathBuf| -> Result<Trust> { Ok(Trust::from_pem(read_key_file(file)?.as_bytes())?) };
         let trust = self.ca_file.as_ref().map(trust).transpose().context("cannot use --ca-file")?;
         ADOPTED.get_or_init(|| (self, signer, trust.unwrap_or_default()));
         Ok(())

@@ -7,8 +7,8 @@ use anyhow::{Context, bail, ensure};
 use jsonwebtoken::jwk::{JwkSet, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, DecodingKeyKind, Header};
 
-/// A shorter secret could be guessed offline, from any one token.
-const MIN_SECRET_BYTES: usize = 32;
+use crate::security::files;
+
 const MIN_RSA_BYTES: usize = 2048 / 8;
 /// A token that names no key is tried against all, so this bounds what a forgery costs.
 const MAX_KEYS: usize = 16;
@@ -41,14 +41,8 @@ impl Key {
 
 /// One secret on each line.
 pub fn secret_lines(text: &str) -> anyhow::Result<Vec<&str>> {
-    let lines = Vec::from_iter(text.lines().map(str::trim).filter(|line| !line.is_empty()));
     ensure!(!text.contains("-----BEGIN"), "that is a key, not a shared secret: pass it as --token-keys-file");
-    ensure!(
-        (1..=MAX_KEYS).contains(&lines.len()) && lines.iter().all(|line| line.len() >= MIN_SECRET_BYTES),
-        "a file of secrets has 1 to {MAX_KEYS} lines of at least {MIN_SECRET_BYTES} characters: \
-         make one with `openssl rand -hex 32`"
-    );
-    Ok(lines)
+    files::secrets(text, MAX_KEYS)
 }
 
 pub fn secrets(text: &str) -> anyhow::Result<Vec<Key>> {

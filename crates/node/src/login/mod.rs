@@ -51,7 +51,7 @@ impl Login {
     pub fn new(config: &NodeConfig) -> anyhow::Result<Login> {
         let rules = Rules {
             issuer: config.token_issuer.clone(),
-            audience: config.token_audience.clone(),
+            audiences: config.token_audience.clone(),
             operator_claim: config.token_operator_claim.clone(),
         };
         let files = [config.token_secret_file.clone(), config.token_keys_file.clone()];

@@ -11,6 +11,7 @@ use unzoned_cell::request::Identity;
 
 use super::keys::{self, Key};
 use crate::NodeConfig;
+use crate::security::files::read_key_file;
 
 /// How far the issuer's clock and ours may differ.
 const LEEWAY_S: u64 = 30;
@@ -19,7 +20,8 @@ const LEEWAY_S: u64 = 30;
 #[derive(Clone, Debug, Default)]
 pub struct Rules {
     pub issuer: Option<String>,
-    pub audience: Option<String>,
+    /// Any one of them will do.
+    pub audiences: Vec<String>,
     pub operator_claim: String,
 }
 
@@ -64,8 +66,8 @@ impl Tokens {
             validation.set_issuer(&[issuer]);
             required.push("iss");
         }
-        if let Some(audience) = &self.rules.audience {
-            validation.set_audience(&[audience]);
+        if !self.rules.audiences.is_empty() {
+            validation.set_audience(&self.rules.audiences);
             required.push("aud");
         }
         validation.set_required_spec_claims(&required);
@@ -101,12 +103,12 @@ impl Signer {
         audience: Option<String>,
     ) -> anyhow::Result<Signer> {
         let key = || -> anyhow::Result<EncodingKey> {
-            let text = std::fs::read_to_string(secret_file)?;
+            let text = read_key_file(secret_file)?;
             Ok(EncodingKey::from_secret(keys::secret_lines(&text)?[0].as_bytes())?)
         };
         let key = key().with_context(|| format!("cannot use {}", secret_file.display()))?;
         let operator_claim = NodeConfig::default().token_operator_claim;
-        Ok(Signer { key, rules: Rules { issuer, audience, operator_claim } })
+        Ok(Signer { key, rules: Rules { issuer, audiences: Vec::from_iter(audience), operator_claim } })
     }
 
     /// For nodes that were given another `--token-operator-claim`.
@@ -117,13 +119,13 @@ impl Signer {
 
     pub fn sign(&self, account: &str, operator: bool, lifetime: Duration) -> anyhow::Result<String> {
         unzoned_gateway::identity(account, operator).map_err(|rule| anyhow!(rule))?;
-        let Rules { issuer, audience, operator_claim } = &self.rules;
+        let Rules { issuer, audiences, operator_claim } = &self.rules;
         let expiry = jsonwebtoken::get_current_timestamp().saturating_add(lifetime.as_secs());
         let claims = [
             ("sub", Some(json!(account))),
             ("exp", Some(json!(expiry))),
             ("iss", issuer.as_ref().map(|issuer| json!(issuer))),
-            ("aud", audience.as_ref().map(|audience| json!(audience))),
+            ("aud", audiences.first().map(|audience| json!(audience))),
             (operator_claim, operator.then_some(json!(true))),
         ];
         let claims =

@@ -34,6 +34,7 @@ const RARE: &[(&str, &str)] = &[
     ),
     ("isolations", "This node found itself cut off from the others, and sent its players away"),
     ("links_relayed", "A link to another node failed, and packets took a way round it"),
+    ("log_lines_dropped", "A line of the log was dropped, because standard error was read too slowly"),
     ("packets_of_another_history", "A packet was dropped, because its cell is another of the same number"),
     ("packets_dropped_inbound", "A packet was dropped, because a replica's or a gateway's queue was full"),
     ("packets_dropped_outbound", "Packets were dropped, because the queue for another node was full"),

@@ -10,20 +10,17 @@
 
 use std::net::IpAddr;
 
-use anyhow::ensure;
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use subtle::ConstantTimeEq;
 
-use super::{Renewed, Texts};
+use super::{Renewed, Texts, files};
 use crate::NodeConfig;
 
 const PROBES: [&str; 2] = ["/healthz", "/readyz"];
 const PRIVATE_SUFFIXES: [&str; 4] = [".localhost", ".local", ".internal", ".svc"];
-/// Long enough that guesses need no pacing.
-const MIN_TOKEN_BYTES: usize = 32;
 const MAX_TOKENS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,15 +46,7 @@ struct Tokens {
 
 /// The lines of a file of tokens. There is at least one.
 pub fn token_lines(text: &str) -> anyhow::Result<Vec<String>> {
-    let lines = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
-    let lines = Vec::from_iter(lines.map(String::from));
-    let is_good = |line: &String| line.len() >= MIN_TOKEN_BYTES && line.bytes().all(|b| b.is_ascii_graphic());
-    ensure!(
-        (1..=MAX_TOKENS).contains(&lines.len()) && lines.iter().all(is_good),
-        "a file of tokens has 1 to {MAX_TOKENS} lines of at least {MIN_TOKEN_BYTES} characters, without \
-         spaces: make one with `openssl rand -hex 32`"
-    );
-    Ok(lines)
+    Ok(files::secrets(text, MAX_TOKENS)?.into_iter().map(String::from).collect())
 }
 
 impl Tokens {

@@ -6,6 +6,7 @@ mod admin_port;
 mod certificate;
 pub mod credentials;
 mod exposure;
+pub mod files;
 mod guard;
 mod lobby;
 mod renewed;

@@ -8,6 +8,8 @@ use anyhow::Context;
 use tokio::sync::watch;
 use tracing::{info, warn};
 
+use super::files::read_key_file;
+
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 /// What some files hold, if they are named.
@@ -84,9 +86,6 @@ impl<T> Clone for Renewed<T> {
 }
 
 fn read(paths: &[Option<PathBuf>]) -> Result<Vec<Option<String>>, String> {
-    let text = |path: &PathBuf| {
-        std::fs::read_to_string(path)
-            .map_err(|error| format!("{} is not a readable text: {error}", path.display()))
-    };
+    let text = |path: &PathBuf| read_key_file(path).map_err(|error| format!("{error:#}"));
     paths.iter().map(|path| path.as_ref().map(text).transpose()).collect()
 }

@@ -114,7 +114,7 @@ async fn garbage_on_the_peer_port_is_refused_and_logged() {
         assert_eq!(exchange(world.configs[0].peer_listen, garbage).await, "");
     }
     assert_eq!(count(&world.player().await).await, 1);
-    assert!(world.nodes[0].log().contains("refused a connection"));
+    world.nodes[0].logged("refused a connection").await;
 }
 
 #[tokio::test]

@@ -291,11 +291,43 @@ fn diary(tx: &mut Tx, of: Ref<Diary>) -> Result<Vec<String>> {
     Ok(tx.try_read(of)?.map_or(Vec::new(), |diary| diary.0.clone()))
 }
 
+pub const SECRET_OF_THE_GAME: &str = "the key is under the mat";
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Hidden(String);
+
+#[derive(Object, Serialize, Deserialize, Clone)]
+#[object(kind = "hidden")]
+struct Misread(char);
+
+#[task]
+fn hide(tx: &mut Tx) -> Result<()> {
+    tx.create(Ref::named("it"), Hidden(SECRET_OF_THE_GAME.into())).map(drop)
+}
+
+#[task]
+fn blunder(tx: &mut Tx, how: String) -> Result<()> {
+    match how.as_str() {
+        "panic" => panic!("{SECRET_OF_THE_GAME}"),
+        "library" => Err(std::io::Error::other(SECRET_OF_THE_GAME))?,
+        "decode" => tx.read(Ref::<Misread>::named("it")).map(drop),
+        "on purpose" => Err(reject!("{SECRET_OF_THE_GAME}")),
+        _ => Ok(()),
+    }
+}
+
+#[task]
+fn chatter(_tx: &mut Tx, lines: u32) -> Result<()> {
+    (0..lines).for_each(|line| tracing::info!(line, "{}", "blah ".repeat(100)));
+    Ok(())
+}
+
 fn with_hooks(game: Handlers) -> Handlers {
     let game = game.task(note).task(diary).drop_after(Duration::from_secs(6));
     game.grace_period(Duration::from_secs(3))
         .on_login(|tx, _| {
             note("login".into()).run(tx)?;
+            blunder(tx.caller().into()).run(tx)?;
             if tx.caller() == "wrecker" {
                 std::process::abort();
             }
@@ -330,6 +362,10 @@ fn node() {
     let game = game.task(write_tome).task(read_tomes).task(refuse_all).task(groups_of).scheduled(light);
     let game = game.task(hash_things).task(captures_backtraces);
     let game = game.watch(unzoned_api::watch::anyone, |tome: &Tome| tome.1[..200 << 10].to_owned());
+    let game = game.task(hide).task(blunder).task(chatter).watch(
+        |_, it: &Ref<Hidden>| if it.name() == "rule" { panic!("{SECRET_OF_THE_GAME}") } else { Ok(true) },
+        |it: &Hidden| -> u8 { panic!("{}", it.0) },
+    );
     let game = if config.cluster_name == WITH_HOOKS { with_hooks(game) } else { game };
     if std::env::var_os(EARLY_ERROR).is_some() {
         drop(anyhow::anyhow!("an optional file of the game's is missing"));

@@ -45,5 +45,5 @@ async fn a_refused_login_leaves_no_trace_and_a_hook_that_panics_stops_nothing() 
 
     drop(open(&world, &[0], "dev:jinx").await.unwrap());
     expect(&operator, "jinx", &["login", "Expired"]).await;
-    assert!(world.nodes[0].log().contains("a hook failed"));
+    world.nodes[0].logged("a hook failed").await;
 }

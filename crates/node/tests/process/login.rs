@@ -129,6 +129,25 @@ async fn only_the_operator_claim_opens_operators_tasks_and_nothing_opens_schedul
 }
 
 #[tokio::test]
+async fn a_comment_in_the_file_of_secrets_signs_nothing_and_windows_may_have_saved_it() {
+    const COMMENT: &str = "# Shared secrets for the login service, newest first";
+    let secret = format!("{:032x}", rand::random::<u128>());
+    let node = Secured::start(false, |config| {
+        let text = format!("\u{feff}{secret}\r\n{COMMENT}\r\n");
+        fs::write(config.token_secret_file.as_ref().unwrap(), text).unwrap();
+    })
+    .await;
+    let signed_with = |key: &str| {
+        let key = jsonwebtoken::EncodingKey::from_secret(key.as_bytes()).unwrap();
+        let claims = json!({"sub": "ann", "exp": 4_000_000_000u64});
+        let token = jsonwebtoken::encode(&Default::default(), &claims, &key).unwrap();
+        node.ask(json!({"type": "open", "token": token}))
+    };
+    assert_eq!(signed_with(COMMENT).await["code"], "bad_token");
+    assert_eq!(signed_with(&secret).await["type"], "opened");
+}
+
+#[tokio::test]
 async fn a_session_is_resumed_only_by_its_own_account() {
     let node = Secured::start(false, |_| {}).await;
     let ann = node.open(node.sign("secret", "ann", false)).await.unwrap();

@@ -1,10 +1,12 @@
 //! Real node processes, given what they should never be given.
 
 mod bad_input;
+mod discretion;
 mod disks;
 mod game;
 mod hoarders;
 mod hooks;
+mod logging;
 mod login;
 mod proof;
 mod runaways;

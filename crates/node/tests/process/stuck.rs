@@ -59,9 +59,9 @@ async fn a_logout_whose_hook_is_barred_is_told_so_and_its_session_stays_until_an
     let (operator, player) = (open(&world, "dev-operator:op").await, open(&world, "dev:cursed").await);
     let error = within(player.log_out()).await.unwrap_err();
     assert!(matches!(&error, Error::SessionLost { code, .. } if code == "refused"), "{error}");
-    let log = world.nodes[0].log();
-    let line = log.lines().find(|line| line.contains("gets nowhere") && line.contains("on_leave"));
-    let session = line.and_then(|line| line.split_once("$s/")?.1.split(' ').next()).unwrap();
+    let line = world.nodes[0].logged("gets nowhere").await;
+    assert!(line.contains("on_leave"), "{line}");
+    let session = line.split_once("$s/").and_then(|(_, rest)| rest.split(' ').next()).unwrap();
     assert!(cancel(&operator, json!({"session": session})).await);
     assert!(!cancel(&operator, json!({"session": session})).await);
 }

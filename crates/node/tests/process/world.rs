@@ -1,9 +1,10 @@
 //! Starts and stops the processes of one test. Each world has a loopback address of its own.
 
 use std::fs::{self, File};
+use std::io::PipeWriter;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
-use std::process::{Child, Command, ExitStatus};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -43,6 +44,13 @@ impl Process {
 
     pub fn log(&self) -> String {
         fs::read_to_string(&self.log).unwrap_or_default()
+    }
+
+    /// Waits for a line with these words, since the log is written by a thread of its own.
+    pub async fn logged(&self, words: &str) -> String {
+        let find = || self.log().lines().find(|line| line.contains(words)).map(String::from);
+        until(async || find().is_some()).await;
+        find().unwrap()
     }
 
     pub fn open_files(&self) -> usize {
@@ -126,11 +134,14 @@ impl World {
     }
 
     pub fn spawn_with(&self, config: &NodeConfig, environment: &[(&str, PathBuf)]) -> Process {
-        let mut node = Command::new(std::env::current_exe().unwrap());
+        let mut node = node_command(config);
         node.envs(environment.iter().cloned());
-        node.args(["--exact", "game::node", "--ignored", "--nocapture"]);
-        node.env(crate::game::SETTINGS, serde_json::to_string(config).unwrap());
         Process::start(&mut node, self.dir.path().join(format!("{}.log", config.name)))
+    }
+
+    pub fn spawn_logging_to(&self, config: &NodeConfig, log: PipeWriter) -> Process {
+        let child = node_command(config).stdout(Stdio::null()).stderr(log).spawn().unwrap();
+        Process { child, log: PathBuf::new() }
     }
 
     pub async fn ready(&self) {
@@ -158,6 +169,13 @@ impl World {
         let urls = (0..self.nodes.len()).map(|node| self.url(node));
         within(Client::open(Options::new(urls, "dev:1"))).await.unwrap()
     }
+}
+
+fn node_command(config: &NodeConfig) -> Command {
+    let mut node = Command::new(std::env::current_exe().unwrap());
+    node.args(["--exact", "game::node", "--ignored", "--nocapture"]);
+    node.env(crate::game::SETTINGS, serde_json::to_string(config).unwrap());
+    node
 }
 
 /// Adds one to the world's counter, and returns it.

@@ -168,8 +168,7 @@ fn params(common_name: &str, days: f64) -> CertificateParams {
 }
 
 fn read(path: &Path) -> anyhow::Result<String> {
-    fs::read_to_string(path)
-        .with_context(|| format!("cannot read {}: give the --dir of `certs init`", path.display()))
+    unzoned_node::read_key_file(path).context("give the --dir of `certs init`")
 }
 
 /// In one step, and for the owner's eyes only.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use unzoned_client::{Client, Options, Trust};
 use unzoned_control::local::Addresses;
-use unzoned_node::Signer;
+use unzoned_node::{Signer, read_key_file};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(15);
 const LOGOUT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -68,7 +68,7 @@ impl Login {
             }
         };
         let ca_file = self.ca_file.clone().or(secrets.map(|secrets| secrets.authorities()));
-        let trust = |file: PathBuf| anyhow::Ok(Trust::from_pem(&std::fs::read(file)?)?);
+        let trust = |file: PathBuf| anyhow::Ok(Trust::from_pem(read_key_file(&file)?.as_bytes())?);
         let trust = ca_file.map(trust).transpose().context("cannot use --ca-file")?.unwrap_or_default();
         Ok(Options { trust, open_timeout: OPEN_TIMEOUT, ..Options::new(urls, token) })
     }

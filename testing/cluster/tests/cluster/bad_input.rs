@@ -57,7 +57,7 @@ async fn bad_tasks_are_rejected_and_change_nothing() {
         ("gold", json!({"of": "nobody"}), "not_found", "wallet/nobody"),
         ("gold", json!({"of": "list/foundings"}), "wrong_type", "list/foundings"),
         ("append_and_fill", json!({"list": "l", "bytes": 2 << 20}), "too_large", "blob"),
-        ("append_and_panic", json!({"list": "l"}), "panicked", "append_and_panic"),
+        ("append_and_panic", json!({"list": "l"}), "panicked", "reference"),
     ];
     let next = tasks.len() as u64 + 1;
     for (seq, (name, args, code, mention)) in (1..).zip(tasks) {

@@ -10,7 +10,8 @@ async fn start_as(cluster: &Cluster, build: &str) -> Client {
     cluster.up_command(&["--cells-per-node", "2"]).env("ARCHIVE_BUILD", Some(build)).succeeds().await;
     // It finds all running, and claims their ports.
     cluster.up(&[]).await;
-    cluster.client(0, 1).await
+    // A player is not told what is outdated.
+    Client::open(cluster.options(0, "dev-operator:ann")).await.unwrap()
 }
 
 async fn restart_as(cluster: &Cluster, build: &str) -> Client {

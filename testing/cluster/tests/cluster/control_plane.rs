@@ -333,8 +333,8 @@ async fn nodes_notice_a_restored_etcd_from_which_the_map_was_deleted() {
 
     cluster.up(&[]).await;
     assert!(first_edition(&map_in_etcd(&cluster).await) > first_edition(&restored) + 1000);
-    let logs = ["n1", "n2", "n3"].map(|name| fs::read_to_string(cluster.log(name)).unwrap());
-    assert!(logs.concat().contains("has put its own map back"));
+    let logs = || ["n1", "n2", "n3"].map(|name| fs::read_to_string(cluster.log(name)).unwrap()).concat();
+    until("a node to say what it did", async || logs().contains("has put its own map back")).await;
     assert_eq!(entries(&cluster.client(0, 1).await, "l").await, [7]);
 }
 

@@ -102,6 +102,7 @@ async fn top_inspect_and_status_name_a_dead_node_and_go_on_without_it() {
 #[tokio::test]
 async fn a_log_in_json_has_nothing_else_in_it_even_when_the_node_fails() {
     let cluster = cluster(&["--nodes", "1", "--", "--log-format", "json"]).await;
+    cluster.until_logged("n1", "\"leading\"").await;
     assert!(!cluster.start_by_hand(0).wait().await.unwrap().success());
     let log = std::fs::read_to_string(cluster.log("n1")).unwrap();
     let lines = Vec::from_iter(log.lines().map(|line| serde_json::from_str::<Value>(line).expect(line)));

@@ -73,7 +73,7 @@ async fn the_admin_port_gives_each_caller_only_what_its_token_is_for() {
     let ca = cluster.dir().join("secrets/ca.pem").display().to_string();
     status(&["--cluster-ca-file", &ca]).fails_saying(&["--admin-token-file"]).await;
 
-    replace(&cluster, "secrets/admin.token", &"a new token".replace(' ', "-").repeat(3));
+    replace(&cluster, "secrets/admin.token", "a-new-token-5d1e9c04f7a36b283b9f6e0d");
     until("the old token to stop working", async || ask(&admin, "status", &full).await != StatusCode::OK)
         .await;
     assert_eq!(cluster.status().await["nodes"][0]["state"], "ready");

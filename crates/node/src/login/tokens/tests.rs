@@ -12,8 +12,11 @@ const RSA_KEY: &str = include_str!("rsa.pem");
 const RSA_TOKEN: &str = include_str!("rsa.jwt");
 
 fn tokens(secrets: Option<&str>, public: Option<&str>) -> Tokens {
-    let rules =
-        Rules { issuer: Some("us".into()), audience: Some("game".into()), operator_claim: "op".into() };
+    let rules = Rules {
+        issuer: Some("us".into()),
+        audiences: vec!["app".into(), "game".into()],
+        operator_claim: "op".into(),
+    };
     Tokens::new(secrets, public, rules).unwrap()
 }
 
@@ -68,6 +71,12 @@ fn each_claim_that_is_wrong_is_named() {
 }
 
 #[test]
+fn any_of_the_audiences_will_do() {
+    let passes = |aud| tokens(Some(SECRET), None).check(&with_secret(SECRET, json!({"aud": aud}))).is_ok();
+    assert_eq!(["app", "game", "app,game"].map(passes), [true, true, false]);
+}
+
+#[test]
 fn a_token_for_somebody_else_is_refused_by_a_node_that_names_no_audience() {
     let tokens = Tokens::new(Some(SECRET), None, Rules::default()).unwrap();
     assert!(tokens.check(&with_secret(SECRET, json!({}))).unwrap_err().contains("`aud`"));
@@ -75,7 +84,7 @@ fn a_token_for_somebody_else_is_refused_by_a_node_that_names_no_audience() {
 
 #[test]
 fn any_of_the_secrets_will_do_and_no_other() {
-    let tokens = tokens(Some(&format!("{}\n{SECRET}\n", "n".repeat(32))), None);
+    let tokens = tokens(Some(&format!("{}\n{SECRET}\n", SECRET.to_uppercase())), None);
     assert!(tokens.check(&with_secret(SECRET, json!({}))).is_ok());
     assert!(tokens.check(&with_secret(&"x".repeat(32), json!({}))).unwrap_err().contains("signature"));
 }
