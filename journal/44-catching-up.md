@@ -27,3 +27,9 @@ A leader also waits 30 election timeouts for a silent replica that is catching u
 Seed 9000000803 did not finish a drain in 100 s. Each new replica took about six snapshots in vain, each longer than the last, while the allowance doubled
 from a few kilobytes. But the leader knows how much it fell short by: it is what it dropped meanwhile. The allowance now grows by twice that.
 With only this change on 994c586, no replica of that seed takes more than two snapshots of a cell, and the drain ends 11 s after the faults.
+
+## Later still: the snapshots doubled too
+
+Stamps made each object 11 bytes longer, and two scenarios of catching up under load never ended. The books hold a mark for each entry, and at those scenarios' rate limit
+they grew about as fast as they could be pulled: 0.5, 15, 45 and 108 KB. So each snapshot took over twice as long as the last, while the allowance only doubled. Before, the third snapshot had made it narrowly.
+What a vain snapshot has earned is now multiplied by how much larger the present one has turned out to be.

@@ -1,7 +1,8 @@
 //! How much log a leader keeps for a replica that is catching up.
 //!
 //! A snapshot is of use only if the entries after it are still there when it has arrived. So the allowance grows
-//! with the snapshot, and whenever one has been in vain, by twice the log that it fell short of.
+//! with the snapshot, and whenever one has been in vain, by twice the log that it fell short of. If the next is larger,
+//! that grows in proportion: the books hold a mark for each entry, so each snapshot may take twice as long as the last.
 //!
 //! One that is in vain goes on for as long as the log grows faster, to find out how much that is.
 
@@ -22,6 +23,8 @@ pub(super) struct Retention {
 struct Laggard {
     /// Earned by the snapshots that it pulled in vain before this one.
     extra_bytes: usize,
+    /// The size of the last of those.
+    earlier_bytes: usize,
     /// The log that has been dropped since this one began, in spite of it.
     dropped_bytes: usize,
     sent_bytes: usize,
@@ -32,16 +35,24 @@ struct Laggard {
 impl Laggard {
     fn allowance_bytes(&self, config: &Config) -> usize {
         let usual = usual_bytes(config);
-        (usual + self.extra_bytes).min(MAX_GROWN_BYTES).max(usual) + self.sent_bytes
+        (usual + self.scaled_extra_bytes()).min(MAX_GROWN_BYTES).max(usual) + self.sent_bytes
+    }
+
+    fn scaled_extra_bytes(&self) -> usize {
+        let growth = self.sent_bytes as f64 / self.earlier_bytes.max(1) as f64;
+        ((self.extra_bytes as f64 * growth.max(1.0)) as usize).min(MAX_GROWN_BYTES)
     }
 }
 
 impl Retention {
     pub fn note_first_pull(&mut self, config: &Config, node: NodeId) {
         let laggard = self.laggards.entry(node).or_default();
-        let grown = 2 * (laggard.extra_bytes + laggard.dropped_bytes) + usual_bytes(config);
-        let extra_bytes = if laggard.is_over { grown.min(MAX_GROWN_BYTES) } else { laggard.extra_bytes };
-        *laggard = Laggard { extra_bytes, ..Laggard::default() };
+        let grown = 2 * (laggard.scaled_extra_bytes() + laggard.dropped_bytes) + usual_bytes(config);
+        let (extra_bytes, earlier_bytes) = match laggard.is_over {
+            true => (grown.min(MAX_GROWN_BYTES), laggard.sent_bytes.max(laggard.earlier_bytes)),
+            false => (laggard.extra_bytes, laggard.earlier_bytes),
+        };
+        *laggard = Laggard { extra_bytes, earlier_bytes, ..Laggard::default() };
     }
 
     pub fn note_dropped(&mut self, bytes: usize) {
@@ -95,6 +106,18 @@ mod tests {
         assert_eq!(allowances[..3], [1007, 2007, 4007]);
         assert_eq!(allowances[99], MAX_GROWN_BYTES + 7);
         assert_eq!(retention.allowance_bytes(&config, &[]), 1000);
+    }
+
+    #[test]
+    fn a_snapshot_that_is_three_times_as_large_as_the_vain_one_gets_three_times_the_log() {
+        let config = Config { checkpoint_bytes: 200, retained_log_bytes: 50, ..Config::default() };
+        let (mut retention, node) = (Retention::default(), NodeId(2));
+        retention.note_first_pull(&config, node);
+        retention.note_dropped(500_000);
+        [100, 0].into_iter().for_each(|bytes| retention.note_chunk(node, bytes));
+        retention.note_first_pull(&config, node);
+        retention.note_chunk(node, 300);
+        assert_eq!(retention.allowance_bytes(&config, &[node]), 1000 + 3 * 1_001_000 + 300);
     }
 
     #[test]
