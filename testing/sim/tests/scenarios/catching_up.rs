@@ -1,5 +1,6 @@
 //! Replicas that need a snapshot, while their cell's log runs away from them.
 
+use unzoned_api::host::STAMP_BYTES;
 use unzoned_cell::{Config, NodeId};
 use unzoned_sim::{Cut, Damage, Fault, Hang, MS, SECOND, World};
 
@@ -163,7 +164,8 @@ fn a_replica_catches_up_though_its_first_pull_comes_after_many_checkpoints() {
                 (0..100).for_each(|_| stage.commit(player, &[], &[&list]));
             }
             stage.apply(Fault::Heal(pulls));
-            stage.run_for(20 * SECOND);
+            // The rate limit counts the stamps of the 500 lists too.
+            stage.run_for(20 * SECOND + 500 * STAMP_BYTES as u64 * SECOND / cramped().snapshot_bytes_per_s);
             assert_eq!(count(stage, "installed"), installs);
             assert!(!is_counted(stage, node), "it passes for ready, and needs a snapshot");
             stage.apply(Fault::Heal(offers));
