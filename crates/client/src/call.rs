@@ -1,5 +1,7 @@
 //! A task as its caller writes it, and the answer that comes back.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -17,6 +19,10 @@ pub struct Call {
     pub args: Bytes,
     /// See [`Call::with_id`].
     pub id: Option<SmolStr>,
+    /// See [`Call::with_time_to_live`].
+    pub time_to_live: Option<Duration>,
+    /// See [`Call::in_slot`].
+    pub slot: Option<SmolStr>,
 }
 
 impl Call {
@@ -29,12 +35,22 @@ impl Call {
 
     /// `args` is a MessagePack map.
     pub fn raw(name: &str, args: impl Into<Bytes>) -> Call {
-        Call { name: name.into(), args: args.into(), id: None }
+        Call { name: name.into(), args: args.into(), id: None, time_to_live: None, slot: None }
     }
 
     /// For one account, a task with this id commits at most once, whatever the session.
     pub fn with_id(self, id: impl std::fmt::Display) -> Call {
         Call { id: Some(id.to_smolstr()), ..self }
+    }
+
+    /// After this long, the task is given up and rejected as `expired`, unless a node has taken it already.
+    pub fn with_time_to_live(self, time: Duration) -> Call {
+        Call { time_to_live: Some(time), ..self }
+    }
+
+    /// If an earlier task with the same slot has not been sent yet, that one is rejected as `replaced`.
+    pub fn in_slot(self, slot: &str) -> Call {
+        Call { slot: Some(slot.into()), ..self }
     }
 }
 

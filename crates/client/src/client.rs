@@ -27,7 +27,8 @@ pub struct Client {
 /// What the listener given to [`Client::open_with`] is told.
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// A task given to [`Client::submit`] has its final answer. These come in the order of submission.
+    /// A task given to [`Client::submit`] has its final answer. These come in the order of submission, except that
+    /// a task which is given up before it was sent is answered at once, with a `seq` of 0.
     Answered { tag: u64, seq: Seq, answer: Answer, received_at: Instant },
     /// The session ended before this submitted task was answered. It may or may not have committed.
     Unanswered { tag: u64, error: Error },
@@ -159,7 +160,7 @@ impl Client {
 
     fn queue(&self, call: Call, waiter: Waiter) -> Result<(), Error> {
         // A task that no node will take must not be given a number: it would hold back all later ones.
-        let Call { name, args, id } = call.clone();
+        let Call { name, args, id, .. } = call.clone();
         let longest = ClientMessage::Task(Task { seq: Seq::MAX, name, args, ack: Seq::MAX, id });
         self.shared
             .options

@@ -15,10 +15,10 @@ use tokio::time::{Instant, Sleep, sleep};
 use unzoned_protocol::{ClientMessage, ServerMessage};
 
 use crate::link;
-use crate::session::{Action, Session};
+use crate::session::{Action, Session, Ticket};
 use crate::watch::{Interest, Watchers};
 use crate::wire::{Input, Wire};
-use crate::{Answer, Call, Error, Event, Options};
+use crate::{Answer, Call, Error, Event, Options, Seq};
 
 /// How often a session with nothing to do looks whether anybody still wants it.
 const IDLE: Duration = Duration::from_secs(60);
@@ -70,7 +70,7 @@ pub(crate) struct Driver {
     calls: mpsc::UnboundedReceiver<(Call, Waiter)>,
     wishes: mpsc::UnboundedReceiver<Wish>,
     /// One for each of the session's unanswered tasks, in order.
-    waiters: VecDeque<Waiter>,
+    waiters: VecDeque<(Ticket, Waiter)>,
     watchers: Watchers,
     opened: Option<oneshot::Sender<(Arc<str>, usize)>>,
     listener: Box<dyn FnMut(Event) + Send>,
@@ -86,12 +86,15 @@ impl Driver {
     ) -> Result<Driver, Error> {
         let last = options.urls.len().checked_sub(1);
         let node = last.ok_or_else(|| Error::CannotOpen("give the URL of at least one node".into()))?;
-        for url in &options.urls {
+        for url in options.urls.iter().chain(options.destinations()) {
             link::request(url, options.encoding).map_err(Error::CannotOpen)?;
         }
-        let open = ClientMessage::Open { token: options.token.clone(), moves: false };
-        options.encoding.encode_client(&open).map_err(|error| Error::CannotOpen(error.message))?;
+        let (token, name) = (options.token.clone(), options.take_over.as_deref());
+        let session = name.unwrap_or_default().into();
+        let longest = ClientMessage::Resume { token, session, moves: false, cell: None, number: 1 };
+        options.encoding.encode_client(&longest).map_err(|error| Error::CannotOpen(error.message))?;
         let mut session = Session::new(options.token.clone(), options.timeouts, rand::random());
+        name.into_iter().for_each(|name| session.take_over(name));
         if options.may_move() {
             session.follow_hints();
         }
@@ -131,9 +134,9 @@ impl Driver {
         self.shared.ending.get_or_init(|| error.clone());
         self.calls.close();
         while let Some((_, waiter)) = self.calls.recv().await {
-            self.waiters.push_back(waiter);
+            self.waiters.push_back((Ticket::MAX, waiter));
         }
-        for waiter in self.waiters.drain(..) {
+        for (_, waiter) in self.waiters.drain(..) {
             self.shared.unanswered.fetch_sub(1, Ordering::Relaxed);
             if let Waiter::Listener { tag } = waiter {
                 (self.listener)(Event::Unanswered { tag, error: error.clone() });
@@ -219,7 +222,7 @@ impl Driver {
     }
 
     fn is_awaited(&self) -> bool {
-        self.waiters.iter().any(|waiter| matches!(waiter, Waiter::Future(sender) if !sender.is_closed()))
+        self.waiters.iter().any(|(_, waiter)| matches!(waiter, Waiter::Future(sender) if !sender.is_closed()))
     }
 
     fn take_wishes(&mut self, cx: &mut Context<'_>) {
@@ -230,8 +233,7 @@ impl Driver {
                 Wish::LogOut => {
                     self.calls.close();
                     while let Ok((call, waiter)) = self.calls.try_recv() {
-                        self.session.submit(call);
-                        self.waiters.push_back(waiter);
+                        self.waiters.push_back((self.session.submit(call), waiter));
                     }
                     self.session.log_out();
                 }
@@ -243,8 +245,7 @@ impl Driver {
     fn take_calls(&mut self, cx: &mut Context<'_>) -> bool {
         while let Poll::Ready(next) = self.calls.poll_recv(cx) {
             let Some((call, waiter)) = next else { return true };
-            self.session.submit(call);
-            self.waiters.push_back(waiter);
+            self.waiters.push_back((self.session.submit(call), waiter));
         }
         false
     }
@@ -303,6 +304,17 @@ impl Driver {
         self.wire = Some(Wire::connect(cx, &urls[self.node], options));
     }
 
+    fn answer(&mut self, now: Duration, waiter: usize, seq: Seq, answer: Answer) {
+        self.shared.unanswered.fetch_sub(1, Ordering::Relaxed);
+        match self.waiters.remove(waiter).expect("each task has a waiter").1 {
+            Waiter::Future(sender) => _ = sender.send(answer),
+            Waiter::Listener { tag } => {
+                let received_at = (self.started + now).into_std();
+                (self.listener)(Event::Answered { tag, seq, answer, received_at });
+            }
+        }
+    }
+
     fn act(&mut self, cx: &Context<'_>, now: Duration, action: Action) -> Result<(), Error> {
         match action {
             Action::Connect => self.connect(cx),
@@ -326,15 +338,10 @@ impl Driver {
                 Some(opened) => _ = opened.send((self.session.name().unwrap_or_default().into(), self.node)),
                 None => (self.listener)(Event::Resumed { node: self.node }),
             },
-            Action::Answer { seq, answer } => {
-                self.shared.unanswered.fetch_sub(1, Ordering::Relaxed);
-                match self.waiters.pop_front().expect("each task has a waiter") {
-                    Waiter::Future(sender) => _ = sender.send(answer),
-                    Waiter::Listener { tag } => {
-                        let received_at = (self.started + now).into_std();
-                        (self.listener)(Event::Answered { tag, seq, answer, received_at });
-                    }
-                }
+            Action::Answer { seq, answer } => self.answer(now, 0, seq, answer),
+            Action::Withdrawn { ticket, rejection } => {
+                let waiter = self.waiters.partition_point(|&(other, _)| other < ticket);
+                self.answer(now, waiter, 0, Err(rejection));
             }
             Action::Deliver(delivery) => {
                 (self.listener)(Event::Delivered { delivery, received_at: (self.started + now).into_std() });

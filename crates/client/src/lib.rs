@@ -16,6 +16,7 @@
 
 mod call;
 mod client;
+mod dial;
 mod driver;
 mod error;
 mod link;

@@ -1,11 +1,11 @@
 //! One WebSocket to one node. It is polled, never awaited, so a node that stops reading blocks nothing.
 
 use std::collections::VecDeque;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::task::{Context, Poll, ready};
 
 use futures_util::{SinkExt, StreamExt};
-use tokio::net::{TcpSocket, lookup_host};
+use tokio::net::lookup_host;
 use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::handshake::client::Request;
@@ -16,8 +16,8 @@ use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 use tokio_util::either::Either;
 use unzoned_protocol::{ClientMessage, Encoding, ServerMessage};
 
-use crate::Trust;
 use crate::noting::Noting;
+use crate::{Trust, dial};
 
 /// The library's default is 128 KiB, which 50,000 sessions cannot afford. Larger messages still fit.
 const BUFFER_BYTES: usize = 2048;
@@ -55,18 +55,13 @@ impl Link {
         let host = request.uri().host().unwrap_or_default().trim_matches(['[', ']']);
         let is_secure = request.uri().scheme_str() == Some("wss");
         let port = request.uri().port_u16().unwrap_or(if is_secure { 443 } else { 80 });
-        let mut stream = Err(Failure::from(format!("{host} has no address")));
-        for address in lookup_host((host, port)).await? {
-            stream = dial(address, bind).await;
-            if stream.is_ok() {
-                break;
-            }
-        }
+        let stream =
+            Noting { stream: dial::any(lookup_host((host, port)).await?, bind).await?, has_read: false };
         let stream = match is_secure {
             true => Either::Right(Box::new(
-                Box::pin(trust.connector().connect(host.to_owned().try_into()?, stream?)).await?,
+                Box::pin(trust.connector().connect(host.to_owned().try_into()?, stream)).await?,
             )),
-            false => Either::Left(stream?),
+            false => Either::Left(stream),
         };
         let config =
             WebSocketConfig::default().read_buffer_size(BUFFER_BYTES).write_buffer_size(BUFFER_BYTES);
@@ -135,14 +130,4 @@ impl Link {
         }
         Poll::Ready(Ok(()))
     }
-}
-
-async fn dial(address: SocketAddr, bind: Option<IpAddr>) -> Result<Noting, Failure> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-    if let Some(ip) = bind {
-        socket.bind(SocketAddr::new(ip, 0))?;
-    }
-    let stream = socket.connect(address).await?;
-    stream.set_nodelay(true)?;
-    Ok(Noting { stream, has_read: false })
 }

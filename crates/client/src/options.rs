@@ -20,6 +20,8 @@ pub struct Options {
     pub moves_to: Option<Arc<[String]>>,
     /// What logs the player in: a signed token, or `dev:17` at an insecure node.
     pub token: String,
+    /// A session of the same account to take from the program that has it, in place of opening a new one.
+    pub take_over: Option<String>,
     /// Whose certificates to believe, for `wss://`.
     pub trust: Trust,
     /// JSON or MessagePack.
@@ -45,6 +47,7 @@ impl Options {
             urls: urls.into_iter().map(Into::into).collect(),
             moves_to: None,
             token: token.into(),
+            take_over: None,
             trust: Trust::default(),
             encoding: Encoding::default(),
             listen: None,
@@ -79,7 +82,8 @@ impl Options {
     }
 }
 
-/// When a session leaves one node for the next.
+/// When a session leaves one node for the next. Each is cut to a day, and is raised to what any node needs: a quarter of a
+/// second for an answer, and a millisecond for a pause.
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
     /// A node that owes an answer and gives none for this long is left for the next. The wait doubles,
@@ -93,6 +97,21 @@ pub struct Timeouts {
     pub min_backoff: Duration,
     /// The longest that the pause grows to.
     pub max_backoff: Duration,
+}
+
+impl Timeouts {
+    /// Within the range in which they can be doubled and added up, and a session neither spins nor leaves every node.
+    pub(crate) fn workable(self) -> Timeouts {
+        let within = |least_ms, time: Duration| {
+            time.clamp(Duration::from_millis(least_ms), Duration::from_secs(24 * 3600))
+        };
+        Timeouts {
+            silence: within(250, self.silence),
+            patience: within(250, self.patience),
+            min_backoff: within(1, self.min_backoff),
+            max_backoff: within(1, self.max_backoff),
+        }
+    }
 }
 
 impl Default for Timeouts {

@@ -10,21 +10,24 @@ use tokio::sync::mpsc;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::{Request, Response};
 use tokio_tungstenite::{WebSocketStream, accept_hdr_async};
-use unzoned_client::{Call, Client, Encoding, Error, Event, Options};
+use unzoned_client::{Call, Client, Encoding, Error, Event, Options, Timeouts};
 use unzoned_protocol::{ClientMessage, ServerMessage};
 
 struct Peer(WebSocketStream<TcpStream>, Encoding);
 
 impl Peer {
-    #[allow(clippy::result_large_err, reason = "the library chooses the callback's type")]
     async fn log_in(listener: &TcpListener, encoding: Encoding, next: u64) -> (Peer, ClientMessage) {
+        Peer::greet(listener.accept().await.unwrap().0, encoding, next).await
+    }
+
+    #[allow(clippy::result_large_err, reason = "the library chooses the callback's type")]
+    async fn greet(stream: TcpStream, encoding: Encoding, next: u64) -> (Peer, ClientMessage) {
         let agree = |request: &Request, mut response: Response| {
             let header = "Sec-WebSocket-Protocol";
             response.headers_mut().insert(header, request.headers()[header].clone());
             Ok(response)
         };
-        let mut peer =
-            Peer(accept_hdr_async(listener.accept().await.unwrap().0, agree).await.unwrap(), encoding);
+        let mut peer = Peer(accept_hdr_async(stream, agree).await.unwrap(), encoding);
         let login = peer.hear().await;
         peer.say(ServerMessage::Opened { session: "s".into(), next }).await;
         (peer, login)
@@ -145,6 +148,50 @@ async fn a_large_task_gets_through_though_the_pings_behind_it_go_unanswered() {
     assert!(left.is_err(), "the client has left the second node too");
     peer.echo().await;
     reply.await.unwrap();
+}
+
+#[tokio::test]
+async fn a_task_that_is_given_up_tells_its_own_caller_in_a_session_that_was_taken_over() {
+    let (listener, url) = listen().await;
+    let mut options = Options { take_over: Some("s".into()), ..Options::new([url], "dev:1") };
+    options.timeouts.silence = Duration::from_secs(600);
+    let encoding = options.encoding;
+    let (client, (mut peer, _)) = tokio::join!(Client::open(options), Peer::log_in(&listener, encoding, 41));
+    let client = client.unwrap();
+    let call = |n: u32| Call::new("echo", &BTreeMap::from([("n", n)])).unwrap();
+    // These are as many as it sends after a resume, so the rest stay unsent.
+    let sent = Vec::from_iter((0..32).map(|n| client.send(call(n))));
+    let replaced = client.send(call(32).in_slot("step"));
+    let expired = client.send(call(33).with_time_to_live(Duration::from_millis(1)));
+    let kept = client.send(call(34).in_slot("step").with_time_to_live(Duration::MAX));
+    assert!(matches!(expired.await, Err(Error::Rejected(why)) if why.code == "expired"));
+    assert!(matches!(replaced.await, Err(Error::Rejected(why)) if why.code == "replaced"));
+    for (n, reply) in (0..32).chain([34]).zip(sent.into_iter().chain([kept])) {
+        peer.echo().await;
+        assert_eq!(reply.await.unwrap().0, call(n).args);
+    }
+    assert_eq!(client.unanswered(), 0);
+}
+
+#[tokio::test]
+async fn a_client_plays_with_every_wait_at_either_extreme() {
+    for time in [Duration::ZERO, Duration::MAX] {
+        let (listener, url) = listen().await;
+        let timeouts = Timeouts { silence: time, patience: time, min_backoff: time, max_backoff: time };
+        let usual = Options::new([url], "dev:1");
+        let options = Options { timeouts, open_timeout: Duration::MAX, max_backlog: usize::MAX, ..usual };
+        let encoding = options.encoding;
+        // A client with no patience may rightly give up on a connection or two.
+        let node = tokio::spawn(async move {
+            loop {
+                let stream = listener.accept().await.unwrap().0;
+                tokio::spawn(async move { Peer::greet(stream, encoding, 1).await.0.echo().await });
+            }
+        });
+        let client = Client::open(options).await.unwrap();
+        client.send(Call::new("echo", &()).unwrap()).await.unwrap();
+        node.abort();
+    }
 }
 
 #[tokio::test]

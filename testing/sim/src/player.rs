@@ -326,6 +326,7 @@ impl Player {
                 }
                 Action::Moved => reach.env.coverage.count("sim_moves"),
                 Action::Answer { .. } => drop(self.unanswered.pop_front().expect("one answer for each task")),
+                Action::Withdrawn { .. } => unreachable!("this player gives no task up"),
                 Action::Deliver(delivery) => {
                     reach.record.transcripts.heard(reach.env.now, self.number, delivery)
                 }

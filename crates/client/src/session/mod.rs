@@ -8,6 +8,7 @@
 //! While it is open, it may be `moving` to another node, on a spare connection.
 
 mod moving;
+mod tasks;
 mod watching;
 
 use std::collections::VecDeque;
@@ -16,17 +17,19 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use smol_str::SmolStr;
-use unzoned_protocol::{ClientMessage, Delivery, Seq, ServerMessage, Task, code};
+use unzoned_protocol::{ClientMessage, Delivery, Seq, ServerMessage, TAKEOVER_STEP, Task, code};
 
 use self::moving::Move;
+use self::tasks::Tasks;
 use self::watching::Watches;
 use crate::sending::Sending;
 use crate::{Answer, Call, Error, Rejection, Reply, Sight, Since, Timeouts};
 
-/// How many copies of one `resume` may still be on their way through the cluster.
-const COPIES_OF_A_RESUME: u32 = 4;
 /// How long the slowest link takes over a byte: 8 kbit/s.
 const SLOWEST_BYTE: Duration = Duration::from_millis(1);
+
+/// Counts the tasks that a session has been given, from 1.
+pub type Ticket = u64;
 
 /// What a [`Session`] asks its driver to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,8 +51,10 @@ pub enum Action {
     Moved,
     /// The session has been opened or resumed.
     Opened,
-    /// Each task is answered once, in order.
+    /// For the oldest task that has been neither answered nor withdrawn.
     Answer { seq: Seq, answer: Answer },
+    /// This task has expired or been replaced before it was sent. That is its final answer.
+    Withdrawn { ticket: Ticket, rejection: Rejection },
     /// Each comes once, in order, across all connections.
     Deliver(Delivery),
     /// Of a watched object. It never goes backwards, across all connections.
@@ -65,24 +70,19 @@ pub enum Action {
 pub struct Session {
     token: String,
     name: Option<SmolStr>,
+    /// Until a node has let it in to a session that another program opened.
+    is_taking_over: bool,
     timeouts: Timeouts,
     /// When the present node was last known to be alive.
     alive_at: Duration,
     rng: SmallRng,
     state: State,
-    /// The tasks from `ack + 1` on. An answer that overtakes an earlier task's waits here.
-    tasks: VecDeque<(Call, Option<Answer>)>,
-    ack: Seq,
-    /// The last task that has ever been sent.
-    last_sent: Seq,
+    tasks: Tasks,
     /// Connections lost, and nodes left for their silence, since the last answer.
     failures: u32,
     silences: u32,
-    /// How many resumes it has sent. Each has its number, so that none can undo a later one.
+    /// The number of its last resume. Each is higher than the one before, so that none can undo a later one.
     resumes: u64,
-    /// A login on a connection that this client gave up may run late, and supersede the present one.
-    /// This is how many more times that could be the reason.
-    stray_resumes: u32,
     /// Where the next connection is to listen from, if the session listens.
     listens: Option<Since>,
     logout: Logout,
@@ -114,21 +114,20 @@ enum Logout {
 impl Session {
     /// A session that has yet to connect. The seed spreads its pauses.
     pub fn new(token: String, timeouts: Timeouts, seed: u64) -> Session {
+        let timeouts = timeouts.workable();
         let patience = timeouts.patience + timeouts.patience / 256 * u32::from(seed as u8);
         Session {
             token,
             name: None,
+            is_taking_over: false,
             timeouts: Timeouts { patience, ..timeouts },
             alive_at: Duration::ZERO,
             rng: SmallRng::seed_from_u64(seed),
             state: State::Down { until: Duration::ZERO },
-            tasks: VecDeque::new(),
-            ack: 0,
-            last_sent: 0,
+            tasks: Tasks::default(),
             failures: 0,
             silences: 0,
             resumes: 0,
-            stray_resumes: 0,
             listens: None,
             logout: Logout::Unwanted,
             moves: false,
@@ -136,6 +135,11 @@ impl Session {
             watches: Watches::default(),
             actions: VecDeque::new(),
         }
+    }
+
+    /// Takes this session from the program that has it, in place of opening a new one. Call it before the first poll.
+    pub fn take_over(&mut self, name: &str) {
+        (self.name, self.is_taking_over, self.resumes) = (Some(name.into()), true, TAKEOVER_STEP - 1);
     }
 
     /// Asks for the account's messages, on this connection and all later ones. A second call does nothing.
@@ -157,9 +161,10 @@ impl Session {
     }
 
     /// Queues a task, at any time.
-    pub fn submit(&mut self, call: Call) -> Seq {
-        self.tasks.push_back((call, None));
-        self.ack + self.tasks.len() as u64
+    pub fn submit(&mut self, call: Call) -> Ticket {
+        let (ticket, replaced) = self.tasks.push(call);
+        self.actions.extend(replaced.map(|(ticket, rejection)| Action::Withdrawn { ticket, rejection }));
+        ticket
     }
 
     /// Ends the session once its tasks have their answers, with [`Error::LoggedOut`]. Submit no more.
@@ -250,15 +255,9 @@ impl Session {
         if self.is_resuming_on_spare() {
             return self.lose_old_connection();
         }
-        match self.state {
-            State::Down { .. } | State::Ended => return,
-            // Where a game has login hooks, the node finishes an `open` with a resume.
-            State::LoggingIn { resumes: true, .. } | State::Open { .. } => {
-                self.stray_resumes = self.stray_resumes.saturating_add(COPIES_OF_A_RESUME);
-            }
-            _ => {}
+        if self.is_connected() {
+            self.go_down(now);
         }
-        self.go_down(now);
     }
 
     /// The node has said something.
@@ -273,14 +272,7 @@ impl Session {
                 self.handle_disconnected(now)
             }
             ServerMessage::Superseded { .. } if self.is_resuming_on_spare() => self.handle_disconnected(now),
-            ServerMessage::Superseded { .. } if self.stray_resumes > 0 => {
-                self.stray_resumes -= 1;
-                self.actions.push_back(Action::Disconnect);
-                self.go_down(now);
-            }
-            ServerMessage::Superseded { .. } => {
-                self.end(code::SUPERSEDED.into(), "the session has been resumed on another connection".into())
-            }
+            ServerMessage::Superseded { highest } => self.superseded(now, highest),
             ServerMessage::Move { address, cell } => self.begin_move(now, address, cell),
             ServerMessage::Opened { session, next } => self.opened(session, next),
             ServerMessage::Committed { seq, reply } => self.answered(now, seq, Ok(Reply(reply))),
@@ -322,6 +314,9 @@ impl Session {
 
     /// Call this until it returns `None`, after any input and at [`Session::wake_at`].
     pub fn poll(&mut self, now: Duration) -> Option<Action> {
+        while let Some((ticket, rejection)) = self.tasks.pop_expired(now) {
+            self.withdrawn(ticket, rejection);
+        }
         if self.actions.is_empty() {
             self.advance_move(now);
         }
@@ -357,7 +352,11 @@ impl Session {
             State::Open { sending } => sending.paused_until,
             _ => None,
         };
-        own.into_iter().chain(self.gives_up_at()).chain(self.move_wakes_at()).min()
+        own.into_iter()
+            .chain(self.gives_up_at())
+            .chain(self.move_wakes_at())
+            .chain(self.tasks.expires_at())
+            .min()
     }
 
     fn gives_up_at(&self) -> Option<Duration> {
@@ -380,28 +379,29 @@ impl Session {
     /// what its size could explain.
     fn uploading_until(&self) -> Option<Duration> {
         let State::Open { sending } = &self.state else { return None };
-        let (call, _) = self.tasks.front().filter(|_| self.failures > 0)?;
+        let bytes = self.tasks.args_bytes(self.tasks.ack() + 1).filter(|_| self.failures > 0)?;
         let doubled = self.timeouts.silence.saturating_mul(1 << self.failures.min(16));
-        Some(sending.owed_since? + doubled.min(SLOWEST_BYTE * call.args.len() as u32))
+        Some(sending.owed_since? + doubled.min(SLOWEST_BYTE * bytes as u32))
     }
 
     fn next_task(&mut self, now: Duration) -> Option<Task> {
         let State::Open { sending } = &mut self.state else { return None };
-        let seq = sending.take_next(now, self.ack, self.ack + self.tasks.len() as u64)?;
-        let (Call { name, args, id }, _) = &self.tasks[(seq - self.ack - 1) as usize];
-        self.last_sent = self.last_sent.max(seq);
-        Some(Task { seq, name: name.clone(), args: args.clone(), ack: self.ack, id: id.clone() })
+        let seq = sending.take_next(now, self.tasks.ack(), self.tasks.ack() + self.tasks.len() as u64)?;
+        Some(self.tasks.send(seq))
     }
 
     fn opened(&mut self, name: SmolStr, next: Seq) {
         let State::LoggingIn { resumes: resumed, .. } = self.state else { return };
+        if std::mem::take(&mut self.is_taking_over) {
+            self.tasks.start_at(next);
+        }
         if !self.agrees_with(next) {
             return;
         }
         if self.tasks.is_empty() {
             (self.failures, self.silences) = (0, 0);
         }
-        let sending = Sending::new(self.ack, resumed);
+        let sending = Sending::new(self.tasks.ack(), resumed);
         (self.name, self.state) = (Some(name), State::Open { sending });
         self.actions.push_back(Action::Opened);
         self.ask_for_pushes();
@@ -409,11 +409,13 @@ impl Session {
 
     /// Ends the session unless the cluster's next task is one that it could be.
     fn agrees_with(&mut self, next: Seq) -> bool {
-        if next > self.last_sent + 1 {
+        if next > self.tasks.last_sent() + 1 {
             self.end(code::SUPERSEDED.into(), "somebody else has sent tasks in this session".into());
-        } else if next <= self.ack {
-            let message =
-                format!("task {} was answered, but the cluster says that task {next} is next", self.ack);
+        } else if next <= self.tasks.ack() {
+            let message = format!(
+                "task {} was answered, but the cluster says that task {next} is next",
+                self.tasks.ack()
+            );
             self.end("rolled_back".into(), message);
         }
         !matches!(self.state, State::Ended)
@@ -426,22 +428,44 @@ impl Session {
 
     fn answered(&mut self, now: Duration, seq: Seq, answer: Answer) {
         let State::Open { sending } = &mut self.state else { return };
-        if seq <= self.ack || seq > self.last_sent {
-            return;
-        }
-        self.tasks[(seq - self.ack - 1) as usize].1 = Some(answer);
-        while let Some((_, Some(answer))) = self.tasks.pop_front_if(|(_, answer)| answer.is_some()) {
-            self.ack += 1;
-            self.actions.push_back(Action::Answer { seq: self.ack, answer });
+        self.tasks.handle_answer(seq, answer);
+        while let Some((seq, answer)) = self.tasks.pop_answered() {
+            self.actions.push_back(Action::Answer { seq, answer });
             (self.failures, self.silences) = (0, 0);
             sending.handle_answer(now, !self.tasks.is_empty());
+        }
+    }
+
+    fn withdrawn(&mut self, ticket: Ticket, rejection: Rejection) {
+        self.actions.push_back(Action::Withdrawn { ticket, rejection });
+        if let (State::Open { sending }, true) = (&mut self.state, self.tasks.is_empty()) {
+            sending.owed_since = None;
+        }
+    }
+
+    /// Only a takeover may go above a number that is somebody else's.
+    fn superseded(&mut self, now: Duration, highest: u64) {
+        if self.is_taking_over && highest.checked_add(2 * TAKEOVER_STEP).is_some() {
+            self.resumes = highest + TAKEOVER_STEP - 1;
+            return self.leave(now);
+        }
+        // If so, it was a late login on a connection that this client gave up.
+        let is_own = match self.state {
+            State::LoggingIn { .. } => highest < self.resumes,
+            _ => highest <= self.resumes,
+        };
+        match is_own {
+            true => self.leave(now),
+            false => {
+                self.end(code::SUPERSEDED.into(), "the session has been resumed on another connection".into())
+            }
         }
     }
 
     fn busy(&mut self, now: Duration, seq: Seq, retry_after: Duration) {
         let State::Open { sending } = &mut self.state else { return };
         self.actions.push_back(Action::Busy { seq });
-        if self.ack < seq && seq < sending.next {
+        if self.tasks.ack() < seq && seq < sending.next {
             sending.handle_busy(now, seq, retry_after, &mut self.rng);
         }
     }
@@ -469,7 +493,7 @@ impl Session {
 
     fn end_with(&mut self, error: Error) {
         self.drop_spare();
-        self.state = State::Ended;
+        (self.state, self.tasks) = (State::Ended, Tasks::default());
         self.actions.push_back(Action::End(error));
     }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use smol_str::SmolStr;
 use unzoned_protocol::{ClientMessage, MAX_EARLY_TASK_BYTES, ServerMessage};
 
-use super::{Action, COPIES_OF_A_RESUME, Logout, Session, State};
+use super::{Action, Logout, Session, State};
 use crate::sending::Sending;
 
 /// A session that always has tasks out moves after this long all the same, and sends them again.
@@ -56,9 +56,7 @@ impl Session {
         let step = self.moving.map(|moving| moving.step);
         self.drop_spare();
         if let Some(Step::Resuming { has_old_connection }) = step {
-            // The resume may run yet, and then the old connection is superseded.
-            self.stray_resumes = self.stray_resumes.saturating_add(COPIES_OF_A_RESUME);
-            self.state = State::Open { sending: Sending::new(self.ack, true) };
+            self.state = State::Open { sending: Sending::new(self.tasks.ack(), true) };
             if !has_old_connection {
                 self.leave(now);
             }
@@ -73,8 +71,6 @@ impl Session {
             ServerMessage::Opened { next, .. } if self.is_resuming_on_spare() && self.agrees_with(next) => {
                 self.lose_old_connection();
                 self.moving = None;
-                // Not a sum, or a session that moves often would never believe that it has been superseded.
-                self.stray_resumes = self.stray_resumes.max(2 * COPIES_OF_A_RESUME);
                 self.actions.push_back(Action::Moved);
                 self.ask_for_pushes();
                 return true;
@@ -104,7 +100,7 @@ impl Session {
             (Step::Connected, Some(session)) if self.tasks.is_empty() || is_overdue => {
                 let step = Step::Resuming { has_old_connection: true };
                 self.moving = Some(Move { cell, step, since: now });
-                self.state = State::Open { sending: Sending::new(self.ack, true) };
+                self.state = State::Open { sending: Sending::new(self.tasks.ack(), true) };
                 let resume = self.next_resume(session, Some(cell));
                 self.actions.push_back(Action::SendSpare(resume));
             }
@@ -122,8 +118,7 @@ impl Session {
     pub(super) fn next_early_task(&mut self, now: Duration) -> Option<Action> {
         let State::Open { sending } = &mut self.state else { return None };
         sending.paused_until.take_if(|until| now >= *until);
-        let (call, _) = self.tasks.get(sending.next.saturating_sub(self.ack + 1) as usize)?;
-        if call.args.len() > MAX_EARLY_TASK_BYTES {
+        if self.tasks.args_bytes(sending.next)? > MAX_EARLY_TASK_BYTES {
             return None;
         }
         self.next_task(now).map(|task| Action::SendSpare(ClientMessage::Task(task)))

@@ -132,6 +132,7 @@ impl Wire {
                 | Action::Moved => {
                     unreachable!("this session follows no hints")
                 }
+                Action::Withdrawn { .. } => unreachable!("this session gives no task up"),
                 Action::End(error) => bail!("session {} was lost: {error}", self.number),
             }
         }
