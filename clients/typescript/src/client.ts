@@ -3,18 +3,17 @@
 import { type Rejection, SessionError } from "./errors.js";
 import type { AnyGame, CallRest } from "./game.js";
 import { type Cursors, type Delivery, Listener } from "./listener.js";
-import type { Options, Status } from "./options.js";
+import { type Options, type Settings, type Status, settle } from "./options.js";
 import type { ServerMessage } from "./protocol.js";
 import { Session } from "./session.js";
+import { after } from "./time.js";
 import { Watches } from "./watches.js";
 
 /** Opens a session. Fails with a {@link SessionError} if the login is refused, or no node answers in time. */
 export async function connect<Game extends AnyGame = AnyGame>(options: Options): Promise<Client<Game>> {
-  if (options.urls.length === 0 || !options.urls.every((url) => /^wss?:\/\//.test(url))) {
-    throw new TypeError("`urls` lists one node or more, such as ws://localhost:7001/play");
-  }
+  const settings = settle(options);
   return new Promise((resolve, reject) => {
-    const client: Client<Game> = new Client(options, (error) => (error ? reject(error) : resolve(client)));
+    const client: Client<Game> = new Client(settings, (error) => (error ? reject(error) : resolve(client)));
   });
 }
 
@@ -32,15 +31,16 @@ export class Client<Game extends AnyGame = AnyGame> {
   #isLeaving = false;
 
   /** @internal Use {@link connect}. */
-  constructor(options: Options, done: (error?: SessionError) => void) {
-    const deadline = setTimeout(() => {
+  constructor(settings: Settings, done: (error?: SessionError) => void) {
+    pin(this);
+    const deadline = after(settings.openTimeoutMs, () => {
       const { status } = this.#session;
       const why = status.state === "reconnecting" ? `${status.url}: ${status.reason}` : "";
       this.#session.end("unreachable", `cannot open a session. The last try was ${why}`);
-    }, options.openTimeoutMs ?? 30_000);
+    });
     let end: (error: SessionError) => void;
     this.ended = new Promise((resolve) => (end = resolve));
-    this.#session = new Session(options, {
+    this.#session = new Session(settings, {
       opened: () => {
         clearTimeout(deadline);
         this.#watches.opened();
@@ -61,9 +61,9 @@ export class Client<Game extends AnyGame = AnyGame> {
     return this.#session.status;
   }
 
-  /** The cluster's name for the session. */
+  /** The cluster's name for the session, which `takeOver` takes. */
   get session(): string {
-    return this.#session.name!;
+    return this.#session.login.session!;
   }
 
   /** How many tasks are waiting for their answers. */
@@ -90,7 +90,7 @@ export class Client<Game extends AnyGame = AnyGame> {
     const { status } = this;
     if (status.state === "ended") return Promise.reject(status.error);
     if (this.#isLeaving) return Promise.reject(new SessionError("logged_out", "the session is logging out"));
-    return this.#session.outbox.submit(name, args ?? {}, options?.id?.toString());
+    return this.#session.outbox.submit(name, args ?? {}, options ?? {});
   }
 
   /**
@@ -155,5 +155,14 @@ export class Client<Game extends AnyGame = AnyGame> {
       case "left":
         return this.#listener?.deliver(message);
     }
+  }
+}
+
+/** Frameworks such as Vue wrap objects in proxies, which have no private fields. So each member is tied to the real one. */
+function pin(client: object): void {
+  const { constructor: _, ...members } = Object.getOwnPropertyDescriptors(Client.prototype as object);
+  for (const [name, { get, value }] of Object.entries<PropertyDescriptor>(members)) {
+    const tied = get ? { get: get.bind(client) } : { value: value.bind(client), writable: true };
+    Object.defineProperty(client, name, { ...tied, configurable: true });
   }
 }

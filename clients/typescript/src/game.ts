@@ -10,6 +10,10 @@ export type AnyGame = {
 export interface CallOptions {
   /** Your own name for the task. For one account it commits at most once, whatever the session. */
   id?: string | number | bigint;
+  /** After this long, the task is given up and rejected as `expired`, unless a node has taken it already. */
+  timeToLiveMs?: number;
+  /** If an earlier task with the same slot has not been sent yet, that one is rejected as `replaced`. */
+  slot?: string;
 }
 
 /** What follows a task's name. Its arguments may be left out if none is required. */

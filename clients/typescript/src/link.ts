@@ -5,7 +5,7 @@ import type { Options } from "./options.js";
 import { SUBPROTOCOL, type ServerMessage } from "./protocol.js";
 
 /** Time is counted in these, so a tab that was frozen does not wake to blame its node. */
-const TICK_MS = 250;
+export const TICK_MS = 250;
 /** How long a node may be quiet before it is pinged, if it owes an answer and if it does not. */
 const PING_WHEN_WAITING_MS = 2 * TICK_MS;
 const PING_WHEN_IDLE_MS = 3_000;

@@ -9,6 +9,7 @@
 import type { Link, LinkOwner } from "./link.js";
 import type { Outbox } from "./outbox.js";
 import type { ServerMessage } from "./protocol.js";
+import { type Timer, after } from "./time.js";
 
 /** A session that always has tasks out moves after this long all the same, and sends them again. */
 const WAIT_FOR_A_LULL_MS = 500;
@@ -23,11 +24,11 @@ export interface MoveOwner {
 export class Move {
   readonly link: Link;
   #step: "connecting" | "connected" | "resuming" = "connecting";
-  #deadline: ReturnType<typeof setTimeout> | undefined;
+  #deadline: Timer | undefined;
 
   constructor(
     connect: (owner: LinkOwner) => Link,
-    private readonly resume: string,
+    private readonly resume: () => string,
     private readonly silenceMs: number,
     private readonly outbox: Outbox,
     private readonly owner: MoveOwner,
@@ -61,9 +62,9 @@ export class Move {
 
   #resume(): void {
     clearTimeout(this.#deadline);
-    this.#deadline = setTimeout(() => this.owner.failed(), this.silenceMs);
+    this.#deadline = after(this.silenceMs, () => this.owner.failed());
     this.#step = "resuming";
-    this.link.send(this.resume);
+    this.link.send(this.resume());
     this.outbox.resuming();
   }
 

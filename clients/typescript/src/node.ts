@@ -6,4 +6,5 @@ import { connect as connectWith } from "./index.js";
 
 export * from "./index.js";
 
-export const connect: typeof connectWith = (options) => connectWith({ WebSocket, ...options });
+export const connect: typeof connectWith = (options) =>
+  connectWith({ ...options, WebSocket: options.WebSocket ?? WebSocket });

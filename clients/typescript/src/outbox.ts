@@ -1,42 +1,31 @@
-// A session's tasks, from `call` until their final answers: numbering, resending, and heeding `busy`.
+// A session's tasks: numbering, resending, heeding `busy`, and giving up those that are no longer wanted.
+//
+// A task takes its number when it is first sent. Until then it can simply be dropped.
 
 import { Rejection } from "./errors.js";
-import { stringify } from "./json.js";
-import {
-  MAX_DEPTH,
-  MAX_EARLY_TASK_BYTES,
-  MAX_FRAME_BYTES,
-  MAX_NAME_BYTES,
-  MAX_UNACKNOWLEDGED,
-  byteLength,
-} from "./protocol.js";
+import type { CallOptions } from "./game.js";
+import { MAX_UNACKNOWLEDGED } from "./protocol.js";
+import { type Answer, Task } from "./task.js";
+import { type Timer, after } from "./time.js";
 
 /** How many tasks are sent at first after `busy`, and after a resume. Each answer allows one more. */
 const WINDOW_AFTER_BUSY = 1;
 const WINDOW_AFTER_RESUME = 32;
-/** Room in a frame for `type`, `seq` and `ack`. */
-const HEADER_BYTES = 80;
-
-interface Task {
-  /** The frame's other fields. They are encoded once, since every copy of a task must be the same. */
-  fields: string;
-  resolve(reply: unknown): void;
-  reject(error: Error): void;
-  /** An answer that overtakes an earlier task's waits here. */
-  answer?: { reply: unknown } | Rejection;
-}
 
 export class Outbox {
   /** Every task up to this one has been answered. */
   ack = 0;
-  /** The last task that has ever been sent. */
-  lastSent = 0;
   /** The tasks from `ack + 1` on. */
-  readonly #tasks: Task[] = [];
+  readonly #sent: Task[] = [];
+  /** By their tickets, which count the calls. None is below `#oldest`. */
+  readonly #unsent = new Map<number, Task>();
+  readonly #ticketsBySlot = new Map<string, number>();
+  #calls = 0;
+  #oldest = 1;
   /** The next task to send on this connection, and how far beyond `ack` that may go. */
   #next = 1;
   #window = 0;
-  #pause: ReturnType<typeof setTimeout> | undefined;
+  #pause: Timer | undefined;
   /** Pauses since the last answer. */
   #pauses = 0;
   /** Tasks are being sent behind a resume that has not been answered. */
@@ -44,19 +33,32 @@ export class Outbox {
 
   constructor(
     private readonly send: (frame: string) => void,
+    private readonly onExpired: () => void,
     private readonly maxBacklog: number,
   ) {}
 
   get unanswered(): number {
-    return this.#tasks.length;
+    return this.#sent.length + this.#unsent.size;
   }
 
-  submit(name: string, args: object, id: string | undefined): Promise<unknown> {
+  get lastSent(): number {
+    return this.ack + this.#sent.length;
+  }
+
+  submit(name: string, args: object, options: CallOptions): Promise<unknown> {
     return new Promise((resolve, reject) => {
-      if (this.#tasks.length >= this.maxBacklog) {
+      if (this.unanswered >= this.maxBacklog) {
         throw new Rejection("backlog", `${this.maxBacklog} tasks are unanswered: wait for some of them`);
       }
-      this.#tasks.push({ fields: encode(name, args, id), resolve, reject });
+      const [task, ticket] = [new Task(name, args, options, resolve, reject), ++this.#calls];
+      if (task.slot !== undefined) {
+        const older = this.#dequeue(this.#ticketsBySlot.get(task.slot) ?? 0);
+        older?.finish(new Rejection("replaced", "a newer task took its slot before it was sent"));
+        this.#ticketsBySlot.set(task.slot, ticket);
+      }
+      this.#unsent.set(ticket, task);
+      const { timeToLiveMs } = options;
+      if (timeToLiveMs != null) task.expiry = after(timeToLiveMs, () => this.#expire(task, ticket));
       this.#flush();
     });
   }
@@ -88,13 +90,12 @@ export class Outbox {
   }
 
   /** Returns whether this let any task finish. */
-  answered(seq: number, answer: NonNullable<Task["answer"]>): boolean {
+  answered(seq: number, answer: Answer): boolean {
     if (seq <= this.ack || seq > this.lastSent) return false;
-    this.#tasks[seq - this.ack - 1]!.answer = answer;
+    this.#sent[seq - this.ack - 1]!.answer = answer;
     const before = this.ack;
-    for (let task; (task = this.#tasks[0])?.answer; this.#tasks.shift()) {
-      if (task.answer instanceof Rejection) task.reject(task.answer);
-      else task.resolve(task.answer.reply);
+    for (let task; (task = this.#sent[0])?.answer; this.#sent.shift()) {
+      task.finish();
       this.ack += 1;
       this.#pauses = 0;
       this.#window = Math.min(MAX_UNACKNOWLEDGED, this.#window + 1);
@@ -119,52 +120,41 @@ export class Outbox {
 
   end(error: Error): void {
     this.disconnected();
-    for (const { answer, resolve, reject } of this.#tasks.splice(0)) {
-      if (!answer || answer instanceof Rejection) reject(answer ?? error);
-      else resolve(answer.reply);
-    }
+    for (const task of this.#sent.splice(0)) task.finish(error);
+    for (const ticket of this.#unsent.keys()) this.#dequeue(ticket)!.finish(error);
+  }
+
+  #expire(task: Task, ticket: number): void {
+    task.isExpired = true;
+    if (!this.#dequeue(ticket)) return;
+    task.finish(task.expired());
+    this.onExpired();
+  }
+
+  #dequeue(ticket: number): Task | undefined {
+    const task = this.#unsent.get(ticket);
+    this.#unsent.delete(ticket);
+    if (task?.slot !== undefined) this.#ticketsBySlot.delete(task.slot);
+    return task;
   }
 
   #flush(): void {
     if (this.#pause !== undefined) return;
-    const last = this.ack + Math.min(this.#window, this.#tasks.length);
-    for (this.#next = Math.max(this.#next, this.ack + 1); this.#next <= last; this.#next += 1) {
-      const { fields } = this.#tasks[this.#next - this.ack - 1]!;
-      // It would get `busy`, which costs more than waiting.
-      if (this.#isEarly && byteLength(fields) > MAX_EARLY_TASK_BYTES) return;
-      this.lastSent = Math.max(this.lastSent, this.#next);
-      this.send(`{"type":"task","seq":${this.#next},"ack":${this.ack},${fields}`);
+    for (
+      this.#next = Math.max(this.#next, this.ack + 1);
+      this.#next <= this.ack + this.#window;
+      this.#next += 1
+    ) {
+      const task = this.#sent[this.#next - this.ack - 1] ?? this.#oldestUnsent();
+      // A large one would get `busy` behind a resume, which costs more than waiting.
+      if (!task || (this.#isEarly && !task.mayGoEarly)) return;
+      if (this.#next > this.lastSent) this.#sent.push(this.#dequeue(this.#oldest)!);
+      this.send(task.frame(this.#next, this.ack));
     }
   }
-}
 
-/** A task that a node cannot read would never be answered, so it is rejected before it takes a number. */
-function encode(name: string, args: object, id: string | undefined): string {
-  const refuse = (problem: string) => new Rejection("bad_arguments", `cannot send \`${name}\`: ${problem}`);
-  if (typeof name !== "string" || byteLength(name) > MAX_NAME_BYTES) {
-    throw refuse(`a name is a string of up to ${MAX_NAME_BYTES} bytes`);
+  #oldestUnsent(): Task | undefined {
+    while (this.#oldest <= this.#calls && !this.#unsent.has(this.#oldest)) this.#oldest += 1;
+    return this.#unsent.get(this.#oldest);
   }
-  if (id === "" || byteLength(id ?? "") > MAX_NAME_BYTES) {
-    throw refuse(`an id has 1 to ${MAX_NAME_BYTES} bytes`);
-  }
-  let fields;
-  try {
-    fields = stringify({ name, args, id }).slice(1);
-  } catch (error) {
-    throw refuse((error as Error).message);
-  }
-  if (byteLength(fields) + HEADER_BYTES > MAX_FRAME_BYTES) {
-    throw new Rejection("too_large", `cannot send \`${name}\`: a task has at most ${MAX_FRAME_BYTES} bytes`);
-  }
-  if (depth(fields) > MAX_DEPTH) throw refuse(`arguments may nest at most ${MAX_DEPTH} deep`);
-  return fields;
-}
-
-function depth(json: string): number {
-  let [now, deepest] = [0, 0];
-  for (const [token] of json.matchAll(/"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{}]/g)) {
-    if (token === "[" || token === "{") deepest = Math.max(deepest, ++now);
-    else if (token === "]" || token === "}") now -= 1;
-  }
-  return deepest;
 }

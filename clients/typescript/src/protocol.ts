@@ -9,7 +9,10 @@ export const MAX_FRAME_BYTES = 256 * 1024;
 export const MAX_EARLY_TASK_BYTES = 1024;
 export const MAX_NAME_BYTES = 128;
 export const MAX_KEY_BYTES = 512;
+export const MAX_TOKEN_BYTES = 8 * 1024;
 export const MAX_DEPTH = 32;
+/** How far a takeover's number jumps, to clear the other device's resumes that are still on their way. */
+export const TAKEOVER_STEP = 2n ** 20n;
 
 export type ServerMessage =
   | { type: "opened"; session: string; next: number }
@@ -22,7 +25,7 @@ export type ServerMessage =
   | { type: "move"; address: string; cell: number }
   | { type: "pong" }
   | { type: "logged_out" }
-  | { type: "error"; code: string; message: string; key?: string };
+  | { type: "error"; code: string; message: string; key?: string; highest?: number | bigint };
 
 export function byteLength(text: string): number {
   return new TextEncoder().encode(text).length;

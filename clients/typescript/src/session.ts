@@ -6,20 +6,21 @@
 // While it is open, it may be moving to another node: see move.ts.
 
 import { Rejection, SessionError } from "./errors.js";
-import { Link, type LinkOwner } from "./link.js";
+import { Link, type LinkOwner, TICK_MS } from "./link.js";
+import { Login } from "./login.js";
 import { Move, destination } from "./move.js";
-import { type Options, type Status, tell } from "./options.js";
+import { type Settings, type Status, tell } from "./options.js";
 import { Outbox } from "./outbox.js";
 import type { ServerMessage } from "./protocol.js";
+import type { Timer } from "./time.js";
 
 /** The pause after a lost connection. It doubles with each further loss. */
 const MIN_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 1_000;
-const SILENCE_MS = 2_000;
+/** After this long the game's function is asked for a token again, and the first to come is used. */
+const TOKEN_WAIT_MS = 10_000;
 /** The longest frame, a megabyte of JSON, takes about this long at 8 kbit/s. */
 const MAX_SLOW_FRAME_MS = 1_024_000;
-/** How many copies of one `resume` may still be on their way through the cluster. */
-const COPIES_OF_A_RESUME = 4;
 
 export interface SessionOwner {
   /** The session has been opened or resumed. */
@@ -32,16 +33,13 @@ export interface SessionOwner {
 
 export class Session {
   readonly outbox: Outbox;
-  name: string | undefined;
+  readonly login: Login;
   status: Status;
   #state: "down" | "connecting" | "logging in" | "open" | "ended" = "down";
   #link: Link | undefined;
   #node = -1;
   #url = "";
-  /** The last that was sent, unless it has been refused since. */
-  #token: string | undefined;
   #move: Move | undefined;
-  #hasResumed = false;
   #isLoggingOut = false;
   /** Connections lost, and nodes left for their silence, since the last answer. */
   #failures = 0;
@@ -51,25 +49,21 @@ export class Session {
    * whole, so a slow link looks like a dead node. This doubles with each that is left, until one has kept up.
    */
   #slowFrameMs = 0;
-  /** Each `resume` has a higher number than the last, so that none can undo a later one. */
-  #resumes = 0;
-  /**
-   * A login on a connection that was given up may run late, and supersede the present one. This is how
-   * many more times that could be the reason.
-   */
-  #strayResumes = 0;
-  #backoff: ReturnType<typeof setTimeout> | undefined;
+  /** While it is down: the end of the pause, or of the wait for a token. */
+  #retry: Timer | undefined;
 
   constructor(
-    private readonly options: Options,
+    private readonly settings: Settings,
     private readonly owner: SessionOwner,
   ) {
     this.outbox = new Outbox(
       (frame) => (this.#move?.isResuming ? this.#move.link.send(frame) : this.send(frame)),
-      options.maxBacklog ?? 65_536,
+      () => this.#actIfIdle(),
+      settings.maxBacklog,
     );
-    this.status = { state: "reconnecting", url: options.urls[0]!, reason: "no node has answered" };
-    this.#backoff = setTimeout(() => this.#connect(), 0);
+    this.login = new Login(settings);
+    this.status = { state: "reconnecting", url: settings.urls[0]!, reason: "no node has answered" };
+    this.#retry = setTimeout(() => this.#connect(), 0);
   }
 
   /** Does nothing unless the session is open. What matters is sent again when it is. */
@@ -87,14 +81,14 @@ export class Session {
     if (this.#isLoggingOut) return;
     this.#isLoggingOut = true;
     if (!this.#move?.isResuming) this.#cancelMove();
-    this.#logOutIfDone();
+    this.#actIfIdle();
   }
 
   end(code: string, message: string): void {
     if (this.#state === "ended") return;
     const error = new SessionError(code, message);
     this.#state = "ended";
-    clearTimeout(this.#backoff);
+    clearTimeout(this.#retry);
     this.#cancelMove();
     this.#link?.close();
     this.outbox.end(error);
@@ -103,75 +97,73 @@ export class Session {
   }
 
   get #silenceMs(): number {
-    return (this.options.silenceMs ?? SILENCE_MS) * 2 ** Math.min(this.#silences, 2);
+    return Math.max(this.settings.silenceMs, 2 * TICK_MS) * 2 ** Math.min(this.#silences, 2);
   }
 
-  get #destinations(): readonly string[] {
-    return this.options.movesTo ?? this.options.urls;
-  }
-
-  async #connect(): Promise<void> {
-    const { urls, token: source } = this.options;
+  #connect(): void {
+    const { urls } = this.settings;
     this.#node = (this.#node + 1) % urls.length;
     // After a move, the next in turn may be the very node that has been lost.
     if (urls[this.#node] === this.#url) this.#node = (this.#node + 1) % urls.length;
     this.#url = urls[this.#node]!;
+    const wait = (this.#retry = setTimeout(() => this.#goDown("no token has come"), TOKEN_WAIT_MS));
+    this.login.fetchToken(
+      (token) => this.#connectWith(token),
+      (reason) => this.#state === "down" && this.#retry === wait && this.#goDown(reason),
+    );
+  }
+
+  #connectWith(token: string): void {
+    if (this.#state !== "down") return;
+    clearTimeout(this.#retry);
+    [this.#state, this.login.token] = ["connecting", token];
     try {
-      const token = typeof source === "string" ? source : await source();
-      if (this.#state !== "down") return;
-      this.#state = "connecting";
-      this.#token = token;
       this.#link = this.#dial(this.#url, this.#linkOwner);
     } catch (error) {
-      if (this.#state !== "ended") this.#goDown(String(error));
+      this.#goDown(String(error));
     }
   }
 
   #dial(url: string, owner: LinkOwner): Link {
-    return new Link(url, this.options.WebSocket ?? globalThis.WebSocket, this.#silenceMs, owner);
+    return new Link(url, this.settings.WebSocket, this.#silenceMs, owner);
   }
 
   readonly #linkOwner: LinkOwner = {
     isWaiting: () => this.#state !== "open" || this.outbox.unanswered > 0 || this.#isLoggingOut,
     connected: () => {
       this.#state = "logging in";
-      this.#hasResumed = this.name !== undefined;
-      this.#link?.send(this.#login());
+      this.#link?.send(this.login.next());
     },
     received: (message) => this.#receive(message),
     lost: (reason, how) => {
       this.#silences += Number(how === "silent");
       if (how !== "closed" && this.#state === "open") {
-        const waitedMs = Math.max(this.#slowFrameMs, this.options.silenceMs ?? SILENCE_MS);
+        const waitedMs = Math.max(this.#slowFrameMs, this.settings.silenceMs);
         this.#slowFrameMs = Math.min(2 * waitedMs, MAX_SLOW_FRAME_MS);
       }
       if (this.#move?.isResuming) this.#hangUp();
-      else this.#leave(reason);
+      else this.#goDown(reason);
     },
   };
 
-  #login(cell?: number): string {
-    const { urls } = this.options;
-    // With one address, which may be a load balancer's, there is nowhere to go.
-    const moves = this.#destinations.some((url) => urls.length > 1 || url !== urls[0]) || undefined;
-    const [type, number] = this.name === undefined ? ["open"] : ["resume", ++this.#resumes];
-    return JSON.stringify({ type, token: this.#token, session: this.name, moves, cell, number });
-  }
-
-  async #follow(address: string, cell: number): Promise<void> {
-    const [url, from, source] = [destination(this.#destinations, address), this.#link, this.options.token];
+  #follow(address: string, cell: number): void {
+    const [url, from] = [destination(this.settings.movesTo, address), this.#link];
     if (url === undefined) return;
-    try {
-      this.#token ??= typeof source === "string" ? source : await source();
+    const begin = (token: string) => {
       if (this.#state !== "open" || this.#link !== from || this.#move || this.#isLoggingOut) return;
-      const connect = (owner: LinkOwner) => this.#dial(url, owner);
-      this.#move = new Move(connect, this.#login(cell), this.#silenceMs, this.outbox, {
-        arrived: (next) => this.#moved(url, next),
-        failed: (code) => this.#stay(code),
-      });
-    } catch {
-      // It was only a hint.
-    }
+      this.login.token = token;
+      try {
+        const connect = (owner: LinkOwner) => this.#dial(url, owner);
+        this.#move = new Move(connect, () => this.login.next(cell), this.#silenceMs, this.outbox, {
+          arrived: (next) => this.#moved(url, next),
+          failed: (code) => this.#stay(code),
+        });
+      } catch {
+        // It was only a hint.
+      }
+    };
+    if (this.login.token === undefined) this.login.fetchToken(begin, () => {});
+    else begin(this.login.token);
   }
 
   #moved(url: string, next: number): void {
@@ -179,26 +171,22 @@ export class Session {
     this.#hangUp();
     [this.#link, this.#url, this.#move] = [this.#move!.link, url, undefined];
     this.#link.owner = this.#linkOwner;
-    // Not a sum, or a session that moves often would never believe that it has been superseded.
-    this.#strayResumes = Math.max(this.#strayResumes, 2 * COPIES_OF_A_RESUME);
     this.owner.opened();
     this.outbox.resumed();
-    this.#logOutIfDone();
+    this.#actIfIdle();
     this.#report({ state: "connected", url });
   }
 
   /** Even `bad_token` ends only the move: an expired token is no reason to leave a connection that it opened. */
   #stay(code: string | undefined): void {
-    if (code === "bad_token") this.#token = undefined;
+    if (code === "bad_token") this.login.token = undefined;
     const wasResuming = this.#move?.isResuming;
     this.#cancelMove();
     if (!wasResuming) return;
-    // The resume may run yet, and then the old connection is superseded.
-    this.#strayResumes += COPIES_OF_A_RESUME;
-    if (!this.#link) return this.#leave("the connection was lost during a move");
+    if (!this.#link) return this.#goDown("the connection was lost during a move");
     this.outbox.disconnected();
     this.outbox.opened(true);
-    this.#logOutIfDone();
+    this.#actIfIdle();
   }
 
   #cancelMove(): void {
@@ -223,7 +211,7 @@ export class Session {
       case "rejected":
         return this.#answered(message.seq, new Rejection(message.code, message.message));
       case "move":
-        return void this.#follow(message.address, message.cell);
+        return this.#follow(message.address, message.cell);
       case "busy":
         // Its tasks have gone to the spare connection, so this one has no say in when they are sent.
         if (this.#move?.isResuming) return;
@@ -232,7 +220,7 @@ export class Session {
         return this.end("logged_out", "the session was logged out");
       case "error":
         if (message.key != null) return this.owner.pushed(message);
-        return this.#failed(message.code, message.message);
+        return this.#failed(message.code, message.message, BigInt(message.highest ?? 0));
       case "pong":
         this.#silences = 0;
         return;
@@ -251,15 +239,18 @@ export class Session {
   }
 
   #opened(name: string, next: number): void {
+    const isResume = this.login.session !== undefined;
+    // A takeover goes on from wherever the other device had got.
+    if (isResume && !this.login.hasOpened) this.outbox.ack = next - 1;
     if (!this.#agreesWith(next)) return;
-    this.name = name;
+    this.login.opened(name);
     this.#state = "open";
     this.#link?.progressed();
     if (this.#link) this.#link.leastWaitMs = this.#slowFrameMs;
     if (this.outbox.unanswered === 0) this.#failures = this.#silences = 0;
     this.owner.opened();
-    this.outbox.opened(this.#hasResumed);
-    this.#logOutIfDone();
+    this.outbox.opened(isResume);
+    this.#actIfIdle();
     this.#report({ state: "connected", url: this.#url });
   }
 
@@ -267,18 +258,19 @@ export class Session {
     if (!this.outbox.answered(seq, answer)) return;
     this.#failures = this.#silences = 0;
     this.#link?.progressed();
-    this.#move?.resumeIfIdle();
-    this.#logOutIfDone();
+    this.#actIfIdle();
   }
 
-  #failed(code: string, message: string): void {
+  #failed(code: string, message: string, highest: bigint): void {
     // Only of a task that was sent twice, and whose answer has come.
     if (code === "forgotten") return;
     // Most likely `superseded`, by that very resume.
     if (this.#move?.isResuming) return this.#hangUp();
-    if (["unavailable", "login_timeout", "too_many_connections"].includes(code)) return this.#leave(message);
-    if (code === "superseded" && this.#strayResumes > 0) {
-      this.#strayResumes -= 1;
+    if (
+      ["unavailable", "login_timeout", "too_many_connections"].includes(code) ||
+      (code === "superseded" && this.login.mayResumeAgain(highest, this.#state === "logging in")) ||
+      (code === "bad_token" && this.login.mayTryAnotherToken())
+    ) {
       return this.#goDown(message);
     }
     // The answer to an earlier `logout` was lost with its connection.
@@ -288,14 +280,10 @@ export class Session {
     this.end(code, message);
   }
 
-  #logOutIfDone(): void {
+  /** Does what has been waiting for the last answer. */
+  #actIfIdle(): void {
+    this.#move?.resumeIfIdle();
     if (this.#isLoggingOut && this.outbox.unanswered === 0 && !this.#move) this.send('{"type":"logout"}');
-  }
-
-  #leave(reason: string): void {
-    // Where a game has login hooks, the node finishes an `open` with a resume.
-    if (this.name !== undefined && this.#state !== "connecting") this.#strayResumes += COPIES_OF_A_RESUME;
-    this.#goDown(reason);
   }
 
   #goDown(reason: string): void {
@@ -304,12 +292,13 @@ export class Session {
     this.#cancelMove();
     this.outbox.disconnected();
     const backoffMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** this.#failures++);
-    this.#backoff = setTimeout(() => this.#connect(), (backoffMs * (1 + Math.random())) / 2);
+    clearTimeout(this.#retry);
+    this.#retry = setTimeout(() => this.#connect(), (backoffMs * (1 + Math.random())) / 2);
     this.#report({ state: "reconnecting", url: this.#url, reason });
   }
 
   #report(status: Status): void {
     this.status = status;
-    tell(this.options.onStatus, status);
+    tell(this.settings.onStatus, status);
   }
 }

@@ -72,7 +72,9 @@ export class Watches {
     if (!watch) return;
     const told = this.#heard(watch);
     for (const watcher of told) watch.served.delete(watcher);
-    this.#restartOrStop(key, watch);
+    // The node has dropped the watch already.
+    if (told.length > 0 && watch.served.size + watch.newcomers.size === 0) this.#byKey.delete(key);
+    else this.#restartOrStop(key, watch);
     for (const { onRefused } of told) tell(onRefused, new Rejection(code, message));
   }
 

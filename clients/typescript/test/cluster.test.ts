@@ -90,6 +90,19 @@ test("a task with an id commits once, whatever the session", limit, async (t) =>
   assert.equal((await other.call("gather")).ore, 2);
 });
 
+test("each of three devices in turn takes a session over, and the one before stops", limit, async (t) => {
+  const urls = (await nodes()).map((node) => node.url);
+  let client = await player(t, 5);
+  t.after(() => client.close());
+  for (const progress of [1, 2, 3]) {
+    assert.equal((await client.call("quest", { quest: 0 })).progress, progress);
+    const earlier = client;
+    client = await connect<Game>({ urls, token: "dev:5", takeOver: earlier.session });
+    await assert.rejects(earlier.call("quest", { quest: 0 }), { code: "superseded" });
+  }
+  assert.equal((await client.call("quest", { quest: 0 })).progress, 4);
+});
+
 test("a bad token, an unreachable cluster and a forbidden watch each say so", limit, async (t) => {
   await assert.rejects(connect({ urls: [(await nodes())[0]!.url], token: "forged" }), { code: "bad_token" });
   const nowhere = { urls: ["ws://127.0.0.1:1/play"], token: "dev:4", openTimeoutMs: 100 };

@@ -4,7 +4,7 @@ import { mkdirSync, mkdtempSync, readdirSync, rmSync, writeFileSync } from "node
 import { join } from "node:path";
 import { test } from "node:test";
 
-test("the packed package can be imported, with its types, for Node and for browsers", (t) => {
+test("the packed package can be imported, with its types, for Node, for CommonJS and for browsers", (t) => {
   // Under this package, so that `ws` is found without the network.
   const home = mkdtempSync(join("build", "packed-"));
   t.after(() => rmSync(home, { recursive: true }));
@@ -24,5 +24,15 @@ test("the packed package can be imported, with its types, for Node and for brows
   );
   run(home, "tsc", "--strict", "--module", "nodenext", "--target", "es2022", "--types", "ws", "use.ts");
   assert.equal(run(home, "node", "use.js").trim(), "connect");
+  writeFileSync(
+    join(home, "old.cts"),
+    'import client = require("@unzoned/client"); console.log(client.connect.name);',
+  );
+  run(home, "tsc", "--strict", "--module", "node16", "--target", "es2022", "--types", "ws", "old.cts");
+  // Only the newest releases of Node can require a module, and tools such as Jest cannot.
+  const asOlderNodes = ["--no-experimental-require-module"].filter((it) =>
+    process.allowedNodeEnvironmentFlags.has(it),
+  );
+  assert.equal(run(home, "node", ...asOlderNodes, "old.cjs").trim(), "connect");
   run(installed, "node", "dist/index.js");
 });

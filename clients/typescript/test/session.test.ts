@@ -5,47 +5,12 @@ import { type TestContext, test } from "node:test";
 
 import { type Options, connect } from "@unzoned/client";
 
-class Socket {
-  onopen?: (() => void) | null;
-  onclose?: (() => void) | null;
-  onmessage?: ((event: { data: string }) => void) | null;
-  sent: any[] = [];
-  isClosed = false;
-
-  constructor(readonly url: string) {}
-
-  send(frame: string) {
-    this.sent.push(JSON.parse(frame));
-  }
-
-  close() {
-    this.isClosed = true;
-  }
-
-  say(type: string, fields = {}) {
-    this.onmessage?.({ data: JSON.stringify({ type, ...fields }) });
-  }
-
-  /** What has been sent since the last look, with each task as its number. */
-  take() {
-    return this.sent.splice(0).map((message) => message.seq ?? message.type);
-  }
-}
+import { Socket, mockClock, mockSockets } from "./mocks.js";
 
 /** A client whose session is open at the first of two nodes. */
 async function scene(t: TestContext, options: Partial<Options> = {}) {
-  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
-  // Node 20's mock goes on with an interval that is cleared by its own callback.
-  const [clear, cleared] = [clearInterval, [] as NodeJS.Timeout[]];
-  globalThis.clearInterval = (interval) => void cleared.push(interval as NodeJS.Timeout);
-  const sockets: Socket[] = [];
-  const wait = async (ms: number) => {
-    for (let passed = 0; passed < ms; passed += 10) {
-      cleared.splice(0).forEach((interval) => clear(interval));
-      t.mock.timers.tick(10);
-      await Promise.resolve();
-    }
-  };
+  const wait = mockClock(t);
+  const { sockets, WebSocket } = mockSockets();
   /** Accepts the next connection, and answers its login. */
   const accept = async (type: string, fields: object) => {
     for (let before = sockets.length, waitedMs = 0; sockets.length === before; waitedMs += 10) {
@@ -59,11 +24,6 @@ async function scene(t: TestContext, options: Partial<Options> = {}) {
     return Object.assign(socket, { login });
   };
   const open = (next: number) => accept("opened", { session: "s", next });
-  const WebSocket = class extends Socket {
-    constructor(url: string) {
-      sockets.push(super(url) as unknown as Socket);
-    }
-  };
   const connecting = connect({ urls: ["ws://a", "ws://b"], token: "t", WebSocket, ...options });
   const first = await open(1);
   const client = await connecting;
@@ -83,6 +43,16 @@ async function scene(t: TestContext, options: Partial<Options> = {}) {
   };
   return { client, first, call, fates, wait, accept, open, hint };
 }
+
+test("the real timers take waits without end", async () => {
+  const { sockets, WebSocket } = mockSockets();
+  const connecting = connect({ urls: ["ws://a"], token: "t", openTimeoutMs: Infinity, WebSocket });
+  // A timer that has overflowed fires before this one.
+  await new Promise((done) => setTimeout(done, 2));
+  sockets[0]!.onopen?.();
+  sockets[0]!.say("opened", { session: "s", next: 1 });
+  (await connecting).close();
+});
 
 test("after a lost connection it resumes at the next node, and sends again all that is unanswered", async (t) => {
   const { first, call, open } = await scene(t);
@@ -145,33 +115,42 @@ test("a node that is slow but alive is left only after ten to twenty seconds", a
   assert(waitedMs >= 10_000 && waitedMs <= 20_000, `${waitedMs}`);
 });
 
-test("superseded ends the session, unless a resume of its own may be the cause", async (t) => {
-  const { client, first, open } = await scene(t);
+test("a function that keeps giving bad tokens ends the session in the end", async (t) => {
+  const { client, first, accept } = await scene(t, { token: () => "t" });
   first.onclose!();
-  (await open(1)).onclose!();
-  // Four copies are allowed for the `open`, and four for the `resume`.
-  for (let copy = 0; copy < 9; copy++) {
-    assert.notEqual(client.status.state, "ended");
-    (await open(1)).say("error", { code: "superseded" });
-  }
-  assert.equal((await client.ended).code, "superseded");
+  for (let tries = 0; tries < 30; tries++) await accept("error", { code: "bad_token" });
+  assert.equal((await client.ended).code, "bad_token");
 });
 
-test("an account that has opened too many sessions is told so, and no other node is tried", async (t) => {
-  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
-  const sockets: Socket[] = [];
-  const WebSocket = class extends Socket {
-    constructor(url: string) {
-      sockets.push(super(url) as unknown as Socket);
-    }
-  };
-  const connecting = connect({ urls: ["ws://a", "ws://b"], token: "t", WebSocket: WebSocket as any });
-  t.mock.timers.tick(10);
-  sockets[0]!.onopen!();
-  sockets[0]!.say("error", { code: "over_quota", message: "wait" });
-  await assert.rejects(connecting, { name: "SessionError", code: "over_quota" });
-  t.mock.timers.tick(60_000);
-  assert.equal(sockets.length, 1);
+test("a client works through a proxy, as frameworks wrap it", async (t) => {
+  const { client, first } = await scene(t);
+  const wrapped = new Proxy(client, {});
+  const reply = wrapped.call("go", new Proxy({ list: new Proxy([1], {}) }, {}));
+  wrapped.watch("ship", 1, () => {});
+  await wrapped.listen(() => {}, new Proxy({ inbox: 3 }, {}));
+  assert.deepEqual(
+    [wrapped.status.state, wrapped.session, wrapped.unanswered, wrapped.cursors?.inbox],
+    ["connected", "s", 1, 3],
+  );
+  first.say("committed", { seq: 1, reply: "yes" });
+  assert.equal(await reply, "yes");
+  wrapped.close();
+  await assert.rejects(wrapped.logout(), { code: "closed" });
+});
+
+test("an option that makes no sense is refused", async () => {
+  const senseless = [
+    { urls: [] },
+    { movesTo: ["b"] },
+    { token: undefined },
+    { silenceMs: NaN },
+    { openTimeoutMs: -1 },
+    { maxBacklog: 0 },
+  ];
+  for (const option of senseless) {
+    const options = { urls: ["ws://a"], token: "t", openTimeoutMs: 1, WebSocket: Socket, ...option };
+    await assert.rejects(connect(options as Options), { message: new RegExp(`\`${Object.keys(option)}\``) });
+  }
 });
 
 test("a cluster that has forgotten an answered task is not played on", async (t) => {

@@ -1,0 +1,12 @@
+// Timers that can be given any wait.
+
+export type Timer = ReturnType<typeof setTimeout>;
+
+/** `setTimeout` takes a wait of over 24 days, or `Infinity`, for none at all. This cuts it to those 24 days. */
+export function after(ms: number, action: () => void): Timer {
+  return setTimeout(action, Math.min(ms, 2 ** 31 - 1));
+}
+
+export function isWait(ms: unknown): boolean {
+  return typeof ms === "number" && ms >= 0;
+}
