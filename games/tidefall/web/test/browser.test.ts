@@ -109,6 +109,9 @@ test("play goes on when the player's node is killed, and every order counts once
   assert.equal(await page.locator("#chat li", { hasText: "Still afloat!" }).count(), 1);
 
   if (screenshot) await photograph(screenshot);
+  const newcomer = await visit();
+  assert.doesNotMatch((await newcomer.textContent("#story"))!, /Looking for a node/);
+  await newcomer.close();
   await page.locator("#nodes .dead button").click();
   await page.locator("#nodes .dead").waitFor({ state: "detached" });
 });

@@ -12,6 +12,10 @@ export class NodesPanel {
   /** The node that the session is at, or was at last, and when it lost that one. */
   #url: string | undefined;
   #lostAt: number | undefined;
+  /** What is told while nothing is wrong. A trouble is told only while it lasts. */
+  #story = byId("story").textContent!;
+  #trouble: string | undefined;
+  #hasHost = true;
 
   static async load(): Promise<NodesPanel> {
     return new NodesPanel(await (await fetch("/nodes")).json());
@@ -32,17 +36,16 @@ export class NodesPanel {
 
   show(status: Status): void {
     const name = (url?: string) => this.nodes.find((node) => node.url === url)?.name;
+    this.#trouble = undefined;
     if (status.state === "ended") {
-      this.#tell(`The session is over: ${status.error.message}. Reload the page.`);
+      this.#trouble = `The session is over: ${status.error.message}. Reload the page.`;
     } else if (status.state === "reconnecting") {
       if (this.#url) this.#lostAt ??= performance.now();
-      this.#tell("Looking for a node. Your orders will wait. The world needs two of the three.");
+      this.#trouble = "Looking for a node. Your orders will wait. The world needs two of the three.";
     } else {
       if (this.#lostAt !== undefined) {
         const tookMs = Math.round(performance.now() - this.#lostAt);
-        this.#tell(
-          `Lost ${name(this.#url)}. The same session went on at ${name(status.url)} after ${tookMs} ms.`,
-        );
+        this.#story = `Lost ${name(this.#url)}. The same session went on at ${name(status.url)} after ${tookMs} ms.`;
       }
       [this.#url, this.#lostAt] = [status.url, undefined];
     }
@@ -57,21 +60,22 @@ export class NodesPanel {
     return reply;
   }
 
-  #tell(story: string): void {
-    byId("story").textContent = story;
-  }
-
   async #poll(): Promise<void> {
     try {
       this.nodes = await (await fetch("/nodes")).json();
+      this.#hasHost = true;
     } catch {
-      this.#tell("The demo has ended. `make play` starts another.");
+      this.#hasHost = false;
     }
     this.#draw();
     setTimeout(() => this.#poll(), POLL_MS);
   }
 
   #draw(): void {
+    const story = this.#hasHost
+      ? (this.#trouble ?? this.#story)
+      : "The demo has ended. `make play` starts another.";
+    if (byId("story").textContent !== story) byId("story").textContent = story;
     this.nodes.forEach(({ name, url, isUp }, nth) => {
       const { card, state, button } = this.#cards[nth]!;
       const isMine = url === this.#url && this.#lostAt === undefined;
