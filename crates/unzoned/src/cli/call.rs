@@ -4,10 +4,13 @@ use std::io::Write;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use serde_json::{Map, Value};
+use serde_json::Value;
+use unzoned_api::Handlers;
 use unzoned_client::Client;
 
+use super::arguments;
 use super::login::Login;
+use super::schemas::Schemas;
 
 #[derive(clap::Args)]
 pub(super) struct Call {
@@ -21,14 +24,15 @@ pub(super) struct Call {
     timeout_s: u32,
     /// The task's name
     task: String,
-    /// Its arguments, such as `to=bob gold=5`. A value is JSON if it can be, and otherwise a string
-    #[arg(value_name = "NAME=VALUE", value_parser = argument)]
-    arguments: Vec<(String, Value)>,
+    /// Its arguments, such as `to=bob gold=5`. Each is read by its type in the task: as text, or as JSON
+    #[arg(value_name = "NAME=VALUE", value_parser = named)]
+    arguments: Vec<(String, String)>,
 }
 
 impl Call {
-    pub fn run(self) -> anyhow::Result<()> {
-        let mut call = unzoned_client::Call::new(&self.task, &Map::from_iter(self.arguments))?;
+    pub fn run(self, handlers: &Handlers) -> anyhow::Result<()> {
+        let arguments = arguments::pack(&Schemas::of(handlers, true), &self.task, &self.arguments);
+        let mut call = unzoned_client::Call::new(&self.task, &arguments)?;
         call.id = self.id.map(Into::into);
         let reply = self.login.play(async |client: &Client| {
             match tokio::time::timeout(Duration::from_secs(self.timeout_s.into()), client.send(call)).await {
@@ -53,9 +57,15 @@ fn unpack(mut reply: &[u8]) -> anyhow::Result<rmpv::Value> {
         .context("the task committed, with a bad reply")
 }
 
-pub(super) fn argument(text: &str) -> Result<(String, Value), &'static str> {
+fn named(text: &str) -> Result<(String, String), &'static str> {
     let (name, value) = text.split_once('=').ok_or("write each argument as NAME=VALUE, such as gold=5")?;
-    Ok((name.into(), serde_json::from_str(value).unwrap_or_else(|_| value.into())))
+    Ok((name.into(), value.into()))
+}
+
+/// For a value that has no type: it is JSON if it can be, and otherwise a string.
+pub(super) fn argument(text: &str) -> Result<(String, Value), &'static str> {
+    let (name, value) = named(text)?;
+    Ok((name, serde_json::from_str(&value).unwrap_or_else(|_| value.into())))
 }
 
 /// A value as a JSON client would get it.

@@ -2,6 +2,7 @@
 
 mod accept_loss;
 mod admin;
+mod arguments;
 mod call;
 mod cancel;
 mod certs;
@@ -17,6 +18,7 @@ mod output;
 mod ports;
 mod record;
 mod remote;
+mod schemas;
 mod status;
 mod stuck;
 mod token;
@@ -119,8 +121,8 @@ fn run(command: Command, logic: Arc<Handlers>) -> anyhow::Result<()> {
         Command::Backup(backup) => backup.run(),
         Command::Restore(restore) => restore.run(),
         Command::Recover(recover) => recover.run(),
+        Command::Call(call) => call.run(&logic),
         Command::AcceptLoss(accept) => accept.run(),
-        Command::Call(call) => call.run(),
         Command::Watch(watch) => watch.run(),
         Command::Token(token) => token.run(),
         Command::Certs(command) => command.run(),

@@ -1,7 +1,8 @@
 use std::collections::BTreeMap;
 
-use super::{PRELUDE, generate};
+use super::typescript::{PRELUDE, generate};
 use crate::Handlers;
+use crate::cli::schemas::Schemas;
 use crate::prelude::*;
 use crate::watch::{anyone, owner};
 
@@ -56,7 +57,10 @@ fn whisper(_tx: &mut Tx) -> Result<Vec<Secret>> {
 
 /// The generated types on one line.
 fn types(handlers: &Handlers, for_operators: bool) -> String {
-    generate(handlers, for_operators).text[PRELUDE.len()..].split_whitespace().collect::<Vec<_>>().join(" ")
+    generate(&Schemas::of(handlers, for_operators))[PRELUDE.len()..]
+        .split_whitespace()
+        .collect::<Vec<_>>()
+        .join(" ")
 }
 
 #[track_caller]
@@ -97,7 +101,7 @@ fn a_field_that_may_be_left_out_still_always_comes_back() {
 #[test]
 fn a_type_without_a_schema_is_unknown_and_is_named_in_a_warning() {
     let handlers = Handlers::new().task(whisper);
-    assert!(generate(&handlers, false).undescribed.first().is_some_and(|rust| rust.ends_with("Secret>")));
+    assert!(Schemas::of(&handlers, false).undescribed.first().is_some_and(|rust| rust.ends_with("Secret>")));
     check(handlers, &[r#""whisper-back": { args: Record<never, never>; reply: unknown; };"#]);
 }
 

@@ -1,0 +1,93 @@
+//! A game's tasks, views and messages as JSON Schema, for the commands that go by their types.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde_json::{Map, Value};
+use unzoned_api::Handlers;
+use unzoned_api::schemars::SchemaGenerator;
+use unzoned_api::schemars::generate::SchemaSettings;
+use unzoned_api::shape::{Parameter, Shape};
+
+/// The named types that a `$ref` may point to.
+pub(super) type Definitions = Map<String, Value>;
+
+/// A type that does not describe itself has the schema `true`, which allows anything.
+pub(super) struct Schemas {
+    pub tasks: Vec<Task>,
+    /// By the kind of object.
+    pub views: BTreeMap<&'static str, Vec<Value>>,
+    pub messages: Vec<Value>,
+    /// Those of arguments. They differ from the rest: a field with a default need not be sent, but always comes back.
+    pub inputs: Definitions,
+    pub outputs: Definitions,
+    /// The Rust names of the types that do not describe themselves.
+    pub undescribed: BTreeSet<&'static str>,
+}
+
+pub(super) struct Task {
+    pub name: &'static str,
+    pub docs: String,
+    pub arguments: Vec<Argument>,
+    pub reply: Value,
+}
+
+pub(super) struct Argument {
+    pub name: &'static str,
+    pub is_optional: bool,
+    pub schema: Value,
+}
+
+impl Schemas {
+    pub fn of(handlers: &Handlers, for_operators: bool) -> Schemas {
+        let mut sent = SchemaSettings::draft2020_12().for_deserialize().into_generator();
+        let mut received = SchemaSettings::draft2020_12().for_serialize().into_generator();
+        let mut undescribed = BTreeSet::new();
+        let mut schema = |generator: &mut SchemaGenerator, shape: Shape| {
+            undescribed.extend(shape.schema.is_none().then_some(shape.rust));
+            shape.schema.map_or(Value::Bool(true), |schema| schema(generator).to_value())
+        };
+        let mut tasks = Vec::new();
+        for (name, signature) in handlers.signatures(for_operators) {
+            let argument = |&Parameter { name, shape, has_default }| Argument {
+                name,
+                is_optional: has_default || shape.rust.starts_with("core::option::Option<"),
+                schema: schema(&mut sent, shape),
+            };
+            let arguments = signature.parameters.iter().map(argument).collect();
+            let reply = schema(&mut received, signature.reply);
+            tasks.push(Task { name, docs: signature.docs.join("\n"), arguments, reply });
+        }
+        let messages = handlers.messages().iter().map(|&shape| schema(&mut received, shape)).collect();
+        let mut views = BTreeMap::<_, Vec<_>>::new();
+        for (kind, shape) in handlers.views() {
+            views.entry(kind).or_default().push(schema(&mut received, shape));
+        }
+        let (inputs, outputs) = (sent.definitions().clone(), received.definitions().clone());
+        Schemas { tasks, views, messages, inputs, outputs, undescribed }
+    }
+}
+
+/// The name and the schema of the definition that this schema points to.
+pub(super) fn referent<'a>(schema: &Value, definitions: &'a Definitions) -> Option<(&'a String, &'a Value)> {
+    definitions.get_key_value(schema["$ref"].as_str()?.rsplit('/').next()?)
+}
+
+/// The schema of a map's values, and the pattern of its keys if they are not plain strings.
+pub(super) fn entries(schema: &Value) -> (Option<&str>, &Value) {
+    match schema["patternProperties"].as_object().and_then(|patterns| patterns.iter().next()) {
+        Some((pattern, values)) => (Some(pattern), values),
+        None => (None, &schema["additionalProperties"]),
+    }
+}
+
+pub(super) fn description(schema: &Value) -> String {
+    schema["description"].as_str().unwrap_or_default().into()
+}
+
+/// A keyword's values, whether it has none, one or several.
+pub(super) fn list<'a>(schema: &'a Value, keyword: &str) -> &'a [Value] {
+    match schema.get(keyword) {
+        Some(Value::Array(values)) => values,
+        other => other.map_or(&[], std::slice::from_ref),
+    }
+}

@@ -1,0 +1,177 @@
+//! The classes and enums of a game's own types, and the methods of `Wire` that read and write them.
+
+use serde_json::Value;
+
+use super::forms::{Content, Field, Form, Variant};
+use super::names::{Scope, block, comment, literal};
+use super::types::{Type, Types};
+use crate::cli::schemas::description;
+
+/// A field, or a task's argument.
+pub(super) struct Member<'a> {
+    /// As the game spells it.
+    pub key: &'a str,
+    pub name: String,
+    pub of: Type,
+    /// If so, it is left out while it is null.
+    pub is_optional: bool,
+}
+
+impl<'a> Member<'a> {
+    pub fn new(
+        types: &Types,
+        name: String,
+        &Field { name: key, schema, is_optional }: &Field<'a>,
+    ) -> Member<'a> {
+        let of = types.of(schema);
+        Member { key, name, of: if is_optional { of.optional() } else { of }, is_optional }
+    }
+}
+
+/// An expression that writes these to `w` as one map. `owner` goes before each name.
+pub(super) fn write_members(members: &[Member], owner: &str, tag: Option<(&str, &str)>) -> String {
+    let always = members.iter().filter(|member| !member.is_optional).count() + tag.iter().len();
+    let mut count = always.to_string();
+    let mut writes = String::from_iter(
+        tag.map(|(key, it)| format!("\n    .String({}).String({})", literal(key), literal(it))),
+    );
+    for Member { key, name, of, is_optional } in members {
+        let (key, value) = (literal(key), format!("{owner}{name}"));
+        writes += &match of {
+            Type::Option(some) if *is_optional => {
+                count += &format!(" + ({value} is null ? 0 : 1)");
+                format!("\n    .Field({key}, {value}, {})", some.writer())
+            }
+            _ => format!("\n    .String({key}){}", of.write(&value)),
+        };
+    }
+    format!("w.Map({count}){writes}")
+}
+
+#[derive(Default)]
+pub(super) struct Classes {
+    pub declarations: String,
+    /// The body of `Wire`.
+    pub wire: String,
+}
+
+impl Classes {
+    pub fn add(&mut self, types: &Types, name: &str, schema: &Value, form: Form) {
+        let declaration = match form {
+            Form::Struct(fields) => {
+                let (members, body) = declare_fields(types, Scope::without([name]), &fields);
+                self.add_wire(name, &read_members(name, &members), &write_members(&members, "v.", None));
+                block(&format!("public sealed partial class {name}"), &body)
+            }
+            Form::Enum(variants) => self.add_enum(name, &variants),
+            Form::Union { tag, variants } => self.add_union(types, name, tag, &variants),
+        };
+        self.declarations += &format!("{}{declaration}\n", comment(&description(schema)));
+    }
+
+    fn add_wire(&mut self, name: &str, read: &str, write: &str) {
+        self.wire += &block(&format!("public static G::{name} Read{name}(this U::Reader r)"), read);
+        self.wire +=
+            &format!("\npublic static U::Writer Write(this U::Writer w, G::{name} v) => {write};\n\n");
+    }
+
+    fn add_enum(&mut self, name: &str, variants: &[Variant]) -> String {
+        let mut scope = Scope::without([name]);
+        let [mut body, mut reads, mut writes] = [const { String::new() }; 3];
+        for variant in variants {
+            let (member, key) = (scope.upper(variant.name), literal(variant.name));
+            body += &format!("{}{member},\n", comment(&variant.docs));
+            reads += &format!("case {key}: return G::{name}.{member};\n");
+            writes += &format!("G::{name}.{member} => w.String({key}),\n");
+        }
+        let unknown = scope.upper("Unknown");
+        body += &format!("{}{unknown} = -1,\n", comment(NEWER));
+        reads += &format!("default: return G::{name}.{unknown};\n");
+        let read = block("switch (r.Value().Read().Variant())", &reads);
+        self.add_wire(name, &read, &write_by_variant(name, &writes));
+        block(&format!("public enum {name}"), &body)
+    }
+
+    /// An abstract class, with a class inside it for each variant.
+    fn add_union(&mut self, types: &Types, name: &str, tag: Option<&str>, variants: &[Variant]) -> String {
+        let mut scope = Scope::without([name]);
+        let classes = Vec::from_iter(variants.iter().map(|variant| scope.upper(variant.name)));
+        let unknown = scope.upper("Unknown");
+        let value = scope.clone().upper("Value");
+        let [mut body, mut reads, mut writes] = [const { String::new() }; 3];
+        for (variant, class) in variants.iter().zip(classes) {
+            let (path, key) = (format!("{name}.{class}"), literal(variant.name));
+            let (fields, read, write) = match (&variant.content, tag) {
+                (Content::Nothing, _) => {
+                    (String::new(), format!("return new G::{path}();"), format!("w.String({key})"))
+                }
+                (Content::One(schema), _) => {
+                    let of = types.of(schema);
+                    let read = format!("return new G::{path} {{ {value} = {} }};", of.read());
+                    let write = format!("w.Map(1).String({key}){}", of.write(&format!("it.{value}")));
+                    (declare_field(&value, &of, &Value::Null), read, write)
+                }
+                (Content::Fields(fields), _) => {
+                    let (members, fields) = declare_fields(types, scope.clone(), fields);
+                    let write = write_members(&members, "it.", tag.map(|tag| (tag, variant.name)));
+                    let outside = if tag.is_some() { "w".into() } else { format!("w.Map(1).String({key})") };
+                    (fields, read_members(&path, &members), write.replacen('w', &outside, 1))
+                }
+            };
+            body += &comment(&variant.docs);
+            body += &(block(&format!("public sealed partial class {class} : G::{name}"), &fields) + "\n");
+            reads += &block(&format!("case {key}:"), &read);
+            writes += &format!("G::{path} it => {write},\n");
+        }
+        body += &comment(NEWER);
+        let fields = declare_field(&value, &Type::Value, &Value::Null);
+        body += &block(&format!("public sealed partial class {unknown} : G::{name}"), &fields);
+        reads += &format!("default: return new G::{name}.{unknown} {{ {value} = whole }};\n");
+        writes += &format!("G::{name}.{unknown} it => w.Value(it.{value}),\n");
+        let variant = tag.map_or("r.Variant()".into(), |tag| format!("(string?)whole[{}]", literal(tag)));
+        let read = format!(
+            "var whole = r.Value();\nr = whole.Read();\n{}",
+            block(&format!("switch ({variant})"), &reads)
+        );
+        self.add_wire(name, &read, &write_by_variant(name, &writes));
+        block(&format!("public abstract partial class {name}"), &body)
+    }
+}
+
+const NEWER: &str = "A variant that the game did not have when this file was generated.";
+
+fn write_by_variant(name: &str, arms: &str) -> String {
+    let other = format!(
+        "_ => throw new global::System.ArgumentException({}),",
+        literal(&format!("that is no `{name}`"))
+    );
+    block("v switch", &format!("{arms}{other}")).trim_end().into()
+}
+
+fn declare_fields<'a>(types: &Types, mut scope: Scope, fields: &[Field<'a>]) -> (Vec<Member<'a>>, String) {
+    let members =
+        Vec::from_iter(fields.iter().map(|field| Member::new(types, scope.upper(field.name), field)));
+    let lines = members.iter().zip(fields).map(|(Member { name, of, .. }, Field { schema, .. })| {
+        comment(&description(schema)) + &declare_field(name, of, &schema["default"])
+    });
+    let lines = lines.collect();
+    (members, lines)
+}
+
+fn declare_field(name: &str, of: &Type, default: &Value) -> String {
+    format!(
+        "public {} {name}{};\n",
+        of.name(),
+        String::from_iter(of.initial(default).map(|it| format!(" = {it}")))
+    )
+}
+
+/// Statements that return the class. They pass over fields that it does not have, which a newer game may send.
+fn read_members(class: &str, members: &[Member]) -> String {
+    let case = |Member { key, name, of, .. }: &Member| {
+        format!("case {}: v.{name} = {}; break;\n", literal(key), of.read())
+    };
+    let cases = members.iter().map(case).collect::<String>() + "default: r.Value(); break;";
+    let each = block("for (int left = r.Map(); left > 0; left--)", &block("switch (r.Key())", &cases));
+    format!("var v = new G::{class}();\n{each}return v;")
+}
