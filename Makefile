@@ -1,6 +1,6 @@
 # Each target first installs what it needs. See scripts/.
 
-.PHONY: audit chaos demo demo-check lint-scripts play promises quick rehearse sweep test test-deploy test-new-project test-web fuzz
+.PHONY: audit chaos demo demo-check lint-scripts play promises quick rehearse sweep test test-csharp test-deploy test-new-project test-web fuzz
 
 # The next two, one after the other.
 demo: demo-check
@@ -19,7 +19,7 @@ quick:
 	@scripts/tools.sh --lints --etcdctl --strace python3 scripts/ci/run.py quick
 
 # What `make test` runs after the build, besides the Rust tests.
-SUITES = test-web test-deploy
+SUITES = test-web test-csharp test-deploy
 
 # Formatting, lints, licences and every test, including those with real clusters. It prints each stage's time.
 test:
@@ -43,6 +43,10 @@ test-deploy:
 rehearse:
 	cargo build --release --locked -p tidefall -p tidefall-load
 	BINARIES=$${CARGO_TARGET_DIR:-target}/release scripts/tools.sh --deploy python3 deploy/checks/rehearse.py
+
+# The C# client on .NET and on Mono, on real clusters, and its packages.
+test-csharp:
+	scripts/tools.sh scripts/csharp.sh test
 
 # The TypeScript client on a real cluster, and Tidefall and the console in a real browser.
 test-web:

@@ -1,0 +1,52 @@
+// The game's thread, for a program whose engine does not provide a SynchronizationContext.
+
+using System;
+using System.Collections.Generic;
+using System.Threading;
+
+namespace Unzoned
+{
+    /// <summary>Give this as <see cref="Options.Context"/>, and call <see cref="Poll"/> once a frame. Unity and Godot do not need it.</summary>
+    public sealed class GameLoop : SynchronizationContext
+    {
+        readonly Queue<(SendOrPostCallback Run, object? State)> posted = new Queue<(SendOrPostCallback, object?)>();
+
+        /// <inheritdoc/>
+        public override void Post(SendOrPostCallback callback, object? state)
+        {
+            lock (posted)
+            {
+                posted.Enqueue((callback, state));
+                Monitor.Pulse(posted);
+            }
+        }
+
+        /// <summary>Runs the callbacks that are due, on this thread. If there are none, it first waits up to this long for one.</summary>
+        /// <returns>Whether there were any.</returns>
+        public bool Poll(TimeSpan wait = default)
+        {
+            int due;
+            lock (posted)
+            {
+                if (posted.Count == 0 && wait != TimeSpan.Zero) Monitor.Wait(posted, wait);
+                due = posted.Count;
+            }
+            var before = Current;
+            SetSynchronizationContext(this);
+            try
+            {
+                for (int left = due; left > 0 && Take(out var next); left--) next.Run(next.State);
+            }
+            finally
+            {
+                SetSynchronizationContext(before);
+            }
+            return due > 0;
+        }
+
+        bool Take(out (SendOrPostCallback Run, object? State) next)
+        {
+            lock (posted) return posted.TryDequeue(out next);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+// The first message of each connection: its token, the session's name, and the number of its resume.
+
+using System;
+using System.Linq;
+using System.Threading.Tasks;
+
+namespace Unzoned
+{
+    internal sealed class Login
+    {
+        /// <summary>So many tokens in a row, which is about 20 s of trying, show that the game's function has no better.</summary>
+        const int MaxRefusedTokens = 30;
+
+        public string? Session;
+        /// <summary>Whether any node has let this client in.</summary>
+        public bool HasOpened;
+        /// <summary>The last that was fetched, unless it has been refused since.</summary>
+        public string? Token;
+        readonly Host host;
+        /// <summary>With one address, which may be a load balancer's, there is nowhere to move to.</summary>
+        readonly bool mayMove;
+        /// <summary>Of the last resume. Each is higher than the one before, so that none can undo a later one.</summary>
+        ulong number;
+        int refusedTokens;
+
+        public Login(Host host)
+        {
+            var options = host.Options;
+            (this.host, Session) = (host, options.TakeOver);
+            mayMove = options.MovesTo!.Any(url => options.Urls.Count > 1 || url != options.Urls[0]);
+            if (Session != null) number = Protocol.TakeoverStep - 1;
+        }
+
+        /// <summary>Calls one of these under the lock, perhaps at once. If the game's function hangs, it calls neither.</summary>
+        public void FetchToken(Action<string> onToken, Action<string> onFailure)
+        {
+            if (host.Options.GetToken == null) onToken(host.Options.Token!);
+            else host.Tell(() => _ = Ask(onToken, onFailure));
+        }
+
+        public Value Next(ulong? cell)
+        {
+            int fields = 1 + (Session == null ? 0 : 2) + (mayMove ? 1 : 0) + (cell == null ? 0 : 1);
+            var frame = Protocol.Frame(Session == null ? "open" : "resume", fields).String("token").String(Token!);
+            if (Session != null) frame.String("session").String(Session).String("number").UInt(++number);
+            if (mayMove) frame.String("moves").Bool(true);
+            if (cell != null) frame.String("cell").UInt(cell.Value);
+            return frame.ToValue();
+        }
+
+        public void Opened(string session) => (Session, HasOpened, refusedTokens) = (session, true, 0);
+
+        /// <summary>After <c>bad_token</c>. A login service that is failing may give an error page for a token.</summary>
+        public bool MayTryAnotherToken() => HasOpened && host.Options.GetToken != null && ++refusedTokens < MaxRefusedTokens;
+
+        /// <summary>After <c>superseded</c>. Only a takeover may go above a number that is somebody else's.</summary>
+        public bool MayResumeAgain(ulong highest, bool wasLoggingIn)
+        {
+            if (HasOpened) return wasLoggingIn ? highest < number : highest <= number;
+            if (Session == null || highest > ulong.MaxValue - 2 * Protocol.TakeoverStep) return false;
+            number = highest + Protocol.TakeoverStep - 1;
+            return true;
+        }
+
+        async Task Ask(Action<string> onToken, Action<string> onFailure)
+        {
+            string token;
+            try
+            {
+                token = await host.Options.GetToken!();
+                Protocol.CheckLength(token, Protocol.MaxTokenBytes, "a token");
+            }
+            catch (Exception error)
+            {
+                lock (host.Gate) onFailure($"there is no token: {error.Message}");
+                return;
+            }
+            lock (host.Gate) onToken(token);
+        }
+    }
+}

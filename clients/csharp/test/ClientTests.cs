@@ -1,0 +1,148 @@
+// What is this client's own: the game's thread, its options, and its sockets.
+
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using System.Net;
+using System.Net.Sockets;
+using System.Threading;
+using System.Threading.Tasks;
+using Sampler;
+
+namespace Unzoned.Tests
+{
+    sealed class ClientTests
+    {
+        readonly MockPlatform platform = new MockPlatform();
+        /// <summary>Nothing runs on it until the test says so, as in a game that is loading a scene.</summary>
+        readonly GameLoop loop = new GameLoop();
+        readonly List<string> seen = new List<string>();
+        readonly Client client;
+
+        ClientTests(int maxBacklog = 65_536)
+        {
+            var options = new Options
+            {
+                Urls = new[] { "ws://a", "ws://b" }, Token = "t", Context = loop, OnError = error => seen.Add(error.GetType().Name),
+                MaxBacklog = maxBacklog, OpenTimeout = Timeout.InfiniteTimeSpan, Silence = TimeSpan.MaxValue,
+            };
+            var connecting = Client.Connect(options, platform);
+            Accept();
+            loop.Poll();
+            client = connecting.Result;
+        }
+
+        MockSocket Node => platform.Sockets[^1];
+
+        void Accept()
+        {
+            Node.Listener.Opened();
+            Node.Say("{'type': 'opened', 'session': 's', 'next': 1}");
+        }
+
+        static string Refusal(Task call) => ((RejectionException)call.Exception!.InnerException!).Code;
+
+        public static Suite All() => new Suite
+        {
+            { "a session recovers while the game's thread is busy, and tells it only when asked", () =>
+            {
+                var it = new ClientTests();
+                var reply = it.client.Call("go");
+                it.Node.Listener.Closed("lost");
+                it.platform.Advance(20);
+                it.Accept();
+                it.Node.Say("{'type': 'committed', 'seq': 1, 'reply': 5}");
+                Assert.Equal((it.Node.Url, reply.IsCompleted, it.client.Unanswered), ("ws://b", false, 0));
+                it.loop.Poll();
+                Assert.Equal((int)reply.Result, 5);
+            } },
+            { "a busy game gets only a watch's latest value, and none after it has stopped the watch", () =>
+            {
+                var it = new ClientTests();
+                it.client.Watch("ship", "1", value => it.seen.Add($"{value}"));
+                var stopped = it.client.Watch("ship", "2", value => it.seen.Add("stopped"));
+                foreach (int n in new[] { 1, 2, 3 }) it.Node.Say($"{{'type': 'changed', 'key': 'ship/1', 'value': {n}}}");
+                it.Node.Say("{'type': 'changed', 'key': 'ship/2', 'value': 1}");
+                stopped.Dispose();
+                it.loop.Poll();
+                Assert.Same(it.seen, new[] { "3" });
+            } },
+            { "cursors count only what the game has been told", () =>
+            {
+                var it = new ClientTests();
+                it.client.Listen(delivery => it.client.Dispose(), new Cursors { Inbox = 4 });
+                foreach (int n in new[] { 5, 6 }) it.Node.Say($"{{'type': 'message', 'number': {n}, 'body': 0}}");
+                Assert.Equal(it.client.Cursors!.Inbox, 4UL);
+                it.loop.Poll();
+                Assert.Equal(it.client.Cursors!.Inbox, 5UL);
+            } },
+            { "a callback that throws, a value of the wrong type and a refusal are reported, and the session goes on", () =>
+            {
+                var it = new ClientTests();
+                var game = new GameClient(it.client);
+                game.Watch.Tally(1, _ => throw new InvalidOperationException());
+                game.Watch.Tally(2, _ => it.seen.Add("misread"));
+                game.Watch.Tally(3, _ => { });
+                var (wrong, right) = (game.Tasks.Count(), game.Tasks.Count());
+                it.Node.Say("{'type': 'changed', 'key': 'tally/1', 'value': null}");
+                it.Node.Say("{'type': 'changed', 'key': 'tally/2', 'value': 'text'}");
+                it.Node.Say("{'type': 'error', 'key': 'tally/3', 'code': 'forbidden'}");
+                it.Node.Say("{'type': 'committed', 'seq': 1, 'reply': 'text'}");
+                it.Node.Say("{'type': 'committed', 'seq': 2, 'reply': 2}");
+                it.loop.Poll();
+                Assert.Same(it.seen, new[] { "InvalidOperationException", "WrongTypeException", "RejectionException" });
+                Assert.Equal((wrong.Exception!.InnerException is WrongTypeException, right.Result), (true, 2UL));
+            } },
+            { "a task that no node could read is rejected, and takes no number", () =>
+            {
+                var it = new ClientTests();
+                var (tasks, loop) = (new GameClient(it.client).Tasks, Samples.Everything());
+                loop.Tree!.List_.Add(loop.Tree);
+                Task[] unreadable =
+                {
+                    tasks.Say(null!), tasks.Say("🐙"[1..]), tasks.Echo(loop), tasks.Count(new CallOptions { Id = "" }), it.client.Call("go", 5),
+                    tasks.Count(new CallOptions { TimeToLive = TimeSpan.MinValue }), it.client.Call(new string('x', 129)),
+                    it.client.Call("go", w => w.Map(2).String("one").Nil(), r => 0),
+                    it.client.Call("go", Value.Map(("deep", Json.Parse(new string('[', 32) + new string(']', 32))))),
+                };
+                Assert.Same(unreadable.Select(Refusal), unreadable.Select(_ => "bad_arguments"));
+                Assert.Equal(Refusal(tasks.Say(new string('x', 300_000))), "too_large");
+                tasks.Count(new CallOptions { TimeToLive = TimeSpan.MaxValue });
+                Assert.Equal((int)it.Node.Frames[^1]["seq"], 1);
+            } },
+            { "it keeps within the window, and refuses tasks beyond its backlog", () =>
+            {
+                var it = new ClientTests(maxBacklog: 1_500);
+                var calls = Enumerable.Range(0, 1_501).Select(_ => it.client.Call("go")).ToList();
+                Assert.Equal(((int)it.Node.Frames[^1]["seq"], Refusal(calls[^1])), (1_024, "backlog"));
+            } },
+            { "an option that makes no sense is refused", () =>
+            {
+                Action<Options>[] mistakes =
+                {
+                    it => it.Urls = new string[0], it => it.Urls = new[] { "localhost:7001" }, it => it.MovesTo = new[] { "http://a" },
+                    it => it.Token = null, it => it.Token = new string('x', 9_000), it => it.Silence = TimeSpan.MinValue, it => it.MaxBacklog = 0,
+                };
+                foreach (var mistake in mistakes)
+                {
+                    var options = new Options { Urls = new[] { "ws://a" }, Token = "t" };
+                    mistake(options);
+                    Assert.Throws<ArgumentException>(() => Client.Connect(options, new MockPlatform()));
+                }
+            } },
+            { "an address that is silent, or refuses, does not hide one that works", async () =>
+            {
+                var sockets = Enumerable.Range(0, 4).Select(_ => new Socket(AddressFamily.InterNetwork, SocketType.Stream, ProtocolType.Tcp)).ToList();
+                sockets.ForEach(socket => socket.Bind(new IPEndPoint(IPAddress.Loopback, 0)));
+                var (silent, working, filler) = (sockets[0], sockets[2], sockets[3]);
+                // Linux drops each new connection's first packet while the listener's queue is full.
+                silent.Listen(0);
+                filler.Connect(silent.LocalEndPoint);
+                working.Listen(1);
+                using var connected = await Dialer.ConnectToAny(sockets.Take(3).Select(it => (IPEndPoint)it.LocalEndPoint), CancellationToken.None);
+                Assert.Equal(connected.RemoteEndPoint, working.LocalEndPoint);
+                sockets.ForEach(socket => socket.Dispose());
+            } },
+        };
+    }
+}

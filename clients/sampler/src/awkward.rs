@@ -1,0 +1,119 @@
+//! Every form that serde gives a type, under names that collide with C#'s own.
+
+use std::collections::BTreeMap;
+
+use unzoned::prelude::*;
+
+use crate::Tally;
+
+/// Its docs have <markup> & "quotes",
+/// on two lines.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub struct Everything {
+    flag: bool,
+    small: (i8, u8, i16, u16),
+    large: (i32, u32, i64, u64),
+    floats: (f32, f64),
+    text: String,
+    letter: char,
+    bytes: Vec<u8>,
+    tally: Ref<Tally>,
+    maybe: Option<Ref<Tally>>,
+    gold: Gold,
+    grid: Vec<[Option<i32>; 2]>,
+    by_number: BTreeMap<u32, String>,
+    by_offset: BTreeMap<i64, Option<Colour>>,
+    by_tally: BTreeMap<Ref<Tally>, bool>,
+    orders: Vec<Order>,
+    outcomes: Vec<Outcome>,
+    events: Vec<Event>,
+    tree: Option<List>,
+    either: Either,
+    nothing: (),
+    #[serde(default = "seven")]
+    luck: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    note: Option<String>,
+    #[serde(flatten)]
+    names: Value,
+}
+
+fn seven() -> u32 {
+    7
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Gold(u64);
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Colour {
+    Red,
+    /// Documented, so the schema lists it apart.
+    SeaGreen,
+    Unknown,
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+enum Order {
+    Anchor,
+    Follow(Ref<Tally>),
+    Turn(i32, Colour),
+    Patrol { route: Vec<(i32, i32)>, anchor: bool },
+    Value(Box<Order>),
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(tag = "how")]
+enum Outcome {
+    Ignored,
+    List(List),
+    Mutinied { votes: u64 },
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(tag = "t", content = "c")]
+enum Event {
+    Quiet,
+    Loud(String),
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(untagged)]
+enum Either {
+    Number(u32),
+    Text(String),
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub struct List {
+    list: Vec<List>,
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub struct Value {
+    #[serde(rename = "a \"b\"\\ é")]
+    quoted: u8,
+    #[serde(rename = "2nd")]
+    second: u8,
+    to_string: u8,
+    everything: u8,
+}
+
+#[task]
+pub fn echo(_tx: &mut Tx, all: Everything) -> Result<Everything> {
+    Ok(all)
+}
+
+/// Each parameter has a name that generated code might want for itself.
+#[task]
+pub fn dispose(
+    _tx: &mut Tx,
+    #[serde(default)] options: u32,
+    class: Option<Colour>,
+    w: Value,
+    client: Ref<Tally>,
+) -> Result<(u32, Option<Colour>, Value, Ref<Tally>)> {
+    Ok((options, class, w, client))
+}
