@@ -1,6 +1,8 @@
 //! The commands that every game's binary has.
 
+mod accept_loss;
 mod admin;
+mod arguments;
 mod call;
 mod cancel;
 mod certs;
@@ -16,6 +18,7 @@ mod output;
 mod ports;
 mod record;
 mod remote;
+mod schemas;
 mod status;
 mod stuck;
 mod token;
@@ -71,6 +74,8 @@ enum Command {
     Restore(disaster::Restore),
     /// Go on after cells have lost their majority for good. THIS MAY LOSE ACKNOWLEDGED TASKS
     Recover(disaster::Recover),
+    /// Let a node go on without writes that its disk has lost. THIS MAY LOSE ACKNOWLEDGED TASKS
+    AcceptLoss(accept_loss::AcceptLoss),
     /// Send one task as a player, and print its reply
     Call(call::Call),
     /// Watch an object as a player, and print it whenever it changes
@@ -84,8 +89,14 @@ enum Command {
     Types(types::Types),
 }
 
-pub(crate) fn main(logic: Arc<Handlers>) -> ExitCode {
-    match run(Cli::parse().command, logic) {
+pub(crate) fn main(logic: Handlers) -> ExitCode {
+    let command = Cli::parse().command;
+    let logic = match &command {
+        Command::Dev(_) => logic.built_as(unzoned_node::build_hash(None)),
+        Command::Node(node) => logic.built_as(unzoned_node::build_hash(node.0.build.as_deref())),
+        _ => logic,
+    };
+    match run(command, Arc::new(logic)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -110,7 +121,8 @@ fn run(command: Command, logic: Arc<Handlers>) -> anyhow::Result<()> {
         Command::Backup(backup) => backup.run(),
         Command::Restore(restore) => restore.run(),
         Command::Recover(recover) => recover.run(),
-        Command::Call(call) => call.run(),
+        Command::Call(call) => call.run(&logic),
+        Command::AcceptLoss(accept) => accept.run(),
         Command::Watch(watch) => watch.run(),
         Command::Token(token) => token.run(),
         Command::Certs(command) => command.run(),

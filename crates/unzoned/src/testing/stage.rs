@@ -16,6 +16,8 @@ const MAX_TIMERS_AT_ONCE: u32 = 100_000;
 
 pub(super) struct Stage {
     pub game: Handlers,
+    /// How often the game has been replaced.
+    pub deploys: u32,
     pub state: State,
     pub sessions_opened: u64,
     rehearse: bool,
@@ -76,7 +78,7 @@ impl Stage {
             rng,
             improvised: 0,
         };
-        let mut stage = Stage { game, state, sessions_opened: 0, rehearse };
+        let mut stage = Stage { game, deploys: 0, state, sessions_opened: 0, rehearse };
         if let Err(rejection) = stage.run(Order { name: "", args: &[], caller: "", origin: Origin::NewWorld })
         {
             panic!("`on_new_world` was rejected, so nobody could ever log in: {rejection}");
