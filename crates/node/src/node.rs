@@ -20,23 +20,28 @@ use unzoned_store::{Identity, Store};
 use crate::admin::{self, Admin};
 use crate::board::Board;
 use crate::folder::Contents;
+use crate::logging::{self, LogFormat};
 use crate::login::{Checker, Login};
 use crate::observe::{self, Observer};
 use crate::peers::{self, Arrivals, Caller, Links, Lock};
 use crate::players::{self, Door, Mailbox, Shard};
-use crate::process::{self, Fatal, LogFormat};
+use crate::process::{self, Fatal};
 use crate::rollout::{self, Rollout};
 use crate::router::Router;
 use crate::runaway::{self, Bans, Deaths};
 use crate::security::{self, AdminClient, AdminPort, Certificate};
-use crate::{NodeConfig, leaving, replicas, stalls};
+use crate::{NodeConfig, environment, leaving, replicas, stalls};
 
 /// Runs a node until SIGTERM or SIGINT, or until it cannot go on. It takes over the process's logging,
 /// signals and panics, and leaves its threads running: call it once, from a plain `main`, and then exit.
 pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
     runaway::forgo_backtraces()?;
     config.validate()?;
-    process::start_logging(&config.log, config.log_format)?;
+    let strange = environment::check(std::env::vars_os().filter_map(|(name, _)| name.into_string().ok()))?;
+    logging::start(&config.log, config.log_format)?;
+    if !strange.is_empty() {
+        warn!("these variables are no settings of a node, and are ignored: {}", strange.join(", "));
+    }
     if !unzoned_api::host::salt_tables(rand::random()) {
         tracing::warn!(
             "players can slow this node with names that collide, since a cell or a gateway ran in this process \
@@ -47,9 +52,12 @@ pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
     let ending = live(config, logic);
     // The caller would print the reason as plain text.
     if runaway::any_parked() || log_format == LogFormat::Json && ending.is_err() {
-        runaway::exit_now(ending.inspect_err(|error| error!("{error:#}")).is_err().into());
+        let code = ending.inspect_err(|error| error!("{error:#}")).is_err().into();
+        logging::flush();
+        runaway::exit_now(code);
     }
-    ending
+    logging::flush();
+    ending.inspect_err(|_| process::exit_soon(1))
 }
 
 fn live(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
@@ -96,6 +104,8 @@ async fn serve(
         name: config.name.clone(),
         zone: config.zone.clone(),
         share: config.share(),
+        // A node that is a whole cluster by itself can never have company.
+        replicas: config.replicas.filter(|_| !config.etcd.is_empty()),
         peer: advertised(&config.peer_advertise, &peer_port)?,
         play: advertised(&config.advertise, &play_port)?,
         admin: advertised(&config.admin_advertise, &admin_port)?,
@@ -195,7 +205,6 @@ async fn serve(
     let door = Door {
         gateways,
         greeters,
-        router: router.clone(),
         login,
         board,
         max_files: files.players,
@@ -247,7 +256,6 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
         Backend::Etcd { endpoints: config.etcd.clone(), prefix: format!("/{}/", config.cluster_name) }
     };
     let policy = Policy {
-        replicas: config.replicas,
         restored: config.await_restore,
         replace_after: Duration::from_millis(config.replace_after_ms),
         ..Policy::default()
@@ -278,7 +286,6 @@ fn gateway(config: &NodeConfig, control: &Control, tokens: Checker, shard: u16, 
         keep_alive: default.keep_alive.min(cell.session_ttl / 4),
         answer_deadline: default.answer_deadline.max(cell.task_deadline + Duration::from_secs(3)),
         moves: default.moves.filter(|_| !config.no_player_moves),
-        numbered_resumes_only: config.numbered_resumes_only,
         ..default
     };
     let id = GatewayId { node: control.id(), shard };

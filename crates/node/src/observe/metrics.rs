@@ -34,6 +34,7 @@ const RARE: &[(&str, &str)] = &[
     ),
     ("isolations", "This node found itself cut off from the others, and sent its players away"),
     ("links_relayed", "A link to another node failed, and packets took a way round it"),
+    ("log_lines_dropped", "A line of the log was dropped, because standard error was read too slowly"),
     ("packets_of_another_history", "A packet was dropped, because its cell is another of the same number"),
     ("packets_dropped_inbound", "A packet was dropped, because a replica's or a gateway's queue was full"),
     ("packets_dropped_outbound", "Packets were dropped, because the queue for another node was full"),
@@ -131,7 +132,7 @@ fn process(registry: &mut Registry, admin: &Admin, status: &NodeStatus) {
         gauge("cluster_moving_slots", "Slots that the planner has told cells to hand over", moving as u64);
         let is_draining = map.member(status.id).is_some_and(|member| member.draining);
         gauge("draining", "1 if this node is giving up all that it has", is_draining.into());
-        gauge("cluster_replicas", "How many replicas each cell should have", map.replicas as u64);
+        gauge("cluster_replicas", "How many replicas each cell should have", map.wanted_replicas() as u64);
     }
 }
 
