@@ -31,8 +31,6 @@ type Engine = raft_engine::Engine<Files>;
 
 /// How many files [`Options::log_bytes`] is divided into.
 const FILES: u64 = 32;
-/// Writes smaller than this are not compressed.
-const COMPRESS_FROM_BYTES: u64 = 8 << 10;
 /// How the engine's files begin, and where their version and alignment are.
 const MAGIC: &[u8] = b"RAFT-LOG-FILE-HEADER-";
 const VERSION: Range<usize> = 53..61;
@@ -72,7 +70,8 @@ impl Log {
             dir: dir.to_str().ok_or_else(|| Trouble::Io("its path is not valid UTF-8".into()))?.to_owned(),
             target_file_size: ReadableSize(options.log_bytes / FILES),
             purge_threshold: ReadableSize(options.log_bytes),
-            batch_compression_threshold: ReadableSize(COMPRESS_FROM_BYTES),
+            // Never: LZ4 saved a sixth of the bytes, for a third of the time that a task waits on this thread.
+            batch_compression_threshold: ReadableSize(0),
             recovery_threads: 1,
             ..raft_engine::Config::default()
         };
