@@ -261,7 +261,7 @@ class Losses(Strains):
         await self.settle()
         node, rng = self.nodes[0], self.power
         await node.stop()
-        for path in sorted(pathlib.Path(node.data).glob("store/data/objects/**/tables/*"))[-1:]:
+        for path in sorted(pathlib.Path(node.data).glob("store/data/objects/*.heads"), key=os.path.getmtime)[-1:]:
             self.flip(node, path, rng.randrange(1 + path.stat().st_size // 2), rng)
         node.start()
         await self.wait(1, 2)
@@ -626,6 +626,6 @@ MONGRELS = {
     "no first log": lambda data, old, rng: logs(data)[0].unlink(),
     "log's end lost": lambda data, old, rng: blot(logs(data)[-1], *[rng.choice([300, 20_000])] * 2),
     "hole in the log": lambda data, old, rng: blot(logs(data)[-1], rng.randrange(1000, 50_000), 64),
-    "journal's end lost": lambda data, old, rng: blot(max(data.glob("objects/*.jnl")), *[rng.choice([300, 300_000])] * 2),
-    "hole in the journal": lambda data, old, rng: blot(max(data.glob("objects/*.jnl")), rng.randrange(1000, 500_000), 64),
+    "manifest's end lost": lambda data, old, rng: blot(data / "objects/manifest", *[rng.choice([8, 300])] * 2),
+    "hole in the manifest": lambda data, old, rng: blot(data / "objects/manifest", rng.randrange(64, 1000), 64),
 }

@@ -409,8 +409,6 @@ impl NodeConfig {
             preserved_dir: self.data.join(unzoned_store::PRESERVED),
             proof_dir: self.proof_dir.clone(),
             proves: !self.no_proof,
-            cache_bytes: self.budget().block_cache(),
-            memtable_bytes: self.budget().memtable(),
             // Half as much again, so that a busy cell's entries are truncated before their file is wanted.
             log_bytes: (logs as u64 / 2 * 3).clamp(16 << 20, 16 << 30),
             readers: self.cores().clamp(3, 8),

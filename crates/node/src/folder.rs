@@ -36,9 +36,10 @@ pub enum Contents {
 }
 
 impl Contents {
-    /// Changes nothing.
+    /// Changes nothing that any build would notice.
     pub fn of(config: &NodeConfig) -> anyhow::Result<Contents> {
         let store = config.store_dir();
+        unzoned_store::check_upgrade(&store)?;
         let is_replicated = !config.etcd.is_empty();
         match Identity::read(&store) {
             Ok(None) => Ok(Contents::Nothing),

@@ -4,8 +4,7 @@
 //! |---|---|
 //! | 1/2 | the caches of the cells that this node leads |
 //! | 3/8 | every replica's log and overlay |
-//! | 1/16 | blocks read from the store. The operating system caches its files too, in memory that is free |
-//! | 1/16 | the store's memtables |
+//! | 1/8 | room for the store's indexes. The operating system caches its files, in memory that is free |
 
 use std::sync::LazyLock;
 
@@ -17,8 +16,6 @@ const LOG_PARTS: u64 = 5;
 /// Rarer checkpoints would save little, and make restarts and a new leader's loads slower.
 const MAX_CHECKPOINT_BYTES: u64 = 96 << 20;
 const MAX_RETAINED_BYTES: u64 = 96 << 20;
-/// A larger memtable is no cheaper, and holds up the log's syncs for longer when it is flushed.
-const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
 const LEAST_DEFAULT_BYTES: u64 = 32 << 20;
 /// Huge pages are faster, but those that are partly used add some hundreds of megabytes to a node.
 #[cfg(target_os = "linux")]
@@ -80,15 +77,6 @@ impl Budget {
     pub fn gateway_buffers(self, gateways: usize) -> u64 {
         (self.0 / 8 / gateways as u64).clamp(16 << 20, 256 << 20)
     }
-
-    pub fn block_cache(self) -> u64 {
-        self.0 / 16
-    }
-
-    /// The store holds up to three.
-    pub fn memtable(self) -> u64 {
-        (self.0 / 16 / 3).min(MAX_MEMTABLE_BYTES)
-    }
 }
 
 #[cfg(test)]
@@ -100,7 +88,7 @@ mod tests {
         for (budget, replicas) in (20..40).flat_map(|bits| [1, 12, 50].map(|n| (Budget(1 << bits), n))) {
             let log = budget.log_share(replicas);
             let logs = replicas as u64 * (4 * log.checkpoint_bytes + log.retained_bytes);
-            assert!(budget.cell_caches() + logs + budget.block_cache() + 3 * budget.memtable() <= budget.0);
+            assert!(budget.cell_caches() + logs + budget.0 / 8 <= budget.0);
             assert!(log.checkpoint_bytes > 0);
         }
     }

@@ -146,7 +146,7 @@ async fn serve(
     let control = Control::join(settings).await?;
     contents.set_aside_if_nameless()?;
     let cluster = control.map().cluster;
-    let store = Arc::new(open_store(&config, &control, files.tables, fatal.clone()).await?);
+    let store = Arc::new(open_store(&config, &control, fatal.clone()).await?);
     // Only now is it certain that the folder is this node's.
     unzoned_store::make_private(&config.data).context("cannot close the data folder to other users")?;
     admin.joined.get_or_init(|| (control.clone(), store.clone()));
@@ -264,17 +264,11 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
 }
 
 /// On another thread, so that signals and etcd are seen to while a long log is read.
-async fn open_store(
-    config: &NodeConfig,
-    control: &Control,
-    open_tables: usize,
-    fatal: Fatal,
-) -> anyhow::Result<Store> {
+async fn open_store(config: &NodeConfig, control: &Control, fatal: Fatal) -> anyhow::Result<Store> {
     let map = control.map();
     let replicas = map.layout().cells_on(control.id()).count();
     let options =
         config.store(Identity { cluster: map.cluster.to_string(), node: config.name.clone() }, replicas);
-    let options = unzoned_store::Options { open_tables, ..options };
     Ok(tokio::task::spawn_blocking(|| Store::open(options, move |fault| fatal.raise(fault))).await??)
 }
 

@@ -73,8 +73,6 @@ pub struct Files {
     pub players: u64,
     /// The callers that the admin port holds, and the handshakes that the peers' port does.
     pub lobby: usize,
-    /// The files of objects that the store keeps open.
-    pub tables: usize,
 }
 
 pub fn raise_open_file_limit() -> Files {
@@ -83,7 +81,7 @@ pub fn raise_open_file_limit() -> Files {
         rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX)
     });
     let reserved = (limit / 4).min(RESERVED_FILES);
-    Files { players: limit - reserved, lobby: (reserved as usize / 8).max(1), tables: reserved as usize / 2 }
+    Files { players: limit - reserved, lobby: (reserved as usize / 8).max(1) }
 }
 
 /// The folder is ours for as long as the file stays open.

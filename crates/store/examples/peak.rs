@@ -271,6 +271,7 @@ impl Meter<'_> {
         }
         let io = fs::read_to_string("/proc/self/io").unwrap();
         let field = |name| io.lines().find_map(|line| line.strip_prefix(name)?.parse::<f64>().ok()).unwrap();
+        totals.insert("MB logged".into(), store.stats().wal_bytes as f64 / 1e6);
         totals.insert("bytes written".into(), field("wchar: ") - store.stats().wal_bytes as f64);
         totals
     }
@@ -286,13 +287,17 @@ impl Meter<'_> {
                 break;
             }
         }
-        let each = |(name, total): (&String, &f64)| {
-            let each = (total - self.last.get(name).unwrap_or(&0.0)) / count as f64;
+        let used = |name: &str| now.get(name).unwrap_or(&0.0) - self.last.get(name).unwrap_or(&0.0);
+        if used("MB logged") > 1.0 {
+            println!("the log: {:.0} µs for each MB", used("µs log") / used("MB logged"));
+        }
+        let each = |name: &String| {
+            let each = if name.contains("log") { 0.0 } else { used(name) / count as f64 };
             (each >= 0.01).then(|| format!("{each:.2} {name}"))
         };
         println!(
             "{what}, {elapsed:.1?}; each {unit}: {}",
-            now.iter().filter_map(each).collect::<Vec<_>>().join(", ")
+            now.keys().filter_map(each).collect::<Vec<_>>().join(", ")
         );
         (self.at, self.last) = (Instant::now(), now);
     }

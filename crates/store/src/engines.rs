@@ -14,7 +14,7 @@ use crate::error::{Result, Trouble, contain};
 use crate::folder::{Folder, Mark};
 use crate::lineage::{Loss, Position, Verdict, Witness};
 use crate::log::{Change, Log};
-use crate::objects::{Objects, journal};
+use crate::objects::Objects;
 use crate::record::{self, sync_dir};
 
 /// Goes into every write of each engine, to show later that the two come from the same moment.
@@ -121,7 +121,7 @@ impl Engines {
             engines.objects.verify()?;
             folder.unmark(Mark::Suspect)?;
         }
-        for cell in engines.objects.half_erased()? {
+        for cell in engines.objects.half_erased() {
             engines.erase(cell)?;
         }
         Ok(engines)
@@ -131,10 +131,10 @@ impl Engines {
         let synced = Arc::<Synced>::default();
         let log = Log::open(&folder.data().join("log"), options, start, synced.clone())?;
         let dir = folder.data().join("objects");
-        journal::cut_torn_batch(&dir, log.pairing().id)?;
-        let objects = Objects::open(&dir, options, start, synced.clone())?;
+        let objects = Objects::open(&dir, options, start, log.pairing().id, synced.clone())?;
         check_pair(log.pairing(), objects.pairing())?;
         log.finish_recovery()?;
+        objects.finish_recovery()?;
         let mut loss = Loss::read(folder.root())?;
         let verdict = synced.witness.begin(
             options,
@@ -182,24 +182,23 @@ mod tests {
     use crate::Identity;
 
     #[test]
-    fn a_flush_that_the_system_refuses_during_a_start_is_not_taken_for_damage() {
+    fn a_write_that_the_system_refuses_during_a_start_is_not_taken_for_damage() {
         let dir = tempfile::tempdir().unwrap();
         let identity = Identity { cluster: "c".into(), node: "unflushed".into() };
-        let options =
-            Options { proves: false, memtable_bytes: 16 << 10, ..Options::new(dir.path(), identity) };
+        let options = Options { proves: false, ..Options::new(dir.path(), identity) };
         let folder = Folder::claim(dir.path(), &options.identity).unwrap();
         let engines = Engines::open(&folder, &options).unwrap();
         let object = vec![("kept".into(), Some("value".into()))];
         engines.objects.checkpoint(CellId(0), &CheckpointJob::for_tests(1, 1, object)).unwrap();
-        // The next start finishes these, which writes enough for several flushes.
-        (1..1000).for_each(|cell| engines.objects.begin_erasing(CellId(cell)).unwrap());
+        // The next start finishes this.
+        engines.objects.begin_erasing(CellId(1)).unwrap();
         drop(engines);
 
-        // As on a full disk, no new list of tables can be written.
-        let lists = (1..1000).map(|version| folder.data().join(format!("objects/keyspaces/1/v{version}")));
-        let blocked = Vec::from_iter(lists.filter(|list| fs::create_dir(list).is_ok()));
+        // As on a full disk, no new manifest can be written.
+        let obstacle = folder.data().join("objects/manifest.unfinished");
+        fs::create_dir(&obstacle).unwrap();
         assert!(matches!(Engines::open(&folder, &options), Err(Trouble::Io(_))), "sound data was set aside");
-        blocked.into_iter().for_each(|list| fs::remove_dir(list).unwrap());
+        fs::remove_dir(obstacle).unwrap();
         assert_eq!(Engines::open(&folder, &options).unwrap().cells(), [CellId(0)]);
     }
 }

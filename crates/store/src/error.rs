@@ -34,6 +34,12 @@ pub enum OpenError {
     )]
     OtherFormat { dir: PathBuf, found: u32, supported: u32 },
     #[error(
+        "the data folder {dir} has data of an earlier release that this program cannot read, such as loans of \
+         `--advances true` ({cause}). The program that wrote it can still open it: take a `backup` with that, and \
+         `restore` it with this one. See docs/upgrading.md"
+    )]
+    Unreadable { dir: PathBuf, cause: String },
+    #[error(
         "both identity files in {0} are damaged, so there is no telling whose folder it is: \
          move it away, and the node will catch up from the others"
     )]
@@ -119,7 +125,7 @@ thread_local! {
 pub fn contains_panic() -> bool {
     match thread::current().name() {
         _ if CONTAINING.get() => true,
-        // Its death fails the next write of objects.
+        // It runs only while objects of format 6 are read, and that does not depend on it.
         Some("fjall:worker") => true,
         Some(_) => false,
         None => POOLS.load(Ordering::SeqCst) > 0,
@@ -137,7 +143,7 @@ pub(crate) fn contain_with_pool<T>(work: impl FnOnce() -> Result<T>) -> Result<T
     result
 }
 
-/// Runs `work`, and turns a panic into an error. Both engines assert things about what they read.
+/// Runs `work`, and turns a panic into an error. The engines assert things about what they read.
 pub(crate) fn contain<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     let outer = CONTAINING.replace(true);
     let outcome = catch_unwind(AssertUnwindSafe(work));

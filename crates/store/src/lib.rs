@@ -1,7 +1,7 @@
 //! One node's disk: the log that its cells share, and their objects.
 //!
 //! A [`Store`] serves [`unzoned_cell::disk::DiskRequest`]s for any number of cells, on a fixed handful of
-//! threads. The log is kept by `raft-engine` and the objects by `fjall`.
+//! threads. The log is kept by `raft-engine` and the objects in files of our own.
 //!
 //! ```text
 //! identity, identity.copy    whose folder this is
@@ -12,8 +12,8 @@
 //! ```
 //!
 //! **A store comes back as it once was, or empty, and never as a mixture.** Both are safe for a replica.
-//! Neither engine promises that once its files are damaged, so the log seals every write with a summary of
-//! all that it should hold, the objects chain their batches, and each records how far the other had got.
+//! So the log seals every write with a summary of all that it should hold, the objects' manifest names all of their
+//! files, and each of the two records how far the other had got.
 //!
 //! **A store keeps its lineage only if it is proved to be current,** by a note in the machine's memory.
 //!
@@ -37,6 +37,7 @@ mod record;
 mod scrub;
 mod store;
 mod turns;
+mod upgrade;
 mod workers;
 
 pub use disk::Disk;
@@ -47,3 +48,4 @@ pub use lineage::{DEFAULT_PROOF_DIR, Doubt, accept_loss, drop_proof};
 pub use preserved::PRESERVED;
 pub use progress::Progress;
 pub use store::{Options, Stats, Store};
+pub use upgrade::check_upgrade;

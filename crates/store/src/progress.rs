@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 pub struct Progress {
     steps: AtomicU64,
     has_work: AtomicBool,
-    is_behind_the_engine: AtomicBool,
+    is_behind_other_writes: AtomicBool,
 }
 
 impl Progress {
@@ -29,10 +29,10 @@ impl Progress {
         self.has_work.load(Relaxed).then(|| self.steps.load(Relaxed))
     }
 
-    /// The same, but the engine's steps count for a thread that is waiting for them.
-    pub(crate) fn read_with(&self, engine_steps: impl FnOnce() -> u64) -> Option<u64> {
+    /// The same, but other threads' writes count for a thread that is waiting for them.
+    pub(crate) fn read_with(&self, other_steps: impl FnOnce() -> u64) -> Option<u64> {
         self.read()
-            .map(|own| if self.is_behind_the_engine.load(Relaxed) { own + engine_steps() } else { own })
+            .map(|own| if self.is_behind_other_writes.load(Relaxed) { own + other_steps() } else { own })
     }
 }
 
@@ -57,11 +57,11 @@ pub(crate) fn rest() {
     with_own(Progress::rest);
 }
 
-/// For a wait that lasts as long as flushes and compactions need.
-pub(crate) fn behind_the_engine<T>(wait: impl FnOnce() -> T) -> T {
-    with_own(|own| own.is_behind_the_engine.store(true, Relaxed));
+/// For a wait that lasts as long as another thread's writes need.
+pub(crate) fn behind_other_writes<T>(wait: impl FnOnce() -> T) -> T {
+    with_own(|own| own.is_behind_other_writes.store(true, Relaxed));
     let result = wait();
-    with_own(|own| own.is_behind_the_engine.store(false, Relaxed));
+    with_own(|own| own.is_behind_other_writes.store(false, Relaxed));
     advance();
     result
 }

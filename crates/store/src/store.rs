@@ -29,14 +29,8 @@ pub struct Options {
     pub proof_dir: PathBuf,
     /// Without this, any note in that folder is removed, and every start has a new lineage.
     pub proves: bool,
-    /// Memory for recently read blocks of objects.
-    pub cache_bytes: u64,
-    /// Memory for recently written objects. Up to three times this is used while the disk lags.
-    pub memtable_bytes: u64,
-    /// The size of a file of objects. The engine syncs one when it is complete, and the log's next sync waits behind that.
-    pub table_bytes: u64,
-    /// How many of those files are kept open.
-    pub open_tables: usize,
+    /// The size of a file of objects. Garbage is collected, and the scrub reads, this much at a time.
+    pub file_bytes: u64,
     /// The pause before each scrub, which reads every file of objects to find damage that nobody has met yet.
     pub scrub_pause: Duration,
     /// How far the log grows before its files are reused. Entries that are still needed by then are
@@ -59,10 +53,7 @@ impl Options {
             identity,
             proof_dir: DEFAULT_PROOF_DIR.into(),
             proves: true,
-            cache_bytes: 32 << 20,
-            memtable_bytes: 16 << 20,
-            table_bytes: 8 << 20,
-            open_tables: 1024,
+            file_bytes: 32 << 20,
             scrub_pause: Duration::from_secs(600),
             log_bytes: 1 << 30,
             readers: 3,
@@ -238,11 +229,11 @@ impl Store {
     ///
     /// [`Progress::read`]: crate::Progress::read
     pub fn progress(&self) -> impl Iterator<Item = (&'static str, Option<u64>)> {
-        let tables = || self.engines.objects.tables_written();
+        let pieces = || self.engines.objects.pieces_written();
         self.threads
             .0
             .iter()
-            .filter_map(move |thread| Some((thread.duty?, thread.progress.read_with(tables))))
+            .filter_map(move |thread| Some((thread.duty?, thread.progress.read_with(pieces))))
     }
 
     pub fn stats(&self) -> Stats {

@@ -29,7 +29,7 @@ use crate::{Fault, Options};
 const GATHER: Duration = Duration::from_micros(200);
 /// A group stops growing here, which keeps it far below the most that the engine takes in one write.
 const GROUP_BYTES: usize = 8 << 20;
-/// How often the tree is looked at, while there is nothing to compact.
+/// How often the objects are looked at, while they need no upkeep.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(50);
 
 enum Read {
@@ -269,7 +269,7 @@ impl Worker {
             let reply = self.alarm.guard(|| match write {
                 Write::Checkpoint(job) => store.checkpoint(cell, &job).map(DiskReply::Checkpointed),
                 Write::Stage { first, objects } => {
-                    store.stage(cell, first, &objects).map(|()| DiskReply::Staged)
+                    store.stage(cell, first, objects).map(|()| DiskReply::Staged)
                 }
                 Write::Install(checkpoint) => store.install(cell, &checkpoint).map(|()| DiskReply::Installed),
             })?;
@@ -303,7 +303,9 @@ impl Worker {
     fn compact_and_scrub(&self, closed: &Receiver<Infallible>, mut scrub: Scrub) -> Result<(), Fault> {
         let (objects, mut pause) = (&self.engines.objects, UPKEEP_INTERVAL);
         while closed.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
-            let has_more = self.alarm.guard(|| scrub.step(objects).and_then(|()| objects.compact()))?;
+            let is_open = || closed.try_recv().is_err_and(|error| error.is_empty());
+            let has_more =
+                self.alarm.guard(|| scrub.step(objects).and_then(|()| objects.keep_up(is_open)))?;
             pause = if has_more { Duration::ZERO } else { UPKEEP_INTERVAL };
         }
         Ok(())

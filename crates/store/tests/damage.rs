@@ -5,7 +5,7 @@
 mod support;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -18,7 +18,8 @@ use tempfile::tempdir;
 use unzoned_cell::disk::{Append, DiskRequest, Entry};
 use unzoned_store::{Fault, Options};
 
-const JOURNAL: &str = "data/objects/0.jnl";
+const LOG: &str = "data/log/0000000000000001.raftlog";
+const MANIFEST: &str = "data/objects/manifest";
 
 enum Outcome {
     Opened(World),
@@ -48,7 +49,7 @@ fn outcome(image: &Image) -> Outcome {
 /// Returns what it did.
 fn damage(image: &mut Image, older: &Image, random: &mut StdRng) -> String {
     // A folder first, or the log's many files would take nearly all of the blows.
-    let folder = ["data/log", "data/objects", "data/objects/keyspaces/1", JOURNAL].choose(random).unwrap();
+    let folder = ["data/log", "data/objects", "data/objects", MANIFEST].choose(random).unwrap();
     let files = image.0.iter().filter(|(path, bytes)| path.starts_with(folder) && !bytes.is_empty());
     let Some(path) = files.map(|(path, _)| path.clone()).choose(random) else { return "nothing".into() };
     let bytes = image.0.get_mut(&path).unwrap();
@@ -105,7 +106,7 @@ fn random_damage_leaves_an_earlier_state_or_is_detected() {
     assert!(wrong.is_empty(), "these gave contents that the store never had: {wrong:#?}");
 }
 
-/// The folder after each request. The sizes are such that all stays in one log file and one journal.
+/// The folder after each request. The sizes are such that all stays in one log file.
 fn images<const N: usize>(requests: [DiskRequest; N]) -> [Image; N] {
     let dir = tempdir().unwrap();
     let node = Node::with(Options::new(dir.path(), options(dir.path()).identity)).unwrap();
@@ -129,38 +130,109 @@ fn assert_same(image: &Image, expected: &Image) {
 
 #[test]
 fn a_torn_last_write_is_dropped_and_the_rest_is_kept() {
-    let log = "data/log/0000000000000001.raftlog";
-    for (file, last) in [(log, append(4..=6, 1)), (JOURNAL, checkpoint(3, &["a", "b"], &[7; 500]))] {
-        let [_, mut before, mut after] = images([checkpoint(1, &["a"], b"one"), append(1..=3, 1), last]);
-        let written = before.file(file).len()..after.file(file).len();
-        for at in written.clone().step_by(written.len() / 12) {
-            let (mut cut, mut holed) = (after.clone(), after.clone());
-            cut.file(file).truncate(at);
-            holed.file(file)[at..written.end.min(at + 64)].fill(0);
-            assert_same(&cut, &before);
-            assert_same(&holed, &before);
+    let [_, mut before, mut after] =
+        images([checkpoint(1, &["a"], b"one"), append(1..=3, 1), append(4..=6, 1)]);
+    let written = before.file(LOG).len()..after.file(LOG).len();
+    for at in written.clone().step_by(written.len() / 12) {
+        let (mut cut, mut holed) = (after.clone(), after.clone());
+        cut.file(LOG).truncate(at);
+        holed.file(LOG)[at..written.end.min(at + 64)].fill(0);
+        assert_same(&cut, &before);
+        assert_same(&holed, &before);
+    }
+}
+
+/// The folder before and after a checkpoint, and the files of objects that only the second has.
+fn around_a_checkpoint() -> (Image, Image, Vec<PathBuf>) {
+    let dir = tempdir().unwrap();
+    let [before, after] =
+        [checkpoint(1, &["a", "b"], &[1; 600]), checkpoint(2, &["a"], &[2; 600])].map(|request| {
+            Node::with(Options::new(dir.path(), options(dir.path()).identity))
+                .unwrap()
+                .replica(1)
+                .unwrap()
+                .ask(request)
+                .unwrap();
+            Image::of(dir.path())
+        });
+    let new = Vec::from_iter(
+        after
+            .0
+            .keys()
+            .filter(|path| path.starts_with("data/objects") && !before.0.contains_key(*path))
+            .cloned(),
+    );
+    assert_eq!(new.len(), 3, "{new:?}");
+    (before, after, new)
+}
+
+#[test]
+fn a_checkpoint_that_was_cut_short_is_dropped_with_its_files() {
+    let (before, after, new) = around_a_checkpoint();
+    for twelfths in 0..=12 {
+        let part = |path: &Path| after.0[path][..after.0[path].len() * twelfths / 12].to_vec();
+        let mut image = before.clone();
+        image.0.extend(new.iter().map(|path| (path.clone(), part(path))));
+        image.0.insert("data/objects/manifest.unfinished".into(), part(MANIFEST.as_ref()));
+        assert_same(&image, &before);
+        let dir = image.restore();
+        drop(Node::open(dir.path()));
+        assert!(new.iter().all(|path| !dir.path().join(path).exists()));
+    }
+}
+
+/// Nothing that the manifest names can be torn, so any flaw is damage. The other files may be the only copy.
+#[test]
+fn a_file_of_objects_that_is_missing_or_short_is_found_at_the_start_and_the_others_are_kept() {
+    let (_, after, new) = around_a_checkpoint();
+    for path in new.iter().chain([&MANIFEST.into()]) {
+        let (mut missing, mut short) = (after.clone(), after.clone());
+        missing.0.remove(path);
+        short.0.get_mut(path).unwrap().pop();
+        for image in [missing, short] {
+            let dir = image.restore();
+            assert!(Node::open(dir.path()).store.cells().is_empty(), "{} went unnoticed", path.display());
+            let aside = Image::of(&dir.path().join("damaged"));
+            let mut objects = image.0.iter().filter(|(path, _)| path.starts_with("data/objects"));
+            assert!(objects.all(|(path, bytes)| aside.0[path.strip_prefix("data").unwrap()] == *bytes));
         }
     }
 }
 
 #[test]
-fn batches_lost_from_an_older_journal_are_detected() {
-    let [mut first, mut second, mut third] =
-        images([1, 2, 3].map(|n| checkpoint(n, &[&n.to_string()], b"value")));
-    // As if the journal had been rotated after the second, whose first byte was then damaged.
-    let newer = third.file(JOURNAL).split_off(second.file(JOURNAL).len());
-    third.0.insert("data/objects/1.jnl".into(), newer);
-    third.file(JOURNAL)[first.file(JOURNAL).len()] = 0xff;
-    assert_set_aside(&third);
+fn no_changed_byte_in_a_file_of_objects_gives_a_wrong_answer() {
+    let (_, after, new) = around_a_checkpoint();
+    let Outcome::Opened(world) = outcome(&after) else { panic!("good data was set aside") };
+    for path in new.iter().chain([&MANIFEST.into()]) {
+        for at in (0..after.0[path].len()).step_by(7) {
+            let mut image = after.clone();
+            image.0.get_mut(path).unwrap()[at] ^= 0x40;
+            assert!(
+                !matches!(outcome(&image), Outcome::Opened(found) if found != world),
+                "byte {at} of {path:?}"
+            );
+        }
+    }
 }
 
 #[test]
-fn a_batch_whose_number_has_changed_does_not_outrank_later_ones() {
-    let requests = [checkpoint(1, &[], b""), checkpoint(2, &["a"], b"old"), checkpoint(3, &["a"], b"new")];
-    let [mut first, _, mut third] = images(requests);
-    // A batch starts with a tag, a count and its number, and its checksum covers none of them.
-    third.file(JOURNAL)[first.file(JOURNAL).len() + 6] ^= 1;
-    assert_set_aside(&third);
+fn a_file_of_the_same_length_in_the_place_of_another_is_never_served() {
+    let ((_, mut image, ours), (_, twin, theirs)) = (around_a_checkpoint(), around_a_checkpoint());
+    let bulks =
+        |paths: Vec<PathBuf>| paths.into_iter().find(|it| it.extension().unwrap() == "bulks").unwrap();
+    image.0.insert(bulks(ours), twin.0[&bulks(theirs)].clone());
+    assert!(!matches!(outcome(&image), Outcome::Opened(_)));
+}
+
+/// Its files may be the only copy.
+#[test]
+fn an_old_manifest_beside_a_newer_log_costs_no_file_that_it_does_not_name() {
+    let requests = [checkpoint(1, &["a"], b"one"), checkpoint(2, &["b"], &[2; 600]), append(3..=3, 1)];
+    let [old, _, mut image] = images(requests);
+    image.0.extend(old.0.into_iter().filter(|(path, _)| path.starts_with("data/objects")));
+    let dir = image.restore();
+    assert!(Node::open(dir.path()).store.cells().is_empty());
+    assert!(Image::of(&dir.path().join("damaged")).0.values().any(|file| file.starts_with(&[2; 600])));
 }
 
 #[test]
@@ -271,118 +343,36 @@ fn zeros_ahead_of_the_log_are_no_damage_and_hide_no_torn_write() {
 /// Only the last write can be torn. What follows a bad one in the middle may be the only copy.
 #[test]
 fn damage_before_the_last_write_is_not_taken_for_a_tear_and_destroys_nothing() {
-    let log = "data/log/0000000000000001.raftlog";
-    let appends = images([1, 2, 3].map(|n| append(n..=n, 1)));
-    let checkpoints = images([1, 2, 3].map(|n| checkpoint(n, &["a"], b"value")));
-    for (file, [mut first, mut second, third]) in [(log, appends), (JOURNAL, checkpoints)] {
-        let written = first.file(file).len()..second.file(file).len();
-        // The first byte is in the log's header.
-        for at in written.step_by(7).chain([0]) {
-            let mut image = third.clone();
-            image.file(file)[at] ^= 0x40;
-            let dir = image.restore();
-            if Node::open(dir.path()).store.cells().is_empty() {
-                let aside = std::fs::read(dir.path().join(file.replace("data", "damaged"))).unwrap();
-                assert!(aside == *image.file(file), "{file} was changed, after damage at byte {at}");
-            } else {
-                // The byte had no meaning, or lay in a write of which nothing is needed any more.
-                assert_same(&image, &third);
-            }
+    let [mut first, mut second, third] = images([1, 2, 3].map(|n| append(n..=n, 1)));
+    let written = first.file(LOG).len()..second.file(LOG).len();
+    // The first byte is in the log's header.
+    for at in written.step_by(7).chain([0]) {
+        let mut image = third.clone();
+        image.file(LOG)[at] ^= 0x40;
+        let dir = image.restore();
+        if Node::open(dir.path()).store.cells().is_empty() {
+            let aside = std::fs::read(dir.path().join(LOG.replace("data", "damaged"))).unwrap();
+            assert!(aside == *image.file(LOG), "the log was changed, after damage at byte {at}");
+        } else {
+            // The byte had no meaning, or lay in a write of which nothing is needed any more.
+            assert_same(&image, &third);
         }
     }
 }
 
-/// No earlier batch then says which number the bad one had.
-#[test]
-fn damage_to_the_receipt_of_a_journals_first_batch_does_not_destroy_the_second() {
-    let [mut image] = images([checkpoint(1, &["a"], b"value")]);
-    let journal = image.file(JOURNAL);
-    let end = journal.windows(4).position(|bytes| bytes == b"FJL\x03").unwrap();
-    // The receipt is a batch's last item, and nine bytes follow it.
-    journal[end - 10] ^= 1;
-    let dir = image.restore();
-    assert!(Node::open(dir.path()).store.cells().is_empty());
-    let aside = std::fs::read(dir.path().join("damaged/objects/0.jnl")).unwrap();
-    assert!(aside == *image.file(JOURNAL), "the journal was cut");
-}
-
-/// An item in the journal gives the length of its value twice, and a sector may end between the two.
-#[test]
-fn a_tear_inside_the_header_of_a_journals_item_is_no_damage() {
-    let [mut before, after] = images([1, 2].map(|n| checkpoint(n, &["a"], b"value")));
-    let start = before.file(JOURNAL).len();
-    for at in start..start + 40 {
-        let mut torn = after.clone();
-        torn.file(JOURNAL)[at..].fill(0);
-        assert_same(&torn, &before);
-    }
-}
-
-/// A full disk refuses a batch half way, and a flush that was already due then begins the next journal.
-#[test]
-fn a_torn_batch_before_a_journal_that_was_never_written_to_is_no_damage() {
-    let [mut before, mut after] = images([1, 2].map(|n| checkpoint(n, &["a"], &[7; 9000])));
-    let tear = (before.file(JOURNAL).len() + after.file(JOURNAL).len()) / 2;
-    after.file(JOURNAL).truncate(tear);
-    for padding in [0, 1 << 20] {
-        after.0.insert("data/objects/1.jnl".into(), vec![0; padding]);
-        assert_same(&after, &before);
-    }
-}
-
-/// A power cut or a full disk can end a new table anywhere, and so within a player's object.
-#[test]
-fn an_unfinished_table_is_no_damage_whatever_it_ends_with() {
-    let [image] = images([checkpoint(1, &["a"], b"value")]);
-    let mut crashed = image.clone();
-    let looks_like_a_damaged_end = [&b"TOC!\xff\xff\xff\xff"[..], &[0; 504]].concat();
-    crashed.0.insert("data/objects/keyspaces/1/tables/7".into(), looks_like_a_damaged_end);
-    assert_same(&crashed, &image);
-}
-
-#[test]
-fn a_finished_table_whose_list_of_sections_is_damaged_is_set_aside_with_the_rest() {
-    let dir = tempdir().unwrap();
-    let node = Node::open(dir.path());
-    let replica = node.replica(1).unwrap();
-    // A writer waits once two flushes are due.
-    (1..=4).for_each(|n| drop(replica.ask(checkpoint(n, &["a"], &[n as u8; 20_000])).unwrap()));
-    drop((replica, node));
-    let mut image = Image::of(dir.path());
-    for (_, table) in
-        image.0.iter_mut().filter(|(path, _)| path.starts_with("data/objects/keyspaces/1/tables"))
-    {
-        let list = table.windows(4).rposition(|bytes| bytes == b"TOC!");
-        list.inspect(|list| table[list + 7] = 0xff);
-    }
-    let dir = image.restore();
-    assert!(Node::open(dir.path()).store.cells().is_empty());
-    assert_ne!(std::fs::read_dir(dir.path().join("damaged/objects/doubtful")).unwrap().count(), 0);
-}
-
 #[test]
 fn damage_to_an_object_that_nobody_reads_is_found() {
-    let dir = tempdir().unwrap();
-    let node = Node::open(dir.path());
-    let replica = node.replica(1).unwrap();
-    replica.ask(checkpoint(1, &["a", "b", "c", "d", "e", "f"], &[0xab; 5000])).unwrap();
-    replica.ask(checkpoint(2, &["other"], b"value")).unwrap();
-    let holds_it = |path: &Path, bytes: &[u8]| {
-        path.starts_with("data/objects/keyspaces") && bytes.windows(99).any(|window| window == [0xab; 99])
-    };
-    let current = dir.path().join("data/objects/keyspaces/1/current");
-    // It names the version of the list of tables, which is 0 until the first is written.
-    while std::fs::read(&current).unwrap()[0] == 0 {
-        std::thread::yield_now();
-    }
-    drop((replica, node));
-    let mut image = Image::of(dir.path());
-    let (_, file) = image.0.iter_mut().find(|(path, bytes)| holds_it(path, bytes)).unwrap();
-    file[15_000] ^= 1;
+    // In a segment, and in a run.
+    for bytes in [5000, 400] {
+        let [mut image] = images([checkpoint(1, &["a", "b", "c", "d", "e", "f"], &vec![0xab; bytes])]);
+        let file =
+            image.0.values_mut().find(|file| file.windows(99).any(|window| window == [0xab; 99])).unwrap();
+        file[3 * bytes] ^= 1;
 
-    let dir = image.restore();
-    let node = Node::with(Options { scrub_pause: Duration::ZERO, ..options(dir.path()) }).unwrap();
-    assert!(!dir.path().join("damaged").exists(), "the start has read it");
-    let fault = node.faults.recv_timeout(Duration::from_secs(60)).expect("the damage went unnoticed");
-    assert!(matches!(fault, Fault::Damaged { .. }), "{fault}");
+        let dir = image.restore();
+        let node = Node::with(Options { scrub_pause: Duration::ZERO, ..options(dir.path()) }).unwrap();
+        assert!(!dir.path().join("damaged").exists(), "the start has read it");
+        let fault = node.faults.recv_timeout(Duration::from_secs(60)).expect("the damage went unnoticed");
+        assert!(matches!(fault, Fault::Damaged { .. }), "{fault}");
+    }
 }

@@ -14,7 +14,7 @@ use std::{env, fs, thread};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use support::image::Image;
-use support::power;
+use support::power::{self, Trial};
 use support::workload::Workload;
 use support::{Node, append, checkpoint, entries, options};
 use tempfile::tempdir;
@@ -304,11 +304,9 @@ fn child_opens_with_ever_more_descriptors() {
 }
 
 #[test]
-fn a_damaged_length_in_the_journal_reserves_no_memory() {
+fn a_damaged_length_in_a_journal_of_format_6_reserves_no_memory() {
     let _turn = TURN.lock();
-    let dir = tempdir().unwrap();
-    drop(Node::open(dir.path()));
-    let mut image = Image::of(dir.path());
+    let mut image = Image::of(&support::format6::unpack(tempdir().unwrap().path()));
     // The start of a batch, and an item whose value is said to have 4 GB.
     let journal = image.file("data/objects/0.jnl");
     journal.extend([&[1, 1][..], &[0; 11], &[2, 0, 0], &1u64.to_le_bytes(), &[0; 2], &[0xf0; 8]].concat());
@@ -321,20 +319,42 @@ fn a_damaged_length_in_the_journal_reserves_no_memory() {
 #[test]
 #[ignore = "run as a child"]
 fn child_opens() {
-    childs_dir().iter().for_each(|dir| drop(Node::open(dir)));
+    childs_dir().iter().for_each(|dir| drop(Node::unproved(dir)));
 }
 
 /// `UNZONED_POWER_SEEDS=100` tries more.
 #[test]
 #[cfg(target_os = "linux")]
 fn a_power_cut_loses_nothing_even_where_a_name_is_kept_only_if_its_folder_was_synced() {
+    cut_the_power(Trial::Workload, 1);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_folder_of_format_6_comes_forward_whole_through_a_power_cut_at_any_point() {
+    cut_the_power(Trial::Upgrade, 2);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn power_cuts_find_each_sync_of_the_objects_that_is_left_out() {
+    for ending in [".bulks", ".heads", ".books", "manifest.unfinished", "objects"] {
+        let panic = std::panic::catch_unwind(|| cut_the_power(Trial::Unsynced(ending), 1)).expect_err(ending);
+        let said = panic.downcast::<String>().unwrap();
+        assert!(said.contains("set aside") || said.contains("Damaged") || said.contains(", step "), "{said}");
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn cut_the_power(trial: Trial, usual_seeds: u64) {
     let _turn = TURN.lock();
     let probe = Command::new("strace").args(power::STRACE).arg("true").output();
     let probe = probe.expect("strace is missing: run the tests through `scripts/tools.sh --strace`");
     assert!(probe.status.success(), "strace cannot run: {}", String::from_utf8_lossy(&probe.stderr));
-    for seed in 0..env::var("UNZONED_POWER_SEEDS").map_or(1, |seeds| seeds.parse().unwrap()) {
+    let writer = |launcher: &[&str], dir: &Path| child(launcher, "child_writes_for_the_trace", dir);
+    for seed in 0..env::var("UNZONED_POWER_SEEDS").map_or(usual_seeds, |seeds| seeds.parse().unwrap()) {
         for folders in [power::Folders::Strict, power::Folders::Journalled] {
-            power::explore(folders, seed, |launcher, dir| child(launcher, "child_writes_for_the_trace", dir));
+            power::explore(trial, folders, seed, writer);
         }
     }
 }

@@ -18,7 +18,7 @@ use unzoned_cell::disk::Milestone;
 use unzoned_store::{DEFAULT_PROOF_DIR, Doubt, Options, drop_proof};
 
 const LOG: &str = "data/log/0000000000000001.raftlog";
-const JOURNAL: &str = "data/objects/0.jnl";
+const MANIFEST: &str = "data/objects/manifest";
 
 struct Machine {
     memory: TempDir,
@@ -30,7 +30,7 @@ impl Machine {
         Machine { memory: tempdir_in(DEFAULT_PROOF_DIR).unwrap(), disk: tempdir().unwrap() }
     }
 
-    /// The sizes are such that all stays in one log file and one journal.
+    /// The sizes are such that all stays in one log file.
     fn options(&self) -> Options {
         let dir = self.disk.path();
         Options { proof_dir: self.memory.path().into(), ..Options::new(dir, options(dir).identity) }
@@ -158,7 +158,7 @@ fn the_note_is_up_to_date_by_the_time_of_an_answer() {
 
 #[test]
 fn a_last_write_that_is_cut_off_or_zeroed_ends_the_lineage() {
-    let writes: [(fn(&Node), _, _); 2] = [(write_log, LOG, "log"), (write_objects, JOURNAL, "objects")];
+    let writes: [(fn(&Node), _, _); 2] = [(write_log, LOG, "log"), (write_objects, MANIFEST, "objects")];
     let harms: [fn(&mut Vec<u8>); 2] =
         [|file| file.truncate(file.len() - 9), |file| file.iter_mut().rev().take(9).for_each(|it| *it = 0)];
     for (write, file, engine) in writes {
@@ -169,8 +169,9 @@ fn a_last_write_that_is_cut_off_or_zeroed_ends_the_lineage() {
             let mut copy = machine.copy();
             harm(copy.file(file));
             machine.put_back(&copy);
-            assert_eq!(machine.doubt(old), Doubt::Behind(engine));
-            assert!(!machine.disk.path().join("damaged").exists(), "the engines alone would have seen it");
+            // A manifest cannot be torn, so that is damage, and the store starts with an empty log.
+            assert_eq!(machine.doubt(old), Doubt::Behind("log"));
+            assert_eq!(machine.disk.path().join("damaged").exists(), engine == "objects");
         }
     }
 }
@@ -375,7 +376,7 @@ fn whichever_old_files_are_put_back_a_lineage_is_kept_only_with_all_that_was_ans
 
             let mut disk = machine.copy();
             copies.push(disk.clone());
-            let part = ["data", "data", "data/log", "data/objects", JOURNAL].choose(&mut random).unwrap();
+            let part = ["data", "data", "data/log", "data/objects", MANIFEST].choose(&mut random).unwrap();
             let recent = &copies[copies.len().saturating_sub(8)..];
             disk.take_from(recent.choose(&mut random).unwrap(), part);
             machine.put_back(&disk);

@@ -79,6 +79,7 @@ fn a_small_change_to_a_large_object_does_not_write_the_object_again() {
     let replica = node.replica(1).unwrap();
     let mut value: Vec<u8> = rand::random_iter().take(100_000).collect();
     replica.ask(checkpoint(1, &["vault"], &value)).unwrap();
+    let first = value.clone();
     for index in 2..50 {
         let old = value.clone();
         value[index as usize * 100] ^= 1;
@@ -86,7 +87,8 @@ fn a_small_change_to_a_large_object_does_not_write_the_object_again() {
         let job = CheckpointJob::with_deltas_for_tests(index, 1, Vec::new(), deltas);
         replica.ask(DiskRequest::Checkpoint(job)).unwrap();
     }
-    assert!(Image::of(dir.path()).file("data/objects/0.jnl").len() < 2 * value.len());
+    let mut large = Image::of(dir.path()).0.into_values().filter(|file| file.len() >= value.len());
+    assert!(large.next().unwrap().starts_with(&first) && large.next().is_none());
     assert_eq!(replica.load("vault").unwrap(), Some(Stored { stamp: 49, bytes: value.into() }));
 }
 
@@ -263,9 +265,8 @@ fn checkpoints_go_on_while_a_world_of_small_objects_grows() {
     assert!(world.replica.load("item/0").unwrap().is_some());
 }
 
-/// The strategy never merges into more than fifty tables' worth, and here one object is more than that.
 #[test]
-fn checkpoints_go_on_and_lose_nothing_when_only_merging_the_whole_tree_can_help() {
+fn checkpoints_go_on_and_lose_nothing_when_one_object_is_larger_than_many_files() {
     let mut world = Growth::with(1 << 16);
     for round in 0..60 {
         world.write("pack", [round % 7, 7 + round].into_iter(), 10_000);

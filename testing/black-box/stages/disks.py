@@ -348,7 +348,7 @@ class Disks(Stage):
         await within(asyncio.gather(*map(self.load_ballast, range(20))), 120)
         [node] = self.pick(1)
         await node.stop()
-        files = [path for path in pathlib.Path(node.data).glob("store/data/objects/**/*") if path.parent.name in ("tables", "blobs")]
+        files = [path for path in pathlib.Path(node.data).glob("store/data/objects/**/*") if path.suffix in (".heads", ".bulks")]
         path = max(files, key=lambda path: path.stat().st_size)
         self.flip(node, path, path.stat().st_size // 3, self.rng)
         node.start()
@@ -368,7 +368,7 @@ class Disks(Stage):
         [node] = self.pick(1)
         await asyncio.sleep(10)
         await node.stop()
-        files = [path for path in pathlib.Path(node.data).glob("store/data/objects/**/*") if path.parent.name in ("tables", "blobs")]
+        files = [path for path in pathlib.Path(node.data).glob("store/data/objects/**/*") if path.suffix in (".heads", ".bulks")]
         path = max(files, key=lambda path: path.stat().st_size)
         self.flip(node, path, path.stat().st_size // 3, self.rng)
         node.start()

@@ -89,10 +89,8 @@ fn every_corpus_still_reaches_past_its_decoder() {
 
 /// A folder's bytes differ from run to run, so these two findings cannot be kept in the corpus.
 #[test]
-fn a_folder_whose_engines_would_allocate_without_bound_is_set_aside() {
-    for before_a_size in [&b"9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x02"[..], b"TOC!"] {
-        let places: Vec<_> = store::places_after(before_a_size).collect();
-        let understood = |place: &&[u8; 3]| store::folder(&[&place[..], &[0x7f; 4]].concat());
-        assert!(places.iter().filter(understood).count() < places.len());
-    }
+fn a_folder_whose_log_would_allocate_without_bound_is_set_aside() {
+    let places: Vec<_> = store::places_after(b"9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x02").collect();
+    let understood = |place: &&[u8; 3]| store::folder(&[&place[..], &[0x7f; 4]].concat());
+    assert!(places.iter().filter(understood).count() < places.len());
 }

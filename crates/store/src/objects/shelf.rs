@@ -1,102 +1,150 @@
-//! How one object lies in the tree.
-//!
-//! A task changes a few bytes of an object of some kilobytes, and an online player's objects change again
-//! before every checkpoint. So a large object is two records. Its *bulk* is an old version, and is seldom
-//! written. Its *head* holds one delta with all that has changed since. A checkpoint joins new deltas to
-//! that one, and neither reads nor writes the bulk until half of the object has changed.
+//! A *shelf* is one cell's objects and checkpoint, as of one moment. Readers share it, and a write makes a new one.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use unzoned_api::Key;
-use unzoned_cell::disk::{Changes, Damaged, Delta, Patched, Stored};
+use unzoned_cell::disk::{Checkpoint, Stored};
 
-use super::keys::Generation;
-use super::tree::{Batch, View};
-use crate::error::{Result, Trouble};
+use super::files::{DataFile, Files, Kind, Listed, Reader, Writer};
+use super::head::{Head, key_of, slot_start, sortable};
+use super::run::{Heads, Run};
+use crate::error::Result;
+use crate::progress;
 
-/// A smaller object is all in its head.
-const BULKY_BYTES: usize = 512;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Head {
-    Whole(Stored),
-    /// The two records are written in one batch. The bulk's stamp is here to make sure.
-    Split {
-        bulk_stamp: u64,
-        patched: Patched,
-    },
+#[derive(Clone)]
+pub(super) struct Shelf {
+    pub(super) files: Arc<Files>,
+    /// The oldest first.
+    pub(super) runs: Vec<Arc<Run>>,
+    /// About what the runs would take, if they were merged into one.
+    pub(super) live_head_bytes: u64,
+    /// By id.
+    pub(super) segments: BTreeMap<u64, Segment>,
+    books: Option<DataFile>,
 }
 
-/// The objects of one generation.
-#[derive(Clone, Copy)]
-pub(super) struct Shelf(pub(super) Generation);
+/// A file of bulks. Its trailer has their keys.
+#[derive(Clone)]
+pub(super) struct Segment {
+    pub(super) file: DataFile,
+    /// Of the bulks that the newest heads point to.
+    pub(super) live_bytes: u64,
+}
+
+impl Segment {
+    /// Of all of its bulks.
+    pub(super) fn bytes(&self) -> u64 {
+        self.file.listed.trailer.offset
+    }
+}
+
+/// A shelf, as the manifest has it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Listing {
+    runs: Vec<Vec<Listed>>,
+    live_head_bytes: u64,
+    segments: Vec<(Listed, u64)>,
+    books: Option<Listed>,
+}
 
 impl Shelf {
-    pub(super) fn load(self, view: &View<'_>, key: &Key) -> Result<Option<Stored>> {
-        view.get(&self.0.head(key))?.map(|head| self.assemble(view, key, head)).transpose()
+    pub(super) fn empty(files: &Arc<Files>) -> Shelf {
+        Shelf {
+            files: files.clone(),
+            runs: Vec::new(),
+            live_head_bytes: 0,
+            segments: BTreeMap::new(),
+            books: None,
+        }
     }
 
-    pub(super) fn assemble(self, view: &View<'_>, key: &Key, head: Head) -> Result<Stored> {
-        let (bulk_stamp, Patched { stamp, delta }) = match head {
-            Head::Whole(stored) => return Ok(stored),
-            Head::Split { bulk_stamp, patched } => (bulk_stamp, patched),
-        };
-        let bulk = view.get::<Stored>(&self.0.bulk(key))?.filter(|bulk| bulk.stamp == bulk_stamp);
-        let bulk = bulk.ok_or_else(|| Trouble::Damaged(format!("{key} has lost its bulk")))?;
-        Ok(Stored { stamp, bytes: delta.apply(&bulk.bytes).map_err(misfit(key))?.into() })
+    pub(super) fn open(files: &Arc<Files>, listing: Listing) -> Result<Shelf> {
+        let mut shelf = Shelf { live_head_bytes: listing.live_head_bytes, ..Shelf::empty(files) };
+        for run in listing.runs {
+            let adopted = run.into_iter().map(|listed| files.adopt(listed)).collect::<Result<_>>()?;
+            shelf.runs.push(Run::open(files, adopted)?);
+        }
+        for (listed, live_bytes) in listing.segments {
+            let file = files.adopt(listed)?;
+            shelf.segments.insert(file.id(), Segment { file, live_bytes });
+        }
+        shelf.books = listing.books.map(|listed| files.adopt(listed)).transpose()?;
+        Ok(shelf)
     }
 
-    /// Writes an object that the shelf does not have.
-    pub(super) fn add(self, batch: &mut Batch<'_>, key: &Key, stored: &Stored) {
-        let Stored { stamp, ref bytes } = *stored;
-        if bytes.len() < BULKY_BYTES {
-            return batch.put(self.0.head(key), &Head::Whole(stored.clone()));
+    pub(super) fn listing(&self) -> Listing {
+        Listing {
+            runs: self.runs.iter().map(|run| run.files.iter().map(|file| file.listed).collect()).collect(),
+            live_head_bytes: self.live_head_bytes,
+            segments: self.segments.values().map(|it| (it.file.listed, it.live_bytes)).collect(),
+            books: self.books.as_ref().map(|file| file.listed),
         }
-        let patched = Patched { stamp, delta: Delta::unchanged(bytes.len()) };
-        batch.put(self.0.head(key), &Head::Split { bulk_stamp: stamp, patched });
-        batch.put(self.0.bulk(key), stored);
     }
 
-    pub(super) fn merge(
-        self,
-        view: &View<'_>,
-        batch: &mut Batch<'_>,
-        key: &Key,
-        changes: &Changes,
-    ) -> Result<()> {
-        let head: Option<Head> = view.get(&self.0.head(key))?;
-        if let Some(Head::Split { bulk_stamp, ref patched }) = head
-            && let Some(patched) = changes.merge_patched(patched).map_err(misfit(key))?
-        {
-            batch.put(self.0.head(key), &Head::Split { bulk_stamp, patched });
-            return Ok(());
-        }
-        let (had_head, had_bulk) = (head.is_some(), matches!(head, Some(Head::Split { .. })));
-        let head_bytes = match &head {
-            Some(Head::Whole(stored)) => stored.bytes.len(),
-            Some(Head::Split { .. }) => view.size(&self.0.head(key))?,
-            None => 0,
-        };
-        let base = head.filter(|_| changes.needs_base()).map(|head| self.assemble(view, key, head));
-        let merged = changes.merge(base.transpose()?).map_err(misfit(key))?;
-        let bytes = merged.as_ref().map_or(0, |stored| stored.bytes.len());
-        if had_bulk && bytes < BULKY_BYTES {
-            batch.delete(&self.0.bulk(key));
-        }
-        if had_bulk {
-            batch.free(&self.0.bulk(key), view.size(&self.0.bulk(key))?, bytes);
-        }
-        if bytes < BULKY_BYTES {
-            batch.free(&self.0.head(key), head_bytes, bytes);
-        }
-        match merged {
-            Some(stored) => self.add(batch, key, &stored),
-            None if had_head => batch.delete(&self.0.head(key)),
-            None => {}
-        }
-        Ok(())
+    pub(super) fn data_files(&self) -> impl Iterator<Item = &DataFile> {
+        let heads = self.runs.iter().flat_map(|run| &run.files);
+        heads.chain(self.segments.values().map(|segment| &segment.file)).chain(&self.books)
     }
-}
 
-fn misfit(key: &Key) -> impl Fn(Damaged) -> Trouble {
-    move |damage| Trouble::Damaged(format!("{key}: {}", damage.0))
+    pub(super) fn with_checkpoint(self, checkpoint: &Checkpoint) -> Result<Shelf> {
+        let mut writer = Writer::new(&self.files, Kind::Books);
+        writer.push(&[], |_| checkpoint)?;
+        Ok(Shelf { books: writer.finish()?.pop(), ..self })
+    }
+
+    pub(super) fn checkpoint(&self) -> Result<Option<Checkpoint>> {
+        self.books.as_ref().map_or(Ok(None), |file| Ok(file.notes(&self.files)?.pop()))
+    }
+
+    pub(super) fn heads(&self) -> Heads {
+        Heads::new(&self.files, &self.runs)
+    }
+
+    pub(super) fn bulks(&self) -> Reader {
+        Reader::new(&self.files, Kind::Bulks)
+    }
+
+    pub(super) fn load(&self, key: &Key) -> Result<Option<Stored>> {
+        let head = self.heads().find(&sortable(key))?;
+        head.map(|head| Head::decode(key, &head)?.assemble(key, &mut self.bulks())).transpose()
+    }
+
+    /// See [`DiskRequest::Scan`](unzoned_cell::disk::DiskRequest::Scan).
+    pub(super) fn scan(&self, after: Option<&Key>, max_bytes: usize) -> Result<Vec<(Key, Stored)>> {
+        let from = after.map_or(Vec::new(), |key| [sortable(key), vec![0]].concat());
+        let (mut objects, mut bytes, mut bulks) = (Vec::new(), 0, self.bulks());
+        for object in self.existing(&from)? {
+            let (key, head) = object?;
+            let stored = Head::decode(&key, &head)?.assemble(&key, &mut bulks)?;
+            bytes += key.as_str().len() + stored.bytes.len();
+            objects.push((key, stored));
+            if bytes > max_bytes {
+                break;
+            }
+        }
+        Ok(objects)
+    }
+
+    /// See [`DiskRequest::List`](unzoned_cell::disk::DiskRequest::List).
+    pub(super) fn list(&self, slots: Range<u32>, enough: usize) -> Result<(Range<u32>, Vec<Key>)> {
+        let mut keys: Vec<Key> = Vec::new();
+        for object in self.existing(&slot_start(slots.start))? {
+            let (key, _) = object?;
+            let is_enough = keys.len() >= enough && keys.last().is_some_and(|last| last.slot() != key.slot());
+            if is_enough || key.slot().0 >= slots.end {
+                return Ok((slots.start..slots.end.min(key.slot().0), keys));
+            }
+            keys.push(key);
+        }
+        Ok((slots, keys))
+    }
+
+    fn existing(&self, from: &[u8]) -> Result<impl Iterator<Item = Result<(Key, bytes::Bytes)>>> {
+        let heads = self.heads().from(from)?.inspect(|_| progress::advance());
+        let heads = heads.filter(|pair| !pair.as_ref().is_ok_and(|(_, head)| head.is_empty()));
+        Ok(heads.map(|pair| pair.and_then(|(key, head)| Ok((key_of(&key)?, head)))))
+    }
 }

@@ -36,8 +36,8 @@ impl Growth {
     pub fn with(shrink: u64) -> Growth {
         let dir = tempfile::tempdir().unwrap();
         let real = Options::new(dir.path(), options(dir.path()).identity);
-        let (memtable_bytes, table_bytes) = (real.memtable_bytes / shrink, real.table_bytes / shrink);
-        let node = Node::with(Options { proves: false, memtable_bytes, table_bytes, ..real }).unwrap();
+        let node =
+            Node::with(Options { proves: false, file_bytes: real.file_bytes / shrink, ..real }).unwrap();
         Growth { shrink, replica: node.replica(1).unwrap(), node: Some(node), dir, index: 0 }
     }
 
@@ -94,7 +94,6 @@ impl Growth {
         }
     }
 
-    /// All files of objects, but for the journals, whose size is fixed.
     fn bytes_on_disk(&self) -> u64 {
         fn size(path: &Path) -> u64 {
             match fs::read_dir(path) {
@@ -102,6 +101,6 @@ impl Growth {
                 Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
             }
         }
-        size(&self.dir.path().join("data/objects/keyspaces"))
+        size(&self.dir.path().join("data/objects"))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -18,7 +18,16 @@ impl Image {
                     continue;
                 }
                 let is_journal = path.extension().is_some_and(|ending| ending == "jnl");
-                let bytes = if is_journal { without_padding(&path) } else { fs::read(&path).unwrap() };
+                let bytes = match File::open(&path) {
+                    Ok(_) if is_journal => without_padding(&path),
+                    Ok(mut file) => {
+                        let mut bytes = Vec::new();
+                        file.read_to_end(&mut bytes).map(|_| bytes).unwrap()
+                    }
+                    // A store that is running has swept it away.
+                    Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                    Err(error) => panic!("{}: {error}", path.display()),
+                };
                 files.insert(path.strip_prefix(root).unwrap().to_owned(), bytes);
             }
         }
@@ -48,7 +57,7 @@ impl Image {
     }
 }
 
-/// A journal is padded with zeros to 64 MiB, and damage to the padding would prove nothing.
+/// A journal of format 6 is padded with zeros to 64 MiB, and damage to the padding would prove nothing.
 fn without_padding(journal: &Path) -> Vec<u8> {
     let (file, mut bytes) = (File::open(journal).unwrap(), Vec::new());
     while (&file).take(1 << 16).read_to_end(&mut bytes).unwrap() > 0 && !bytes.ends_with(&[0; 4096]) {}

@@ -1,6 +1,7 @@
 //! A store in a temporary folder, asked one thing at a time.
 #![allow(dead_code, reason = "each test program uses a part of this")]
 
+pub mod format6;
 pub mod growth;
 pub mod image;
 pub mod power;
@@ -19,10 +20,10 @@ use unzoned_cell::disk::{
 };
 use unzoned_store::{Disk, Fault, Identity, OpenError, Options, Store};
 
-/// Tiny sizes, so that a short test rotates, purges, flushes and compacts.
+/// Tiny sizes, so that a short test rotates, purges, merges and collects garbage.
 pub fn options(dir: &Path) -> Options {
     let identity = Identity { cluster: "atlantis".into(), node: "n1".into() };
-    Options { memtable_bytes: 16 << 10, log_bytes: 64 << 10, ..Options::new(dir, identity) }
+    Options { file_bytes: 16 << 10, log_bytes: 64 << 10, ..Options::new(dir, identity) }
 }
 
 pub struct Node {
@@ -33,6 +34,13 @@ pub struct Node {
 impl Node {
     pub fn open(dir: &Path) -> Node {
         Node::with(options(dir)).unwrap()
+    }
+
+    /// Under whichever name the folder has, and with no note in memory.
+    pub fn unproved(dir: &Path) -> Node {
+        let usual = options(dir);
+        let identity = Identity::read(dir).unwrap().unwrap_or(usual.identity.clone());
+        Node::with(Options { identity, proves: false, proof_dir: dir.join("none"), ..usual }).unwrap()
     }
 
     pub fn with(options: Options) -> Result<Node, OpenError> {

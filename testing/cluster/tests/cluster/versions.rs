@@ -120,6 +120,30 @@ async fn a_node_is_not_refused_for_the_last_build_of_one_that_starts_beside_it()
     }
 }
 
+/// The `dev` of 4caf4877 was killed after Ann had made 150 appends and 150 payments, and one append with an id.
+#[tokio::test]
+async fn a_world_of_format_6_comes_forward_when_a_node_starts_on_its_folder() {
+    let packed = concat!(env!("CARGO_MANIFEST_DIR"), "/../../crates/store/tests/fixtures/format-6.tar.gz");
+    let world = Cluster::new(TESTBED);
+    Program::new(["tar", "-xzf", packed, "-C", world.dir().to_str().unwrap()]).succeeds().await;
+    let mut list = Vec::from_iter((1..=150).map(|number| 1_000_000_000_000 + number));
+    for log in ["converted", "restarted"] {
+        // A note that an earlier run of this test has left would show the folder to be an old copy.
+        let mut dev = world.command(&["dev", "--dir", "DIR", "--", "--no-proof"]).start(&world.log(log));
+        world.until_logged(log, "players connect to ").await;
+        let client = world.client(0, "ann").await;
+        assert_eq!(entries(&client, "l").await, list);
+        for (wallet, gold) in [("w3", 1095), ("ann", -11_325)] {
+            assert_eq!(call::<i64>(&client, "gold", json!({"of": wallet})).await, gold);
+        }
+        let once = Call::new("append", &json!({"list": "once", "entry": 2})).unwrap().with_id("mine");
+        assert_eq!(within("an answer", client.send(once)).await.unwrap().decode(), Ok(1));
+        append(&client, "l", 7).await;
+        list.push(7);
+        dev.kill().await.unwrap();
+    }
+}
+
 /// A node's folder `n1`, a `backup` of its world, and the name of a `session`, all made by the `testbed` of fc20509.
 /// Ann sent five tasks: two appends, of which the second had an id, and three that set timers.
 async fn world_of_format_5() -> Cluster {

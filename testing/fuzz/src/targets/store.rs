@@ -92,7 +92,10 @@ static FOLDER: LazyLock<Folder> = LazyLock::new(|| {
     }
     let mut folder = Folder::default();
     folder.take(dir.path(), Path::new(""));
-    folder.files.sort();
+    // Files of objects have random names.
+    folder
+        .files
+        .sort_by_key(|(path, _, length)| (path.extension().map(ToOwned::to_owned), *length, path.clone()));
     folder
 });
 

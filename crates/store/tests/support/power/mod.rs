@@ -13,12 +13,11 @@ use std::{env, fs};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use unzoned_store::Options;
 
 pub use self::model::Folders;
 use self::model::Model;
 use super::workload::Workload;
-use super::{Node, World, options};
+use super::{Node, World, format6};
 
 const ROUNDS: usize = 2;
 const STEPS: usize = 150;
@@ -28,8 +27,14 @@ const CALLS: &str = "openat,write,pwrite64,lseek,ftruncate,fsync,fdatasync,mkdir
                      rename,renameat,renameat2";
 pub const STRACE: [&str; 8] = ["-f", "--seccomp-bpf", "-qq", "-xx", "-s", "9000000", "-e", CALLS];
 
-fn open(dir: &Path) -> Node {
-    Node::with(Options { proves: false, proof_dir: dir.join("none"), ..options(dir) }).unwrap()
+/// What is tried.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Trial {
+    Workload,
+    /// A start on a folder of format 6, and no more. It is cut at every sync.
+    Upgrade,
+    /// A planted fault: the workload, but as if no file or folder whose name ends like this were ever synced.
+    Unsynced(&'static str),
 }
 
 /// One that goes on from `world`, with later stamps and terms than any in it. Also the number of its first step.
@@ -43,10 +48,10 @@ fn workload(seed: u64, round: usize, world: World) -> (Workload, usize) {
 /// The child's work.
 pub fn write(dir: &Path) {
     let number = |name| env::var(name).unwrap().parse::<u64>().unwrap();
-    let node = open(dir);
+    let node = Node::unproved(dir);
     let (mut workload, _) =
         workload(number("STORE_SEED"), number("STORE_ROUND") as usize, node.contents().unwrap());
-    for _ in 0..STEPS {
+    for _ in 0..number("STORE_STEPS") {
         workload.next_step().run(&node).unwrap();
         println!("done");
     }
@@ -60,19 +65,29 @@ fn copy(from: &Path, to: &Path) {
 }
 
 /// `child` runs [`write`] on a folder, after a launcher.
-pub fn explore(folders: Folders, seed: u64, child: impl Fn(&[&str], &Path) -> Command) {
+pub fn explore(trial: Trial, folders: Folders, seed: u64, child: impl Fn(&[&str], &Path) -> Command) {
     let scratch = tempfile::tempdir_in(unzoned_store::DEFAULT_PROOF_DIR).unwrap();
     let [live, cut, opened, next, trace] =
         ["live", "cut", "opened", "next", "trace"].map(|name| scratch.path().join(name));
     fs::create_dir(&live).unwrap();
     let (mut random, mut world) = (StdRng::seed_from_u64(seed), World::new());
-    for round in 0..ROUNDS {
+    let (steps, first_round) = if trial == Trial::Upgrade { (0, 1) } else { (STEPS, 0) };
+    if trial == Trial::Upgrade {
+        let old = format6::unpack(scratch.path());
+        copy(&old, &live);
+        world = Node::unproved(&old).contents().unwrap();
+    }
+    for round in first_round..first_round + ROUNDS {
         let mut model = Model::of(folders, &live);
+        if let Trial::Unsynced(ending) = trial {
+            model.never_synced = Some(ending);
+        }
         let mut writer = child(&[&["strace", "-o", trace.to_str().unwrap()], &STRACE[..]].concat(), &live);
         writer.env("STORE_SEED", seed.to_string()).env("STORE_ROUND", round.to_string());
+        writer.env("STORE_STEPS", steps.to_string());
         assert!(writer.stdout(Stdio::null()).status().unwrap().success());
         let (mut workload, mut done) = workload(seed, round, world.clone());
-        (0..STEPS + 2).for_each(|_| drop(workload.next_step()));
+        (0..steps + 2).for_each(|_| drop(workload.next_step()));
 
         let text = fs::read_to_string(&trace).unwrap();
         let chance = (CUTS / text.matches("sync(").count() as f64).min(1.0);
@@ -101,7 +116,7 @@ pub fn explore(folders: Folders, seed: u64, child: impl Fn(&[&str], &Path) -> Co
                 drop(fs::remove_dir_all(&cut));
                 model.cut(&mut random, &cut);
                 copy(&cut, &opened);
-                let found = open(&opened).contents().unwrap();
+                let found = Node::unproved(&opened).contents().unwrap();
                 let place = format!("{folders:?}, seed {seed}, round {round}, step {done}");
                 assert!(!opened.join("damaged").exists(), "{place}: sound data was set aside");
                 assert!(workload.explains(&found, done) || workload.explains(&found, done + 1), "{place}");

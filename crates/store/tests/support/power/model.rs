@@ -49,6 +49,7 @@ impl Bytes {
 
 #[derive(Clone, Default)]
 struct Inode {
+    first_name: String,
     is_folder: bool,
     durable: Bytes,
     size: usize,
@@ -61,6 +62,7 @@ struct Inode {
 type Naming = Vec<(usize, String, Option<usize>)>;
 
 pub struct Model {
+    pub never_synced: Option<&'static str>,
     folders: Folders,
     root: String,
     inodes: Vec<Inode>,
@@ -79,8 +81,14 @@ fn rename(names: &mut BTreeMap<String, usize>, name: &str, to: Option<usize>) {
 impl Model {
     pub fn of(folders: Folders, root: &Path) -> Model {
         let root_name = root.to_str().unwrap().into();
-        let mut model =
-            Model { folders, root: root_name, inodes: vec![], namings: vec![], open: HashMap::new() };
+        let mut model = Model {
+            never_synced: None,
+            folders,
+            root: root_name,
+            inodes: vec![],
+            namings: vec![],
+            open: HashMap::new(),
+        };
         model.load(root);
         model
     }
@@ -125,7 +133,7 @@ impl Model {
     }
 
     fn create(&mut self, time: usize, (folder, name): (usize, String), is_folder: bool) -> usize {
-        self.inodes.push(Inode { is_folder, ..Inode::default() });
+        self.inodes.push(Inode { first_name: name.clone(), is_folder, ..Inode::default() });
         self.name(time, vec![(folder, name, Some(self.inodes.len() - 1))]);
         self.inodes.len() - 1
     }
@@ -140,6 +148,9 @@ impl Model {
     }
 
     fn sync(&mut self, began: usize, id: usize) {
+        if self.never_synced.is_some_and(|ending| self.inodes[id].first_name.ends_with(ending)) {
+            return;
+        }
         let Inode { durable, pending, .. } = &mut self.inodes[id];
         pending.extract_if(.., |(time, _)| *time < began).for_each(|(_, edit)| durable.apply(&edit));
         // A sync of a file's data commits the journal only if the file is new, or the like.

@@ -11,8 +11,7 @@ use std::path::Path;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::keys::Section;
-use super::tree::Receipt;
+use super::{Receipt, Section};
 use crate::engines::writes_in;
 use crate::error::{Result, Trouble};
 use crate::record::if_present;
@@ -23,7 +22,7 @@ const END: u8 = 3;
 const TRAILER: &[u8] = b"FJL\x03";
 
 /// Every batch is synced, so only the very last can be torn. Any other flaw is damage, and nothing is changed.
-pub(crate) fn cut_torn_batch(dir: &Path, pair: u64) -> Result<()> {
+pub(super) fn cut_torn_batch(dir: &Path, pair: u64) -> Result<()> {
     let mut journals = BTreeMap::new();
     for file in if_present(fs::read_dir(dir))?.into_iter().flatten() {
         let file = file?;

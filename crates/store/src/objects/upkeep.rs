@@ -1,0 +1,106 @@
+//! Keeps a shelf's runs few and its garbage small: when that is due, and how it is done.
+//!
+//! Heads and bulks may each take one and a half times their live bytes, and a file or two more.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use unzoned_api::Key;
+
+use super::draft::{Draft, in_order};
+use super::run::{Heads, Run, RunWriter};
+use super::shelf::{Segment, Shelf};
+use crate::error::Result;
+use crate::progress;
+
+/// A run or a segment is small if so many of it would not fill a file. With more small segments than that, they are joined.
+const SMALL_PER_FILE: u64 = 16;
+/// With this many runs that nobody is merging, a checkpoint first merges the newest third of them itself.
+const MAX_RUNS: usize = 24;
+
+/// The runs that are due to be merged. They always include the newest.
+pub(super) fn runs_due(shelf: &Shelf) -> Option<Range<usize>> {
+    let (count, file_bytes) = (shelf.runs.len(), shelf.files.file_bytes);
+    let bytes: u64 = shelf.runs.iter().map(|run| run.bytes()).sum();
+    if count > 1 && bytes > shelf.live_head_bytes / 2 * 3 + 2 * file_bytes {
+        return Some(0..count);
+    }
+    // A run waits until those after it are twice its size, so a head is copied once each time that its run triples.
+    let weights = Vec::from_iter(shelf.runs.iter().map(|run| run.bytes().max(file_bytes / SMALL_PER_FILE)));
+    (0..count).find(|&run| weights[run + 1..].iter().sum::<u64>() >= 2 * weights[run]).map(|run| run..count)
+}
+
+/// The runs that must be merged before another is added. The first `taken` are not to be touched.
+pub(super) fn runs_overdue(shelf: &Shelf, taken: usize) -> Option<Range<usize>> {
+    let count = shelf.runs.len();
+    (count - taken >= MAX_RUNS).then(|| count - MAX_RUNS / 3..count)
+}
+
+/// One run that says what these do. Gives up, with `None`, if `is_wanted` turns false.
+pub(super) fn merge(
+    shelf: &Shelf,
+    runs: Range<usize>,
+    is_wanted: impl Fn() -> bool,
+) -> Result<Option<Vec<Arc<Run>>>> {
+    let (mut merged, hides_older) = (RunWriter::new(&shelf.files), runs.start > 0);
+    for (count, pair) in Heads::new(&shelf.files, &shelf.runs[runs]).from(&[])?.enumerate() {
+        if count % 1024 == 0 && !is_wanted() {
+            return Ok(None);
+        }
+        progress::advance();
+        let (key, head) = pair?;
+        if hides_older || !head.is_empty() {
+            merged.push(&key, &head)?;
+        }
+    }
+    Ok(Some(Vec::from_iter(merged.finish()?)))
+}
+
+/// The garbage in segments, and the live bytes.
+fn garbage(shelf: &Shelf) -> (u64, u64) {
+    let sum = |bytes: fn(&Segment) -> u64| shelf.segments.values().map(bytes).sum();
+    (sum(|it| it.bytes() - it.live_bytes), sum(|it| it.live_bytes))
+}
+
+/// Whether garbage must be collected before more is made.
+pub(super) fn garbage_is_overdue(shelf: &Shelf) -> bool {
+    let (garbage, live) = garbage(shelf);
+    garbage > live + 4 * shelf.files.file_bytes
+}
+
+/// The ids of the segments that are due to be emptied. They hold about one file's worth.
+pub(super) fn segments_due(shelf: &Shelf) -> BTreeSet<u64> {
+    let ((garbage, live), file_bytes) = (garbage(shelf), shelf.files.file_bytes);
+    let mut due = Vec::from_iter(shelf.segments.values());
+    if garbage > live / 2 + file_bytes {
+        due.retain(|it| 3 * it.live_bytes < 2 * it.bytes());
+        due.sort_unstable_by_key(|it| 1000 * it.live_bytes / it.bytes());
+    } else {
+        due.retain(|it| it.live_bytes < file_bytes / SMALL_PER_FILE);
+        if due.len() as u64 <= SMALL_PER_FILE {
+            due.clear();
+        }
+    }
+    let mut taken = 0;
+    let fits = |it: &&Segment| {
+        let has_room = taken < file_bytes;
+        // A segment that is nearly all garbage still has its keys to be looked up.
+        taken += it.live_bytes.max(it.bytes() / SMALL_PER_FILE);
+        has_room
+    };
+    due.into_iter().take_while(fits).map(|it| it.file.id()).collect()
+}
+
+/// The shelf without these segments.
+pub(super) fn collect(shelf: &Shelf, segments: &BTreeSet<u64>) -> Result<Shelf> {
+    let mut keys: Vec<Key> = Vec::new();
+    for id in segments {
+        keys.extend(shelf.segments[id].file.notes(&shelf.files)?);
+    }
+    let mut draft = Draft::new(shelf.clone());
+    in_order(keys.iter()).into_iter().try_for_each(|key| draft.move_out(key, segments))?;
+    let next = draft.finish()?;
+    assert!(segments.iter().all(|id| !next.segments.contains_key(id)), "live bytes are counted exactly");
+    Ok(next)
+}
