@@ -64,10 +64,6 @@ impl<'a> Step<'a> {
         };
         Step { index, kind, bytes }
     }
-
-    pub fn builds_on_earlier(&self) -> bool {
-        self.kind == Kind::Patch
-    }
 }
 
 /// What happened to one object: its changes in order, of which only the first may be other than a patch.

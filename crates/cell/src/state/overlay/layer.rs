@@ -18,11 +18,13 @@ const KEY_BYTES: usize = 64;
 struct Record {
     page: u32,
     offset: u32,
-    /// The key's record before this one, or [`NONE`].
+    /// The key's record that this one builds on, or [`NONE`].
     earlier: u32,
 }
 
 const NONE: u32 = u32::MAX;
+/// Until [`Layer::link`], which sets more bits, and so leaves a [`NONE`] as it is.
+const UNLINKED: u32 = 0;
 
 #[derive(Debug, Default)]
 pub(super) struct Layer {
@@ -56,7 +58,8 @@ impl Layer {
         let offset = page.len();
         postcard::to_io(&Step::new(index, change), &mut *page).expect("a record is plain data");
         self.record_bytes += page.len() - offset;
-        self.records.push(Record { page: number as u32, offset: offset as u32, earlier: NONE });
+        let earlier = if change.builds_on_earlier() { UNLINKED } else { NONE };
+        self.records.push(Record { page: number as u32, offset: offset as u32, earlier });
         self.unlinked.push(key);
     }
 
@@ -64,12 +67,25 @@ impl Layer {
     pub fn link(&mut self) {
         let first = self.records.len() - self.unlinked.len();
         for (number, key) in (first..).zip(self.unlinked.drain(..)) {
-            self.records[number].earlier = self.latest.insert(key, number as u32).unwrap_or(NONE);
+            self.records[number].earlier |= self.latest.insert(key, number as u32).unwrap_or(NONE);
         }
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
         self.latest.keys()
+    }
+
+    /// Brings these keys' records into the processor's cache. It follows all of their chains at once, so the waits overlap.
+    pub fn prefetch(&self, keys: &[&Key]) {
+        let mut chains = Vec::from_iter(keys.iter().filter_map(|&key| self.latest.get(key).copied()));
+        while !chains.is_empty() {
+            for next in &mut chains {
+                let Record { page, offset, earlier } = self.records[*next as usize];
+                std::hint::black_box(self.pages[page as usize][offset as usize]);
+                *next = earlier;
+            }
+            chains.retain(|&next| next != NONE);
+        }
     }
 
     /// Adds this layer's changes to the key.
@@ -80,7 +96,7 @@ impl Layer {
             let step: Step = postcard::from_bytes(&self.pages[page as usize][offset as usize..])
                 .expect("the layer wrote this record");
             steps.push(step);
-            next = if step.builds_on_earlier() { earlier } else { NONE };
+            next = earlier;
         }
         steps.reverse();
         changes.extend(&steps);

@@ -117,6 +117,11 @@ impl CheckpointJob {
         self.objects.keys()
     }
 
+    /// Makes [`CheckpointJob::changes`] quicker for these keys, if they are few.
+    pub fn prefetch(&self, keys: &[&Key]) {
+        self.objects.prefetch(keys);
+    }
+
     pub fn changes(&self, key: &Key) -> Changes {
         let mut changes = Changes::default();
         self.objects.read(key, &mut changes);
