@@ -49,6 +49,15 @@ pub enum Ending {
     Panic,
 }
 
+/// Whether a task with these arguments asks for a panic. Its player is not told the panic's words.
+pub fn is_meant_to_panic(args: &[u8]) -> bool {
+    #[derive(Deserialize)]
+    struct Args {
+        ending: Ending,
+    }
+    matches!(rmp_serde::from_slice(args), Ok(Args { ending: Ending::Panic }))
+}
+
 /// A timer's schedule. With more than one run it is periodic, and its last run cancels it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Schedule {

@@ -144,7 +144,9 @@ impl Record {
             ServerMessage::Rejected { seq, code, message } => {
                 let reads = match code.as_str() {
                     REFUSED => serde_json::from_str(message).expect("a refusal is the handler's own"),
-                    PANICKED if message.ends_with("on purpose") => Vec::new(),
+                    PANICKED if crate::game::is_meant_to_panic(&self.calls[&(session, *seq)].1.args) => {
+                        Vec::new()
+                    }
                     code::UNAVAILABLE => {
                         env.coverage.count("sim_heard_unavailable");
                         Vec::new()
