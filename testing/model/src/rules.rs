@@ -181,6 +181,8 @@ pub enum Rule {
     OwnFloor,
     /// While two voters change places, the voters from before and those from after must both agree.
     BothMajorities,
+    /// A wish is believed only in the etcd term that wrote it. In any other it is taken for one that was put back.
+    BelieveOneTerm,
     /// A wish that is put back has every seat on its roll again.
     DoubtTheRoll,
     /// Such a wish does not give a voter that has left the roll its vote back. Only a membership that commits does.
@@ -264,10 +266,6 @@ pub enum Rule {
     VotersVouch,
     /// One replica at least must vouch in such a muster.
     SomebodyVouches,
-    /// So must one in a muster that has an emptied disk, no majority with data, and a seat that it does not hear.
-    VouchForTheRoll,
-    /// A replica begins to vouch only when it has its leader's newest membership.
-    VouchWithTheRoll,
 }
 
 /// The rules that are in force.

@@ -56,6 +56,12 @@ pub enum PlannerStep {
     },
     /// etcd has lost its data, and gets this edition back, as it was before these became holders.
     PutBack(Edition, Nodes),
+    /// The same after an election in etcd, by which the planner knows that it may have been restored.
+    NewTerm {
+        edition: Edition,
+        unlisted: Nodes,
+        doubted_as: Edition,
+    },
     /// It goes back to this edition, and nobody notices.
     Restore(Edition),
     /// This node says that it has data.
@@ -165,6 +171,10 @@ impl fmt::Display for PlannerStep {
             }
             PlannerStep::PutBack(edition, unlisted) => {
                 write!(f, "etcd is wiped, and edition {edition} is put back, from before {unlisted} had data")
+            }
+            PlannerStep::NewTerm { edition, unlisted, doubted_as } => {
+                let age = if unlisted.is_empty() { String::new() } else { format!(" from before {unlisted} had data") };
+                write!(f, "etcd begins a term with edition {edition}{age}, which is doubted as edition {doubted_as}")
             }
             PlannerStep::Restore(edition) => write!(f, "etcd is restored to edition {edition} in silence"),
             PlannerStep::List(node) => write!(f, "the planner lists {node} as a holder"),

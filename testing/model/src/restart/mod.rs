@@ -15,6 +15,7 @@ mod nodes;
 mod objections;
 mod planner;
 mod raft;
+mod restores;
 mod roster;
 mod trust;
 mod vigil;
@@ -125,9 +126,9 @@ pub struct Extras {
     /// Replicas keep the vigil. A damaged folder may go back with its note, so that etcd still trusts it.
     #[arg(long, requires_all = ["stand_ins", "holders"])]
     pub vigil: bool,
-    /// etcd may go back to any earlier wish once, and nobody notices.
-    #[arg(long, requires = "vigil", conflicts_with = "wipe")]
-    pub restore: bool,
+    /// Elections in etcd. Each may hide a restore to any earlier wish.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=2), conflicts_with_all = ["wipe", "slow_musters"])]
+    pub restores: u8,
     /// An operator may run `recover` once, with any survivors. That counts as a muster.
     #[arg(long, requires = "holders", conflicts_with_all = ["old_disks", "erasures", "vigil"])]
     pub recover: bool,
@@ -176,7 +177,11 @@ impl Restart {
 
     /// Whether any rule asks under which lineage a member has joined.
     fn knows_lineages(&self) -> bool {
-        self.extras.wipe || self.extras.vigil
+        self.may_doubt() || self.extras.vigil
+    }
+
+    fn may_doubt(&self) -> bool {
+        self.extras.wipe || self.extras.restores > 0
     }
 
     fn nodes(&self) -> Nodes {
@@ -235,7 +240,7 @@ impl Model for Restart {
                 !objections::is_idle_leader(model, world)
             }));
         }
-        if self.extras.restore {
+        if self.extras.restores > 0 {
             properties.push(Property::always(NO_SILENT_WAIT, |model, world| {
                 !objections::is_silent_wait(model, world)
             }));

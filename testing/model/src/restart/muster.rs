@@ -11,7 +11,7 @@ use super::action::MusterStep;
 use super::logs::{Log, Membership};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Muster, Nonce, Role, Round, Wish, World};
-use super::{Restart, eras, holders, roster, trust, vigil};
+use super::{Restart, eras, holders, objections, roster, trust};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep)) {
@@ -19,7 +19,7 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(MusterStep))
         let (nonce, wish) = (world.musters.len() as Nonce, world.wish());
         if !model.size.slow_musters {
             let mut offer_whole = |heard: Nodes| {
-                if holders::are_emptied(model, world, heard) || vigil::suspects_etcd(model, world, heard) {
+                if holders::are_emptied(model, world, heard) || objections::stops_a_muster(world, heard) {
                     return;
                 }
                 let missed = heard.subsets().filter(|it| it.len() <= u8::from(model.extras.newcomers));

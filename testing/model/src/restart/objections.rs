@@ -14,11 +14,17 @@ pub fn later(world: &World, node: NodeId) -> Option<Membership> {
     (newest.edition > world.wish().edition).then_some(newest)
 }
 
+/// Whether the newest log of those that a muster has `heard` shows that its wish is old.
+pub fn stops_a_muster(world: &World, heard: Nodes) -> bool {
+    heard.iter().any(|node| later(world, node).is_some())
+}
+
 /// etcd is told so, and doubts its wish. No edition is used again.
 pub fn doubt(world: &mut World, wish: &mut Wish, node: NodeId) {
     let logged = later(world, node).expect("it was offered");
     wish.roll = wish.roll | logged.roll | logged.members();
     wish.edition = world.all_memberships().map(|it| it.edition).fold(wish.edition, Edition::max);
+    wish.edition = world.wishes.iter().map(|it| it.edition).fold(wish.edition, Edition::max);
     (wish.away, wish.doubted) = (Nodes::NONE, true);
 }
 

@@ -4,7 +4,7 @@ use super::action::PlannerStep;
 use super::logs::{Edition, Log};
 use super::nodes::{NodeId, Nodes};
 use super::world::{Wish, World};
-use super::{Restart, eras, holders, muster, objections, trust};
+use super::{Restart, eras, holders, muster, objections, restores, trust};
 use crate::rules::Rule;
 
 pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(PlannerStep)) {
@@ -24,16 +24,10 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(PlannerStep)
     wish.away.iter().for_each(|node| offer(PlannerStep::Return(node)));
 
     if model.extras.wipe && !world.spent.wiped {
-        let mut listed = world.wishes[0].holders;
-        for copy in world.wishes {
-            let new = copy.holders - std::mem::replace(&mut listed, copy.holders);
-            new.subsets().for_each(|unlisted| offer(PlannerStep::PutBack(copy.edition, unlisted)));
-        }
+        restores::earlier_wishes(world).for_each(|(edition, unlisted)| offer(PlannerStep::PutBack(edition, unlisted)));
     }
-    if model.extras.restore && !world.spent.wiped {
-        world.wishes.iter().for_each(|copy| offer(PlannerStep::Restore(copy.edition)));
-    }
-    if model.extras.restore && world.spent.wiped {
+    restores::offer(model, world, offer);
+    if world.spent.restores > 0 {
         let objectors = model.nodes().iter().filter(|&node| objections::later(world, node).is_some());
         objectors.for_each(|node| offer(PlannerStep::Doubt(node)));
     }
@@ -98,19 +92,13 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
             raises_edition = model.has(Rule::StrikeRaisesEdition);
         }
         PlannerStep::List(node) => return holders::list(model, world, node),
-        PlannerStep::Restore(edition) => return restore(world, edition),
+        PlannerStep::Restore(edition) => return restores::restore_in_silence(world, edition),
         PlannerStep::PutBack(edition, unlisted) => {
-            (world.spent.wiped, world.vouchers) = (true, Nodes::NONE);
-            let copy = *world.wishes.iter().rfind(|copy| copy.edition == edition).expect("it was offered");
-            let away = if model.has(Rule::DoubtTheRoll) { Nodes::NONE } else { copy.away };
-            wish =
-                Wish { edition: wish.edition, away, doubted: true, holders: copy.holders - unlisted, ..copy };
-            // It is a leader that gives the order to erase, and never to a node that its membership names.
-            if model.size.erasures {
-                let (_, it) = world.logs.changes(world.acknowledged).next().expect("the first entry has one");
-                wish.dismissed = wish.dismissed - it.members() - it.roll;
-                wish.dismissed_under = Some(it.edition).filter(|_| !wish.dismissed.is_empty());
-            }
+            wish = Wish { edition: wish.edition, ..put_back(model, world, edition, unlisted) }
+        }
+        PlannerStep::NewTerm { edition, unlisted, doubted_as } => {
+            world.spent.restores += 1;
+            (wish, raises_edition) = (Wish { edition: doubted_as, ..put_back(model, world, edition, unlisted) }, false);
         }
         PlannerStep::Doubt(node) => objections::doubt(world, &mut wish, node),
         PlannerStep::NoticeEra(report) => {
@@ -147,11 +135,17 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
     world.wishes.push(wish);
 }
 
-/// No later copy is left, since a node that had one would notice. The editions are given out again.
-fn restore(world: &mut World, edition: Edition) {
-    let kept = world.wishes.iter().take_while(|copy| copy.edition <= edition).count();
-    let enrolled = world.wishes.drain(kept..).fold(Nodes::NONE, |all, copy| all | copy.enrolled());
-    let wish = world.wish();
+/// That edition, doubted.
+fn put_back(model: &Restart, world: &mut World, edition: Edition, unlisted: Nodes) -> Wish {
     (world.spent.wiped, world.vouchers) = (true, Nodes::NONE);
-    (world.forgotten, world.trusted) = (enrolled - wish.enrolled(), world.trusted & wish.roll);
+    let copy = *world.wishes.iter().rfind(|copy| copy.edition == edition).expect("it was offered");
+    let away = if model.has(Rule::DoubtTheRoll) { Nodes::NONE } else { copy.away };
+    let mut wish = Wish { away, doubted: true, holders: copy.holders - unlisted, ..copy };
+    // It is a leader that gives the order to erase, and never to a node that its membership names.
+    if model.size.erasures {
+        let (_, it) = world.logs.changes(world.acknowledged).next().expect("the first entry has one");
+        wish.dismissed = wish.dismissed - it.members() - it.roll;
+        wish.dismissed_under = Some(it.edition).filter(|_| !wish.dismissed.is_empty());
+    }
+    wish
 }

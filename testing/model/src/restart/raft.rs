@@ -207,7 +207,7 @@ fn offer_memberships(model: &Restart, world: &World, leader: NodeId, offer: &mut
     let removals = removals.filter(|voters| voters.majority() > replicas / 2 && voters.len() + 1 >= replicas);
     // The runtime does not go below its seats by removing a voter that runs. That matters only if the voter can be
     // counted again, by a replica that has not applied the change.
-    let is_exact = model.extras.newcomers || model.extras.wipe && model.size.erasures;
+    let is_exact = model.extras.newcomers || model.may_doubt() && model.size.erasures;
     let removals = removals.filter(|&voters| !is_exact || voters.len() >= replicas || voters.covers(running));
     let learners = (model.nodes() - old.voters).iter().filter(|&node| world[node].role == Role::Follower);
     let learners: Nodes = learners.collect();

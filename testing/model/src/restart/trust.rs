@@ -56,7 +56,7 @@ pub fn barred(model: &Restart, world: &World, in_force: &Membership, newest: &Me
         let is_believed = !copy.doubted || !model.has(Rule::DoubtTheReturn);
         match node == twin.id && model.has(Rule::CountTheEnrolledMachine) {
             true => is_enrolled && is_believed && is_here,
-            false => is_enrolled && is_believed || !model.extras.wipe,
+            false => is_enrolled && is_believed || !model.may_doubt(),
         }
     };
     let returning = in_force.alive - (in_force.roll & newest.roll);

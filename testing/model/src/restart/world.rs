@@ -134,6 +134,7 @@ pub struct Spent {
     pub lapses: u8,
     pub disk_faults: u8,
     pub wiped: bool,
+    pub restores: u8,
     pub recovered: bool,
     pub switches: u8,
 }
@@ -151,8 +152,6 @@ pub struct World {
     pub trusted: Nodes,
     /// The nodes whose vigil is unbroken.
     pub vouchers: Nodes,
-    /// The nodes whose enrolment a restored etcd has forgotten.
-    pub forgotten: Nodes,
     pub twin: Option<Twin>,
     pub spent: Spent,
 
@@ -179,7 +178,6 @@ impl World {
             damaged: Nodes::NONE,
             trusted: Nodes::NONE,
             vouchers: Nodes::NONE,
-            forgotten: Nodes::NONE,
             twin: None,
             spent: Spent::default(),
             acknowledged: log,
