@@ -125,7 +125,7 @@ class Losses(Strains):
             return True
         statuses = await self.statuses()
         cells, logs = cells_asking(statuses), "".join(node.life() for node in statuses)
-        are_logged = all(re.search(rf"cell\{{id={cell}\}}: etcd has lost data, .*{MAY_HAVE_MOVED}", logs) for cell in cells)
+        are_logged = all(re.search(rf"cell\{{id={cell}\}}: etcd may have lost data, .*{MAY_HAVE_MOVED}", logs) for cell in cells)
         if not cells or not are_logged or len(statuses) < len(self.nodes):
             return False
         self.record.add("open_bug", "waits-after-a-wipe", f"all nodes ran, and the cells {sorted(cells)} waited for `recover`")

@@ -39,7 +39,7 @@ pub struct Wreck {
     pub survivors: Vec<NodeId>,
     /// Whether the survivors are most of its seats. Then they have every commit, unless a disk is an old copy.
     pub is_whole: bool,
-    /// etcd has lost data, so the cell may have gone on with nodes that the map lacks, and that nobody has asked.
+    /// etcd may have lost data, so the cell may have gone on with nodes that the map lacks, and that nobody has asked.
     pub is_doubted: bool,
     origin: Origin,
 }
@@ -193,7 +193,7 @@ fn judge(
     let doubted = wish.filter(|it| it.doubted);
     if let Some(node) = layout.nodes.iter().find(is_awaited).filter(|_| doubted.is_some()) {
         bail!(
-            "etcd has lost data, so a replica of cell {cell} may have moved to {}. Start that, or name it in --lost",
+            "etcd may have lost data, so a replica of cell {cell} may have moved to {}. Start that, or name it in --lost",
             reach.name(*node)
         );
     }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use unzoned_cell::{CellId, Era, Stage};
 
-use crate::{ClusterMap, Member, Unknown};
+use crate::{ClusterMap, EtcdTerm, Member, Unknown};
 
 /// So many of the latest writes are remembered. No birth is forgotten: a replica may be away for any time.
 const KEPT: usize = 256;
@@ -30,6 +30,9 @@ pub struct Ancestry {
     /// The last era of each cell that has been recovered. It outlasts the cell, which cannot then say whom it has given up.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     eras: BTreeMap<CellId, Era>,
+    /// The one in which the map [is believed](ClusterMap::is_believed_in).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) etcd_term: Option<EtcdTerm>,
     #[serde(flatten)]
     unknown: Unknown,
 }

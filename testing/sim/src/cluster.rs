@@ -240,10 +240,7 @@ impl Cluster {
                     || self.etcd.map.cells.get(&status.cell).is_none_or(|wish| wish.stage == Stage::Founding);
                 let may_differ = founding || self.expects_two_leaders;
                 assert!(first == id || may_differ, "nodes {first} and {id} both led in one term: {status:?}");
-                // Only the leader could tell a restored etcd that its roll is old.
-                if is_in_touch || !self.etcd.is_restored {
-                    self.check_roll(status);
-                }
+                self.check_roll(status);
             }
             crate::forks::check_none_is_imagined(&self.nodes, &statuses);
             if !is_measured && let Some(applied) = &mut self.applied {
@@ -259,7 +256,7 @@ impl Cluster {
                 traffic.reports.add(json_bytes(&report));
             }
             self.etcd.visit(now, id, life, node.machine.clock.read(now).time, report);
-            let map = self.etcd.map.clone();
+            let Some(map) = self.etcd.believed_map().cloned() else { continue };
             if map.is_founded() && node.vitals.process.as_ref().is_some_and(|p| p.map_version < map.version) {
                 // A map that is still on its way at the next visit is sent again, and would count twice.
                 let delay = self.env.dice.scale(200..=if is_measured { 90 * MS } else { 200 * MS });
@@ -281,14 +278,15 @@ impl Cluster {
 
     /// No leader may go back to counting a node that etcd has struck off, unless an operator has overruled etcd.
     fn check_roll(&self, leader: &Status) {
-        let (Some(roll), Some(wish)) = (&leader.roll, self.map().cells.get(&leader.cell)) else { return };
+        let wish = self.etcd.believed_map().and_then(|map| map.cells.get(&leader.cell));
+        let (Some(roll), Some(wish)) = (&leader.roll, wish) else { return };
         let is_subset = roll.nodes.is_subset(&wish.roll.nodes);
         let is_deposed = || {
             let mut later = self.leaders.range((leader.cell, leader.term + 1)..=(leader.cell, u64::MAX));
             later.next().is_some()
                 || self.statuses().any(|(_, it)| it.cell == leader.cell && it.term > leader.term)
         };
-        let is_overruled = Era::of(leader.term) > Era(0) || self.etcd.reuses_editions;
+        let is_overruled = Era::of(leader.term) > Era(0);
         assert!(
             is_subset || wish.doubted || is_overruled || is_deposed(),
             "a leader counts a node that etcd has struck off: {leader:?}, against {wish:?}"
@@ -336,6 +334,7 @@ impl Cluster {
             }
             Fault::ClockPace(id, pace) => self.node_mut(id).machine.clock.set_pace(now, pace),
             Fault::EtcdDown(down) => self.etcd.down = down,
+            Fault::EtcdElection => self.etcd.term.raft_term += 1,
         }
     }
 

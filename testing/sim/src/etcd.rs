@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use tracing::info;
 use unzoned_cell::{NodeId, Time};
-use unzoned_control::{ClusterId, ClusterMap, Health, Planner, Policy, Profile, Report};
+use unzoned_control::{ClusterId, ClusterMap, EtcdTerm, Health, Planner, Policy, Profile, Report};
 
+use crate::dice::Dice;
 use crate::env::{Life, Micros, SECOND};
 
 const LEASE: Micros = 2 * SECOND;
@@ -14,10 +15,7 @@ const LEASE: Micros = 2 * SECOND;
 pub struct Etcd {
     pub map: Arc<ClusterMap>,
     pub down: bool,
-    /// From a backup, and in silence.
-    pub is_restored: bool,
-    /// And it may reach an edition a second time, with another roll.
-    pub reuses_editions: bool,
+    pub term: EtcdTerm,
     policy: Policy,
     pub reports: Health,
     renewed: BTreeMap<NodeId, Micros>,
@@ -32,8 +30,7 @@ impl Etcd {
         Etcd {
             map,
             down: false,
-            is_restored: false,
-            reuses_editions: false,
+            term: EtcdTerm::default(),
             policy,
             reports,
             renewed,
@@ -45,6 +42,11 @@ impl Etcd {
     /// Registers a node ahead of time, so that ids do not depend on who starts first.
     pub fn register(&mut self, name: String, zone: String, share: u16) -> NodeId {
         Arc::make_mut(&mut self.map).register(Profile { name, zone, share, ..Profile::default() })
+    }
+
+    /// The map, if a node may take it.
+    pub fn believed_map(&self) -> Option<&Arc<ClusterMap>> {
+        Some(&self.map).filter(|map| map.is_believed_in(self.term))
     }
 
     pub fn planner(&self) -> Option<NodeId> {
@@ -64,9 +66,14 @@ impl Etcd {
 
         let (holder, _, planner) =
             self.elected.get_or_insert_with(|| (node, life, Planner::new(self.policy.clone())));
-        if *holder == node
-            && let Some(map) = planner.plan(its_time, &self.map, &self.reports)
-        {
+        if *holder != node {
+            return;
+        }
+        if let Some(map) = self.map.renewed_in(self.term, Dice::new(now).seed() as u32) {
+            info!("the planner doubts the map in term {}", self.term.raft_term);
+            self.map = Arc::new(map);
+        }
+        if let Some(map) = planner.plan(its_time, &self.map, &self.reports) {
             info!("the planner writes map {}: {:?}", map.version, map.layout());
             self.map = Arc::new(map);
         }

@@ -41,7 +41,10 @@ pub enum Fault {
     ClockJump(NodeId, i64),
     /// In thousandths of true time.
     ClockPace(NodeId, u64),
+    /// No node reaches etcd.
     EtcdDown(bool),
+    /// etcd begins a new term, as it does at any restart.
+    EtcdElection,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -59,7 +59,7 @@ pub enum Menace {
     Hang,
     /// A machine is copied with its memory, or goes back to that copy once the others have all that it had.
     Snapshot,
-    /// etcd loses its data, and gets back seats and rolls that may be old.
+    /// etcd is wiped or restored, and gets back seats and rolls that may be old.
     EtcdLoss,
 }
 
@@ -210,7 +210,13 @@ impl Nemesis {
                 }
                 return nodes.iter().for_each(|&witness| cluster.apply(Fault::Suspect(witness, node)));
             }
-            Menace::Etcd if dice.chance(0.5) => (Fault::EtcdDown(true), Fault::EtcdDown(false)),
+            Menace::Etcd if dice.chance(0.5) => {
+                if dice.chance(0.7) {
+                    cluster.env.coverage.count("sim_etcd_elections");
+                    cluster.apply(Fault::EtcdElection);
+                }
+                (Fault::EtcdDown(true), Fault::EtcdDown(false))
+            }
             Menace::Etcd => self.cut(Cut::between(&[node], &[ETCD])),
             Menace::Clock if dice.chance(0.4) => {
                 (Fault::ClockPace(node, dice.scale(250..=FASTEST_PACE)), Fault::ClockPace(node, TRUE_PACE))

@@ -50,9 +50,9 @@ impl Nemesis {
 }
 
 impl World {
-    /// For when all faults have ended. After etcd has lost data, a cell may be unable to rule out that a seat has moved,
-    /// or that a dead node has held a muster. Only then does an operator help, and the history must show no loss for it.
-    pub(crate) fn recover_if_asked(&mut self) {
+    /// For when all faults have ended. On a doubted roll, a cell may be unable to rule out that a seat has moved,
+    /// or that a dead node has been back. Only then does an operator help, and the history must show no loss for it.
+    pub fn recover_if_asked(&mut self) {
         let says = |world: &World, cell, words: &str| {
             let mut replicas = world.cluster.statuses().filter(|(_, it)| it.cell == cell);
             replicas.any(|(_, it)| it.trouble.is_some_and(|it| it.contains(words)))
@@ -61,7 +61,7 @@ impl World {
             let cluster = &world.cluster;
             let awaits = |dead| format!("has lost its majority, and waits for the nodes with ids {dead:?}");
             says(world, cell, "may have been moved") && cluster.may_hide_a_move(cell)
-                || cluster.may_hide_a_muster(cell).is_some_and(|dead| says(world, cell, &awaits(dead)))
+                || cluster.may_hide_a_return(cell).is_some_and(|dead| says(world, cell, &awaits(dead)))
         };
         let doubted = |world: &World| {
             let cells = world.cluster.map().cells.iter().filter(|(_, wish)| wish.doubted);
@@ -125,9 +125,9 @@ impl Cluster {
             || lacks_a_voter && is_majority(blank.len().max(lacking), lacking > 0)
     }
 
-    /// The nodes that are dead for good, if the cell has a right to wait for them: it has no majority without a voter that
-    /// had been struck off. See journal/bugs/forgotten-muster.md.
-    fn may_hide_a_muster(&self, cell: CellId) -> Option<Vec<u16>> {
+    /// The nodes that are dead for good, if the cell has a right to wait for them: its voters that have never left the
+    /// roll or lost their votes are no majority. See journal/140-a-map-is-believed-for-one-term.md.
+    fn may_hide_a_return(&self, cell: CellId) -> Option<Vec<u16>> {
         let wish = self.map().cells.get(&cell).filter(|it| it.doubted)?;
         let statuses = self.statuses().map(|(_, it)| it).filter(|it| it.cell == cell);
         let best = statuses.max_by_key(|it| it.applied)?;
@@ -135,10 +135,9 @@ impl Cluster {
             let node = self.node(id);
             !(node.retired || node.rebooted || node.forgetful)
         };
-        let sound = Vec::from_iter(best.voters.iter().filter(has_vote));
-        let counted = sound.iter().filter(|id| !best.vacant.contains(id)).count();
+        let counted = best.voters.iter().filter(has_vote).filter(|id| !best.vacant.contains(id)).count();
         let dead = Vec::from_iter(wish.roll.nodes.iter().filter(|&&id| self.node(id).retired).map(|id| id.0));
-        (!dead.is_empty() && counted < sound.len() && 2 * counted <= best.voters.len()).then_some(dead)
+        (!dead.is_empty() && 2 * counted <= best.voters.len()).then_some(dead)
     }
 
     pub fn copy_machine(&mut self, id: NodeId) -> MachineCopy {
@@ -215,7 +214,12 @@ impl Cluster {
             });
             let mut next = ClusterMap::clone(&map);
             next.cells = old.cells.clone();
-            self.etcd.map = Arc::new(next.put_back_with(None, self.env.dice.seed() as u32));
+            let random = self.env.dice.seed() as u32;
+            if random.is_multiple_of(2) {
+                next = next.put_back_with(None, random);
+            }
+            self.etcd.map = Arc::new(next);
+            self.apply(Fault::EtcdElection);
         }
     }
 
@@ -226,18 +230,19 @@ impl Cluster {
         assert!(self.etcd.map.opened, "no node that has a map reaches etcd");
     }
 
-    /// etcd is restored from a backup. Only a node that has a newer map can tell.
+    /// etcd is started from a copy of its folder.
     pub fn restore_etcd(&mut self, saved: ClusterMap) {
+        self.resume_etcd(saved);
+        self.apply(Fault::EtcdElection);
+    }
+
+    /// etcd's machine is resumed with its memory, in the term that wrote that map. Only a node with a newer one can tell.
+    pub fn resume_etcd(&mut self, saved: ClusterMap) {
         self.etcd = Etcd::new(self.setup.policy.clone());
-        (self.etcd.map, self.etcd.is_restored) = (Arc::new(saved), true);
+        (self.etcd.term, self.etcd.map) = (saved.etcd_term().unwrap_or_default(), Arc::new(saved));
         let aware = self.nodes.iter_mut().filter(|node| !node.machine.is_unaware);
         aware.for_each(|node| node.machine.etcd_contact = None);
         self.offer_maps();
-    }
-
-    /// After a restore, a leader may then count a node that is not on etcd's roll.
-    pub fn expect_rolls_that_etcd_has_forgotten(&mut self) {
-        self.etcd.reuses_editions = true;
     }
 
     /// As on a machine that was suspended, and whose clock has stood still, until its next call to etcd has failed.

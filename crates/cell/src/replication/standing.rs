@@ -48,7 +48,7 @@ impl Standing {
         streak.has_caught_up |= counted == Counted::CaughtUp && now - streak.since >= election_timeout;
     }
 
-    /// When the last word came, if it said so. Otherwise the log may lack the latest roll.
+    /// When the last word came, if it said so.
     pub fn caught_up_at(&self) -> Option<Time> {
         self.0.as_ref()?.caught_up_at
     }

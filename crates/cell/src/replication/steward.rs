@@ -1,6 +1,6 @@
 //! The leader's care of its group: who joins, who leaves, and who should lead instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Setting;
@@ -8,7 +8,6 @@ use super::group::{Group, Progress};
 use super::listing::Listing;
 use super::membership::{Health, Membership, ReplicaId};
 use super::standing::Counted;
-use super::vigil::Answer;
 use crate::{NodeId, Time, Wish};
 
 /// A replica this many entries behind the commit counts as caught up.
@@ -33,7 +32,8 @@ pub(super) struct Steward {
     stopping: BTreeMap<NodeId, Time>,
     /// And that its disk is often behind.
     lagging: BTreeMap<NodeId, Time>,
-    answers: BTreeMap<ReplicaId, Answer>,
+    /// Those that last said that they vouch for etcd, or else lack more than a leader's word.
+    settled: BTreeSet<ReplicaId>,
 }
 
 /// One look at the group.
@@ -65,7 +65,7 @@ impl Steward {
     pub fn next_membership(&mut self, survey: &Survey, applicants: &[ReplicaId]) -> Option<Membership> {
         let membership = survey.group.membership();
         self.first_seen.retain(|&id, _| membership.contains(id));
-        self.answers.retain(|&id, _| membership.contains(id));
+        self.settled.retain(|&id| membership.contains(id));
         for id in membership.members() {
             self.first_seen.entry(id).or_insert(survey.now);
         }
@@ -95,20 +95,14 @@ impl Steward {
             && voters.iter().filter(|it| roll.nodes.contains(&it.node())).count() + 1 >= wish.seats.len()
             && voters.iter().all(|voter| voter.node() != id.node())
             && wish.trusted.contains_key(&id.node())
-            && !self.answers.get(&id).is_some_and(|it| it.is_settled)
+            && !self.settled.contains(&id)
     }
 
-    pub fn note_answer(&mut self, id: ReplicaId, answer: Answer) {
-        self.answers.insert(id, answer);
-    }
-
-    /// Whether a majority knows of no roll that this leader's log lacks.
-    pub fn has_the_latest_roll(&self, &Setting { now, config, .. }: &Setting, group: &Group) -> bool {
-        let answer =
-            |id| self.answers.get(&id).filter(|_| group.silent_for(now, id) <= config.election_timeout / 2);
-        group
-            .membership()
-            .is_quorum(|id| id == group.id || answer(id).is_some_and(|it| it.has_logged_its_roll))
+    pub fn note_answer(&mut self, id: ReplicaId, is_settled: bool) {
+        match is_settled {
+            true => self.settled.insert(id),
+            false => self.settled.remove(&id),
+        };
     }
 
     /// `None` while its old self has a vote. The cell is then a vote short.
@@ -116,14 +110,10 @@ impl Steward {
         let mut others = survey.group.membership().voters.iter().filter(|&&voter| voter != id);
         // Between two offers of a snapshot, Raft has none on record.
         let can_follow = |it: Progress| it.snapshot.is_none() && it.next > survey.group.log().base().index;
-        // The newest roll counts before it has committed, and whoever is caught up vouches for etcd's.
-        let newest = survey.group.log().newest_membership().version.index;
         match self.health(survey, id) {
             _ if others.any(|voter| voter.node() == id.node()) => None,
-            Health::CaughtUp if survey.group.progress(id)?.matched >= newest => Some(Counted::CaughtUp),
-            Health::CaughtUp | Health::Behind if can_follow(survey.group.progress(id)?) => {
-                Some(Counted::Behind)
-            }
+            Health::CaughtUp => Some(Counted::CaughtUp),
+            Health::Behind if can_follow(survey.group.progress(id)?) => Some(Counted::Behind),
             _ => None,
         }
     }

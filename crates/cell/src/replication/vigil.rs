@@ -1,7 +1,7 @@
-//! Whether a replica can say that etcd has not gone back in time since a leader last counted it as caught up.
+//! Whether a replica can say that it has run all along, in touch with etcd, since a leader last counted it as caught up.
 //!
-//! Its log then had the latest roll, and etcd cannot be restored without breaking every node's contact with it.
-//! A node learns of a break only later, so its word counts only once a muster's grant has reached it without one.
+//! A machine that goes back in time breaks that contact, so a muster with a stand-in relies only on voters that can say so.
+//! A node learns of a break only later, so its word counts only once the muster's grant has reached it without one.
 
 use std::time::Duration;
 
@@ -9,25 +9,6 @@ use crate::Time;
 
 /// A process that has been stopped for so long may not know yet that it has lost etcd.
 const LONGEST_BLINK: Duration = Duration::from_secs(5);
-
-/// What a replica says in its answer to a heartbeat.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Answer {
-    /// It vouches, or else lacks more than a leader's word.
-    pub is_settled: bool,
-    /// Its map enrols nobody whom its log leaves off the roll. Otherwise it has a roll that etcd may have forgotten.
-    pub has_logged_its_roll: bool,
-}
-
-impl Answer {
-    pub fn encode(self) -> u64 {
-        u64::from(self.is_settled) | u64::from(self.has_logged_its_roll) << 1
-    }
-
-    pub fn decode(number: u64) -> Answer {
-        Answer { is_settled: number & 1 != 0, has_logged_its_roll: number & 2 != 0 }
-    }
-}
 
 #[derive(Debug, Default)]
 pub(super) struct Vigil {

@@ -2,19 +2,20 @@
 //!
 //! The gRPC crates need `protoc` to build, and a game must build with cargo alone.
 
+use std::str::FromStr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use reqwest::Url;
+use reqwest::{StatusCode, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::sync::watch;
 
 use super::packing;
-use crate::{ControlError, Credentials};
+use crate::{ControlError, Credentials, EtcdTerm};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// A watch on a member that is cut off from the others stays silent, so none is trusted for longer.
@@ -44,7 +45,7 @@ impl From<reqwest::Error> for Hiccup {
 
 /// etcd's count of changes. A key that does not exist was last changed at revision 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd)]
-pub(crate) struct Revision(i64);
+pub(crate) struct Revision(pub i64);
 
 /// Keys that are put under a lease vanish when it is not renewed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +57,18 @@ pub(crate) struct Entry<T> {
     pub value: T,
     pub changed: Revision,
     pub lease: Lease,
+    /// That of the reply which showed it. etcd fills in the header last, so it is no earlier than the value.
+    pub term: EtcdTerm,
+}
+
+/// What an etcd member says of itself.
+pub(super) struct Status {
+    pub revision: Revision,
+    /// How many entries its own log has had.
+    pub raft_index: i64,
+    /// Of its quota, history included.
+    pub bytes_in_use: i64,
+    pub alarm: Option<String>,
 }
 
 /// What must hold for a put to happen.
@@ -114,14 +127,14 @@ impl Client {
         let mut request = range(key);
         request["min_mod_revision"] = json!(seen.0 + 1);
         let reply = self.call("kv/range", request).await?;
-        listing(&reply).map(|(entries, seen)| (entries, number(&reply["count"]) as usize, seen))
+        listing(&reply).map(|(entries, seen)| (entries, number(&reply["count"]), seen))
     }
 
-    /// When a key last changed, and the revision now. It does not fetch the value.
-    pub async fn last_changed(&self, key: &str) -> Result<(Revision, Revision), Hiccup> {
+    /// When a key last changed, the revision now, and the term. It does not fetch the value.
+    pub async fn last_changed(&self, key: &str) -> Result<(Revision, Revision, EtcdTerm), Hiccup> {
         let reply = self.call("kv/range", json!({"key": encode(key), "keys_only": true})).await?;
         let (changed, seen) = (&reply["kvs"][0]["mod_revision"], &reply["header"]["revision"]);
-        Ok((Revision(number(changed)), Revision(number(seen))))
+        Ok((Revision(number(changed)), Revision(number(seen)), term(&reply)))
     }
 
     /// False if a guard did not hold.
@@ -148,42 +161,29 @@ impl Client {
 
     pub async fn renew(&self, lease: Lease) -> Result<(), Hiccup> {
         let reply = self.call("lease/keepalive", json!({"ID": lease.0})).await?;
-        let renewed = number(&reply["result"]["TTL"]) > 0;
+        let renewed = number::<i64>(&reply["result"]["TTL"]) > 0;
         renewed.then_some(()).ok_or_else(|| Hiccup("this node's lease ran out".into()))
     }
 
-    /// Fails if etcd has raised an alarm. It then takes no writes, though it still answers reads and renews leases.
-    pub async fn check_alarms(&self) -> Result<(), Hiccup> {
-        // Not every user is allowed to ask.
-        let status = self.call("maintenance/status", json!({})).await.unwrap_or_default();
-        let mut errors = status["errors"].as_array().into_iter().flatten().filter_map(Value::as_str);
-        match errors.find(|error| error.contains("alarm:")) {
-            Some(alarm) => {
-                Err(Hiccup(format!("etcd takes no writes ({}): see `etcdctl alarm list`", alarm.trim())))
-            }
-            None => Ok(()),
+    /// `None` if this user is not allowed to ask.
+    pub async fn status(&self) -> Result<Option<Status>, Hiccup> {
+        let response = self.send("maintenance/status", json!({})).await?;
+        if response.status() == StatusCode::FORBIDDEN {
+            return Ok(None);
         }
+        let status = reply(response).await?;
+        let mut errors = status["errors"].as_array().into_iter().flatten().filter_map(Value::as_str);
+        Ok(Some(Status {
+            revision: Revision(number(&status["header"]["revision"])),
+            raft_index: number(&status["raftIndex"]),
+            bytes_in_use: number(&status["dbSizeInUse"]),
+            alarm: errors.find(|error| error.contains("alarm:")).map(|alarm| alarm.trim().into()),
+        }))
     }
 
-    /// How much of etcd's quota is in use, history included, and the revision now.
-    pub async fn bytes_in_use(&self) -> Result<(i64, Revision), Hiccup> {
-        let status = self.call("maintenance/status", json!({})).await?;
-        Ok((number(&status["dbSizeInUse"]), Revision(number(&status["header"]["revision"]))))
-    }
-
-    /// If etcd shows that it has been restored from a snapshot, a revision that is no later than that snapshot's.
-    ///
-    /// Each revision takes an entry of etcd's own log. A restore begins that log afresh, and keeps the revision.
-    pub async fn restored_at(&self) -> Option<Revision> {
-        // Not every user is allowed to ask.
-        let status = self.call("maintenance/status", json!({})).await.ok()?;
-        let (revision, entries) = (number(&status["header"]["revision"]), number(&status["raftIndex"]));
-        (1..revision).contains(&entries).then_some(Revision(revision - entries))
-    }
-
-    /// Drops the history of every key, whoever's it is, from before this revision.
-    pub async fn compact(&self, before: Revision) -> Result<(), Hiccup> {
-        self.call("kv/compaction", json!({"revision": before.0})).await.map(drop)
+    /// Whether etcd can still show what a key was at its very first revision. It cannot once it has been compacted.
+    pub async fn has_all_history(&self, key: &str) -> bool {
+        self.call("kv/range", json!({"key": encode(key), "revision": 1})).await.is_ok()
     }
 
     pub async fn revoke(&self, lease: Lease) -> Result<(), Hiccup> {
@@ -208,12 +208,11 @@ impl Client {
     }
 
     async fn call(&self, method: &str, request: Value) -> Result<Value, Hiccup> {
-        let response = self.post(method, request).timeout(CALL_TIMEOUT).send().await?;
-        if !response.status().is_success() {
-            let (url, status) = (response.url().clone(), response.status());
-            return Err(Hiccup(format!("{url} answered {status}: {:.200}", response.text().await?.trim())));
-        }
-        Ok(response.json().await?)
+        reply(self.send(method, request).await?).await
+    }
+
+    async fn send(&self, method: &str, request: Value) -> Result<reqwest::Response, Hiccup> {
+        Ok(self.post(method, request).timeout(CALL_TIMEOUT).send().await?)
     }
 
     fn post(&self, method: &str, request: Value) -> reqwest::RequestBuilder {
@@ -225,6 +224,14 @@ impl Client {
     }
 }
 
+async fn reply(response: reqwest::Response) -> Result<Value, Hiccup> {
+    if !response.status().is_success() {
+        let (url, status) = (response.url().clone(), response.status());
+        return Err(Hiccup(format!("{url} answered {status}: {:.200}", response.text().await?.trim())));
+    }
+    Ok(response.json().await?)
+}
+
 fn range(key: &str) -> Value {
     match key.strip_suffix('/') {
         // '0' is the character after '/'.
@@ -234,17 +241,25 @@ fn range(key: &str) -> Value {
 }
 
 pub(crate) fn listing<T: DeserializeOwned>(reply: &Value) -> Result<(Vec<Entry<T>>, Revision), Hiccup> {
-    let entries = reply["kvs"].as_array().into_iter().flatten().map(entry).collect::<Result<_, _>>()?;
+    let (kvs, term) = (reply["kvs"].as_array().into_iter().flatten(), term(reply));
+    let entries = kvs.map(|kv| entry(kv, term)).collect::<Result<_, _>>()?;
     Ok((entries, Revision(number(&reply["header"]["revision"]))))
 }
 
-fn entry<T: DeserializeOwned>(kv: &Value) -> Result<Entry<T>, Hiccup> {
+fn entry<T: DeserializeOwned>(kv: &Value, term: EtcdTerm) -> Result<Entry<T>, Hiccup> {
     let key = String::from_utf8_lossy(&decode(&kv["key"])).into_owned();
     let value = packing::unpack(&decode(&kv["value"])).map_err(|error| {
         Hiccup(format!("etcd's {key} was not written by this version of Unzoned: {error}"))
     })?;
     let (changed, lease) = (Revision(number(&kv["mod_revision"])), Lease(number(&kv["lease"])));
-    Ok(Entry { key, value, changed, lease })
+    Ok(Entry { key, value, changed, lease, term })
+}
+
+fn term(reply: &Value) -> EtcdTerm {
+    EtcdTerm {
+        cluster_id: number(&reply["header"]["cluster_id"]),
+        raft_term: number(&reply["header"]["raft_term"]),
+    }
 }
 
 fn encode(text: &str) -> String {
@@ -256,6 +271,6 @@ fn decode(field: &Value) -> Vec<u8> {
 }
 
 /// The gateway writes 64-bit numbers as strings, and leaves out zeros.
-fn number(field: &Value) -> i64 {
-    field.as_str().and_then(|text| text.parse().ok()).unwrap_or(0)
+fn number<T: FromStr + Default>(field: &Value) -> T {
+    field.as_str().and_then(|text| text.parse().ok()).unwrap_or_default()
 }

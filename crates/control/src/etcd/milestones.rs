@@ -182,9 +182,7 @@ mod tests {
     async fn witnessed_after(reply: Option<Value>, stored: Milestone) -> Option<Milestone> {
         let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let client = Client::new(&[port.local_addr().unwrap().to_string()], None).unwrap();
-        let [map_key, live_prefix, planner_key, milestone_prefix, restore_key] = Default::default();
-        let (etcd, milestones) =
-            (Etcd { client, map_key, live_prefix, planner_key, milestone_prefix, restore_key }, in_touch());
+        let (etcd, milestones) = (Etcd::new(client, ""), in_touch());
         milestones.exchange(|_| Ok::<_, ()>(Some(NEXT))).unwrap();
         let listing = |it: Milestone| Some(json!({"kvs": [{"value": BASE64_STANDARD.encode(pack(&it))}]}));
         let script = async {

@@ -26,8 +26,12 @@ pub(super) struct Sight<'a> {
 impl Mirror {
     /// `None` if there is no map.
     pub async fn look(&mut self, etcd: &Etcd) -> Result<Option<Sight<'_>>, Hiccup> {
-        let (changed, mut map_seen) = etcd.client.last_changed(&etcd.map_key).await?;
-        if self.map.as_ref().is_none_or(|map| map.changed != changed) {
+        let (changed, mut map_seen, term) = etcd.client.last_changed(&etcd.map_key).await?;
+        if term.raft_term == 0 {
+            return Err(Hiccup("etcd's replies have no Raft term, so a restore would go unnoticed".into()));
+        }
+        // A restored etcd gives out its revisions again.
+        if self.map.as_ref().is_none_or(|map| (map.changed, map.term) != (changed, term)) {
             (self.map, map_seen) = etcd.client.get(&etcd.map_key).await?;
         }
         let (news, count, mut seen) = etcd.client.list_since(&etcd.live_prefix, self.records_seen).await?;

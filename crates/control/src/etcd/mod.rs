@@ -22,6 +22,8 @@ mod planning;
 pub(crate) mod presence;
 mod registry;
 mod restores;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -57,6 +59,18 @@ struct Etcd {
 }
 
 impl Etcd {
+    fn new(client: Client, prefix: &str) -> Etcd {
+        let prefix = prefix.trim_end_matches('/');
+        Etcd {
+            client,
+            map_key: format!("{prefix}/map"),
+            live_prefix: format!("{prefix}/live/"),
+            planner_key: format!("{prefix}/planner"),
+            milestone_prefix: format!("{prefix}/disk/"),
+            restore_key: format!("{prefix}/restored"),
+        }
+    }
+
     /// False if a guard did not hold. The cells from number `first_new` on are born by this write.
     async fn put_map(&self, guards: &[Guard<'_>], map: &ClusterMap, first_new: u32) -> Result<bool, Hiccup> {
         let mut map = map.clone();
@@ -82,15 +96,7 @@ pub(crate) async fn run(
     link: &mut Link,
     orders: &mut mpsc::Receiver<Order>,
 ) -> Result<Infallible, ControlError> {
-    let prefix = prefix.trim_end_matches('/');
-    let etcd = Etcd {
-        client: Client::new(endpoints, settings.credentials.clone())?,
-        map_key: format!("{prefix}/map"),
-        live_prefix: format!("{prefix}/live/"),
-        planner_key: format!("{prefix}/planner"),
-        milestone_prefix: format!("{prefix}/disk/"),
-        restore_key: format!("{prefix}/restored"),
-    };
+    let etcd = Etcd::new(Client::new(endpoints, settings.credentials.clone())?, prefix);
     let milestones = link.milestones.clone();
     tokio::select! {
         ended = stay(&etcd, settings, endpoints, memory, link, orders) => ended,
@@ -161,7 +167,6 @@ async fn attend(
     let work = async {
         // No report and no plan may meet a map that this node knows to be old.
         let id = registry.register(link).await?;
-        restores::doubt_the_map(etcd).await?;
         info!(%id, "registered in etcd");
         let wait = HEAD_START * std::mem::take(failures).min(LONGEST_HEAD_START) as u32;
         link.contact.send_replace(Some(rand::random()));

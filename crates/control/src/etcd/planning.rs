@@ -10,6 +10,7 @@ use unzoned_cell::{Move, Time};
 
 use super::client::{Guard, Hiccup, Lease, Revision};
 use super::mirror::{Mirror, Sight};
+use super::restores::Restores;
 use super::{Etcd, history};
 use crate::map::MAX_BIRTHS;
 use crate::{ClusterMap, Planner, Settings};
@@ -23,7 +24,7 @@ pub(super) async fn run(etcd: &Etcd, settings: &Settings, lease: Lease) -> Resul
     info!("this node is now the planner");
     tokio::select! {
         ended = plan(etcd, settings, lease) => ended,
-        never = history::keep_short(&etcd.client, history::LIMITS) => match never {},
+        never = history::warn_if_kept(etcd, history::LIMITS) => match never {},
     }
 }
 
@@ -31,9 +32,22 @@ async fn plan(etcd: &Etcd, settings: &Settings, lease: Lease) -> Result<Infallib
     // A new planner for each lease, so that time without etcd never counts against a node.
     let mut planner = Planner::new(settings.policy.clone());
     let (started, mut mirror) = (Instant::now(), Mirror::default());
+    let mut restores = Restores::default();
+    restores.doubt_the_map(etcd).await?;
     loop {
         tokio::time::sleep(SHORTEST_PAUSE).await;
         let Some(Sight { map, map_seen, health, health_seen }) = mirror.look(etcd).await? else { continue };
+        let guards =
+            [Guard::LastChanged(&etcd.map_key, map.changed), Guard::HeldBy(&etcd.planner_key, lease)];
+        if let Some(renewed) = map.value.renewed_in(map.term, rand::random()) {
+            if etcd.put_map(&guards, &renewed, renewed.births).await? && renewed.is_founded() {
+                info!(
+                    term = map.term.raft_term,
+                    "etcd is in a new term, so each cell is to confirm its roll"
+                );
+            }
+            continue;
+        }
         let now = Time::default() + started.elapsed();
         // In a large cluster a plan can take longer than the lease lasts, which this task must go on renewing.
         let current = map.value.clone();
@@ -45,8 +59,8 @@ async fn plan(etcd: &Etcd, settings: &Settings, lease: Lease) -> Result<Infallib
             Err(_) => return Err(Hiccup("the node is stopping".into())),
         };
         if let Some(next) = next {
-            let guards =
-                [Guard::LastChanged(&etcd.map_key, map.changed), Guard::HeldBy(&etcd.planner_key, lease)];
+            // This node may have been paused while etcd was restored, and its lease may be in the snapshot.
+            restores.doubt_the_map(etcd).await?;
             if etcd.put_map(&guards, &next, map.value.births).await? {
                 log_change(&map.value, &next);
             }

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::info;
 
-use super::client::{Guard, Hiccup, Lease, Revision};
+use super::client::{Guard, Hiccup, Lease, Revision, Status};
 use super::{Etcd, Setback};
 use crate::{ClusterMap, ControlError, Health, Profile, Report, Span, Trust};
 
@@ -82,11 +82,15 @@ impl<'a> Presence<'a> {
         }
     }
 
-    /// A quiet node writes nothing, and would otherwise learn that etcd is full only when it needs a muster.
+    /// A full etcd takes no writes, though it still answers reads and renews leases. A quiet node writes nothing, and
+    /// would otherwise learn of that only when it needs a muster.
     pub async fn watch_alarms(&self) -> Result<Infallible, Hiccup> {
         loop {
             sleep(ALARM_INTERVAL).await;
-            self.etcd.client.check_alarms().await?;
+            // A call that fails is made again at the next turn. The lease shows whether etcd is there.
+            if let Ok(Some(Status { alarm: Some(alarm), .. })) = self.etcd.client.status().await {
+                return Err(Hiccup(format!("etcd takes no writes ({alarm}): see `etcdctl alarm list`")));
+            }
         }
     }
 

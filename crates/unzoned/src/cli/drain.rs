@@ -123,7 +123,7 @@ fn progress(map: &ClusterMap, names: &[String]) -> String {
         format!("{replicas} replicas to go, and {surplus} cells to retire, of which {retiring} have begun");
     if may_be_old(map) {
         format!(
-            "{work}. But etcd has lost data, so no node may leave until every cell has confirmed its replicas: see `status`"
+            "{work}. But etcd may have lost data, so no node may leave until every cell has confirmed its replicas: see `status`"
         )
     } else if replicas == 0 {
         format!(
@@ -159,7 +159,7 @@ mod tests {
 
         let put_back = map.put_back(None);
         assert_eq!(outlook(&put_back, &names), Outlook::Leaving);
-        assert!(progress(&put_back, &names).contains("etcd has lost data"));
+        assert!(progress(&put_back, &names).contains("etcd may have lost data"));
         // The leader has confirmed a roll with a node that the map does not know.
         map.cells.get_mut(&CellId(0)).unwrap().roll.nodes.insert(NodeId(4));
         assert_eq!(outlook(&map, &names), Outlook::Leaving);

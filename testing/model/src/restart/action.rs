@@ -173,8 +173,15 @@ impl fmt::Display for PlannerStep {
                 write!(f, "etcd is wiped, and edition {edition} is put back, from before {unlisted} had data")
             }
             PlannerStep::NewTerm { edition, unlisted, doubted_as } => {
-                let age = if unlisted.is_empty() { String::new() } else { format!(" from before {unlisted} had data") };
-                write!(f, "etcd begins a term with edition {edition}{age}, which is doubted as edition {doubted_as}")
+                let age = if unlisted.is_empty() {
+                    String::new()
+                } else {
+                    format!(" from before {unlisted} had data")
+                };
+                write!(
+                    f,
+                    "etcd begins a term with edition {edition}{age}, which is doubted as edition {doubted_as}"
+                )
             }
             PlannerStep::Restore(edition) => write!(f, "etcd is restored to edition {edition} in silence"),
             PlannerStep::List(node) => write!(f, "the planner lists {node} as a holder"),

@@ -24,7 +24,8 @@ pub fn offer(model: &Restart, world: &World, offer: &mut impl FnMut(PlannerStep)
     wish.away.iter().for_each(|node| offer(PlannerStep::Return(node)));
 
     if model.extras.wipe && !world.spent.wiped {
-        restores::earlier_wishes(world).for_each(|(edition, unlisted)| offer(PlannerStep::PutBack(edition, unlisted)));
+        restores::earlier_wishes(world)
+            .for_each(|(edition, unlisted)| offer(PlannerStep::PutBack(edition, unlisted)));
     }
     restores::offer(model, world, offer);
     if world.spent.restores > 0 {
@@ -98,7 +99,8 @@ pub fn take(model: &Restart, world: &mut World, step: PlannerStep) {
         }
         PlannerStep::NewTerm { edition, unlisted, doubted_as } => {
             world.spent.restores += 1;
-            (wish, raises_edition) = (Wish { edition: doubted_as, ..put_back(model, world, edition, unlisted) }, false);
+            (wish, raises_edition) =
+                (Wish { edition: doubted_as, ..put_back(model, world, edition, unlisted) }, false);
         }
         PlannerStep::Doubt(node) => objections::doubt(world, &mut wish, node),
         PlannerStep::NoticeEra(report) => {

@@ -179,7 +179,7 @@ fn a_cell_goes_on_though_every_map_has_gone_back_to_before_its_muster() {
         all(stage, [N1, N2, N3].map(Fault::Crash));
         // So the nodes take it, as if they had lost their own.
         old.version = stage.cluster.map().version + 1;
-        stage.cluster.restore_etcd(old);
+        stage.cluster.resume_etcd(old);
         let late = cut_only(stage, "Raft", &[N1, N2, N3], &[N1, N2, N3]);
         all(stage, [N1, N2, N3].map(Fault::Start));
         stage.run_for(SECOND);
@@ -352,7 +352,7 @@ fn a_leader_that_can_commit_nothing_tells_etcd_of_the_muster_that_it_has_lost() 
         stage.apply(Fault::Heal(found));
         stage.run_for(10 * SECOND);
         all(stage, [Fault::PowerCut(N1), Fault::Crash(N3), Fault::Start(N3)]);
-        stage.cluster.restore_etcd(saved);
+        stage.cluster.resume_etcd(saved);
         stage.heal_all();
         must_go_on(stage, A, N2);
     });

@@ -1,7 +1,8 @@
 //! A machine goes back to an earlier disk with the note that proves it, or etcd goes back.
 
 use unzoned_cell::{NodeId, Role, Status};
-use unzoned_sim::{Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
+use unzoned_control::ClusterMap;
+use unzoned_sim::{Cluster, Cut, Damage, ETCD, Fault, MS, SECOND, Setup, World};
 
 use crate::one_death::{N1, N2, N3, N4, all, keep_blank, must_go_on, read, reboot, status, with_a_spare};
 use crate::restarts::{await_strike, seats};
@@ -238,8 +239,11 @@ fn nor_do_they_when_one_has_an_entry_from_after_the_muster() {
     });
 }
 
+/// It is given an old map.
+type LoseEtcd = fn(&mut Cluster, ClusterMap);
+
 /// etcd goes back to a roll of two. One of those loses its disk, and the other has missed the last commit.
-fn lose_a_disk_and_etcd(is_noticed: bool, damage: Damage) {
+fn lose_a_disk_and_etcd(lose_etcd: LoseEtcd, damage: Damage) {
     play(3, 3, |stage| {
         let ([leader, behind, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
         let player = stage.player_in(A);
@@ -255,11 +259,7 @@ fn lose_a_disk_and_etcd(is_noticed: bool, damage: Damage) {
         stage.commit(player, &[], &[x]);
 
         all(stage, [Fault::Crash(struck), Fault::Damage(leader, damage), Fault::Start(behind)]);
-        if is_noticed {
-            stage.cluster.wipe_etcd()
-        } else {
-            stage.cluster.restore_etcd(saved)
-        }
+        lose_etcd(&mut stage.cluster, saved);
         stage.apply(Fault::Start(leader));
         must_wait(stage, "the cell goes on without the only disk that has its last commit");
         stage.apply(Fault::Start(struck));
@@ -269,33 +269,117 @@ fn lose_a_disk_and_etcd(is_noticed: bool, damage: Damage) {
 
 #[test]
 fn one_empty_disk_and_a_wiped_etcd_lose_no_commit() {
-    lose_a_disk_and_etcd(true, Damage::Empty);
+    lose_a_disk_and_etcd(|cluster, _| cluster.wipe_etcd(), Damage::Empty);
 }
 
 #[test]
 fn one_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit() {
-    lose_a_disk_and_etcd(false, Damage::Empty);
+    lose_a_disk_and_etcd(Cluster::restore_etcd, Damage::Empty);
 }
 
-/// See journal/bugs/etcd-goes-back-unnoticed.md.
+#[test]
+fn one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit() {
+    lose_a_disk_and_etcd(Cluster::restore_etcd, Damage::OldCopy);
+}
+
+/// See journal/bugs/memory-goes-back.md. etcd holds no election then.
 #[test]
 #[should_panic(expected = "the cell goes on without the only disk that has its last commit")]
-fn one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit() {
-    lose_a_disk_and_etcd(false, Damage::OldCopy);
+fn known_bug_an_etcd_that_is_resumed_with_its_memory_and_one_bad_disk_lose_a_commit() {
+    lose_a_disk_and_etcd(Cluster::resume_etcd, Damage::Empty);
 }
 
-/// To the two nodes and to etcd, this is the same as the last.
+/// One node is dead and off the roll, and another loses power. Returns the one whose process has only crashed, and the dead one.
+fn cut_the_power_beside_a_dead_node(stage: &mut Stage, and_etcd: Option<Fault>) -> [NodeId; 2] {
+    let ([first, second, dead], x) = (seats(stage, A), &stage.list_in(A, "x"));
+    let player = stage.player_in(A);
+    stage.apply(Fault::Crash(dead));
+    await_strike(stage, dead);
+    stage.commit(player, &[], &[x]);
+    all(stage, [Fault::PowerCut(first), Fault::Crash(second)].into_iter().chain(and_etcd));
+    all(stage, [Fault::Start(first), Fault::Start(second)]);
+    [second, dead]
+}
+
+fn must_wait_for_the_dead_until_recover(stage: &mut Stage, through: NodeId, dead: NodeId) {
+    must_wait(stage, "the cell goes on though etcd may have forgotten that the dead node was back");
+    let trouble = status(stage, through, A).and_then(|it| it.trouble).unwrap_or_default();
+    assert!(trouble.contains(&format!("waits for the nodes with ids [{}]", dead.0)), "{trouble}");
+    assert!(stage.recovers_in_place(vec![dead]));
+    must_go_on(stage, A, through);
+}
+
+/// To the two nodes and to etcd, this is the same as an old disk and a restore.
 #[test]
-fn a_cell_with_a_dead_node_outlives_a_power_cut_that_etcd_shares() {
+fn a_cell_with_a_dead_node_needs_recover_after_a_power_cut_that_etcd_shares_and_loses_nothing() {
+    play(3, 3, |stage| {
+        let [second, dead] = cut_the_power_beside_a_dead_node(stage, Some(Fault::EtcdElection));
+        must_wait_for_the_dead_until_recover(stage, second, dead);
+    });
+}
+
+#[test]
+fn a_cell_with_a_dead_node_outlives_a_power_cut_that_etcd_does_not_share() {
+    play(3, 3, |stage| {
+        let [second, _] = cut_the_power_beside_a_dead_node(stage, None);
+        must_go_on(stage, A, second);
+    });
+}
+
+/// This is how long an election in etcd costs anything.
+#[test]
+fn a_cell_with_a_dead_node_outlives_a_power_cut_two_seconds_after_an_election_in_etcd() {
+    play(3, 3, |stage| {
+        let [first, second, dead] = seats(stage, A);
+        stage.apply(Fault::Crash(dead));
+        await_strike(stage, dead);
+        stage.apply(Fault::EtcdElection);
+        stage.run_for(2 * SECOND);
+        all(stage, [Fault::PowerCut, Fault::Start].map(|fault| [first, second].map(fault)).concat());
+        must_go_on(stage, A, second);
+    });
+}
+
+#[test]
+fn a_power_cut_of_every_node_and_of_etcd_needs_no_operator() {
+    play(3, 3, |stage| {
+        let (player, x) = (stage.player_in(A), &stage.list_in(A, "x"));
+        stage.commit(player, &[], &[x]);
+        all(stage, [N1, N2, N3].map(Fault::PowerCut).into_iter().chain([Fault::EtcdElection]));
+        all(stage, [N1, N2, N3].map(Fault::Start));
+        must_go_on(stage, A, N1);
+    });
+}
+
+/// Before the restore, etcd's elections have taken the editions further than one doubt does.
+#[test]
+fn a_cell_goes_on_though_a_restored_etcd_has_forgotten_many_elections() {
+    play(3, 3, |stage| {
+        let (mut saved, x) = (stage.cluster.map().clone(), &stage.list_in(A, "x"));
+        for _ in 0..8 {
+            stage.apply(Fault::EtcdElection);
+            stage.run_for(SECOND);
+        }
+        let player = stage.player_in(A);
+        stage.commit(player, &[], &[x]);
+        all(stage, [N1, N2, N3].map(Fault::PowerCut));
+        // So the nodes take it, as if they had lost their own.
+        saved.version = stage.cluster.map().version + 1;
+        stage.cluster.restore_etcd(saved);
+        all(stage, [N1, N2, N3].map(Fault::Start));
+        must_go_on(stage, A, N1);
+    });
+}
+
+#[test]
+fn a_cell_goes_on_from_a_restarted_node_beside_a_dead_one_and_an_emptied_one() {
     play(3, 3, |stage| {
         let ([first, second, dead], x) = (seats(stage, A), &stage.list_in(A, "x"));
         let player = stage.player_in(A);
         stage.apply(Fault::Crash(dead));
         await_strike(stage, dead);
         stage.commit(player, &[], &[x]);
-        all(stage, [Fault::PowerCut(first), Fault::Crash(second)]);
-        let saved = stage.cluster.map().clone();
-        stage.cluster.restore_etcd(saved);
+        all(stage, [Fault::Damage(first, Damage::Empty), Fault::PowerCut(second)]);
         all(stage, [Fault::Start(first), Fault::Start(second)]);
         must_go_on(stage, A, second);
     });
@@ -303,7 +387,7 @@ fn a_cell_with_a_dead_node_outlives_a_power_cut_that_etcd_shares() {
 
 /// Here the node that is behind runs all along, but is cut off.
 #[test]
-fn a_node_that_has_been_out_of_touch_does_not_vouch_for_etcd() {
+fn a_restored_etcd_loses_no_commit_beside_a_node_that_has_been_cut_off() {
     play(3, 3, |stage| {
         let ([leader, behind, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
         stage.apply(Fault::Crash(struck));
@@ -324,12 +408,13 @@ fn a_node_that_has_been_out_of_touch_does_not_vouch_for_etcd() {
         must_wait(stage, "the cell goes on without the only disk that has its last commit");
         stage.apply(Fault::Start(struck));
         stage.cluster.offer_maps();
+        stage.recover_if_asked();
     });
 }
 
 /// The node that is behind was suspended. To it, no time has passed since it had a leader, and etcd.
 #[test]
-fn a_node_that_does_not_know_yet_that_it_has_lost_etcd_does_not_vouch_for_it() {
+fn a_restored_etcd_loses_no_commit_beside_a_node_that_does_not_know_that_it_has_lost_etcd() {
     play(3, 3, |stage| {
         let ([leader, behind, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
         stage.apply(Fault::Crash(struck));
@@ -352,12 +437,13 @@ fn a_node_that_does_not_know_yet_that_it_has_lost_etcd_does_not_vouch_for_it() {
         must_wait(stage, "the cell goes on without the only disk that has its last commit");
         stage.apply(Fault::Start(struck));
         stage.cluster.offer_maps();
+        stage.recover_if_asked();
     });
 }
 
 /// It gets the leader's heartbeats and no entries, as when its disk is slow. So its log knows nothing of the later roll.
 #[test]
-fn a_node_that_has_lagged_since_before_etcd_came_back_does_not_vouch_for_it() {
+fn a_restored_etcd_loses_no_commit_beside_a_node_that_has_lagged_since_before() {
     play(3, 3, |stage| {
         let ([leader, behind, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
         stage.apply(Fault::Crash(struck));
@@ -381,12 +467,13 @@ fn a_node_that_has_lagged_since_before_etcd_came_back_does_not_vouch_for_it() {
         must_wait(stage, "the cell goes on without the only disk that has its last commit");
         stage.apply(Fault::Start(struck));
         stage.cluster.offer_maps();
+        stage.recover_if_asked();
     });
 }
 
 /// It lacks only the later roll, which cannot commit until the node that was struck off has caught up.
 #[test]
-fn a_node_that_lacks_a_roll_that_has_yet_to_commit_does_not_vouch_for_etcd() {
+fn a_restored_etcd_loses_no_commit_beside_a_node_that_lacks_a_roll_that_has_yet_to_commit() {
     play(3, 3, |stage| {
         let ([leader, behind, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
         let player = stage.player_in(A);
@@ -411,31 +498,31 @@ fn a_node_that_lacks_a_roll_that_has_yet_to_commit_does_not_vouch_for_etcd() {
         must_wait(stage, "the cell goes on without the only disk that has its last commit");
         stage.apply(Fault::Start(struck));
         stage.cluster.offer_maps();
+        stage.recover_if_asked();
     });
 }
 
-/// etcd forgets that a node is back on the roll. Only the `voucher` reaches it afterwards, and had not seen the later map.
+/// etcd forgets that a node is back on the roll. Only the `witness` reaches it afterwards, and had not seen the later map.
 /// The other two then commit without it, and one of them loses its disk.
-fn vouch_for_an_etcd_that_has_forgotten_an_enrolment(voucher_leads: bool) {
+fn forget_an_enrolment(witness_leads: bool) {
     play(3, 3, |stage| {
-        let ([mut voucher, mut other, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
-        if !voucher_leads {
-            std::mem::swap(&mut voucher, &mut other);
+        let ([mut witness, mut other, struck], x) = (seats(stage, A), &stage.list_in(A, "x"));
+        if !witness_leads {
+            std::mem::swap(&mut witness, &mut other);
         }
         stage.apply(Fault::Crash(struck));
         await_strike(stage, struck);
         stage.run_for(SECOND);
-        let (saved, from_etcd) = (stage.cluster.map().clone(), stage.cut(Cut::between(&[voucher], &[ETCD])));
+        let (saved, from_etcd) = (stage.cluster.map().clone(), stage.cut(Cut::between(&[witness], &[ETCD])));
         stage.apply(Fault::Start(struck));
         stage.until("its return", |world| world.cluster.map().cells[&A].roll.nodes.contains(&struck));
         stage.run_for(SECOND);
 
         let others_cut = stage.cut(Cut::between(&[other, struck], &[ETCD]));
         stage.cluster.restore_etcd(saved);
-        stage.cluster.expect_rolls_that_etcd_has_forgotten();
         stage.apply(Fault::Heal(from_etcd));
         stage.run_for(8 * SECOND);
-        let (cut, player) = (stage.isolate(voucher), stage.add_player(Some(other)));
+        let (cut, player) = (stage.isolate(witness), stage.add_player(Some(other)));
         stage.commit(player, &[], &[x]);
         all(stage, [Fault::Crash(struck), Fault::Damage(other, Damage::Empty)]);
         stage.run_for(SECOND);
@@ -446,16 +533,16 @@ fn vouch_for_an_etcd_that_has_forgotten_an_enrolment(voucher_leads: bool) {
     });
 }
 
-/// Its log has the later roll. But the others' leases lapse, and so etcd reaches that edition a second time.
+/// Its log has the later roll.
 #[test]
-fn a_muster_waits_for_a_seat_that_a_log_has_on_the_roll_though_a_restored_etcd_has_caught_up_in_editions() {
-    vouch_for_an_etcd_that_has_forgotten_an_enrolment(false);
+fn a_restored_etcd_loses_no_commit_though_only_a_follower_reaches_it() {
+    forget_an_enrolment(false);
 }
 
 /// No log has the later roll. It is only in the others' maps, by which they count each other.
 #[test]
-fn a_leader_does_not_vouch_for_etcd_while_its_follower_has_a_roll_that_it_lacks() {
-    vouch_for_an_etcd_that_has_forgotten_an_enrolment(true);
+fn a_restored_etcd_loses_no_commit_though_only_a_leader_that_lacks_the_later_roll_reaches_it() {
+    forget_an_enrolment(true);
 }
 
 /// A node is moved to another machine, and goes back to the first. Only etcd and the node that is now down knew of the
@@ -493,9 +580,7 @@ fn identities_from_before_a_muster_elect_no_leader_though_etcd_has_forgotten_it(
     forget_a_muster(true);
 }
 
-/// See journal/bugs/forgotten-muster.md.
 #[test]
-#[should_panic(expected = "identities from before a forgotten muster have elected a leader")]
 fn identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence() {
     forget_a_muster(false);
 }
@@ -541,29 +626,28 @@ fn return_after_the_leaders_death(stage: &mut Stage) -> [NodeId; 3] {
     nodes
 }
 
-/// To the two nodes and to etcd, this is the same as the silent restore.
 #[test]
-fn a_node_that_was_struck_off_takes_a_dead_ones_place_though_etcd_has_been_restarted() {
+fn a_node_that_was_struck_off_takes_a_dead_ones_place_while_etcds_term_lasts() {
     play(3, 3, |stage| {
         let [_, second, _] = return_after_the_leaders_death(stage);
-        let saved = stage.cluster.map().clone();
-        stage.cluster.restore_etcd(saved);
         must_go_on(stage, A, second);
     });
 }
 
-/// And this is the same as the wipe.
+/// To the two nodes and to etcd, this is the same as a forgotten muster.
 #[test]
-fn after_a_wipe_it_says_whom_it_waits_for_and_recover_then_loses_nothing() {
-    play(3, 3, |stage| {
-        let [first, second, _] = return_after_the_leaders_death(stage);
-        stage.cluster.wipe_etcd();
-        must_wait(stage, "the cell goes on though a muster may have been forgotten");
-        let trouble = status(stage, second, A).and_then(|it| it.trouble).unwrap_or_default();
-        assert!(trouble.contains(&format!("waits for the nodes with ids [{}]", first.0)), "{trouble}");
-        assert!(stage.recovers_in_place(vec![first]));
-        must_go_on(stage, A, second);
-    });
+fn after_a_wipe_or_an_election_in_etcd_it_says_whom_it_waits_for_and_recover_then_loses_nothing() {
+    for is_wiped in [true, false] {
+        play(3, 3, |stage| {
+            let [first, second, _] = return_after_the_leaders_death(stage);
+            if is_wiped {
+                stage.cluster.wipe_etcd()
+            } else {
+                stage.apply(Fault::EtcdElection)
+            }
+            must_wait_for_the_dead_until_recover(stage, second, first);
+        });
+    }
 }
 
 /// All nodes run, but the disks are as they would be if a seat had moved and been forgotten.
@@ -837,7 +921,7 @@ fn a_cell_elects_or_musters_though_etcd_has_gone_back_behind_its_log() {
             if is_noticed {
                 stage.cluster.wipe_etcd()
             } else {
-                stage.cluster.restore_etcd(saved)
+                stage.cluster.resume_etcd(saved)
             }
             stage.apply(Fault::Start(leader));
             if is_noticed {

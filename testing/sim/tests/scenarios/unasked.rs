@@ -25,7 +25,7 @@ fn forget_the_newcomers(mut stage: Stage) -> Stage {
     all(&mut stage, [Fault::Crash(N4), Fault::Crash(N5), Fault::Damage(N1, Damage::OldCopy)]);
     // So the newcomers take it when they reach etcd, as if they had lost their own.
     old.version = stage.cluster.map().version + 1;
-    stage.cluster.restore_etcd(old);
+    stage.cluster.resume_etcd(old);
     stage.apply(Fault::Start(N1));
     stage
 }

@@ -75,7 +75,7 @@ fn describe(remote: &Remote, Wreck { cell, survivors, is_whole, is_doubted, .. }
             format!("cell {cell}: NO REPLICA IS LEFT. All that it held is lost")
         }
         (names, true) if *is_doubted => format!(
-            "cell {cell}: a majority is left ({names}). But etcd has lost data: if the cell has moved to nodes that \
+            "cell {cell}: a majority is left ({names}). But etcd may have lost data: if the cell has moved to nodes that \
              are switched off, ALL TASKS SINCE THEN ARE LOST. First start every node that the cluster has had"
         ),
         (names, true) => format!(

@@ -6,6 +6,7 @@ mod guesses;
 mod holders;
 mod musters;
 mod newcomers;
+mod restores;
 mod roll;
 mod stand_ins;
 mod vigil;

@@ -13,7 +13,7 @@ fn with_two_machines(rules: Rules, proposals: u8, opening: &str) -> Restart {
     after(opening, Restart::new(Size { proposals, disk_faults: 2, ..LAPSE }, rules).with(extras))
 }
 
-const MOVED: &str = "
+pub const MOVED: &str = "
     n3's lease lapses
     n1 proposes entry 2: voters n1+n2+n3, roll n1+n2, edition 1
     n2 acknowledges entry 2
