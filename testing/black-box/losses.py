@@ -187,13 +187,13 @@ class Losses(Strains):
             if etcd != "up":
                 await self.wait(1, 4)
                 await self.wipe_etcd() if etcd == "wiped" else self.cluster.etcd.start()
-            if etcd == "wiped" or (etcd, how) == ("late", "empty"):
+            if etcd != "up":
                 # Nothing now shows that the dead node has no later commits, as it has in the stage `old_etcd`. So the world may wait for it.
-                # Beside an empty disk, an etcd that was away looks like one that was restored.
+                # An etcd that has restarted looks like one that was restored.
                 if not may_wait:
                     await self.goes_on(f"a death, later {how}, etcd {etcd}, and no cell has both")
                 await asyncio.sleep(OFF_THE_ROLL)
-                await self.bring_back(dead, any_disk=False, blank=may_wait and (etcd, how) == ("wiped", "empty") and (second, began), were_struck=True)
+                await self.bring_back(dead, any_disk=False, blank=may_wait and how == "empty" and (second, began), were_struck=True)
                 return await self.goes_on(f"a death, later {how}, etcd {etcd}, and the dead are back")
             await self.goes_on(f"a death, later {how}, etcd {etcd}")
             if not await self.settle():
