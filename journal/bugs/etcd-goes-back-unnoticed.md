@@ -1,4 +1,4 @@
-# etcd-goes-back-unnoticed: an etcd that is restored in silence, and one old disk, can lose commits (open)
+# etcd-goes-back-unnoticed: an etcd that is restored in silence, and one old disk, could lose commits
 
 ## How it showed
 
@@ -9,7 +9,12 @@ n3 returned, n1 and n3 committed, and n3 stopped. n1's disk is lost, or replaced
 
 The muster believes etcd's roll. Every map and every log that shows it to be old is on a node that is down, or on the disk that was lost.
 
-## Fix, for an empty disk
+## Fix
+
+[A map is believed only in the etcd term that wrote it.](../140-a-map-is-believed-for-one-term.md) That page has the rule, its price and its tests. It gives up the promise on which the argument [below](#what-was-left-and-why) rested.
+The rest of this page is what came before. The first fix has been deleted. The second stays, but it is now the planner that asks, before each write, and [a call that fails no longer counts as "no"](status-call-fails.md).
+
+## The first fix, for an empty disk
 
 It is noticed, and nothing is lost, if any node with a newer map reaches etcd before the muster, or if any log that the muster hears has a later edition.
 
@@ -23,7 +28,7 @@ The first draft took any word from a leader for enough. The scenario still faile
 
 ## Fix, for etcd's own snapshots
 
-The argument [below](#what-is-left-and-why-it-stays) holds for a copy of etcd's folder. But `snapshot restore`, which is how etcd's manual restores it, leaves a sign. It begins etcd's own log afresh, and keeps the revision.
+The argument [below](#what-was-left-and-why) holds for a copy of etcd's folder. But `snapshot restore`, which is how etcd's manual restores it, leaves a sign. It begins etcd's own log afresh, and keeps the revision.
 Each revision takes an entry of that log, so a revision that is higher than the log's index shows a restore, and their difference is no later than the snapshot.
 
 A node asks for both whenever it gets in touch, before it reports or plans (`control/src/etcd/restores.rs`). Unless the key `restored` was written after that difference, it doubts the map as after a wipe, and then writes the key. So this only turns some silent restores into wipes.
@@ -38,7 +43,7 @@ It costs one more call at each contact. A cluster whose etcd was restored before
 With one node of three dead and a second one's disk lost, the cell used to go on from the third in any case. Now it waits for the first, or for `recover`, if the third has also restarted, been paused for five seconds, or lost touch with
 etcd since the cell last had a leader. A muster's reports are one byte longer.
 
-## What is left, and why it stays
+## What was left, and why
 
 If n1's disk is an old copy and not empty, and etcd was started from a copy of its folder, commits are still lost. Take the copy and etcd's backup at the moment when n2 stops. What then starts is, byte for byte, what starts after a power cut at that moment which takes n1, n2
 and etcd, with n3 dead for good. There the cell [promises](../../docs/guarantees.md) to go on. No rule can wait in one and go on in the other.
@@ -57,15 +62,9 @@ Once commits are lost so, nodes may also stop, since other cells' mail no longer
 
 ## Tests
 
-In the simulator, unless it says otherwise.
+`one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit`, in the simulator, was the expected failure, and passes unchanged. The tests that the next section names are now called `a_restored_etcd_loses_no_commit_...`.
 
-- `one_empty_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` was the expected failure, and now passes. It and `a_node_that_has_been_out_of_touch_does_not_vouch_for_etcd` fail without the rule.
-- **Expected to fail:** `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit`. Its twin, in which the cell must go on, is `a_cell_with_a_dead_node_outlives_a_power_cut_that_etcd_shares`.
-- `a_node_that_has_had_etcd_all_along_goes_on_beside_a_dead_one_and_an_emptied_one`, on real processes, shows that the rule does not always wait.
-- The independent check's `old_etcd --how restored,empty` passed on real processes, with seed 7001 and 26,869 commits. The cells said that they waited, and went on when the absent node was back.
-- By hand, on three real nodes: with the absent node gone for good, `status` showed the wait, and `recover` ended it.
-
-## Attempts to break it
+## Attempts to break the earlier fixes
 
 **Two broke it,** each with an empty disk, in the simulator. Each test failed before its fix.
 

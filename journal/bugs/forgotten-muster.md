@@ -1,4 +1,4 @@
-# forgotten-muster: a wiped etcd let identities from before a muster elect a leader (fixed, but for a silent restore)
+# forgotten-muster: a wiped etcd let identities from before a muster elect a leader
 
 ## How it showed
 
@@ -17,7 +17,9 @@ A muster ends only the identities that it hears. n3 was not heard, nor was n2's 
 - **A cell that needs that vote holds a muster** (`Report::could_win`), which hears everybody. So it hears n1, or else [waits](first-machine-taken-for-proof.md) if n1 has been erased.
 - **The roll that ends the doubt is fenced,** as a muster's is (`planner/rolls.rs`). It has committed, so a log that lacks it could not have won an honest election.
 
-## What is left, and why it stays
+## A restore in silence
+
+This is fixed too, since [a map is believed only in the etcd term that wrote it](../140-a-map-is-believed-for-one-term.md). The second run below now waits as well. Until then, this was the argument for leaving it.
 
 If etcd is not wiped, but restored from a backup of before the muster, and [no running node has a later map](etcd-goes-back-unnoticed.md), nothing is doubted, and the commit is still lost.
 
@@ -45,9 +47,9 @@ In the simulator. The first and the third were seen to fail with their rules tak
 | no vote back | `identities_from_before_a_muster_elect_no_leader_though_etcd_has_forgotten_it`. It was the expected failure, and now also demands that the cell goes on when n1 is back |
 | a muster instead | `after_a_wipe_a_cell_that_needs_a_node_that_was_struck_off_holds_a_muster` |
 | the fence after the doubt | `nor_do_they_elect_one_after_the_doubt_has_ended` |
-| the cost | `after_a_wipe_it_says_whom_it_waits_for_and_recover_then_loses_nothing` |
-| **expected to fail** | `identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence` |
-| its twin, which must go on | `a_node_that_was_struck_off_takes_a_dead_ones_place_though_etcd_has_been_restarted` |
+| the cost | `after_a_wipe_or_an_election_in_etcd_it_says_whom_it_waits_for_and_recover_then_loses_nothing` |
+| the term | `identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence` |
+| no cost while the term lasts | `a_node_that_was_struck_off_takes_a_dead_ones_place_while_etcds_term_lasts` |
 
 In the model, `a_node_can_go_back_to_its_first_machine_though_etcd_has_forgotten_the_muster` holds, and two tests take out `doubt-the-return` and `fence-after-doubt`. It cannot combine a second machine with `--newcomers`.
 

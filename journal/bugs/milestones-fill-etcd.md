@@ -13,6 +13,8 @@ By default etcd keeps every write. A cluster under steady load used to write not
 
 ## Fix
 
+This fix [destroyed other users' history](others-history-compacted.md), and has been deleted. The planner now only warns.
+
 Every five minutes the planner looks at etcd's size. Above 256 MiB, it compacts up to the revision of its last look (`control/src/etcd/history.rs`).
 
 ## What it cost

@@ -2,7 +2,7 @@
 
 **Open.** Nothing is lost, and no answer is wrong. It is the price of [moved-seat-forgotten](moved-seat-forgotten.md), [first-machine-taken-for-proof](first-machine-taken-for-proof.md),
 [stranger-stands-in](stranger-stands-in.md) and [forgotten-muster](forgotten-muster.md), each of which lost commits. But it breaks the promise that a fault costs only time.
-Two ways in which a leader brought it on without need are [fixed](#fix).
+It can follow [any election in etcd](../140-a-map-is-believed-for-one-term.md) too. Two ways in which a leader brought it on without need are [fixed](#fix).
 
 ## How it showed
 

@@ -298,7 +298,7 @@ class Losses(Strains):
             await self.isolate([away], from_etcd=True)
         await self.wait(6, OFF_THE_ROLL)
         if etcd_late := self.choose("relay's etcd is late", [False, False, True]):
-            await self.cluster.etcd.stop()
+            self.cluster.etcd.send(signal.SIGSTOP)  # After a restart it might have been restored, and the cell would wait for the dead node.
 
         async def returns():
             await self.wait(0, 0.6)
@@ -312,7 +312,7 @@ class Losses(Strains):
 
         await asyncio.gather(returns(), dies())
         await asyncio.sleep(2 * etcd_late)
-        self.cluster.etcd.start()
+        self.cluster.etcd.send(signal.SIGCONT)
         await self.goes_on(f"a node that was {how} returns as another dies")
         if await self.settle():
             await self.kill_these([away, rest[0]])

@@ -1,10 +1,12 @@
 //! Runs many nodes' ends of the control plane against a real etcd, and prints what they cost it.
 //!
 //! There are no cells here: each node reports that the map has come true. `bench/crowd.sh` starts an etcd for it.
+//! Given the leader of an etcd that has several members, it also has that hold an election.
 
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use unzoned_control::{Backend, ClusterMap, Control, LedCell, Policy, Profile, Report, Settings};
 
@@ -34,6 +36,20 @@ async fn main() {
         control.maps().wait_for(|map| map.member(spare.id()).is_some()).await.expect("no node is expelled");
     }
     meter.print("one change of the map").await;
+
+    if let Some(successor) = meter.another_member().await {
+        let _reporting = JoinSet::from_iter(controls.iter().cloned().map(end_doubts));
+        let (before, entries) = (spare.map(), meter.log_entries().await);
+        meter.call("maintenance/transfer-leadership", json!({"targetID": successor})).await;
+        let is_over = |map: &ClusterMap| {
+            map.etcd_term() != before.etcd_term() && map.cells.values().all(|it| !it.doubted)
+        };
+        for control in &controls {
+            control.maps().wait_for(|map| is_over(map)).await.expect("no node is expelled");
+        }
+        let (maps, entries) = (spare.map().version - before.version, meter.log_entries().await - entries);
+        meter.print(&format!("an election in etcd, with {entries} writes, {maps} of them of the map")).await;
+    }
 
     let lost = controls.pop().expect("there are founders").id();
     let seats = |map: &ClusterMap| map.layout().cells_on(lost).count();
@@ -67,6 +83,21 @@ fn settings(etcd: &str, dir: &Path, number: usize, founders: usize) -> Settings 
 
 async fn join(settings: Settings) -> Control {
     let control = Control::join(settings).await.expect("the node is welcome");
+    control.report(come_true(&control));
+    control
+}
+
+/// A doubt ends only on a new report.
+async fn end_doubts(control: Control) {
+    let mut maps = control.maps();
+    while maps.changed().await.is_ok() {
+        if control.map().cells.values().any(|wish| wish.doubted) {
+            control.report(come_true(&control));
+        }
+    }
+}
+
+fn come_true(control: &Control) -> Report {
     let (mut report, map) = (Report::default(), control.map());
     for (&cell, wish) in map.cells.iter().filter(|(_, wish)| wish.seats.contains(&control.id())) {
         let led = LedCell {
@@ -80,8 +111,11 @@ async fn join(settings: Settings) -> Control {
         report.led.extend((wish.seats[0] == control.id()).then_some(led));
         report.voting.push(cell);
     }
-    control.report(report);
-    control
+    report
+}
+
+fn http() -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().build().expect("plain HTTP needs nothing set up")
 }
 
 struct Meter<'a> {
@@ -92,10 +126,25 @@ struct Meter<'a> {
 }
 
 impl Meter<'_> {
+    async fn call(&self, method: &str, request: Value) -> Value {
+        let answer = http().post(format!("{}/v3/{method}", self.etcd)).json(&request).send().await;
+        answer.and_then(|it| it.error_for_status()).expect("etcd answers").json().await.expect("it is JSON")
+    }
+
+    async fn another_member(&self) -> Option<Value> {
+        let list = self.call("cluster/member/list", json!({})).await;
+        let mut ids = list["members"].as_array()?.iter().map(|member| &member["ID"]);
+        ids.find(|id| **id != list["header"]["member_id"]).cloned()
+    }
+
+    async fn log_entries(&self) -> u64 {
+        let status = self.call("maintenance/status", json!({})).await;
+        status["raftIndex"].as_str().and_then(|text| text.parse().ok()).expect("etcd has a log")
+    }
+
     /// What etcd has sent to its clients and had from them since the last call, by its own count.
     async fn print(&mut self, what: &str) {
-        let http = reqwest::Client::builder().no_proxy().build().expect("plain HTTP needs nothing set up");
-        let answer = http.get(format!("{}/metrics", self.etcd)).send().await.expect("etcd answers");
+        let answer = http().get(format!("{}/metrics", self.etcd)).send().await.expect("etcd answers");
         let metrics = answer.text().await.expect("etcd answers");
         let counts = metrics.lines().filter(|line| line.starts_with("etcd_network_client_grpc_"));
         let bytes: f64 = counts.filter_map(|line| line.split(' ').nth(1)?.parse::<f64>().ok()).sum();

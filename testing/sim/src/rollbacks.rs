@@ -86,7 +86,13 @@ impl World {
                 (!has_cause(world, cell)).then(|| format!("cell {cell} has lost its reason to wait"))
             });
         }
+        // A backup refuses a cell that `recover` is holding, so the operator starts each again afterwards.
+        let interrupted = self.backups.extract_if(.., |(run, _)| !run.is_over()).count();
         assert!(self.recovers(wrecks), "`recover` has found commits to be lost");
+        for _ in 0..interrupted {
+            let backup = (self.back_up(None), self.now());
+            self.backups.push(backup);
+        }
     }
 }
 

@@ -22,13 +22,13 @@ fn another_node(cluster: &Cluster, name: &str) -> Program {
 }
 
 /// `None` if etcd does not answer, or refuses.
-async fn ask_etcd(cluster: &Cluster, method: &str, request: Value) -> Option<Value> {
+pub async fn ask_etcd(cluster: &Cluster, method: &str, request: Value) -> Option<Value> {
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let answer = http.post(format!("{}/v3/{method}", cluster.etcd().url)).json(&request).send().await.ok()?;
     answer.error_for_status().ok()?.json().await.ok()
 }
 
-fn map_key() -> Value {
+pub fn map_key() -> Value {
     json!({"key": BASE64_STANDARD.encode("/unzoned/map")})
 }
 

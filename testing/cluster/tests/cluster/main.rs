@@ -10,6 +10,7 @@ mod cut_links;
 mod damage;
 mod delays;
 mod dormant;
+mod etcd_copies;
 mod faults;
 mod load;
 mod moving;

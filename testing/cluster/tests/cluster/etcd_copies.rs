@@ -1,0 +1,124 @@
+//! etcd is started from an old copy of its folder, while the only node that has the last commit is down.
+#![cfg(target_os = "linux")]
+
+use std::net::TcpListener;
+use std::path::Path;
+
+use serde_json::{Value, json};
+use unzoned_e2e::{Cluster, Program, Running, until};
+
+use crate::control_plane::{ask_etcd, map_key};
+use crate::{append, cluster, entries};
+
+const LISTS: u64 = 12;
+
+/// Takes the place of the etcd of `cluster up`. The nodes call the first member.
+struct Members<'a> {
+    cluster: &'a Cluster,
+    /// For each, where it listens to clients and to the others.
+    urls: Vec<[String; 2]>,
+    running: Vec<Running>,
+}
+
+impl<'a> Members<'a> {
+    async fn replace_etcd(cluster: &'a Cluster, count: usize) -> Members<'a> {
+        cluster.kill_etcd().await;
+        let ports = Vec::from_iter((0..count).map(|_| [(); 2].map(|()| TcpListener::bind("127.0.0.1:0"))));
+        let url =
+            |port: std::io::Result<TcpListener>| format!("http://{}", port.unwrap().local_addr().unwrap());
+        let mut urls = Vec::from_iter(ports.into_iter().map(|pair| pair.map(url)));
+        urls[0][0] = cluster.etcd().url;
+        let mut members = Members { cluster, urls, running: Vec::new() };
+        members.start_from("members").await;
+        members
+    }
+
+    async fn start_from(&mut self, folder: &str) {
+        for mut member in self.running.drain(..) {
+            member.kill().await.unwrap();
+        }
+        let peers =
+            Vec::from_iter(self.urls.iter().enumerate().map(|(at, [_, peer])| format!("e{at}={peer}")));
+        for (at, [client, peer]) in self.urls.iter().enumerate() {
+            let data = self.cluster.dir().join(format!("{folder}/e{at}"));
+            let member = Program::new([&self.cluster.etcd().command[0]])
+                .args(&["--name", &format!("e{at}"), "--data-dir", data.to_str().unwrap()])
+                .args(&["--listen-client-urls", client, "--advertise-client-urls", client])
+                .args(&["--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer])
+                .args(&["--initial-cluster", &peers.join(",")]);
+            self.running.push(member.start(&self.cluster.log("etcd")));
+        }
+        until("etcd", async || ask_etcd(self.cluster, "kv/range", map_key()).await.is_some()).await;
+    }
+
+    /// Of one moment.
+    async fn copy_to(&self, folder: &str) {
+        let signal = async |name| {
+            for member in &self.running {
+                self.cluster.signal(member.id().unwrap(), name).await;
+            }
+        };
+        signal("STOP").await;
+        copy(&self.cluster.dir().join("members"), &self.cluster.dir().join(folder)).await;
+        signal("CONT").await;
+    }
+}
+
+async fn copy(from: &Path, to: &Path) {
+    Program::new(["cp".as_ref(), "-a".as_ref(), from.as_os_str(), to.as_os_str()]).succeeds().await;
+}
+
+async fn await_rolls(cluster: &Cluster, nodes: Value) {
+    let is_so = |wish: &Value| wish["roll"]["nodes"] == nodes && wish["doubted"] == false;
+    until("the rolls", async || cluster.saved_map(0)["cells"].as_object().unwrap().values().all(is_so)).await;
+}
+
+/// In the copy n3 is off the roll. It then returns, and commits with n1 while n2 is down. n1 gets its disk from before.
+async fn lose_nothing_to_a_copy_of_etcd(members: usize) {
+    let cluster = cluster(&[]).await;
+    let mut etcd = Members::replace_etcd(&cluster, members).await;
+    cluster.kill(2).await;
+    await_rolls(&cluster, json!([1, 2])).await;
+    let (disk, old_disk) = (cluster.node(0).data, cluster.dir().join("n1-copy"));
+    tokio::join!(cluster.kill(0), cluster.kill(1));
+    tokio::join!(copy(&disk, &old_disk), etcd.copy_to("copy"));
+
+    let [mut first, mut third] = [0, 2].map(|node| cluster.start_by_hand(node));
+    let client = cluster.client(0, 1).await;
+    for list in 0..LISTS {
+        append(&client, &list.to_string(), list).await;
+    }
+    drop(client);
+    for node in [&mut first, &mut third] {
+        node.kill().await.unwrap();
+    }
+    std::fs::remove_dir_all(&disk).unwrap();
+    std::fs::rename(old_disk, disk).unwrap();
+    etcd.start_from("copy").await;
+
+    let _old = [0, 1].map(|node| cluster.start_by_hand(node));
+    until("the cells to wait for n3", async || {
+        let (admin, url) = (cluster.admin(), cluster.node(0).admin);
+        let status: Value = admin.fetch(&url, "status", unzoned_e2e::PATIENCE).await.unwrap_or_default();
+        let replicas = status["replicas"].as_array().cloned().unwrap_or_default();
+        assert!(replicas.iter().all(|it| it["leader"].is_null()), "a cell goes on without its last commit");
+        let waits = |it: &Value| it["trouble"].as_str().is_some_and(|it| it.contains("nodes with ids [3]"));
+        !replicas.is_empty() && replicas.iter().all(waits)
+    })
+    .await;
+    let _third = cluster.start_by_hand(2);
+    let client = cluster.client(1, 2).await;
+    for list in 0..LISTS {
+        assert_eq!(entries(&client, &list.to_string()).await, [list]);
+    }
+}
+
+#[tokio::test]
+async fn an_old_disk_and_an_old_copy_of_etcd_lose_no_commit() {
+    lose_nothing_to_a_copy_of_etcd(1).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_and_old_copies_of_three_etcd_members_lose_no_commit() {
+    lose_nothing_to_a_copy_of_etcd(3).await;
+}
