@@ -94,7 +94,7 @@ async fn a_restored_etcd_whose_map_has_been_edited_past_the_real_one_loses_no_ce
     let newcomer =
         || another_node(&cluster, "new").args(&["--cells-per-node", "0"]).start(&cluster.log("new"));
     let mut impostor = newcomer();
-    cluster.until_logged("new", "registered in etcd").await;
+    until("it to take the old map", async || cluster.dir().join("another-new/map.json").exists()).await;
 
     let _n1 = cluster.start_by_hand(0);
     until("n1 to take a new map", async || {
