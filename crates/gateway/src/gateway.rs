@@ -10,13 +10,14 @@ use rand::{Rng, SeedableRng};
 use unzoned_api::host::{SaltedMap, SaltedSet};
 use unzoned_cell::packet::LeaderNews;
 use unzoned_cell::request::{self, Outcome, Response};
-use unzoned_cell::{CellId, GatewayId, Latencies, Layout, Now, Takeovers, Time};
+use unzoned_cell::{CellId, GatewayId, Latencies, Layout, Now, Time};
 use unzoned_protocol::{ClientMessage, Malformed, Numbers, code};
 use unzoned_recording::Tape;
 
 use crate::cells::Cells;
 use crate::connection::Connection;
 use crate::context::{Context, Load};
+use crate::discretion::Discretion;
 use crate::farewells::Farewells;
 use crate::feeds::Feeds;
 use crate::leaving::{self, Leaving};
@@ -26,7 +27,7 @@ use crate::moves::{self, Addresses, Moves};
 use crate::names::Names;
 use crate::pause::Pause;
 use crate::watches::Watches;
-use crate::{Authenticator, Config, ConnectionId, Counters, Event, Held, Output, Proof, Status};
+use crate::{Authenticator, Config, ConnectionId, Counters, Event, Held, Output, Proof, Status, ToClient};
 
 const CUT_OFF: &str =
     "this node is cut off from the others; resume at another, and send unanswered tasks again";
@@ -46,6 +47,7 @@ pub struct Gateway {
     new_terms: Vec<CellId>,
     is_cut_off: bool,
     leaving: Option<Leaving>,
+    discretion: Discretion,
     farewells: Farewells,
     moves: Moves,
     feeds: Feeds,
@@ -97,6 +99,7 @@ impl Gateway {
             new_terms,
             is_cut_off,
             leaving: None,
+            discretion: Discretion::default(),
             farewells: Farewells::default(),
             moves: Moves::new(id.node),
             feeds: Feeds::new(id, rng.random()),
@@ -137,18 +140,11 @@ impl Gateway {
         self.connections.len() >= self.context.config.max_connections
     }
 
-    /// For a connection of which it is not known when it was made.
     pub fn handle_connected(&mut self, now: Now, id: ConnectionId) {
-        self.handle_connected_after(now, id, Takeovers::default());
-    }
-
-    /// The node must have `heard` of these before it answered the client's handshake.
-    pub fn handle_connected_after(&mut self, now: Now, id: ConnectionId, heard: Takeovers) {
         let is_full = self.is_full();
         self.context.counters.count(Event::Connections);
         let name = request::Connection { gateway: self.id, number: self.names.give(now, id) };
-        let scheduled =
-            Scheduled { connection: Connection::new(now, id, name, heard), alarm: None, is_due: false };
+        let scheduled = Scheduled { connection: Connection::new(now, id, name), alarm: None, is_due: false };
         assert!(self.connections.insert(id, scheduled).is_none(), "the driver gave two connections {id:?}");
         let (is_cut_off, is_leaving) = (self.is_cut_off, self.leaving.is_some());
         self.with(now, id, |connection, context| {
@@ -300,6 +296,12 @@ impl Gateway {
     pub fn poll(&mut self, now: Now, output: &mut Output) -> Option<Time> {
         self.run_due(now);
         self.context.cells.flush(&mut output.packets);
+        for (id, what) in &mut self.context.clients {
+            let is_operator = || self.connections.get(id).is_some_and(|it| it.connection.is_operator());
+            if let ToClient::Message(message) = what {
+                self.discretion.screen(now.time, message, is_operator);
+            }
+        }
         if output.clients.is_empty() {
             std::mem::swap(&mut output.clients, &mut self.context.clients);
         } else {

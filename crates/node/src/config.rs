@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use unzoned_gateway::Rate;
 use unzoned_store::Identity;
 
+use crate::logging::{self, LogFormat};
 use crate::memory::{Budget, LogShare};
-use crate::process::LogFormat;
 use crate::security::{self, Port};
 
 const WORLD: &str = "A new world (read only when it is made)";
@@ -90,6 +90,9 @@ pub struct NodeConfig {
     /// This node's share of the world: how many cells it leads. With 0 it is a spare [default: one for every 8 cores, up to 8]
     #[arg(long, env = "UNZONED_CELLS_PER_NODE", value_name = "N")]
     pub cells_per_node: Option<u16>,
+    /// How many replicas each cell should have. A world grows to the lowest number that a node names, and never shrinks [default: 3]
+    #[arg(long, env = "UNZONED_REPLICAS", value_name = "N")]
+    pub replicas: Option<usize>,
     /// The memory for this node's caches and logs [default: half of the machine's, shared by its nodes]
     #[arg(long, env = "UNZONED_MEMORY", value_name = "SIZE")]
     pub memory: Option<ByteSize>,
@@ -112,9 +115,10 @@ pub struct NodeConfig {
     /// What a token's `iss` must be
     #[arg(long, env = "UNZONED_TOKEN_ISSUER", value_name = "NAME", help_heading = LOGIN)]
     pub token_issuer: Option<String>,
-    /// What a token's `aud` must be. Without this, a token may have no `aud`
-    #[arg(long, env = "UNZONED_TOKEN_AUDIENCE", value_name = "NAME", help_heading = LOGIN)]
-    pub token_audience: Option<String>,
+    /// What a token's `aud` must be: any one of these, with commas between them. Without this, a token may have no `aud`
+    #[arg(long, env = "UNZONED_TOKEN_AUDIENCE", value_name = "NAMES", value_delimiter = ',', help_heading = LOGIN)]
+    #[serde(deserialize_with = "names")]
+    pub token_audience: Vec<String>,
     /// A token in which this claim is `true` is an operator's
     #[arg(long, env = "UNZONED_TOKEN_OPERATOR_CLAIM", default_value = "unzoned_operator", value_name = "NAME", help_heading = LOGIN)]
     pub token_operator_claim: String,
@@ -180,9 +184,6 @@ pub struct NodeConfig {
     #[arg(long, env = "UNZONED_INSECURE_PORTS", value_delimiter = ',', value_name = "PORTS", help_heading = SECURITY)]
     pub insecure_ports: Vec<Port>,
 
-    /// How many replicas each cell has, if there are that many nodes
-    #[arg(long, env = "UNZONED_REPLICAS", default_value_t = 3, value_name = "N", help_heading = WORLD)]
-    pub replicas: usize,
     /// Make the world empty and shut, until `restore` has filled it from a backup
     #[arg(long, env = "UNZONED_AWAIT_RESTORE", help_heading = WORLD)]
     pub await_restore: bool,
@@ -205,9 +206,6 @@ pub struct NodeConfig {
     /// Never tell a player to move to the node that leads its session's cell
     #[arg(long, env = "UNZONED_NO_PLAYER_MOVES", help_heading = TUNING)]
     pub no_player_moves: bool,
-    /// Refuse a resume that has no `number`. Set it on every node if a proxy answers players' handshakes itself
-    #[arg(long, env = "UNZONED_NUMBERED_RESUMES_ONLY", help_heading = TUNING)]
-    pub numbered_resumes_only: bool,
     /// The most players' connections that this node holds
     #[arg(long, env = "UNZONED_MAX_CONNECTIONS", default_value_t = 200_000, value_name = "N", help_heading = TUNING)]
     pub max_connections: usize,
@@ -310,6 +308,7 @@ impl NodeConfig {
             self.tls_cert_file.is_some() == self.tls_key_file.is_some(),
             "TLS needs a certificate and its key: pass both --tls-cert-file and --tls-key-file"
         );
+        logging::filter(&self.log)?;
         security::check_exposure(self)?;
         self.check_simulated_delays()?;
         ensure!(
@@ -320,7 +319,7 @@ impl NodeConfig {
         let bytes = |size: Option<ByteSize>| size.map(|size| size.0);
         for (flag, value, least) in [
             ("move-rate", bytes(self.move_rate), 1 << 10),
-            ("replicas", Some(self.replicas as u64), 1),
+            ("replicas", self.replicas.map(|n| n as u64), 1),
             ("gateways", self.gateways.map(u64::from), 1),
             ("max-connections", Some(self.max_connections as u64), 1),
             ("max-strangers", Some(self.max_strangers as u64), 1),
@@ -399,7 +398,8 @@ impl NodeConfig {
 
     /// A node that holds few replicas so far leaves room for the usual number.
     fn planned_replicas(&self, replicas: usize) -> usize {
-        replicas.max(usize::from(self.share().max(1)).saturating_mul(self.replicas))
+        let each = self.replicas.unwrap_or(unzoned_control::Policy::default().replicas);
+        replicas.max(usize::from(self.share().max(1)).saturating_mul(each))
     }
 
     /// The limits of the store, on a node that holds `replicas`.
@@ -450,6 +450,20 @@ impl NodeConfig {
             ..default
         }
     }
+}
+
+/// A list, or one string as the flag takes it.
+fn names<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<String>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "a name, or a list of names")]
+    enum Names {
+        Joined(String),
+        Listed(Vec<String>),
+    }
+    Ok(match Names::deserialize(from)? {
+        Names::Joined(names) => names.split(',').map(String::from).collect(),
+        Names::Listed(names) => names,
+    })
 }
 
 /// The arguments of a `node` command: every flag of [`NodeConfig`], and `--config FILE` beneath them.
@@ -543,5 +557,13 @@ mod tests {
     fn a_node_that_listens_everywhere_must_say_where_peers_find_it() {
         let config = parse("name = 'n1'\netcd = ['e']\npeer_listen = '0.0.0.0:1'", &[]).unwrap();
         assert!(config.validate().unwrap_err().to_string().contains("--peer-advertise"));
+    }
+
+    #[test]
+    fn audiences_are_one_or_several_in_a_flag_or_the_file() {
+        let audiences = |file, flags| parse(file, flags).unwrap().token_audience;
+        assert_eq!(audiences("token_audience = 'web'", &[]), ["web"]);
+        assert_eq!(audiences("token_audience = ['web', 'ios']", &[]), ["web", "ios"]);
+        assert_eq!(audiences("\u{feff}name = 'n1'\r\n", &["--token-audience=web,ios"]), ["web", "ios"]);
     }
 }

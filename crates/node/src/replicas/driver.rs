@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::ensure;
 use tracing::{error, info, warn};
 use unzoned_cell::disk::{Damaged, DiskReply};
-use unzoned_cell::packet::{Body, Packet};
 use unzoned_cell::{CellId, Layout, Output, Replica, Role, Status, Time};
 use unzoned_store::{Disk, Progress};
 
@@ -85,7 +84,9 @@ impl Driver {
             }
             Ok(_) => info!("the cell has moved on without this node, so its data here is erased"),
             Err(damaged) => {
-                let copied = self.layout.replicas(cell).iter().any(|&node| node != id);
+                // A cell that is growing has seats whose nodes have nothing yet.
+                let is_alone = self.layout.cells.get(&cell).is_some_and(|it| it.holders.iter().eq([&id]));
+                let copied = !is_alone && self.layout.replicas(cell).iter().any(|&node| node != id);
                 ensure!(copied, "cell {cell} has no other replica, and {damaged}. Restore the data folder");
                 error!("{damaged}. Erasing it, to catch up from the other replicas. Check this node's disk");
                 shared.router.board.count("replicas_damaged");
@@ -100,7 +101,7 @@ impl Driver {
         let (mut congestion, mut tally) = (Congestion::default(), Tally::default());
         let mut complaint = Complaint::default();
         let (mut questions, mut turn_at) = (Questions::default(), clock::time());
-        let (mut askers, mut announced_term) = (Askers::default(), 0);
+        let mut askers = Askers::default();
         replica.set_stopwatch(clock::time);
         let mut post_at = clock::time();
         let (mut wake_at, mut listens_from) = (post_at, post_at);
@@ -116,6 +117,8 @@ impl Driver {
             let oldest = self.inbox.take(&mut batch).unwrap_or(now.time);
             replica.set_congested(congestion.observe(now.time, now.time - oldest));
             replica.set_lineage(self.shared.store.lineage());
+            // In this order, so that no lineage is taken up without the loss that ended the last.
+            replica.set_lost_writes(self.shared.store.has_lost_writes());
             let has_turn = batch.iter().any(|input| matches!(input, Input::Disk(DiskReply::Appended)));
             for input in batch.drain(..) {
                 match input {
@@ -144,12 +147,6 @@ impl Driver {
             }
             if has_turn {
                 disk.end_turn();
-            }
-            // If all nodes have restarted, none remembers the resumes of earlier terms.
-            if let Some(takeover) = replica.latest_takeover().filter(|it| it.term != announced_term) {
-                announced_term = takeover.term;
-                let (from, nodes) = (self.shared.router.id, self.layout.nodes.iter());
-                output.packets.extend(nodes.map(|&to| Packet { from, to, body: Body::Takeover(takeover) }));
             }
             self.shared.router.send(&mut output.packets);
             output.findings.drain(..).for_each(|finding| questions.answer(finding));
