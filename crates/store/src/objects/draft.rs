@@ -96,7 +96,7 @@ impl Draft {
         let Draft { mut shelf, heads, bulks, .. } = self;
         shelf.segments.retain(|_, segment| segment.live_bytes > 0);
         for file in bulks.finish()? {
-            shelf.segments.insert(file.id(), Segment { live_bytes: file.listed.trailer.offset, file });
+            shelf.segments.insert(file.id(), Segment { live_bytes: file.record_bytes(), file });
         }
         shelf.runs.extend(heads.finish()?);
         Ok(shelf)

@@ -34,7 +34,7 @@ pub(crate) enum Kind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub(super) file: u64,
-    pub(super) offset: u64,
+    offset: u64,
     pub(super) bytes: u64,
 }
 
@@ -48,7 +48,7 @@ impl Span {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Listed {
     kind: Kind,
-    pub(super) trailer: Span,
+    trailer: Span,
     checksum: u64,
 }
 
@@ -65,7 +65,12 @@ impl DataFile {
     }
 
     pub(super) fn bytes(&self) -> u64 {
-        self.listed.trailer.offset + self.listed.trailer.bytes
+        self.record_bytes() + self.listed.trailer.bytes
+    }
+
+    /// Without the trailer.
+    pub(super) fn record_bytes(&self) -> u64 {
+        self.listed.trailer.offset
     }
 
     pub(super) fn notes<T: DeserializeOwned>(&self, files: &Arc<Files>) -> Result<Vec<T>> {

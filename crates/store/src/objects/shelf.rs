@@ -37,7 +37,7 @@ pub(super) struct Segment {
 impl Segment {
     /// Of all of its bulks.
     pub(super) fn bytes(&self) -> u64 {
-        self.file.listed.trailer.offset
+        self.file.record_bytes()
     }
 }
 
