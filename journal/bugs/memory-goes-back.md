@@ -1,4 +1,4 @@
-# memory-goes-back: a node whose note goes back with its disk can lose commits (narrowed, and open)
+# memory-goes-back: a node whose note goes back with its disk can lose commits (cured where the hypervisor has a generation counter, and a stated limit elsewhere)
 
 ## How it showed
 
@@ -11,7 +11,9 @@ The note proves that the disk is as the machine remembers it. If the memory has 
 
 ## Fix
 
-Others can tell, so they are asked.
+**The hypervisor can tell, if it has a generation counter.** The node then [exits before it sends anything](../146-the-generation-counter.md), and its restart counts as a reboot. The rest of this page is about machines without one.
+
+Others can often tell, so they are asked.
 
 - **etcd.** Each node writes how far its disk has got, at most every 1.5 s, and reads that before any replica starts (`control/src/etcd/milestones.rs`). This also finds out a node that has run on another machine.
   A process that is resumed with its machine has no start. But no connection that has been used since the snapshot still works, so a node reads etcd again before it listens to a new one (`node/src/peers/inbound.rs`).
@@ -42,7 +44,7 @@ For a snapshot, nothing that we know of is left to try:
 | Every election waits for etcd | While etcd answers, that tells no more than the check of new connections. While it does not, this is the second run above, and failover would need etcd |
 | Fresher milestones | They shorten the last 1.5 s, and [fill etcd](milestones-fill-etcd.md) faster. For any pause, the first run above fits inside it. With none, etcd is the fourth replica |
 | A node that finds its connections gone gives up its votes | So does every node after a partition. One partition and one death would then stop a cell |
-| The hypervisor's generation id | It is outside the argument, and we could not test it: that takes a virtual machine that can be resumed. It would cover only hypervisors that give one, and no copy of a container or of a folder with its note, which is how the bug is staged |
+| The hypervisor's generation counter | It is outside the argument, and is now used. It covers only hypervisors that give one, and no copy of a container or of a folder with its note |
 
 ### Advances
 
@@ -60,7 +62,8 @@ With `--advances true` less was needed, and a fourth replica did not help. That 
 
 - `a_machine_that_goes_back_loses_no_commit_if_a_follower_has_seen_it_further_on`, and the same with a deposed leader (simulator).
 - `etcd_tells_a_node_that_has_run_elsewhere_that_its_proof_is_false` (real processes), and two tests of milestones in `store`.
-- `with_four_replicas_a_machine_that_goes_back_loses_no_commit`, and the seeds from 700,000,000,000.
+- `crates/node/tests/process/resumed.rs`, on real processes, with a file in the place of the hypervisor's page.
+- `with_four_replicas_a_machine_that_goes_back_loses_no_commit`, the same with whole zones, and the seeds from 700,000,000,000.
 - `a_running_node_asks_etcd_whether_it_has_gone_back_when_another_connects` (real processes) puts into etcd what a resumed process would find there. It shows that the node asks. That it waits for the answer is tested in `milestones.rs`,
   and the new connections after a pause in `peers/link`. No real process has been put back.
 - The model `witnesses` holds whenever both other replicas have seen something, and finds what remains with `--unwitnessed`.

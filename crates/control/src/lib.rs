@@ -14,6 +14,7 @@ mod files;
 mod founding;
 #[doc(hidden)]
 pub mod fuzzing;
+pub mod generation;
 pub mod local;
 mod map;
 mod memory;

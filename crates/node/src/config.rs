@@ -50,6 +50,9 @@ pub struct NodeConfig {
     /// Keep no such note, and remove any that there is. Every restart then counts as a reboot
     #[arg(long, env = "UNZONED_NO_PROOF")]
     pub no_proof: bool,
+    /// The hypervisor's page that shows when this machine is resumed from a snapshot. If this is given, it must work [default: /dev/vmclock0, if it does]
+    #[arg(long, env = "UNZONED_VMCLOCK", value_name = "FILE")]
+    pub vmclock: Option<PathBuf>,
     /// The failure domain that this node is in. A cell's replicas are spread over zones
     #[arg(long, env = "UNZONED_ZONE", default_value = "", hide_default_value = true)]
     pub zone: String,
@@ -407,6 +410,7 @@ impl NodeConfig {
             preserved_dir: self.data.join(unzoned_store::PRESERVED),
             proof_dir: self.proof_dir.clone(),
             proves: !self.no_proof,
+            generation: unzoned_control::generation::current().unwrap_or(0),
             cache_bytes: self.budget().block_cache(),
             memtable_bytes: self.budget().memtable(),
             // Half as much again, so that a busy cell's entries are truncated before their file is wanted.

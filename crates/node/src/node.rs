@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::{error, info, warn};
 use unzoned_api::host::Logic;
 use unzoned_cell::GatewayId;
-use unzoned_control::{Backend, Control, ControlError, Owner, Policy, Profile, Settings};
+use unzoned_control::{Backend, Control, ControlError, Owner, Policy, Profile, Settings, generation};
 use unzoned_gateway::Gateway;
 use unzoned_store::{Identity, Store};
 
@@ -54,6 +54,7 @@ pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
 
 fn live(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
     config.budget().choose_page_size();
+    watch_generation(&config)?;
     // Never closed: the folder is in use for as long as any thread lives.
     std::mem::forget(process::lock_folder(&config.data)?);
 
@@ -231,6 +232,21 @@ async fn serve(
     match control.expelled().await {
         drained if matches!(*drained, ControlError::Drained { .. }) => info!("{drained}"),
         error => return Err(anyhow!(error)),
+    }
+    Ok(())
+}
+
+/// Most machines have no such counter. One that is there, but may not be read, is worth a warning.
+fn watch_generation(config: &NodeConfig) -> anyhow::Result<()> {
+    if let Some(path) = &config.vmclock {
+        return generation::watch(path).with_context(|| format!("cannot use --vmclock {}", path.display()));
+    }
+    match generation::watch(generation::DEVICE.as_ref()) {
+        Err(error) if error.kind() != std::io::ErrorKind::NotFound => warn!(
+            "cannot use {}, so this node would not notice if its machine were resumed from a snapshot: {error}",
+            generation::DEVICE
+        ),
+        _ => {}
     }
     Ok(())
 }

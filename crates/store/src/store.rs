@@ -29,6 +29,8 @@ pub struct Options {
     pub proof_dir: PathBuf,
     /// Without this, any note in that folder is removed, and every start has a new lineage.
     pub proves: bool,
+    /// The hypervisor's count of the times that this machine was resumed. To the note, each is a reboot.
+    pub generation: u64,
     /// Memory for recently read blocks of objects.
     pub cache_bytes: u64,
     /// Memory for recently written objects. Up to three times this is used while the disk lags.
@@ -59,6 +61,7 @@ impl Options {
             identity,
             proof_dir: DEFAULT_PROOF_DIR.into(),
             proves: true,
+            generation: 0,
             cache_bytes: 32 << 20,
             memtable_bytes: 16 << 20,
             table_bytes: 8 << 20,

@@ -221,6 +221,7 @@ impl Client {
         url.set_path(&format!("/v3/{method}"));
         let http =
             self.credentials.as_ref().map_or_else(|| self.plain.clone(), |it| it.borrow().http.clone());
+        crate::generation::check();
         http.post(url).json(&request)
     }
 }

@@ -133,6 +133,7 @@ async fn write(
     kind: Kind,
     message: &impl Serialize,
 ) -> std::io::Result<()> {
+    unzoned_control::generation::check();
     stream.write_all(&frame::of(kind, message)).await?;
     stream.flush().await
 }

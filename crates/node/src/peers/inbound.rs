@@ -155,6 +155,7 @@ async fn read_frames(
                 if !std::mem::replace(&mut has_taken_over, true) {
                     succession.take_over(from, tokio::task::id());
                 }
+                unzoned_control::generation::check();
                 stream.write_all(&[0]).await?;
                 stream.flush().await?;
                 owed = false;

@@ -114,6 +114,7 @@ impl State {
     fn poll_finish(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         self.failure.take().map_or(Ok(()), Err)?;
         let Some(unsent) = &mut self.unsent else { return Poll::Ready(Ok(())) };
+        unzoned_control::generation::check();
         while unsent.has_remaining() {
             let parts = [IoSlice::new(unsent.first_ref()), IoSlice::new(unsent.last_ref())];
             match ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, &parts))? {

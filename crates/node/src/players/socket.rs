@@ -78,6 +78,7 @@ impl Socket {
 
     /// Leaves in `bytes` what the socket does not take.
     pub fn write(&mut self, bytes: &mut Vec<u8>) -> Result<(), Gone> {
+        unzoned_control::generation::check();
         while self.wire.writable && !(bytes.is_empty() && self.is_flushed()) {
             let taken = match &mut self.tls {
                 None => moved(self.wire.write(bytes))?,

@@ -104,6 +104,7 @@ impl AdminClient {
 
     /// Any status but a success is an error, with the node's own words.
     pub async fn send(&self, request: RequestBuilder) -> Result<Response, AdminError> {
+        unzoned_control::generation::check();
         let response = request.send().await?;
         let status = response.status();
         if status.is_success() {

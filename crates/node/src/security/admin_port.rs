@@ -120,6 +120,7 @@ impl Caller {
         let headers = response.headers_mut();
         headers.insert(X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
         headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+        unzoned_control::generation::check();
         Ok(response)
     }
 

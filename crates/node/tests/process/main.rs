@@ -7,6 +7,7 @@ mod hoarders;
 mod hooks;
 mod login;
 mod proof;
+mod resumed;
 mod runaways;
 mod sessions;
 mod stuck;

@@ -58,6 +58,15 @@ impl Process {
         self.child.wait().unwrap()
     }
 
+    /// Returns once none of its threads runs.
+    pub async fn pause(&self) {
+        self.signal("STOP");
+        let threads = || fs::read_dir(format!("/proc/{}/task", self.child.id())).unwrap().flatten();
+        let is_stopped =
+            |it: fs::DirEntry| fs::read_to_string(it.path().join("stat")).is_ok_and(|it| it.contains(") T "));
+        until(async || threads().all(is_stopped)).await;
+    }
+
     pub fn signal(&self, name: &str) {
         let kill = format!("kill -{name} {}", self.child.id());
         assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());

@@ -71,7 +71,7 @@ pub enum Doubt {
     NoNote,
     #[error("its note is damaged")]
     DamagedNote,
-    #[error("its note is from before the machine's last reboot")]
+    #[error("its note is from before the machine's last reboot, or its return to a snapshot")]
     OtherBoot,
     #[error("its note has been put back from a copy")]
     CopiedNote,
@@ -174,7 +174,7 @@ impl Witness {
     }
 
     fn take_over(&self, options: &Options, log: Position, objects: Position) -> io::Result<Verdict> {
-        let boot = folder::boot()?;
+        let boot = folder::boot()? ^ options.generation;
         let (file, was_in_use) = folder::claim(&options.proof_dir, &options.identity)?;
         let mut bytes = Vec::new();
         (&file).take(MAX_NOTE_BYTES).read_to_end(&mut bytes)?;

@@ -145,6 +145,7 @@ impl Node {
                 status.sessions.to_string(),
                 led().map(|replica| replica.tasks_per_s).sum::<u64>().to_string(),
                 ByteSize(status.rss_bytes).to_string(),
+                status.vm_generation.map_or("no", |_| "yes").into(),
                 status.build.id.clone(),
             ]);
         }
@@ -198,7 +199,7 @@ fn cells(nodes: &[Node]) -> Vec<Cell> {
 
 fn tables(nodes: &[Node], cells: &[Cell]) -> String {
     let mut text = table(
-        ["NODE", "ADMIN", "STATE", "ID", "LEADS", "SESSIONS", "TASKS/S", "MEMORY", "BUILD"],
+        ["NODE", "ADMIN", "STATE", "ID", "LEADS", "SESSIONS", "TASKS/S", "MEMORY", "VMCLOCK", "BUILD"],
         nodes.iter().map(Node::row),
     );
     if !cells.is_empty() {
