@@ -101,7 +101,7 @@ class Manifests(unittest.TestCase):
             self.assertIn(selector.get("matchLabels", selector), pods)
 
     def test_a_node_knows_every_variable_and_setting_that_it_is_given(self):
-        known = set(re.findall(r"UNZONED_\w+", run(GAME, "node", "--help")))
+        known = set(re.findall(r"UNZONED_\w+", run(GAME, "node", "--help-all")))
         settings = re.findall(r"^(\w+) =", (DEPLOY / "systemd/node.toml").read_text(), re.M)
         pod = specs.pod(specs.find(specs.manifests(), "StatefulSet", "node"), 0)
         given = [*pod.env, *specs.unit("n").env, *(f"UNZONED_{name.upper()}" for name in settings)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::parser::ValueSource;
-use clap::{Arg, ArgMatches, Args, Command, FromArgMatches, value_parser};
+use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches, value_parser};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use unzoned_gateway::Rate;
@@ -25,6 +25,12 @@ const SIMULATED: &str = "Simulated delays (never in production)";
 /// Proxies and one's own tools come from these, with many players behind one address.
 const PRIVATE: [&str; 6] =
     ["127.0.0.0/8", "10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "::1/128", "fc00::/7"];
+
+/// What `node --help` shows: all that a first real cluster needs. The rest are under `--help-all`.
+const COMMON: &str = "name data zone etcd cluster_name listen admin_listen peer_listen advertise admin_advertise \
+    peer_advertise insecure cells_per_node replicas memory log log_format token_secret_file token_keys_file \
+    token_issuer token_audience tls_cert_file tls_key_file cluster_ca_file node_cert_file node_key_file \
+    admin_token_file metrics_token_file await_restore";
 
 /// Settings that are gone, which a node refuses: the flag, the variable, and what to do instead.
 const GONE: [[&str; 3]; 1] = [[
@@ -462,9 +468,21 @@ impl Args for NodeArgs {
     fn augment_args(command: Command) -> Command {
         let file = Arg::new("config").long("config").env("UNZONED_CONFIG").value_name("FILE");
         let help = "A TOML file of settings. Flags and the environment override it";
+        let settings = NodeConfig::augment_args(Command::new("node"));
+        let is_common = |arg: &Arg| COMMON.split(' ').any(|name| arg.get_id() == name);
+        let helps = [
+            Arg::new("help")
+                .short('h')
+                .long("help")
+                .action(ArgAction::HelpShort)
+                .help("Show the common settings"),
+            Arg::new("help-all").long("help-all").action(ArgAction::HelpLong).help("Show all settings"),
+        ];
         command
+            .disable_help_flag(true)
             .arg(file.value_parser(value_parser!(PathBuf)).help(help))
-            .args(NodeConfig::augment_args(Command::new("node")).get_arguments().cloned().collect::<Vec<_>>())
+            .args(settings.get_arguments().map(|arg| arg.clone().hide_short_help(!is_common(arg))))
+            .args(helps)
             .args(GONE.map(|[flag, name, _]| Arg::new(flag).long(flag).env(name).num_args(0..=1).hide(true)))
     }
 
@@ -534,6 +552,21 @@ mod tests {
             ..NodeConfig::default()
         };
         assert_eq!(parse(file, &["--name", "flag"]).unwrap(), expected);
+    }
+
+    #[test]
+    fn help_shows_the_common_settings_and_help_all_shows_every_one() {
+        let flags = |help: &str| {
+            let text = parse("", &[help]).unwrap_err().to_string();
+            text.lines().filter(|line| line.starts_with("      --")).count()
+        };
+        // With `--config` and `--help-all`.
+        assert_eq!(flags("--help"), COMMON.split(' ').count() + 2);
+        assert!(flags("--help") <= 32);
+        assert_eq!(
+            flags("--help-all"),
+            NodeConfig::augment_args(Command::new("")).get_arguments().count() + 2
+        );
     }
 
     #[test]

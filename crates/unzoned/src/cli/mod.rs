@@ -126,7 +126,7 @@ fn node_config(command: &[String]) -> anyhow::Result<NodeConfig> {
     let NodeArgs(config) = parsed.map_err(|error| {
         let text = error.to_string();
         let reason = text.lines().next().unwrap_or_default().trim_start_matches("error: ");
-        anyhow!("a node would refuse these flags: {reason}. `node --help` lists them")
+        anyhow!("a node would refuse these flags: {reason}. `node --help-all` lists them")
     })?;
     config.validate()?;
     Ok(config)
