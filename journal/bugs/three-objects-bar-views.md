@@ -1,6 +1,4 @@
-# `three-objects-bar-views`: three objects whose view runs away bar the views of their kind
-
-**Open.**
+# `three-objects-bar-views`: three objects whose view runs away barred the views of their kind
 
 ## How it showed
 
@@ -12,7 +10,10 @@ A view is worked out once for all its watchers, so it has no caller, and all vie
 
 ## Fix
 
-None yet. Each runaway costs a thread for good, and a player can make objects without end, so at some point somebody must be refused.
+Each runaway costs a failover, and a player can make objects without end, so at some point somebody must be refused. [A view is now put down to an account](../147-runaways-take-nothing-from-others.md): the last that wrote the object,
+or else the last that asked to watch it. That account is barred, and nobody else.
+
+## What was tried before
 
 One cure was built, run on a real node, and thrown away: a task works out the views of all that it writes, so that the runaway is its own account's, and the object is never stored. That did cure the case above.
 The player's three tasks were `runaway`, and another's watch worked. But he then made three objects that were one hit short of looping, and three other players hit them. That barred the task `hit` for everybody, where
@@ -23,17 +24,17 @@ On three real nodes, sound objects were shown after three had run away, at 3 to 
 in the next 15 s there were seven elections, and a bystander's task waited 5 s. With the bar he causes none, so that cure let him stop play, and for as long as he liked. To wait without holding up the cell, views would have to run in other
 processes altogether, and he could keep those busy instead.
 
-These were only thought through:
+These were only thought through, each by itself. The fix joins the second and the fourth, and refuses no task:
 
 - Bar only each object. One player could then cause failovers without end.
 - Charge the accounts that were watching. Where a view is public those are the victims, and three of them would bar the kind as before.
 - Spare the objects that have been shown before, or bar the account from new watches. A player can watch sound objects first, and spoil them afterwards.
 - Charge whoever wrote the object last. As that run shows, he may be a victim. And it would have to be stored with every object, and travel with it.
 
-## What it cost
+## What is left
 
-Nothing.
+A node knows the writer only of objects that were written on it since the kind's first runaway. A player who has spoilt objects before that, and gets others to watch them, has those others charged. Three such objects bar one of them from watching the kind for ten minutes.
 
 ## Tests
 
-`objects_whose_views_run_away_bar_no_other_objects_view`, in `crates/node/src/runaway/bans.rs`, is expected to fail.
+`a_player_who_watches_objects_whose_views_run_away_takes_no_view_from_the_others` and `a_player_who_spoils_objects_that_others_watch_takes_no_other_view_from_them`, on a real node. In each, 40 bad objects cost four runaways.

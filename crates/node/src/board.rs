@@ -16,6 +16,8 @@ pub const POST_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Board {
+    /// Once the node has joined its cluster.
+    pub bans: std::sync::OnceLock<Arc<crate::runaway::Bans>>,
     /// The node has been told to stop, and is handing over first.
     pub stopping: AtomicBool,
     pub stalls: Stalls,

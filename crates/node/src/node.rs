@@ -64,15 +64,25 @@ fn live(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let (fatal, mut fatalities) = Fatal::channel();
         let (board, within) = (Arc::<Board>::default(), Duration::from_millis(config.stop_within_ms));
+        let budget_bytes = config.budget().0;
         let stop = async {
-            terminate.recv().await;
-            info!("stopping on SIGTERM");
-            leaving::hand_over(&board, within).await
+            let renew = async {
+                runaway::leaks::await_excess(budget_bytes).await;
+                warn!("runaway handlers hold too much memory, so the node hands over its work and restarts");
+                leaving::hand_over(&board, within).await;
+            };
+            tokio::select! {
+                biased;
+                _ = terminate.recv() => info!("stopping on SIGTERM"),
+                () = renew => return Err(runaway::leaks::begin_afresh(&board)),
+            }
+            leaving::hand_over(&board, within).await;
+            Ok(())
         };
         tokio::select! {
             biased;
             Some(error) = fatalities.recv() => return Err(error),
-            () = stop => {}
+            ending = stop => return ending,
             _ = interrupt.recv() => info!("stopping on SIGINT"),
             ending = serve(config, logic, board.clone(), fatal) => return ending,
         }
@@ -161,6 +171,8 @@ async fn serve(
     let router = Arc::new(Router { id: control.id(), links, gateways, replicas: Default::default(), board });
     admin.router.get_or_init(|| router.clone());
     let bans = Arc::new(Bans::new(cluster));
+    runaway::leaks::inherit(&bans, &router.board);
+    router.board.bans.get_or_init(|| bans.clone());
     let deaths = Arc::new(Deaths::open(&config.data, &profile.build.id, &bans)?);
     let rollout = Rollout::follow(&profile.build, control.maps());
 

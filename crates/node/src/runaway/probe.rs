@@ -8,8 +8,8 @@
 //! to its replica, and a new incarnation may start at once.
 
 use std::cell::Cell;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use smol_str::SmolStr;
@@ -21,7 +21,7 @@ const IDLE: u64 = 0;
 /// The states between `IDLE` and this are condemned: they number a [`Cause`].
 const FIRST_ATTEMPT: u64 = 16;
 
-static ANY_PARKED: AtomicBool = AtomicBool::new(false);
+static PARKED: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
     static PROBE: Cell<Option<&'static Probe>> = const { Cell::new(None) };
@@ -30,7 +30,11 @@ thread_local! {
 
 /// Whether any thread was parked, perhaps with a lock that an orderly exit needs.
 pub fn any_parked() -> bool {
-    ANY_PARKED.load(Relaxed)
+    parked() > 0
+}
+
+pub(super) fn parked() -> u64 {
+    PARKED.load(Relaxed)
 }
 
 #[derive(Default)]
@@ -74,7 +78,7 @@ impl Probe {
     /// Does nothing if that attempt has ended.
     pub(super) fn condemn(&self, attempt: u64, cause: Cause) {
         if self.state.compare_exchange(attempt, cause as u64, AcqRel, Acquire).is_ok() {
-            ANY_PARKED.store(true, Relaxed);
+            PARKED.fetch_add(1, Relaxed);
         }
     }
 

@@ -18,6 +18,7 @@ use unzoned_api::{Handlers, Key};
 pub const SETTINGS: &str = "UNZONED_TEST_NODE";
 /// A cluster of this name has hooks.
 pub const WITH_HOOKS: &str = "hooks";
+pub const HOARD_BYTES: usize = 50 << 20;
 pub const OPEN_FILES: u64 = 512;
 
 #[global_allocator]
@@ -54,6 +55,10 @@ fn misbehave(tx: &mut Tx, how: String) -> Result<()> {
         "churn" => loop {
             black_box(Vec::<u8>::with_capacity(64 << 10));
         },
+        "hoard" => {
+            let _hoard = black_box(vec![1u8; HOARD_BYTES]);
+            std::process::abort()
+        }
         "descend" => _ = descend(0),
         // As a handler does that makes errors of `anyhow`'s. A capture is nearly all done under one lock.
         "capture" => loop {
@@ -118,6 +123,23 @@ fn read_tomes(tx: &mut Tx, count: u32) -> Result<u32> {
     let tomes = Vec::from_iter((0..count).map(Ref::<Tome>::named));
     tx.prefetch(tomes.iter().map(Ref::for_read))?;
     tomes.iter().map(|tome| Ok(u32::from(tx.read(tome)?.0.0))).sum()
+}
+
+/// The view of a cursed one runs away.
+#[derive(Object, Serialize, Deserialize, Clone)]
+struct Ship(bool);
+
+#[task]
+fn paint(tx: &mut Tx, ship: u32, cursed: bool) -> Result<()> {
+    let ship = Ref::<Ship>::named(ship);
+    if !tx.exists(&ship)? {
+        tx.create(&ship, Ship(cursed))?;
+    }
+    tx.write(ship).map(|mut ship| ship.0 = cursed)
+}
+
+fn show_ship(ship: &Ship) -> String {
+    if ship.0 { std::process::abort() } else { "sound".into() }
 }
 
 /// Gold must be paid out, and never just dropped.
@@ -227,13 +249,15 @@ fn tick(tx: &mut Tx) -> Result<()> {
 }
 
 #[task]
-fn count_later(tx: &mut Tx) -> Result<TimerHandle> {
-    tx.schedule(count_unless_cursed())
+fn count_later(tx: &mut Tx, curse: u8) -> Result<TimerHandle> {
+    tx.schedule(count_unless_cursed(curse))
 }
 
 #[task]
-fn count_unless_cursed(tx: &mut Tx) -> Result<()> {
-    abort_if_cursed(tx);
+fn count_unless_cursed(tx: &mut Tx, curse: u8) -> Result<()> {
+    if curse > 0 {
+        std::process::abort();
+    }
     count().run(tx).map(drop)
 }
 
@@ -330,6 +354,7 @@ fn node() {
     let game = game.task(write_tome).task(read_tomes).task(refuse_all).task(groups_of).scheduled(light);
     let game = game.task(hash_things).task(captures_backtraces);
     let game = game.watch(unzoned_api::watch::anyone, |tome: &Tome| tome.1[..200 << 10].to_owned());
+    let game = game.task(paint).watch(unzoned_api::watch::anyone, show_ship);
     let game = if config.cluster_name == WITH_HOOKS { with_hooks(game) } else { game };
     if std::env::var_os(EARLY_ERROR).is_some() {
         drop(anyhow::anyhow!("an optional file of the game's is missing"));

@@ -21,9 +21,9 @@ async fn counter(world: &World, name: &str) -> u64 {
 async fn timers_outlive_a_ban_on_their_task() {
     let world = World::start(1).await;
     let (operator, mut timers) = (open(&world, "dev-operator:op").await, Vec::new());
-    for account in ["cursed1", "cursed2", "cursed3", "ann"] {
-        let player = open(&world, &format!("dev:{account}")).await;
-        let timer: String = within(player.call("count_later", &json!({}))).await.unwrap();
+    let ann = open(&world, "dev:ann").await;
+    for curse in [1, 2, 3, 0] {
+        let timer: String = within(ann.call("count_later", &json!({"curse": curse}))).await.unwrap();
         until(async || world.nodes[0].log().contains(&timer) || counter(&world, "timers_fired").await > 0)
             .await;
         timers.push(timer);
@@ -39,9 +39,9 @@ async fn timers_outlive_a_ban_on_their_task() {
 #[tokio::test]
 async fn after_a_restart_a_sound_timer_goes_before_those_that_had_its_task_barred() {
     let mut world = World::start(1).await;
-    for account in ["cursed1", "cursed2", "cursed3", "ann"] {
-        let player = open(&world, &format!("dev:{account}")).await;
-        let timer: String = within(player.call("count_later", &json!({}))).await.unwrap();
+    let ann = open(&world, "dev:ann").await;
+    for curse in [1, 2, 3, 0] {
+        let timer: String = within(ann.call("count_later", &json!({"curse": curse}))).await.unwrap();
         until(async || world.nodes[0].log().contains(&timer)).await;
     }
     world.nodes[0].signal("TERM");

@@ -32,8 +32,9 @@ impl Dev {
     pub fn run(self, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
         let folder = Folder::lock(&self.dir)?;
         let dir = folder.path.display();
+        let last = ClusterFile::load(&folder.path)?.unwrap_or_default();
         ensure!(
-            ClusterFile::load(&folder.path)?.is_none_or(|file| file.etcd.is_none()),
+            last.etcd.is_none(),
             "{dir} holds a cluster: start it with `cluster up`, or give `dev` another --dir"
         );
         let mut ports = Ports::default();
@@ -44,8 +45,11 @@ impl Dev {
             }
             None => ports.preferring(usual),
         };
-        let (play, admin) =
-            (choose(self.port, 7001, "--port")?, choose(self.admin_port, 7002, "--admin-port")?);
+        // After runaway handlers a node runs this command again, in the same process, and its players must find it.
+        let own = last.nodes.first().filter(|node| node.pid == std::process::id());
+        let had = |flag| own?.command.windows(2).find(|pair| pair[0] == flag)?[1].parse().ok();
+        let play = choose(self.port, had("--port").unwrap_or(7001), "--port")?;
+        let admin = choose(self.admin_port, had("--admin-port").unwrap_or(7002), "--admin-port")?;
         let (peer, data) = (ports.any()?, folder.path.join(NAME));
         let command = |words: &[&dyn ToString]| -> anyhow::Result<Vec<String>> {
             let words = words.iter().map(|word| word.to_string()).chain(self.node_flags.iter().cloned());

@@ -1,0 +1,21 @@
+# three-accounts-bar-a-task: three players could take a task from everybody
+
+## How it showed
+
+In a review of 4caf4877, three accounts each made one call run away, and a fourth was refused the task for ten minutes. Any task whose cost follows an argument is open to that.
+
+## Cause
+
+Offences by three accounts were taken to mean that the handler loops for everybody.
+
+## Fix
+
+Ten accounts cost nobody else anything. Each further one [pauses the task, for longer each time](../147-runaways-take-nothing-from-others.md).
+
+## What it cost
+
+A handler that loops for everybody causes eleven failovers before its first pause, where it caused three. Somebody with twenty accounts can still have the task refused a quarter of the time.
+
+## Tests
+
+`ten_accounts_that_run_away_with_a_task_take_it_from_nobody_else` and `a_handler_that_loops_for_everybody_is_soon_paused_and_the_world_goes_on`, on real nodes, and whole days of offences in `crates/node/src/runaway/bans.rs`.
