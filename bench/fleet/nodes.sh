@@ -21,5 +21,9 @@ for ((nth = 0; nth < NODES_PER_SERVER; nth++)); do
         --admin-listen "$at:$((port + 1))" --admin-advertise "$me:$((port + 1))" \
         --peer-listen "$at:$((port + 2))" --peer-advertise "$me:$((port + 2))" "${@:2}"
 done
-# It fails if the node has already joined a world that the others have.
-((index > 0 || !is_new)) || tidefall found --nodes $((${#servers[@]} * NODES_PER_SERVER)) --data "$STATE/s0-0" || true
+if ((index == 0 && is_new)); then
+    # The `found` of a release that is measured for comparison may not wait for its node.
+    for _ in {1..50}; do [[ -e $STATE/s0-0/node.lock ]] || sleep 0.1; done
+    # It fails if the node has already joined a world that the others have.
+    tidefall found --nodes $((${#servers[@]} * NODES_PER_SERVER)) --data "$STATE/s0-0" || true
+fi
