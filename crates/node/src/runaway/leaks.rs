@@ -15,8 +15,8 @@ use super::bans::{Bans, Offence};
 use super::probe;
 use crate::board::Board;
 
-/// In the environment, for the program that is run again.
-const LEGACY: &str = "UNZONED_AFTER_RUNAWAYS";
+/// In the environment, for the program that is run again. It is no setting, so it lacks their prefix.
+const LEGACY: &str = "_UNZONED_AFTER_RUNAWAYS";
 const COUNTER: &str = "runaways";
 const MAX_PARKED: u64 = 32;
 /// Growth of less than this is never worth a restart.
@@ -62,6 +62,7 @@ pub fn begin_afresh(board: &Board) -> anyhow::Error {
     // The link leads to the program that runs, even if an upgrade has replaced its file.
     let program =
         if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() };
+    crate::logging::flush();
     let mut arguments = std::env::args_os();
     let error = match program {
         Ok(program) => Command::new(program)

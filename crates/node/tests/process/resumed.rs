@@ -33,8 +33,10 @@ async fn start(nodes: u16, page: &NamedTempFile) -> World {
 
 async fn restart(world: &mut World) -> String {
     world.nodes[0].ending().await;
+    let earlier = world.nodes[0].log().len();
     world.nodes[0] = world.spawn(&world.configs[0]);
     world.ready().await;
+    until(async || world.nodes[0].log()[earlier..].contains("is ready")).await;
     world.nodes[0].log().rsplit_once("the disk is ").unwrap().1.lines().next().unwrap().into()
 }
 
