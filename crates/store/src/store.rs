@@ -31,6 +31,8 @@ pub struct Options {
     pub proves: bool,
     /// The size of a file of objects. Garbage is collected, and the scrub reads, this much at a time.
     pub file_bytes: u64,
+    /// The hypervisor's count of the times that this machine was resumed. To the note, each is a reboot.
+    pub generation: u64,
     /// The pause before each scrub, which reads every file of objects to find damage that nobody has met yet.
     pub scrub_pause: Duration,
     /// How far the log grows before its files are reused. Entries that are still needed by then are
@@ -54,6 +56,7 @@ impl Options {
             proof_dir: DEFAULT_PROOF_DIR.into(),
             proves: true,
             file_bytes: 32 << 20,
+            generation: 0,
             scrub_pause: Duration::from_secs(600),
             log_bytes: 1 << 30,
             readers: 3,
