@@ -146,7 +146,7 @@ class Cluster:
             with open(f"{data}/secret", "w") as file:
                 file.write(SECRET + "\n")
         self.nodes = [Node(i + 1, options, data) for i in range(options.nodes)]
-        self.binary = options.binary
+        self.binary, self.needs_order = options.binary, True  # A release of format 6 founds a world without `found`.
         # A place for a second process of some node.
         self.spare = Node(100, options, data) if "deaf_twin" in (options.faults or []) else None
         urls = f"--listen-client-urls http://{HUB}:2379 --advertise-client-urls http://{HUB}:2379"
@@ -163,7 +163,8 @@ class Cluster:
         founders = [node for node in self.nodes if node.is_founder]
         for node in founders:
             node.start()
-        await shell(f"{self.binary} found --nodes {len(founders)} --data {founders[0].data} >/dev/null")
+        if self.needs_order:
+            await shell(f"{self.binary} found --nodes {len(founders)} --data {founders[0].data} >/dev/null")
 
     async def ready(self, seconds):
         """Waits until all running nodes are ready together. Returns what those that are not say."""

@@ -53,7 +53,7 @@ if claim node; then
     [[ -d $folder/node ]] && is_new=0 || is_new=1
     [[ -z ${4:-} ]] || rm -rf "$memory/note"
     [[ -d $memory/note ]] || mkdir -m 700 "$memory/note"
-    printf 'independent%.0s' {1..6} >"$memory/secret"
+    echo 3b9f6e0d41c7a2585d1e9c04f7a36b28 >"$memory/secret"
     launch "n$index" "$binary" node --name "n$index" --data "$folder/node" --proof-dir "$memory/note" --etcd "${urls#,}" \
         --listen 0.0.0.0:7001 --advertise "$host:7001" --admin-listen 0.0.0.0:7002 --admin-advertise "$host:7002" \
         --peer-listen 0.0.0.0:7003 --peer-advertise "$host:7003" --insecure --token-secret-file "$memory/secret" \

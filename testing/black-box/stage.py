@@ -27,7 +27,7 @@ def parse():
     parser.add_argument("--players", type=int, default=24)
     parser.add_argument("--share", type=int, default=1, help="--cells-per-node, for `zones`")
     parser.add_argument("--msgpack", action="store_true", help="half of the connections speak MessagePack")
-    parser.add_argument("--old-binary", help="the program of an earlier release, for `older_release`")
+    parser.add_argument("--old-binary", help="the program of an earlier release, for `older_release` and `from_format_6`")
     parser.add_argument("--node-flags", default="", help="such as simulate_round_trip_ms=4,memory=1GiB")
     return run.parse(parser)
 

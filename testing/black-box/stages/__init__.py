@@ -3,8 +3,10 @@
 import inspect
 
 from stages.accounts import Accounts
+from stages.beginnings import Beginnings
 from stages.clocks import Clocks
 from stages.deaths import Deaths
+from stages.defaults import Defaults
 from stages.disks import Disks
 from stages.dismissals import Dismissals
 from stages.drains import Drains
@@ -20,7 +22,7 @@ from stages.waits import Waits
 
 STAGES = {
     name: kind
-    for kind in (Accounts, Clocks, Deaths, Disks, Dismissals, Drains, Handlers, Maps, Memory, Protocol, Readiness, Recoveries, Releases, Sizes, Waits)
+    for kind in (Accounts, Beginnings, Clocks, Deaths, Defaults, Disks, Dismissals, Drains, Handlers, Maps, Memory, Protocol, Readiness, Recoveries, Releases, Sizes, Waits)
     for name, method in vars(kind).items()
     if inspect.isfunction(method) and list(inspect.signature(method).parameters) == ["self", "how"] and not name.startswith("before_")
 }

@@ -120,10 +120,12 @@ class Stage(Losses):
             message = {"type": "silence"}
         return {**message, "is": " ".join(filter(None, [message["type"], message.get("code")]))}
 
-    async def login(self, session=None, account="reader", node=None, **more):
-        """A bare connection that is not recorded, and the answer to its login."""
+    async def login(self, session=None, account="reader", node=None, behind=None, **more):
+        """A bare connection that is not recorded, and the answer to its login. A message may be sent right `behind` that."""
         link = Connection(Unrecorded(), asyncio.Queue())
         await link.dial(node or self.rng.choice(self.nodes), account, session, **more)
+        if behind:
+            link.send(behind)
         return link, await self.hear(link)
 
     async def diaries(self, account):

@@ -6,6 +6,7 @@ import pathlib
 import re
 import shutil
 import signal
+import struct
 import time
 
 from client import within
@@ -18,7 +19,19 @@ from stages.maps import clear_etcd
 from strains import BALLAST
 
 
+def set_generation(node, counter):
+    """Writes in place what Linux's vmclock-abi.h describes: the magic, the size, the flag that there is a counter, and the counter."""
+    page = os.open(f"{node.disk}/vmclock", os.O_WRONLY | os.O_CREAT)
+    os.write(page, struct.pack("<4sI16xQ72xQ3984x", b"VCLK", 4096, 1 << 8, counter))
+    os.close(page)
+
+
 class Disks(Stage):
+    def prepare_resumed_snapshot(self):
+        for node in self.nodes * ("counter" in self.options.how):
+            set_generation(node, 1)
+            node.command = amended(node.command, vmclock=f"{node.disk}/vmclock")
+
     async def take_snapshot(self, node):
         node.send(signal.SIGSTOP)
         while any(stat.read_text().rpartition(") ")[2][0] != "T" for stat in pathlib.Path(f"/proc/{node.process.pid}/task").glob("*/stat")):
@@ -32,9 +45,17 @@ class Disks(Stage):
 
         A copy of the note is believed if the file's own times agree with what is in it, as they do in a real snapshot.
         So it is copied at the instant of the freeze, and put back by renaming its folder. In the control only the disk goes back.
-        With `unwitnessed`, etcd is down and the node that is behind has been cut off since before the snapshot."""
-        [slow], second, [behind] = self.cast()
-        if how == "unwitnessed":
+        With `unwitnessed`, etcd is down and the node that is behind has been cut off since before the snapshot. With `counter`, a file
+        stands in for the hypervisor's generation counter. First that changes under a running node, which must stop."""
+        [slow], second, [behind, *_] = self.cast()
+        if "counter" in how:
+            process, second.process = second.process, None  # So that its end is not taken for a fault of its own.
+            set_generation(second, 2)
+            self.expect("its status within 2 s of a new generation", await until(process.poll, 2), 1)
+            process.kill()
+            await self.start_proving(second, False)
+            await self.all_ready_for(2)
+        if "unwitnessed" in how:
             await self.cluster.etcd.stop()
             await self.isolate([behind])
         await self.take_snapshot(second)
@@ -47,11 +68,13 @@ class Disks(Stage):
         roll_back(second)
         if how != "control":
             swap(second.memory, second.memory + ".old")
+        if "counter" in how:
+            set_generation(second, 3)
         await self.cut(self.across([slow]))
         await self.start_proving(second, None)
         self.say(f"{second.name} has gone back, and says:", self.last_line(second, "proved to be current"))
         with self.watching(f"with {slow.name} cut off"):
-            await asyncio.sleep(8 if how == "unwitnessed" else 4)
+            await asyncio.sleep(8 if "unwitnessed" in how else 4)
         await self.cut([])
         self.cluster.etcd.start()
 

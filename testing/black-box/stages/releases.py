@@ -181,7 +181,8 @@ class Releases(Stage):
         await self.all_is_done()
 
     def vandals(self, name, how):
-        return [f"{name}{i}" + f"-{kind}" * ("kinds" in how) for i, kind in enumerate(RUNAWAYS)]
+        """Only a `crowd` is large enough to have a task paused for everybody."""
+        return [f"{name}{i}" + f"-{kind}" * ("kinds" in how) for i, kind in enumerate(RUNAWAYS * (3 if "crowd" in how else 1))]
 
     async def some_faults(self, how):
         for fault in (self.kill, self.pause, self.kill_all, self.split) * ("faults" in how):
@@ -191,9 +192,9 @@ class Releases(Stage):
         """Vandals' timers loop, so that their task is barred. Others' timers of that task fall due then, and must run, at the latest
         when a release has mended it. With `one`, all the offences are one account's, and the others' timers must not have to wait.
         The vandals' own are kept too. With `kinds`, each runs away in another way, and with `faults` nodes fail meanwhile."""
-        sound, vandals = [f"sound{i}" for i in range(8)], self.vandals("vandal", how)[: 1 if how == "one" else 6]
+        sound, vandals = [f"sound{i}" for i in range(8)], self.vandals("vandal", how)[: 1 if how == "one" else None]
         await self.enlist(sound + vandals)
-        for me in (vandals * 6)[:6]:
+        for me in vandals * (6 if how == "one" else 1):
             with self.stranger(me) as session:
                 await self.promise(session, "settle", 0)
         for me in sound:
