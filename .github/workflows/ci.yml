@@ -22,6 +22,7 @@ jobs:
     steps:
       - uses: actions/checkout@v4
       - run: rustup toolchain install 1.95 --profile minimal --component rustfmt,clippy && rustup default 1.95
+      - run: sudo apt-get update && sudo apt-get install --yes mono-devel
       - run: make test
       - if: failure()
         uses: actions/upload-artifact@v4

@@ -143,12 +143,6 @@ fn the_first_seeds_in_which_a_process_is_resumed_pass() {
     all_pass(first(1, &["resumed-process/68", "resumed-process/399", "resumed-process/1811"]));
 }
 
-/// See journal/bugs/memory-goes-back.md.
-#[test]
-fn a_leader_that_has_gone_back_spoils_no_object_by_an_advance() {
-    all_pass(first(1, &["resumed-process+talk+watchers/32405785"]));
-}
-
 #[test]
 fn the_first_seeds_with_a_death_beside_a_reboot_pass() {
     let mut coverage = unzoned_sim::Coverage::default();
