@@ -125,7 +125,7 @@ class Losses(Strains):
             return True
         statuses = await self.statuses()
         cells, logs = cells_asking(statuses), "".join(node.life() for node in statuses)
-        are_logged = all(re.search(rf"cell\{{id={cell}\}}: etcd has lost data, .*{MAY_HAVE_MOVED}", logs) for cell in cells)
+        are_logged = all(re.search(rf"cell\{{id={cell}\}}: etcd may have lost data, .*{MAY_HAVE_MOVED}", logs) for cell in cells)
         if not cells or not are_logged or len(statuses) < len(self.nodes):
             return False
         self.record.add("open_bug", "waits-after-a-wipe", f"all nodes ran, and the cells {sorted(cells)} waited for `recover`")
@@ -187,13 +187,13 @@ class Losses(Strains):
             if etcd != "up":
                 await self.wait(1, 4)
                 await self.wipe_etcd() if etcd == "wiped" else self.cluster.etcd.start()
-            if etcd == "wiped" or (etcd, how) == ("late", "empty"):
+            if etcd != "up":
                 # Nothing now shows that the dead node has no later commits, as it has in the stage `old_etcd`. So the world may wait for it.
-                # Beside an empty disk, an etcd that was away looks like one that was restored.
+                # An etcd that has restarted looks like one that was restored.
                 if not may_wait:
                     await self.goes_on(f"a death, later {how}, etcd {etcd}, and no cell has both")
                 await asyncio.sleep(OFF_THE_ROLL)
-                await self.bring_back(dead, any_disk=False, blank=may_wait and (etcd, how) == ("wiped", "empty") and (second, began), were_struck=True)
+                await self.bring_back(dead, any_disk=False, blank=may_wait and how == "empty" and (second, began), were_struck=True)
                 return await self.goes_on(f"a death, later {how}, etcd {etcd}, and the dead are back")
             await self.goes_on(f"a death, later {how}, etcd {etcd}")
             if not await self.settle():
@@ -261,7 +261,7 @@ class Losses(Strains):
         await self.settle()
         node, rng = self.nodes[0], self.power
         await node.stop()
-        for path in sorted(pathlib.Path(node.data).glob("store/data/objects/**/tables/*"))[-1:]:
+        for path in sorted(pathlib.Path(node.data).glob("store/data/objects/*.heads"), key=os.path.getmtime)[-1:]:
             self.flip(node, path, rng.randrange(1 + path.stat().st_size // 2), rng)
         node.start()
         await self.wait(1, 2)
@@ -298,7 +298,7 @@ class Losses(Strains):
             await self.isolate([away], from_etcd=True)
         await self.wait(6, OFF_THE_ROLL)
         if etcd_late := self.choose("relay's etcd is late", [False, False, True]):
-            await self.cluster.etcd.stop()
+            self.cluster.etcd.send(signal.SIGSTOP)  # After a restart it might have been restored, and the cell would wait for the dead node.
 
         async def returns():
             await self.wait(0, 0.6)
@@ -312,7 +312,7 @@ class Losses(Strains):
 
         await asyncio.gather(returns(), dies())
         await asyncio.sleep(2 * etcd_late)
-        self.cluster.etcd.start()
+        self.cluster.etcd.send(signal.SIGCONT)
         await self.goes_on(f"a node that was {how} returns as another dies")
         if await self.settle():
             await self.kill_these([away, rest[0]])
@@ -626,6 +626,6 @@ MONGRELS = {
     "no first log": lambda data, old, rng: logs(data)[0].unlink(),
     "log's end lost": lambda data, old, rng: blot(logs(data)[-1], *[rng.choice([300, 20_000])] * 2),
     "hole in the log": lambda data, old, rng: blot(logs(data)[-1], rng.randrange(1000, 50_000), 64),
-    "journal's end lost": lambda data, old, rng: blot(max(data.glob("objects/*.jnl")), *[rng.choice([300, 300_000])] * 2),
-    "hole in the journal": lambda data, old, rng: blot(max(data.glob("objects/*.jnl")), rng.randrange(1000, 500_000), 64),
+    "manifest's end lost": lambda data, old, rng: blot(data / "objects/manifest", *[rng.choice([8, 300])] * 2),
+    "hole in the manifest": lambda data, old, rng: blot(data / "objects/manifest", rng.randrange(64, 1000), 64),
 }

@@ -13,7 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::{error, info, warn};
 use unzoned_api::host::Logic;
 use unzoned_cell::GatewayId;
-use unzoned_control::{Backend, Control, ControlError, Owner, Policy, Profile, Settings};
+use unzoned_control::{Backend, Control, ControlError, Owner, Policy, Profile, Settings, generation};
 use unzoned_gateway::Gateway;
 use unzoned_store::{Identity, Store};
 
@@ -62,6 +62,7 @@ pub fn run(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
 
 fn live(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
     config.budget().choose_page_size();
+    watch_generation(&config)?;
     // Never closed: the folder is in use for as long as any thread lives.
     std::mem::forget(process::lock_folder(&config.data)?);
 
@@ -71,15 +72,25 @@ fn live(config: NodeConfig, logic: Arc<dyn Logic>) -> anyhow::Result<()> {
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let (fatal, mut fatalities) = Fatal::channel();
         let (board, within) = (Arc::<Board>::default(), Duration::from_millis(config.stop_within_ms));
+        let budget_bytes = config.budget().0;
         let stop = async {
-            terminate.recv().await;
-            info!("stopping on SIGTERM");
-            leaving::hand_over(&board, within).await
+            let renew = async {
+                runaway::leaks::await_excess(budget_bytes).await;
+                warn!("runaway handlers hold too much memory, so the node hands over its work and restarts");
+                leaving::hand_over(&board, within).await;
+            };
+            tokio::select! {
+                biased;
+                _ = terminate.recv() => info!("stopping on SIGTERM"),
+                () = renew => return Err(runaway::leaks::begin_afresh(&board)),
+            }
+            leaving::hand_over(&board, within).await;
+            Ok(())
         };
         tokio::select! {
             biased;
             Some(error) = fatalities.recv() => return Err(error),
-            () = stop => {}
+            ending = stop => return ending,
             _ = interrupt.recv() => info!("stopping on SIGINT"),
             ending = serve(config, logic, board.clone(), fatal) => return ending,
         }
@@ -146,7 +157,7 @@ async fn serve(
     let control = Control::join(settings).await?;
     contents.set_aside_if_nameless()?;
     let cluster = control.map().cluster;
-    let store = Arc::new(open_store(&config, &control, files.tables, fatal.clone()).await?);
+    let store = Arc::new(open_store(&config, &control, fatal.clone()).await?);
     // Only now is it certain that the folder is this node's.
     unzoned_store::make_private(&config.data).context("cannot close the data folder to other users")?;
     admin.joined.get_or_init(|| (control.clone(), store.clone()));
@@ -168,6 +179,8 @@ async fn serve(
     let router = Arc::new(Router { id: control.id(), links, gateways, replicas: Default::default(), board });
     admin.router.get_or_init(|| router.clone());
     let bans = Arc::new(Bans::new(cluster));
+    runaway::leaks::inherit(&bans, &router.board);
+    router.board.bans.get_or_init(|| bans.clone());
     let deaths = Arc::new(Deaths::open(&config.data, &profile.build.id, &bans)?);
     let rollout = Rollout::follow(&profile.build, control.maps());
 
@@ -245,6 +258,21 @@ async fn serve(
     Ok(())
 }
 
+/// Most machines have no such counter. One that is there, but may not be read, is worth a warning.
+fn watch_generation(config: &NodeConfig) -> anyhow::Result<()> {
+    if let Some(path) = &config.vmclock {
+        return generation::watch(path).with_context(|| format!("cannot use --vmclock {}", path.display()));
+    }
+    match generation::watch(generation::DEVICE.as_ref()) {
+        Err(error) if error.kind() != std::io::ErrorKind::NotFound => warn!(
+            "cannot use {}, so this node would not notice if its machine were resumed from a snapshot: {error}",
+            generation::DEVICE
+        ),
+        _ => {}
+    }
+    Ok(())
+}
+
 fn advertised(given: &Option<String>, port: &TcpListener) -> std::io::Result<String> {
     given.clone().map_or_else(|| Ok(port.local_addr()?.to_string()), Ok)
 }
@@ -264,17 +292,11 @@ fn control_settings(config: &NodeConfig, profile: Profile, owner: Option<Owner>)
 }
 
 /// On another thread, so that signals and etcd are seen to while a long log is read.
-async fn open_store(
-    config: &NodeConfig,
-    control: &Control,
-    open_tables: usize,
-    fatal: Fatal,
-) -> anyhow::Result<Store> {
+async fn open_store(config: &NodeConfig, control: &Control, fatal: Fatal) -> anyhow::Result<Store> {
     let map = control.map();
     let replicas = map.layout().cells_on(control.id()).count();
     let options =
         config.store(Identity { cluster: map.cluster.to_string(), node: config.name.clone() }, replicas);
-    let options = unzoned_store::Options { open_tables, ..options };
     Ok(tokio::task::spawn_blocking(|| Store::open(options, move |fault| fatal.raise(fault))).await??)
 }
 
