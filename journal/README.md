@@ -30,6 +30,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [97](97-timers-on-disk-and-quotas.md) Timers on disk, and quotas
 - [17](17-runaway-handlers.md) Surviving a handler that loops, overflows its stack or aborts
 - [59](59-the-test-kit-and-the-tutorial.md) A test kit that distrusts handlers, and a tutorial that cannot drift
+- [130](130-a-declared-revision.md) A declared revision, a stamp, and one comparison
+- [147](147-runaways-take-nothing-from-others.md) Runaways that leak nothing, and take nothing from other players
 
 ## Players and gateways
 
@@ -70,6 +72,9 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [73](73-going-on-from-survivors.md) Going on from survivors
 - [75](75-a-closed-door.md) A certificate names a cluster, and the map knows who signs
 - [76](76-versions.md) Versions for builds that do not exist yet
+- [140](140-a-map-is-believed-for-one-term.md) A map is believed only in the etcd term that wrote it
+- [145](145-growing-replicas.md) Growing a cell from one replica to three
+- [146](146-the-generation-counter.md) A machine that is resumed with its memory
 
 ## Evidence
 

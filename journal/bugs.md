@@ -6,12 +6,8 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 
 | bug | its test |
 |---|---|
-| [memory-goes-back](bugs/memory-goes-back.md) | `known_bug_a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `known_bug_no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd` |
+| [memory-goes-back](bugs/memory-goes-back.md) | `known_bug_a_machine_that_goes_back_loses_no_commit_though_nobody_has_seen_it_further_on`, `known_bug_no_node_stands_in_beside_a_resumed_process_that_has_never_lost_etcd`, `known_bug_an_etcd_that_is_resumed_with_its_memory_and_one_bad_disk_lose_a_commit` |
 | [resumed-leader-forks-its-log](bugs/resumed-leader-forks-its-log.md#what-is-left) | `known_bug_a_branch_of_one_commit_is_kept_though_its_replica_died_as_it_committed` and `known_bug_recover_keeps_a_branch_of_one_commit_whose_replica_died_as_it_committed`, of [fork-across-terms](bugs/fork-across-terms.md#what-is-left) |
-| [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md) | `one_old_disk_and_an_etcd_that_is_restored_in_silence_lose_no_commit` |
-| [forgotten-muster](bugs/forgotten-muster.md#what-is-left-and-why-it-stays) | `identities_from_before_a_muster_elect_no_leader_though_etcd_is_restored_in_silence` |
-| [second-world](bugs/second-world.md) | `nodes_that_still_have_the_flag_of_a_first_start_found_no_second_world` |
-| [late-resume](bugs/late-resume.md#limits) | `a_resume_without_a_number_that_a_proxy_has_held_back_runs_no_task` |
 | [busy-after-going-back](bugs/busy-after-going-back.md) | `known_bug_a_gateway_that_has_gone_back_says_no_busy_to_a_task_that_it_has_sent_and_forgotten` |
 | [resumed-recording](bugs/resumed-recording.md) | `known_bug_a_node_that_has_gone_back_is_reported_though_its_clock_has_run_on` |
 | [death-and-reboot](bugs/death-and-reboot.md) | `known_bug_a_cell_outlives_a_death_and_a_reboot_at_once`, `known_bug_a_cell_outlives_a_death_though_the_stand_in_restarts_before_word_of_the_founding`, `known_bug_five_replicas_outlive_two_deaths_though_only_some_join_a_second_muster` |
@@ -23,20 +19,25 @@ Each is in the [known issues](../docs/limits.md). Its test runs with all the oth
 | [not-rejected-at-once](bugs/not-rejected-at-once.md) | `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_nodes_shared_no_cell_with_the_living`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_keep_their_majority`, `known_bug_the_first_task_to_need_a_lost_cell_is_rejected_at_once_though_its_neighbours_were_lost_earlier`, `known_bug_a_lost_cell_in_the_midst_of_seventeen_dead_nodes_is_known_after_a_second_and_a_half` |
 | [drain-is-outrun](bugs/drain-is-outrun.md) | `known_bug_a_drain_ends_though_its_cell_gains_keys_ten_times_as_fast_as_it_may_move_them` |
 | [innocent-killer](bugs/innocent-killer.md) | `known_bug_a_call_during_which_its_node_is_killed_twice_from_outside_is_not_barred` |
-| [three-objects-bar-views](bugs/three-objects-bar-views.md) | `objects_whose_views_run_away_bar_no_other_objects_view` |
 | [two-panics-in-drop](bugs/two-panics-in-drop.md) | `known_bug_two_panics_that_only_the_cached_copy_of_a_written_object_has_go_no_further` |
-| [untagged-falls-through](bugs/untagged-falls-through.md) | `a_new_untagged_variant_is_told_from_an_added_field`, `a_widened_untagged_variant_is_told_from_a_later_one_that_is_stored_alike` |
-| [converted-by-hand](bugs/converted-by-hand.md) | `an_unknown_key_is_kept_by_a_type_that_is_made_from_a_map`, `an_unknown_field_is_kept_by_a_type_that_is_made_from_json_in_a_string`, `an_unknown_key_is_kept_though_the_map_that_it_is_in_changes`, `a_map_inside_a_tagged_enum_may_drop_keys_on_purpose` |
-| [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md#what-is-left) | `so_it_is_if_its_item_is_just_what_another_comes_back_as`, `so_it_is_if_the_set_that_adds_a_twin_also_pads_itself`, `nor_is_one_in_a_list_whose_item_has_another_converted_value` |
-| [skipped-looks-renamed](bugs/skipped-looks-renamed.md) | `an_older_build_reads_an_added_field_beside_one_that_was_skipped`, `an_older_build_reads_a_field_that_was_added_to_a_flattened_struct` |
-| [narrowed-float](bugs/narrowed-float.md#what-is-left) | `an_integer_that_the_game_caps_is_read_beside_a_new_float_of_just_its_rounding` |
-| [comparison-runs-away](bugs/comparison-runs-away.md) | `a_widened_float_in_a_tagged_enum_takes_no_careful_pass`, `a_set_that_is_counted_first_is_not_read_again_for_each_item_though_one_gains_a_field` |
 
 **Suspected, and not reproduced.** The page that is named says more.
 
 - A cold start of 48,000 players on 24 machines committed less and less. Smaller ones on one machine, at three to four times their capacity, [did not](111-suspicions.md#overload-that-lasts). The large one has not been run again.
 - 1,000 real nodes have never run. With mimics on a real etcd, changes of the map [cost no lease](111-suspicions.md#leases-at-1000-nodes).
 - Three elections at half load, and three stalls of some seconds, were each seen once and never explained ([111](111-suspicions.md#not-settled)).
+
+## Fixed since 4caf4877
+
+| what | bugs |
+|---|---|
+| Changing types, by [one comparison](130-a-declared-revision.md) | [untagged-falls-through](bugs/untagged-falls-through.md), [converted-by-hand](bugs/converted-by-hand.md), [loss-offset-by-a-gain](bugs/loss-offset-by-a-gain.md), [narrowed-float](bugs/narrowed-float.md), [comparison-runs-away](bugs/comparison-runs-away.md). [skipped-looks-renamed](bugs/skipped-looks-renamed.md) is now specified behaviour |
+| etcd, by [believing a map for one term](140-a-map-is-believed-for-one-term.md) | [etcd-goes-back-unnoticed](bugs/etcd-goes-back-unnoticed.md), [forgotten-muster](bugs/forgotten-muster.md) |
+| Lost data and wrong answers | [second-world](bugs/second-world.md), [late-resume](bugs/late-resume.md), [one-replica-for-good](bugs/one-replica-for-good.md), [known-loss-served](bugs/known-loss-served.md), [release-builds-wrap](bugs/release-builds-wrap.md), [others-history-compacted](bugs/others-history-compacted.md), [status-call-fails](bugs/status-call-fails.md) |
+| Secrets | [comment-signs-tokens](bugs/comment-signs-tokens.md), [panics-told-to-players](bugs/panics-told-to-players.md) |
+| Runaways | [runaways-leak](bugs/runaways-leak.md), [three-accounts-bar-a-task](bugs/three-accounts-bar-a-task.md), [three-objects-bar-views](bugs/three-objects-bar-views.md) |
+| Stalls and refusals | [unread-log](bugs/unread-log.md), [stopped-nodes-bar-an-upgrade](bugs/stopped-nodes-bar-an-upgrade.md), [new-project-does-not-compile](bugs/new-project-does-not-compile.md). [heard-too-much](bugs/heard-too-much.md) went with its cause |
+| Clients and tools | [token-never-comes](bugs/token-never-comes.md), [silent-address-hides-the-next](bugs/silent-address-hides-the-next.md), [options-at-their-extremes](bugs/options-at-their-extremes.md), [client-in-a-proxy](bugs/client-in-a-proxy.md), [call-guesses-types](bugs/call-guesses-types.md), [demo-keeps-a-stale-error](bugs/demo-keeps-a-stale-error.md) |
 
 ## One page for each bug
 

@@ -46,7 +46,7 @@ Counts could skip by the clock, as a gateway's tickets do. But these must rise, 
 
 ## Attempts to break it
 
-Somebody else took the measurements above. The lasting refusal was kept: such a node cannot tell which of two foundings its news is of, and a resume does not carry the birth, so to take the news is the second case again.
+Another AI model took the measurements above. The lasting refusal was kept: such a node cannot tell which of two foundings its news is of, and a resume does not carry the birth, so to take the news is the second case again.
 
 They also resumed sessions without numbers at every real node, 20 ms apart, after an election, a restart, `cluster add`, a drain, a wipe of etcd, `recover` and a restore, in `dev`, and beside a node of the build before. None was refused as older.
 By reading, a new leader's count of 0 and the later news can only lower what a node has heard, so no resume gets in that was refused before.

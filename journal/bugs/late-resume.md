@@ -51,7 +51,7 @@ can order those. Rule 2 was kept for that case, and stops a task that was sent o
 A challenge would tell them apart, but a client that answers one could as well give a number. `a_resume_without_a_number_that_a_proxy_has_held_back_runs_no_task` shows it on real processes, and is expected to fail.
 The race between the news and the player costs a refusal, and never an answer.
 
-Somebody else tested that argument, on paper, and it holds: what the proxy sends in that test is exactly what an honest client sends. Any delay can be outlasted. To refuse a resume while the last connection is open
+Another AI model tested that argument, on paper, and it holds: what the proxy sends in that test is exactly what an honest client sends. Any delay can be outlasted. To refuse a resume while the last connection is open
 only makes the late one wait for that to close. A proxy need not add a header by which it could be known, and many that add one pass the handshake on.
 
 What is left is not to serve these clients, and an operator can now choose that. With `--numbered-resumes-only` on every node, a resume without a number is `malformed`, and the bug cannot happen

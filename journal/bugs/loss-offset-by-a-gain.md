@@ -97,7 +97,7 @@ Such a panic now only means that the group cannot be read alone: `a_conversion_m
 **A seventh attempt was aimed at that change.** Its test failed without it. With a conversion that panics unless it has three items, an unknown level was still kept. By reading, the panic leaves nothing behind in the thread.
 But the trials of [`renamed-out-of-sight`](renamed-out-of-sight.md) also shorten lists. With an added field or an alias in such a list, any task that read the object was refused as `panicked`.
 That panic now counts as an error would, and a longer list is tried: `such_a_conversion_reads_an_alias_and_loses_no_unknown_field`, whose cases failed before.
-Somebody else tried that change with the case below, and a set that panics where it gave an error. The level is lost with and without the change, so that is no new bug.
+Another AI model tried that change with the case below, and a set that panics where it gave an error. The level is lost with and without the change, so that is no new bug.
 
 **That case stayed open for a while.** A set must have three items, which are untagged and told apart through aliases: a belt with no level, a belt with one, and a ring with one, which this build does not know.
 The last two were one group, and the belt hid the ring. To read the whole for each struct kept the level, but took 384 ms for 500 items, so they are now sorted by their complaints. These failed before:
@@ -108,14 +108,14 @@ The last two were one group, and the belt hid the ring. To read the whole for ea
 
 That property test passed 20,000 cases, as did `such_a_set_that_a_build_has_written_itself_is_never_frozen`.
 
-**That cure made a build's own objects slow.** Somebody else staged two shapes, each with one value that is capped as it is read. A set of 300 that is counted first took 137 ms to read, against 6, and a tuple of two such sets took 654 ms, against 22. Both grew with the square of the size.
+**That cure made a build's own objects slow.** Another AI model staged two shapes, each with one value that is capped as it is read. A set of 300 that is counted first took 137 ms to read, against 6, and a tuple of two such sets took 654 ms, against 22. Both grew with the square of the size.
 One more read now asks first whether any item could have gained the name: `nor_is_one_whose_items_cannot_be_read_alone` failed before. If one could, it is [still that slow](comparison-runs-away.md#what-is-left). The cure was kept, since a lost field is worse.
 The first form of that shortcut lost a field: `an_unknown_field_is_kept_though_a_bare_number_becomes_a_struct_with_one_of_its_name`.
 
-**So did its second form,** which somebody else broke. A belt that falls back on its default ignores nonsense, and so seemed unable to gain a level. That takes a field that swallows errors, or an older form of the variant behind `#[serde(from)]`.
+**So did its second form,** which another AI model broke. A belt that falls back on its default ignores nonsense, and so seemed unable to gain a level. That takes a field that swallows errors, or an older form of the variant behind `#[serde(from)]`.
 It is now also given a level that the type is known to read. To find one takes a read for each halving of the group, so seven for 100 items. `an_unknown_field_is_kept_though_the_variant_that_gains_one_falls_back_on_a_default` failed with the shortcut, in both shapes, and passes without it too.
 
-**An eighth attempt broke that form (`65ebcb87`),** by somebody who had not written it. The level was lost in each of these, whose tests failed before:
+**An eighth attempt broke that form (`65ebcb87`),** by an AI model that had not written it. The level was lost in each of these, whose tests failed before:
 
 - A third variant gains it, and falls back on its default for the value that was tried: one that is too large for it, or is the default. `an_unknown_field_is_kept_though_a_third_variant_gains_one_and_would_ignore_the_seconds`
 - With two variants, the belt that gains it is one whose level the game resets. `an_unknown_field_is_kept_though_the_item_that_gains_one_would_ignore_any`
@@ -130,21 +130,21 @@ Two new property tests failed before, within 20 cases: `no_level_is_lost_however
 
 The blend as first built lost a level twice, where items are read by their places: in a tuple that another variant has as a set, and in `an_unknown_field_is_kept_in_a_list_that_is_read_as_a_tuple`.
 
-**A ninth attempt, by somebody else, was aimed at the blend and at ordinary games.** Each case was also run as it was before the blend.
+**A ninth attempt, by another AI model, was aimed at the blend and at ordinary games.** Each case was also run as it was before the blend.
 
 - A list that pads itself, or has a default when empty, was read whole for each name of each group, once it had an alias or a capped number. 500 items with six optional fields took 120 ms, against 7.
   Names that every such struct has are now passed over, and a name's blend is read once for all groups. They take 13 to 44 ms: `a_padded_list_is_not_read_again_for_each_set_of_optional_fields`.
 - Such a list with a `skip_deserializing` field was frozen by an alias beside it, and had not been before: `a_padded_list_with_a_field_that_is_only_written_is_not_frozen_by_an_alias_beside_it`. It still is if the variant's own tag is read through an alias too.
 - A belt that the game adds as it reads stood in for a ring's lost level, before the blend and with it. A collection that has changed its length now has no blend: `an_unknown_field_is_kept_though_the_game_adds_an_item_that_has_one_of_its_name`.
 
-**A tenth attempt, by somebody else, was aimed at those three changes,** and at a loss that the blend had caused.
+**A tenth attempt, by another AI model, was aimed at those three changes,** and at a loss that the blend had caused.
 
 - The first of them lost a level in a padded list, if the ring's struct is skipped when it is written. No written struct then lacks the name. Now every name of such a struct is tried:
   `an_unknown_field_is_kept_in_a_padded_list_though_its_struct_is_not_written_again` failed before. By reading, the kept verdicts depend on no group, and the check of lengths only refuses more.
 - That check missed an added belt if two rings merged. Where the set also refused to be read in part, and no stored item read a level, that case had been frozen before the blend.
   Added items are now looked for: `so_it_is_if_its_own_item_is_merged_with_another` failed before. `so_it_is_if_no_item_reads_a_level_or_the_added_one_is_a_twin` has the case that had been frozen.
 
-**An eleventh attempt, by somebody else, was aimed at those two changes (`e187a803`),** and found no new bug. Their three tests fail without them.
+**An eleventh attempt, by another AI model, was aimed at those two changes (`e187a803`),** and found no new bug. Their three tests fail without them.
 1,200 random objects were read and changed in each of nine ordinary shapes: lists, sets and maps of derived variants, tagged, untagged or flattened, with aliases and with defaulted, skipped and unread fields.
 None was misread or lost a level, and none that the build had written itself was refused. In eight shapes the refusals and the most decodings were as at `8199f8dd`. In a `HashSet` of untagged variants both vary with its order: 188 refusals against 189, and up to 121 decodings for each item against 72, or 180 against 180 with other objects.
 It also staged [a second loss](#what-is-left), which had been suspected. That is there at `8199f8dd` too.

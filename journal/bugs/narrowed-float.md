@@ -85,7 +85,7 @@ It also missed a rounding beside a variant that is a tuple or an enum. Serde's w
 - `nor_is_one_that_is_read_exactly_beside_a_float_of_nearly_its_value`
 - `a_rounded_integer_is_found_among_its_neighbours_and_beside_any_variant_that_takes_no_number`
 
-**Somebody else broke the first of those changes.** A rounded integer seems to have come back if a new field's default has the same value. A price of `u32::MAX` is read as an `f32`, rounded, beside a new limit that defaults to `u32::MAX`.
+**Another AI model broke the first of those changes.** A rounded integer seems to have come back if a new field's default has the same value. A price of `u32::MAX` is read as an `f32`, rounded, beside a new limit that defaults to `u32::MAX`.
 Without the change that was refused, so the bug was new. If more values have come back than are stored, such integers are now tried too, after the others: `an_integer_is_not_rounded_beside_a_default_of_the_same_value` failed first.
 Copies of the integer in other stored fields hid nothing, and an exact integer beside variants with serde's new words was not refused.
 
@@ -103,14 +103,14 @@ The rounding was rightly refused beside an unknown field, through an alias, in a
 **Two aliases in one tagged variant hid a rounding,** since the comparison could not tell which stored number had become which float. The present check needs no such pairing, and now runs there too, for an `f64` as well:
 `numbers_are_not_rounded_though_several_aliases_hide_which_is_which` failed before.
 
-**The present check let three roundings pass that the first form refused.** Somebody else staged them. Each has a `deserialize_with` around the untagged enum: one refuses the trial's number, beside a default of the stored one; one raises it to a limit; one merges equal floats.
+**The present check let three roundings pass that the first form refused.** Another AI model staged them. Each has a `deserialize_with` around the untagged enum: one refuses the trial's number, beside a default of the stored one; one raises it to a limit; one merges equal floats.
 The counts and the neighbour now catch them: all of `a_number_is_not_rounded_though_the_game_checks_limits_or_merges_the_float` failed before.
 
 No false refusal showed in large objects with JSON, with 20,000 large `Ref` names, or with an `f64` beside its `f32` in tagged variants, whether read by their own build or by one with a field more or less.
 But 160 KB of those references took 22 ms to read, against 11 with the first form, since every number was counted before any was suspected. That is 11 again.
 With a field added, and a float that is the rounding of some of the names, it still takes 64 ms against 13. Each is the best of nine, in a debug build.
 
-**The counts and the neighbour let no rounding pass** in six more cases, by somebody who did not write them: a limit or a merger beside an unknown field or a tagged enum, a limit beside such an enum and a default, and a limit on an `f64`.
+**The counts and the neighbour let no rounding pass** in six more cases, by an AI model that did not write them: a limit or a merger beside an unknown field or a tagged enum, a limit beside such an enum and a default, and a limit on an `f64`.
 Twenty exact integers beside a new float of their rounding were read. One false refusal was found.
 
 ## What is left

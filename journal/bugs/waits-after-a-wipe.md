@@ -92,7 +92,7 @@ The five seeds that pass are in `failed-seeds.txt`. In each, the cell's history 
 
 ## Attempts to break it
 
-A second reader found no fault. These ran together with [holder-by-an-old-map](holder-by-an-old-map.md) and [spare-votes-too-soon](spare-votes-too-soon.md). The stagings were not kept.
+A second AI model found no fault. These ran together with [holder-by-an-old-map](holder-by-an-old-map.md) and [spare-votes-too-soon](spare-votes-too-soon.md). The stagings were not kept.
 
 - **A laggard that logs the strike and the new entry at once** has the node on both rolls, and the old voter among its own. That was staged with five replicas, a crash before it had saved either, and the old machine back. It elected nobody:
   a restart takes up the last membership but one. Without a restart, by reading, Raft does not stand while a committed change is unapplied.
