@@ -148,7 +148,7 @@ a fault in resending letters, which had nothing to do with advances.
 The median `bid` waited 8.3 ms for the lot and 8.3 for the last bidder. With advances it waits 3.0 and 2.6. But its slowest 1% waited 24 and 38, and still waits 23 and 28. We had expected the tail to
 shrink with the median. Those bids were [behind other loans of the same lot](107-the-tail-of-a-bid.md).
 
-In [three runs of full length](../docs/performance.md#on-separate-machines), `bid`'s p99 was 47, 56 and 150 ms with advances, and 118, 66 and 412 without. The first is the only run of 12,000 players that has been within the tick.
+In [three runs of full length](157-figures-of-many-small-cells.md#on-separate-machines), `bid`'s p99 was 47, 56 and 150 ms with advances, and 118, 66 and 412 without. The first is the only run of 12,000 players that has been within the tick.
 
 **The price.** The independent check lost some cells three times, with the same seed. Without advances, bystanders committed 530, 291 and 25 tasks during the outages. With them, none.
 

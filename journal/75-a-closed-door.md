@@ -39,4 +39,4 @@ admin ports. Meanwhile `/readyz` answered in under 1 ms, and another node was ki
 `bench/tls.sh 3 --scenario peak --players 1000 --seconds 10`, three rounds at 5,000 tasks a second, on a machine with more work than
 cores. The servers' processor time for a task was 646 to 877 µs without TLS, 480 to 574 with it for players, and 581 to 799 with it
 everywhere. That says nothing of TLS: the load generator had one thread, fell up to 8 ms behind when it had to encrypt, and so sent
-larger batches. [On a quiet machine](../docs/performance.md#changing-the-cluster), with eight threads, it cost about 5% for players and 8% in all.
+larger batches. [On a quiet machine](157-figures-of-many-small-cells.md#changing-the-cluster), with eight threads, it cost about 5% for players and 8% in all.

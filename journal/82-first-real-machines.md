@@ -2,7 +2,7 @@
 
 These were to try [the tools](81-checking-without-the-history.md), and to learn what stands in the way of full size. They are single runs of 1bc3007, on rented virtual machines of 8 cores
 whose traffic goes through tunnels. A round trip took about 3 ms, the tunnel took half a core or more on each, and the four machines that we looked at had 9 to 44% of their time stolen.
-[performance.md](../docs/performance.md#many-machines) has the table. Nothing was fixed yet.
+[performance.md](157-figures-of-many-small-cells.md#many-machines) has the table. Nothing was fixed yet.
 
 **No run was within the tick, however light.** At 5,000 tasks a second for each machine a commit took 8 ms, against 2 on one machine. The median task took 25 ms and the slowest 1% about 100. A task that
 needs another cell is three commits in a row, and a session's next task queues behind it. So on such a network the tick is a matter of how many commits lie on a task's path, and not of CPU. We had only ever tuned CPU.

@@ -25,7 +25,7 @@ Nothing by default. For those who had it on, these are the [earlier measurements
 |---|--:|--:|
 | `bid`'s median, in one run of 20 s | 20 | 26 |
 | `bid`'s p99, in three runs of 20 s | 58, 60, 63 | 75, 82, 65 |
-| `bid`'s p99, in the [latest full runs](../../docs/performance.md#on-separate-machines) | 65, 171, 101 | 115, 111, 79 |
+| `bid`'s p99, in the [latest full runs](../157-figures-of-many-small-cells.md#on-separate-machines) | 65, 171, 101 | 115, 111, 79 |
 
 During an upgrade, a loan from an old leader to a new one is often made twice: in the simulator such a task took 6 ms, not 2. A letter that must be sent again can hold up those behind it for about 150 ms. The counter `loans_advanced` is gone.
 

@@ -1,13 +1,18 @@
-# Performance
+# The figures of many small cells
+
+This is the page of figures as it stood at 4caf4877, when work was spread evenly over many cells. It is kept for what it teaches: on rented machines the tail is the worst
+host's, a cold start limits the load, and one run that holds is weak evidence. Today's figures are in [docs/performance.md](../docs/performance.md). Some commands have changed since.
+
+## In short
 
 On six separate machines, 12,000 players commit 60,000 tasks a second. The median takes 13 to 18 ms, and the slowest 1% take 54 to 98. **That is not within the tick.** It is better than the earlier design, 994c586, in each of six pairs of runs, though barely in two.
 These machines lose a tenth of their time to other tenants, and the worst of them up to a third. In one shorter run on quieter ones, the slowest 1% took 28 ms, and every kind of task was within the tick.
-[Tidefall](tidefall.md#how-we-measure) defines the scenarios and the *tick*. Every run in the tables passed the check and the audit.
+[Tidefall](../docs/tidefall.md#how-we-measure) defines the scenarios and the *tick*. Every run in the tables passed the check and the audit.
 
 ## On separate machines
 
 Six servers of 8 cores and four loaders, all virtual, with three syncing replicas and a connection for each player. `peak`, with 12,000 players, 30 s of warm-up and 60 s timed. The builds took turns, on two sets of machines.
-994c586 is from before [the path was shortened](../journal/100-seeing-the-path.md). Waits are in ms, and [the reports](../bench/results/short-path) say where the time went. No run here was within the tick.
+994c586 is from before [the path was shortened](100-seeing-the-path.md). Waits are in ms, and [the reports](../bench/results/short-path) say where the time went. No run here was within the tick.
 
 ```sh
 bench/fleet/run.py --via ssh --hosts ... --servers 6 --players 12000 --runs 3 --seed 101 --build old=... --build new=...
@@ -21,7 +26,7 @@ bench/fleet/run.py --via ssh --hosts ... --servers 6 --players 12000 --runs 3 --
 | bc823de | 101 | 13.2 | 87 | 11.3 | 115 | 924 | 130 | 0.64 | 3.4 | 10%, 33% |
 | | 102 | 16.0 | 71 | 14.0 | 111 | 938 | 136 | 0.63 | 4.0 | 13%, 23% |
 | | 103 | 12.8 | 54 | 11.0 | 79 | 0 | 130 | 0.65 | 3.0 | 9%, 28% |
-| bc823de, [`--advances true`](../journal/101-advances.md) | 101 | 12.1 | 45 | 11.0 | 65 | 0 | 135 | 0.73 | 2.6 | 8%, 16% |
+| bc823de, [`--advances true`](101-advances.md) | 101 | 12.1 | 45 | 11.0 | 65 | 0 | 135 | 0.73 | 2.6 | 8%, 16% |
 | | 102 | 18.4 | 121 | 15.8 | 171 | 1,986 | 134 | 0.62 | 5.5 | 18%, 40% |
 | | 103 | 15.2 | 72 | 13.2 | 101 | 829 | 133 | 0.67 | 3.7 | 13%, 25% |
 | 994c586, other machines | 131 | 30.1 | 158 | 24.8 | 431 | 2,055 | 183 | | | 12%, 35% |
@@ -32,8 +37,8 @@ bench/fleet/run.py --via ssh --hosts ... --servers 6 --players 12000 --runs 3 --
 | | 133 | 18.3 | 68 | 16.2 | 109 | 640 | 150 | 0.59 | 5.1 | 15%, 29% |
 
 **The bottleneck is the slowest machine.** A round trip that takes 2 ms when idle has a p99 of about 13 under load. Most tasks need one commit, but one in five also waits for another cell, and a `bid` for two. So every player meets
-the worst leader often. [Moving leaders off it](../journal/109-two-ideas-that-lost.md#leaders-that-leave-a-stalling-machine) helped a little, and cost more. Of 14 runs of 20 s, only one was within the tick: its servers lost 5%, and its loaders hardly any.
-Our own tests were running on another virtual machine throughout, which may have shared these hosts. [Earlier runs](../bench/results/short-path), of 7fc01be, had a p99 of 60, 36 and 227, and one with advances was within the tick. Advances have since been [removed](../journal/bugs/advance-of-an-old-value.md#what-it-cost).
+the worst leader often. [Moving leaders off it](109-two-ideas-that-lost.md#leaders-that-leave-a-stalling-machine) helped a little, and cost more. Of 14 runs of 20 s, only one was within the tick: its servers lost 5%, and its loaders hardly any.
+Our own tests were running on another virtual machine throughout, which may have shared these hosts. [Earlier runs](../bench/results/short-path), of 7fc01be, had a p99 of 60, 36 and 227, and one with advances was within the tick. Advances have since been [removed](bugs/advance-of-an-old-value.md#what-it-cost).
 
 **The load is limited by the cold start,** in which every player's objects move at once. We suspect a cell's one thread, and have not profiled it on these machines. With 18,000 players and with 24,000, six machines were still refusing tasks after 50 s, though they
 committed about 110,000 a second. That is one run each, with up to 30,000 tasks a second on a loader.
@@ -222,7 +227,7 @@ nodes and players together nearly fill the machine. On ef4343f, for 20 + 20 s, w
 | 15,000 | 75,244 | 10.7 | 37.5 | the same | 217 | 66, 72, 73 | 82 |
 | 15,000 | 75,216 | 8.8 | 40.4 | the same | 221 | 64, 90, 70 | 22 |
 
-In the overloaded run, some changes had not reached their watchers when it ended. [The journal](../journal/51-what-watching-costs.md#the-crowd-at-full-size) has what we tried.
+In the overloaded run, some changes had not reached their watchers when it ended. [The journal](51-what-watching-costs.md#the-crowd-at-full-size) has what we tried.
 
 ## Changing the cluster
 
@@ -262,7 +267,7 @@ So about 5% for players, and 8% in all. What a recording costs has not been meas
 
 ## Many machines
 
-These are first, single runs of `peak` on 1bc3007, with [the tools for many machines](full-size.md). Each server was a virtual machine of 8 cores, with a round trip of about 3 ms through tunnels that use its cores.
+These are first, single runs of `peak` on 1bc3007, with [the tools for many machines](../docs/full-size.md). Each server was a virtual machine of 8 cores, with a round trip of about 3 ms through tunnels that use its cores.
 There were twice as many accounts as players, 20 or 25 s of warm-up and 20 s timed. All passed the shrunken check and the audit. **None was within the tick.** [The reports](../bench/results/fleet) are raw, but for the servers' names.
 
 | servers | players | offered/s | committed/s | p50 | p99 | a commit, ms | CPU, µs | waited | busiest |
@@ -273,7 +278,7 @@ There were twice as many accounts as players, 20 or 25 s of warm-up and 20 s tim
 | 6 | 15,000 | 75,041 | 80,582 | 37 | ∞ | 10 | 149 | 35% | 1.02 |
 | 12 | 30,000 | 150,091 | 129,834 | ∞ | ∞ | 15 | 189 | 45% | 1.27 |
 
-Where more was committed than offered, the backlog of the cold start was still draining. [The journal](../journal/82-first-real-machines.md) says what we make of this. Nothing has been run at full size.
+Where more was committed than offered, the backlog of the cold start was still draining. [The journal](82-first-real-machines.md) says what we make of this. Nothing has been run at full size.
 
 ## Failover
 
@@ -293,7 +298,7 @@ These ran on e877f5f, at 80,000 tasks a second, or 39,000 with the boss. In each
 | kill the boss's node | 6,671 | 4,977 | 300 | 16.6 | 76.6 | 18.7 | 21.8 | no | 142 |
 
 The others are within the tick over the outage as a whole, but the plot shows their p99 at about 150 ms in the first tenth of a second after the kill.
-The second stall came from leaders that sent the returning node all that it had missed at once. They now pace it: [the journal](../journal/96-the-second-stall.md) has five runs each way, in which one paced run, on a noisy machine, still had a stall.
+The second stall came from leaders that sent the returning node all that it had missed at once. They now pace it: [the journal](96-the-second-stall.md) has five runs each way, in which one paced run, on a noisy machine, still had a stall.
 Two attempts at `cut` gave no report. The second showed that the machine lacked `nft`, so no fault was made. It was last measured on f3dcbcb, at 40,000 a second: 600 ms, and no second stall.
 
 ## A world larger than the caches
@@ -304,12 +309,12 @@ Two attempts at `cut` gave no report. The second showed that the machine lacked 
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|--:|--:|--:|--:|--:|--:|
 | e877f5f | `peak` | 3 | 4,000 |  | 10 + 20 | 20,008 | 20,006 | 5.17 | 11.7 | 11.7 | **yes** | 0 | 365 | 1,214 | 26% | 1.05 | 7 |
 
-The world is 1.6 GB, and the three caches hold 384 MiB of it. The largest node reached 962 MiB, up from 715 on f3dcbcb. That is 450 MiB over its budget. [The stated overhead](configuration.md#memory) is 420 MiB
+The world is 1.6 GB, and the three caches hold 384 MiB of it. The largest node reached 962 MiB, up from 715 on f3dcbcb. That is 450 MiB over its budget. [The stated overhead](../docs/configuration.md#memory) is 420 MiB
 with 1,000 players, plus connections and books, which we did not measure apart. The online players' own objects fit in the caches, and the operating system had room to cache the store's files, so this does not measure a slow disk.
 
 ## Peers
 
-Bank transfers a second, by [these rules](../bench/peers/README.md), with every balance verified. Each peer's figure is the median of three earlier runs of its best set-up, and each of Unzoned's is one run.
+Bank transfers a second, by the rules of [entry 30](30-fair-peers.md), with every balance verified. Each peer's figure is the median of three earlier runs of its best set-up, and each of Unzoned's is one run.
 In brackets is the best rate with a p99 within 50 ms. [The full results](../bench/results/peers.md) have the commands.
 
 | workload | Unzoned, e877f5f | Unzoned, 27ebf51 | PostgreSQL, at its best | PostgreSQL, SERIALIZABLE | Ignite | e877f5f over the best peer | 27ebf51 over it |
@@ -324,5 +329,5 @@ PostgreSQL is at its best under READ COMMITTED, which is weaker than what Unzone
 ## Older commits
 
 On f3dcbcb, `peak` held only 10,000 a second for a minute, fell to 26,939 when offered 250,000, and was overloaded on 12 nodes. `auction` fell from 51,967 to 38,376 under a rising storm.
-Those runs used a load generator with too few threads. Their rows are still in [tidefall.jsonl](../bench/results/tidefall.jsonl). The journal has [the baseline's other runs](../journal/07-baseline.md),
-[the trail of the bottleneck](../journal/39-the-bottlenecks-trail.md), and, from [entry 41](../journal/41-the-world-was-clumping.md) to 44, what changed since.
+Those runs used a load generator with too few threads. Their rows are still in [tidefall.jsonl](../bench/results/tidefall.jsonl). The journal has [the baseline's other runs](07-baseline.md),
+[the trail of the bottleneck](39-the-bottlenecks-trail.md), and, from [entry 41](41-the-world-was-clumping.md) to 44, what changed since.
