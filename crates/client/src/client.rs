@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
+use futures_channel::mpsc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smol_str::SmolStr;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use unzoned_protocol::{ClientMessage, Task};
 
 use crate::driver::{Driver, Shared, Waiter, Wish};
@@ -19,6 +20,7 @@ use crate::{Answer, Call, Delivery, Error, Options, Reply, Seq, Sight, Watch};
 pub struct Client {
     session: Arc<str>,
     opened_at: usize,
+    /// Not tokio's channels, which touch more memory: with thousands of sessions, all of it is cold (journal 158).
     calls: mpsc::UnboundedSender<(Call, Waiter)>,
     wishes: mpsc::UnboundedSender<Wish>,
     shared: Arc<Shared>,
@@ -56,9 +58,9 @@ impl Client {
         options: Options,
         listener: impl FnMut(Event) + Send + 'static,
     ) -> Result<Client, Error> {
-        let (calls, submitted) = mpsc::unbounded_channel();
+        let (calls, submitted) = mpsc::unbounded();
         let (opened, opening) = oneshot::channel();
-        let (wishes, wished) = mpsc::unbounded_channel();
+        let (wishes, wished) = mpsc::unbounded();
         let driver = Driver::new(options, submitted, wished, opened, Box::new(listener))?;
         let shared = driver.shared();
         tokio::spawn(driver.run());
@@ -106,8 +108,9 @@ impl Client {
     /// session to expire. If the game's `on_leave` has to wait, this fails with the code `refused`, and need not
     /// be repeated.
     pub async fn log_out(&self) -> Result<(), Error> {
-        _ = self.wishes.send(Wish::LogOut);
-        self.wishes.closed().await;
+        let (until_the_end, ended) = oneshot::channel();
+        _ = self.wishes.unbounded_send(Wish::LogOut(until_the_end));
+        _ = ended.await;
         match self.shared.ending() {
             Error::LoggedOut => Ok(()),
             other => Err(other),
@@ -120,7 +123,7 @@ impl Client {
         let token = token.into();
         let open = ClientMessage::Open { token: token.clone(), moves: false };
         self.shared.options.encoding.encode_client(&open).map_err(|error| Error::BadCall(error.message))?;
-        self.wishes.send(Wish::UseToken(token)).map_err(|_| self.shared.ending())
+        self.wishes.unbounded_send(Wish::UseToken(token)).map_err(|_| self.shared.ending())
     }
 
     /// Watches the object with this key, such as `ship/7`.
@@ -145,7 +148,7 @@ impl Client {
             .encoding
             .encode_client(&message)
             .map_err(|error| Error::BadCall(error.message))?;
-        self.wishes.send(Wish::Watch(key.into(), interest)).map_err(|_| self.ending())
+        self.wishes.unbounded_send(Wish::Watch(key.into(), interest)).map_err(|_| self.ending())
     }
 
     pub(crate) fn ending(&self) -> Error {
@@ -171,7 +174,7 @@ impl Client {
         let queued = if ahead >= self.shared.options.max_backlog {
             Err(Error::Backlog(ahead))
         } else {
-            self.calls.send((call, waiter)).map_err(|_| self.shared.ending())
+            self.calls.unbounded_send((call, waiter)).map_err(|_| self.shared.ending())
         };
         queued.inspect_err(|_| _ = self.shared.unanswered.fetch_sub(1, Ordering::Relaxed))
     }

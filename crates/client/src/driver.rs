@@ -9,8 +9,10 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures_channel::mpsc;
+use futures_util::StreamExt;
 use smol_str::SmolStr;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, Sleep, sleep};
 use unzoned_protocol::{ClientMessage, ServerMessage};
 
@@ -50,7 +52,8 @@ pub(crate) enum Waiter {
 /// What a handle asks of the session itself.
 #[derive(Debug)]
 pub(crate) enum Wish {
-    LogOut,
+    /// The driver drops this when it stops.
+    LogOut(oneshot::Sender<()>),
     UseToken(String),
     Watch(SmolStr, Interest),
 }
@@ -72,6 +75,7 @@ pub(crate) struct Driver {
     /// One for each of the session's unanswered tasks, in order.
     waiters: VecDeque<Waiter>,
     watchers: Watchers,
+    logouts: Vec<oneshot::Sender<()>>,
     opened: Option<oneshot::Sender<(Arc<str>, usize)>>,
     listener: Box<dyn FnMut(Event) + Send>,
 }
@@ -115,6 +119,7 @@ impl Driver {
             wishes,
             waiters: VecDeque::new(),
             watchers: Watchers::default(),
+            logouts: Vec::new(),
             opened: Some(opened),
             listener,
         })
@@ -130,7 +135,7 @@ impl Driver {
         // Futures learn of this when their senders are dropped, with the rest of the driver.
         self.shared.ending.get_or_init(|| error.clone());
         self.calls.close();
-        while let Some((_, waiter)) = self.calls.recv().await {
+        while let Some((_, waiter)) = self.calls.next().await {
             self.waiters.push_back(waiter);
         }
         for waiter in self.waiters.drain(..) {
@@ -223,11 +228,12 @@ impl Driver {
     }
 
     fn take_wishes(&mut self, cx: &mut Context<'_>) {
-        while let Poll::Ready(Some(wish)) = self.wishes.poll_recv(cx) {
+        while let Poll::Ready(Some(wish)) = self.wishes.poll_next_unpin(cx) {
             match wish {
                 Wish::UseToken(token) => self.session.set_token(token),
                 Wish::Watch(key, interest) => self.watchers.handle_interest(key, interest, &mut self.session),
-                Wish::LogOut => {
+                Wish::LogOut(until_the_end) => {
+                    self.logouts.push(until_the_end);
                     self.calls.close();
                     while let Ok((call, waiter)) = self.calls.try_recv() {
                         self.session.submit(call);
@@ -241,7 +247,7 @@ impl Driver {
 
     /// True once every handle has been dropped.
     fn take_calls(&mut self, cx: &mut Context<'_>) -> bool {
-        while let Poll::Ready(next) = self.calls.poll_recv(cx) {
+        while let Poll::Ready(next) = self.calls.poll_next_unpin(cx) {
             let Some((call, waiter)) = next else { return true };
             self.session.submit(call);
             self.waiters.push_back(waiter);

@@ -77,7 +77,7 @@ impl<T: Teller> Clients<T> {
             builder.enable_all().on_thread_park(|| thread::sleep(NAP * NAPS.get().into()));
             Ok((Vec::new(), builder.build()?))
         };
-        Ok(Clients((0..(cores() * 3).div_ceil(8)).map(shard).collect::<Result<_>>()?))
+        Ok(Clients((0..cores().div_ceil(2)).map(shard).collect::<Result<_>>()?))
     }
 
     /// `connect` is given the number of each client that is missing.
