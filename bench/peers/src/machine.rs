@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, TcpListener, UdpSocket};
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicU16, Ordering};
@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use hdrhistogram::Histogram;
 use tempfile::TempDir;
+use tokio::net::{TcpSocket, TcpStream};
 
 /// Those that this run may use.
 pub fn cores() -> usize {
@@ -71,6 +72,17 @@ pub fn free_port() -> u16 {
 
 pub fn free_ports<const N: usize>() -> [u16; N] {
     [(); N].map(|()| free_port())
+}
+
+/// A loopback address for a client. From a single one, Linux runs short of ports at about 14,000 connections.
+pub fn source(client: usize) -> IpAddr {
+    [127, 0, 1, (client % 251) as u8].into()
+}
+
+pub async fn connect(client: usize, port: u16) -> Result<TcpStream> {
+    let socket = TcpSocket::new_v4()?;
+    socket.bind((source(client), 0).into())?;
+    Ok(socket.connect((Ipv4Addr::LOCALHOST, port).into()).await?)
 }
 
 /// Runs a command to its end, and returns what it printed.

@@ -22,7 +22,7 @@ use tokio_tungstenite::tungstenite::handshake::server::{Request, Response};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use unzoned_protocol::{ClientMessage, Encoding, ServerMessage};
 
-const PLAYERS_PER_STAND_IN: u32 = 8_000;
+const TASKS_PER_STAND_IN_PER_S: u32 = 40_000;
 
 #[derive(Parser)]
 struct Args {
@@ -58,7 +58,7 @@ fn main() -> Result<()> {
 
 fn measure(args: &Args) -> Result<()> {
     let (mut stand_ins, mut urls) = (Vec::new(), Vec::new());
-    for _ in 0..args.players.div_ceil(PLAYERS_PER_STAND_IN) {
+    for _ in 0..(5 * args.players + args.storm_rate).div_ceil(TASKS_PER_STAND_IN_PER_S) {
         let mut command = Command::new(std::env::current_exe()?);
         let mut stand_in = command.arg("stand-in").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let mut lines = BufReader::new(stand_in.stdout.take().expect("it is piped")).lines();

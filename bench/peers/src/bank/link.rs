@@ -1,13 +1,12 @@
 //! A client's own TCP connection, for the systems that have no client library here.
 
-use std::net::Ipv4Addr;
-
 use anyhow::{Result, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::load::{Attempt, Teller};
 use super::workload::Transfer;
+use crate::machine;
 
 /// How a system is asked for a transfer.
 pub trait Wire: Send {
@@ -24,8 +23,8 @@ pub struct Link<W> {
 }
 
 impl<W> Link<W> {
-    pub async fn connect(wire: W, port: u16) -> Result<Link<W>> {
-        let socket = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?;
+    pub async fn connect(wire: W, client: usize, port: u16) -> Result<Link<W>> {
+        let socket = machine::connect(client, port).await?;
         socket.set_nodelay(true)?;
         Ok(Link { wire, socket, buffer: Vec::with_capacity(256) })
     }

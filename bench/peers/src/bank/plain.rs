@@ -19,12 +19,13 @@ use crate::floor::{self, audit};
 use crate::machine::{cores, free_ports};
 use crate::servers::Servers;
 
-const JVM_FLAGS: [&str; 9] = [
+const JVM_FLAGS: [&str; 10] = [
     "-Xms1g",
     "-Xmx1g",
     "-XX:+UseParallelGC",
     "-XX:ParallelGCThreads=2",
     "-XX:-UsePerfData",
+    "-Daeron.threading.mode=SHARED",
     "-Djava.net.preferIPv4Stack=true",
     "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
     "--add-opens=java.base/java.util.zip=ALL-UNNAMED",
@@ -102,7 +103,7 @@ impl System for Plain {
     }
 
     fn run(&mut self, step: &Step, gauge: &Gauge) -> Result<Tally> {
-        self.clients.run(step, gauge, async |_| Link::connect(Numbers, self.port).await)
+        self.clients.run(step, gauge, async |client| Link::connect(Numbers, client, self.port).await)
     }
 
     fn balances(&mut self) -> Result<Vec<Vec<i64>>> {

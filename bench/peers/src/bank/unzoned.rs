@@ -17,7 +17,7 @@ use super::load::{Attempt, Clients, Gauge, Step, Tally, Teller};
 use super::system::{LONG_LADDER, System};
 use super::workload::{STARTING_GOLD, Transfer, Workload};
 use crate::cluster::{Cluster, Game};
-use crate::machine::runtime;
+use crate::machine::{runtime, source};
 
 /// How many accounts one task opens or reads, and how many such tasks run at once.
 const BATCH: usize = 100;
@@ -83,7 +83,12 @@ impl System for Unzoned {
         let with_counters = || Ok(gauge()?.into_iter().chain(self.cluster.counters()?).collect());
         self.sessions.run(step, &with_counters, async |number| {
             let options = self.cluster.options(number, &format!("dev:{number}"));
-            let client = Client::open(Options { lookout: LOOKOUT.with(Lookout::clone), ..options }).await?;
+            let client = Client::open(Options {
+                bind: Some(source(number)),
+                lookout: LOOKOUT.with(Lookout::clone),
+                ..options
+            })
+            .await?;
             Ok(Session { client, compute_us: self.compute_us })
         })
     }

@@ -111,7 +111,7 @@ impl System for Valkey {
     }
 
     fn run(&mut self, step: &Step, gauge: &Gauge) -> Result<Tally> {
-        self.clients.run(step, gauge, async |_| Link::connect(Resp, self.ports[0]).await)
+        self.clients.run(step, gauge, async |client| Link::connect(Resp, client, self.ports[0]).await)
     }
 
     fn balances(&mut self) -> Result<Vec<Vec<i64>>> {

@@ -3,7 +3,6 @@
 //!
 //! It prints a line once it is connected, starts when it is sent one, and ends by printing its waits as JSON.
 
-use std::net::{Ipv4Addr, TcpStream};
 use std::ops::Range;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -14,7 +13,7 @@ use rand_distr::Exp1;
 
 use super::connections::Connections;
 use super::work::{Game, Work};
-use crate::machine::{Waits, seconds};
+use crate::machine::{Waits, connect, runtime, seconds};
 
 pub const TASKS_PER_PLAYER_PER_S: f64 = 5.0;
 /// The sleep between looks at the clock and the sockets. It is part of every wait.
@@ -35,8 +34,9 @@ pub struct Args {
 
 pub fn play(args: &Args) -> Result<()> {
     let mut connections = Connections::new()?;
-    for &port in args.ports.iter().cycle().take(args.players) {
-        connections.add(TcpStream::connect((Ipv4Addr::LOCALHOST, port))?)?;
+    let runtime = runtime()?;
+    for (player, &port) in args.ports.iter().cycle().take(args.players).enumerate() {
+        connections.add(runtime.block_on(connect(player, port))?.into_std()?)?;
     }
     println!();
     ensure!(std::io::stdin().read_line(&mut String::new())? > 0, "nobody is left to want the result");
