@@ -10,6 +10,7 @@ mod logging;
 mod login;
 mod losses;
 mod proof;
+mod resumed;
 mod runaways;
 mod sessions;
 mod stuck;
