@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use unzoned::prelude::*;
 
-#[derive(Object, Serialize, Deserialize, Clone)]
+#[derive(Object, Codec, Clone)]
 struct Account {
     gold: u64,
 }

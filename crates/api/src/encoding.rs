@@ -11,9 +11,10 @@ use serde::Serialize;
 
 use crate::depth::{MAX_VALUES, Shallow};
 use crate::error::BAD_ARGUMENT;
-use crate::host::{CACHING_AS_WRITTEN, Decoded, MAX_OBJECT_BYTES, Value};
+use crate::host::{CACHING_AS_WRITTEN, MAX_OBJECT_BYTES, STAMP_BYTES, Stored};
 use crate::schema::{self, Reading, Stamp, Unknown};
-use crate::{Key, Object, Result, Task, code, nesting, panics, reference, reject};
+use crate::value::{Decoded, Value};
+use crate::{Key, Object, Result, Storable, Task, code, nesting, panics, reference, reject};
 
 /// Room for a few numbers to grow, so that a rewritten object seldom outgrows its buffer.
 const SPARE_BYTES: usize = 64;
@@ -73,19 +74,20 @@ pub(crate) fn unreadable(what: &dyn Display, why: &dyn Display) -> crate::Error 
 
 /// An [`Object`] of any type.
 pub(crate) trait AnyObject: Any + Send + Sync {
+    /// What to store, and at least its length without the stamp.
     fn into_value(
         self: Arc<Self>,
         key: &Key,
         stamp: Stamp,
         unknown: Option<Arc<Unknown>>,
-        before: Option<&[u8]>,
-    ) -> Result<Value>;
+        before: Option<&Value>,
+    ) -> Result<(Value, usize)>;
 }
 
 /// How an object is cached if more is stored than its type knows. Others are cached as themselves.
 struct Partial<T>(Arc<T>, Arc<Unknown>);
 
-fn to_cache<T: Object>(object: Arc<T>, unknown: Option<Arc<Unknown>>) -> Decoded {
+fn to_cache<T: Object>(object: Arc<T>, unknown: Option<Arc<Unknown>>) -> Arc<dyn Any + Send + Sync> {
     match unknown {
         None => object,
         Some(unknown) => Arc::new(Partial(object, unknown)),
@@ -98,20 +100,28 @@ impl<T: Object> AnyObject for T {
         key: &Key,
         stamp: Stamp,
         unknown: Option<Arc<Unknown>>,
-        before: Option<&[u8]>,
-    ) -> Result<Value> {
+        before: Option<&Value>,
+    ) -> Result<(Value, usize)> {
+        // If the check fails, serde's path says why.
+        if let Some(bound) =
+            T::proof().filter(|_| unknown.is_none()).and_then(|it| it.check(&self, MAX_OBJECT_BYTES))
+        {
+            return Ok((Value::unencoded(self, stamp.with_version(T::VERSION)), bound));
+        }
+        let before = before.map(|value| &value.bytes()[..]);
         let bytes = schema::write(&*self, stamp, unknown.as_deref(), key, before, MAX_OBJECT_BYTES)?;
         let as_written = CACHING_AS_WRITTEN.get().then(|| to_cache(self, unknown));
         // Cache what any other replica would see, so that a failover changes no answer.
         let (decoded, unknown) = Reading::new(&bytes, stamp, key).read_back::<T>()?;
         let decoded = to_cache(Arc::new(decoded), unknown.map(Arc::from));
-        Ok(Value::with_decoded(bytes, as_written.unwrap_or(decoded)))
+        let length = bytes.len() - STAMP_BYTES;
+        Ok((Value::with_decoded(bytes, as_written.unwrap_or(decoded)), length))
     }
 }
 
 /// How many times [`decode_object`] decodes an object that is not cached.
-pub(crate) const fn decodings<T>() -> usize {
-    if needs_drop::<T>() { 2 } else { 1 }
+pub(crate) fn decodings<T: Object>() -> usize {
+    if needs_drop::<T>() && T::proof().is_none() { 2 } else { 1 }
 }
 
 /// The object in `value`, which is decoded only if nobody has done so before. Stored fields that `T` does
@@ -123,13 +133,22 @@ pub(crate) fn decode_object<T: Object>(
     unknown: &OnceCell<Arc<Unknown>>,
 ) -> Result<Arc<T>> {
     if let Some(cached) = value.decoded().get() {
-        if let Ok(object) = cached.clone().downcast() {
-            return Ok(object);
-        }
+        let cached: Arc<dyn Any + Send + Sync> = match cached {
+            Decoded::Proved(object) => object.clone(),
+            Decoded::Other(object) => object.clone(),
+        };
+        let cached = match cached.downcast() {
+            Ok(object) => return Ok(object),
+            Err(other) => other,
+        };
         if let Some(Partial(object, more)) = cached.downcast_ref::<Partial<T>>() {
             unknown.get_or_init(|| more.clone());
             return Ok(object.clone());
         }
+    }
+    if let Some(object) = decode_proved::<T>(value.bytes()).map(Arc::new) {
+        value.decoded().get_or_init(|| Decoded::Proved(object.clone()));
+        return Ok(object);
     }
     let reading = Reading::new(value.bytes(), stamp, key);
     let (object, more) = reading.read::<T>()?;
@@ -141,12 +160,26 @@ pub(crate) fn decode_object<T: Object>(
     if let Some(more) = &more {
         unknown.get_or_init(|| more.clone());
     }
-    value.decoded().get_or_init(|| to_cache(object.clone(), more));
+    value.decoded().get_or_init(|| Decoded::Other(to_cache(object.clone(), more)));
     Ok(object)
+}
+
+/// `None` unless the type's codec would write just this value. Then nothing is lost, so it matters not who has stored it.
+#[inline]
+pub(crate) fn decode_proved<T: Storable>(bytes: &Bytes) -> Option<T> {
+    let (proof, stored) = (T::stored_proof()?, Stored::of(bytes));
+    (stored.version == T::STORED_VERSION).then(|| proof.decode(stored.body, Some(bytes)))?
 }
 
 /// A task from a client's bytes. No bytes, or nil, mean no arguments.
 pub(crate) fn decode_arguments<T: Task>(bytes: &[u8]) -> Result<T> {
+    // Each value takes a byte, so these are not too many.
+    let proved = T::proof().filter(|_| bytes.len() <= MAX_VALUES / 2).and_then(|it| it.decode(bytes, None));
+    proved.map_or_else(|| decode_by_serde(bytes), Ok)
+}
+
+/// The same, in the way that lets [`reference::observe`] see its references.
+pub(crate) fn decode_by_serde<T: Task>(bytes: &[u8]) -> Result<T> {
     decode_task(bytes, MAX_VALUES)
 }
 

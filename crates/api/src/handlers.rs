@@ -198,7 +198,7 @@ impl Handlers {
                     task.run(tx)
                 })
             },
-            decode: |args| encoding::decode_arguments::<T>(Stored::of(args).body).map(drop),
+            decode: |args| encoding::decode_by_serde::<T>(Stored::of(args).body).map(drop),
             signature: T::signature,
             overflow: T::overflow,
             panics: AtomicU64::new(0),

@@ -45,6 +45,12 @@ impl Key {
         }
     }
 
+    /// The same for a name that is an integer.
+    #[inline]
+    pub(crate) fn numbered(kind: &str, number: impl itoa::Integer) -> Key {
+        Key::new(kind, itoa::Buffer::new().format(number))
+    }
+
     /// A key in `slot`. The caller vouches that `unique` has never been used before.
     pub fn minted(kind: &str, slot: Slot, unique: impl fmt::Display) -> Key {
         Key::from(&*format_smolstr!("{kind}/~{:x}.{unique}", slot.0))

@@ -25,7 +25,12 @@
 
 #![warn(missing_docs)]
 
+// For the derives in this crate.
+extern crate self as unzoned_api;
+
 pub mod channels;
+#[allow(missing_docs, reason = "most of it is public for the derive's output only")]
+mod codec;
 pub mod collections;
 mod depth;
 mod encoding;
@@ -42,11 +47,13 @@ mod random;
 mod reference;
 mod schema;
 pub mod shape;
+mod storable;
 mod tables;
 mod task;
 mod timers;
 mod touched;
 mod tx;
+mod value;
 pub mod watch;
 
 /// A field of raw bytes. Unlike `Vec<u8>` it is stored as one MessagePack `bin`, and cloned without a copy.
@@ -55,16 +62,16 @@ pub use error::{Error, Result, code};
 pub use handlers::Handlers;
 pub use hooks::Leaving;
 pub use key::{Key, SLOTS, Slot};
-pub use object::{Object, ReadGuard, WriteGuard};
+pub use object::{Object, ReadGuard, WriteGuard, has_codec};
 pub use rand;
 pub use random::Random;
 pub use reference::{Name, Need, Ref};
-pub use schema::Storable;
 pub use schemars;
+pub use storable::Storable;
 pub use task::{Handler, Task};
 pub use timers::TimerHandle;
 pub use tx::Tx;
-pub use unzoned_macros::{Object, task};
+pub use unzoned_macros::{Codec, Object, task};
 
 /// What nearly every file of a game uses. Deriving `Serialize` also needs `serde` among its dependencies.
 pub mod prelude {
@@ -72,7 +79,7 @@ pub mod prelude {
     // The derive finds its crate by this name, so a game need not depend on it.
     pub use schemars::{self, JsonSchema};
     pub use serde::{Deserialize, Serialize};
-    pub use unzoned_macros::task;
+    pub use unzoned_macros::{Codec, task};
 
     pub use crate::collections::{Map, Page, Queue, SortedMap};
     pub use crate::{Bytes, Leaving, Object, Ref, Result, Task as _, TimerHandle, Tx, reject, watch};
@@ -85,4 +92,8 @@ pub mod __private {
 
     pub use crate::schema::{Reading, version_before};
     pub use crate::task::Outcome;
+
+    pub mod codec {
+        pub use crate::codec::{Changes, Codec, Input, Proof, Prover, Sink, Unproved, deepest};
+    }
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::codec::Proof;
 use crate::schema::Reading;
 use crate::shape::Shape;
 use crate::touched::{Place, Touched};
@@ -28,7 +29,8 @@ use crate::touched::{Place, Touched};
 ///
 /// A cell caches the value beside its bytes, and only the bytes are replicated. So a value must survive a
 /// trip through serde unchanged, and hold nothing that changes behind `&`, such as a `Mutex`. Every write
-/// makes that trip, so whatever it loses is lost at once, and what cannot come back is not stored.
+/// makes that trip, so whatever it loses is lost at once, and what cannot come back is not stored. Derive
+/// [`Codec`](crate::Codec) in place of serde's traits, and the trip is known to be safe and is not made.
 ///
 /// # Changing a type
 ///
@@ -65,11 +67,34 @@ pub trait Object: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
         older.refuse()
     }
 
+    #[doc(hidden)]
+    #[inline]
+    fn proof() -> Option<Proof<Self>> {
+        None
+    }
+
     /// What these objects look like, for generating clients' types.
     #[doc(hidden)]
     fn shape() -> Shape {
         Shape::unknown::<Self>()
     }
+}
+
+/// Whether these objects take the fast path: they derive [`Codec`](crate::Codec), and so does all that is in them.
+/// Assert it in a test, since one field of another type is enough to leave the whole object to serde.
+///
+/// ```
+/// # use unzoned_api::prelude::*;
+/// #[derive(Object, Codec, Clone)]
+/// struct Pack { items: Vec<Item> }
+///
+/// #[derive(Codec, Clone)]
+/// enum Item { Ore(u32), Sword { edge: u8 } }
+///
+/// assert!(unzoned_api::has_codec::<Pack>());
+/// ```
+pub fn has_codec<T: Object>() -> bool {
+    T::proof().is_some()
 }
 
 /// An object as it was when [`Tx::read`](crate::Tx::read) returned. It does not see later writes.

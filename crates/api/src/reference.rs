@@ -7,13 +7,15 @@ use std::hash::{Hash, Hasher};
 use std::marker::PhantomData;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
-use smol_str::{SmolStr, ToSmolStr};
+use smol_str::SmolStr;
 
+use crate::codec::{Codec, Input, Sink};
 use crate::host::{Access, MAX_NAME_BYTES};
 use crate::{Key, Object};
 
 /// The largest integer that a JavaScript client can hold exactly. Larger names travel as strings.
 const MAX_EXACT_INTEGER: u64 = (1 << 53) - 1;
+const NO_NUMBER: i64 = i64::MIN;
 
 /// The name of an object of type `T`, which may or may not exist. Cheap to clone, and fit to be stored.
 ///
@@ -31,6 +33,8 @@ const MAX_EXACT_INTEGER: u64 = (1 << 53) - 1;
 /// ```
 pub struct Ref<T> {
     key: Key,
+    /// What it is written as, if that is a number. Otherwise [`NO_NUMBER`].
+    number: i64,
     object: PhantomData<fn() -> T>,
 }
 
@@ -50,6 +54,14 @@ impl<T: Object> Ref<T> {
         Ref::named(self.name())
     }
 
+    /// What it is written as, unless that is a number. `None` if whatever held it could be stored, but never read again.
+    #[inline]
+    fn text(&self) -> Option<&str> {
+        let name = self.name();
+        // Alone, the start of the name would be taken for a kind.
+        (name.len() <= MAX_NAME_BYTES).then(|| if name.contains('/') { self.key.as_str() } else { name })
+    }
+
     /// The key without its kind.
     pub fn name(&self) -> &str {
         self.key.as_str().get(T::KIND.len() + 1..).unwrap_or("")
@@ -57,7 +69,7 @@ impl<T: Object> Ref<T> {
 
     /// The name as a number, if it is one.
     pub fn number(&self) -> Option<u64> {
-        canonical_integer(self.name())?.try_into().ok()
+        self.number.try_into().ok().or_else(|| canonical_integer(self.name())?.try_into().ok())
     }
 
     /// Tells [`Tx::prefetch`](crate::Tx::prefetch) that the task will read this object.
@@ -73,7 +85,8 @@ impl<T: Object> Ref<T> {
 
 impl<T> Ref<T> {
     pub(crate) fn from_key(key: Key) -> Ref<T> {
-        Ref { key, object: PhantomData }
+        let number = canonical_integer(key.name()).filter(|it| it.unsigned_abs() <= MAX_EXACT_INTEGER.into());
+        Ref { number: number.map_or(NO_NUMBER, |it| it as i64), key, object: PhantomData }
     }
 
     /// The kind and the name together.
@@ -112,17 +125,22 @@ impl<N: Name + ?Sized> Name for &N {
     }
 }
 
-macro_rules! named_by_display {
-    ($($name:ty),*) => {$(
+macro_rules! names {
+    ($($($name:ty),+: |$it:ident, $kind:ident| $key:expr;)*) => {$($(
         impl Name for $name {
-            fn key(&self, kind: &str) -> Key {
-                Key::new(kind, &self.to_smolstr())
+            #[inline]
+            fn key(&self, $kind: &str) -> Key {
+                let $it = self;
+                $key
             }
         }
-    )*};
+    )+)*};
 }
 
-named_by_display!(u8, u16, u32, u64, u128, usize, i8, i16, i32, i64, i128, isize, String, SmolStr);
+names! {
+    u8, u16, u32, u64, u128, usize, i8, i16, i32, i64, i128, isize: |it, kind| Key::numbered(kind, *it);
+    String, SmolStr: |it, kind| Key::new(kind, it);
+}
 
 /// The integer that prints as exactly `name`, so not `007`, `+7` or `-0`.
 fn canonical_integer(name: &str) -> Option<i128> {
@@ -141,15 +159,41 @@ fn too_long(kind: &str, name: &str) -> String {
 
 impl<T: Object> Serialize for Ref<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let name = self.name();
-        match canonical_integer(name).filter(|number| number.unsigned_abs() <= MAX_EXACT_INTEGER.into()) {
-            Some(number) => serializer.serialize_i64(number as i64),
-            // Whatever held it could be stored, but never read again.
-            None if name.len() > MAX_NAME_BYTES => Err(ser::Error::custom(too_long(T::KIND, name))),
-            // Alone, the start of the name would be taken for a kind.
-            None if name.contains('/') => serializer.serialize_str(self.key.as_str()),
-            None => serializer.serialize_str(name),
+        match self.number {
+            NO_NUMBER => serializer.serialize_str(
+                self.text().ok_or_else(|| ser::Error::custom(too_long(T::KIND, self.name())))?,
+            ),
+            number => serializer.serialize_i64(number),
         }
+    }
+}
+
+impl<T: Object> Codec for Ref<T> {
+    #[inline]
+    fn encode<S: Sink>(&self, sink: &mut S) {
+        if self.number != NO_NUMBER {
+            return sink.signed(self.number);
+        }
+        match self.text() {
+            Some(text) => sink.text(text),
+            None => sink.refuse(),
+        }
+    }
+
+    #[inline]
+    fn decode(input: &mut Input<'_>) -> Option<Self> {
+        if input.is_at_text() {
+            let text = input.text()?;
+            let it = Ref::named(text.split_once('/').map_or(text, |(_, name)| name));
+            return (it.number == NO_NUMBER && it.text() == Some(text)).then_some(it);
+        }
+        let number = input.signed().filter(|it| it.unsigned_abs() <= MAX_EXACT_INTEGER)?;
+        Some(Ref { key: Key::numbered(T::KIND, number), number, object: PhantomData })
+    }
+
+    #[inline]
+    fn is_same(&self, other: &Self) -> bool {
+        self.number == other.number && (self.number != NO_NUMBER || self.name() == other.name())
     }
 }
 
@@ -241,7 +285,7 @@ pub(crate) fn observe<R>(decode: impl FnOnce() -> R) -> (R, Seen) {
 
 impl<T> Clone for Ref<T> {
     fn clone(&self) -> Self {
-        Ref::from_key(self.key.clone())
+        Ref { key: self.key.clone(), ..*self }
     }
 }
 

@@ -3,6 +3,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::codec::Proof;
 use crate::shape::Signature;
 use crate::{Result, Tx};
 
@@ -25,6 +26,12 @@ pub trait Task: Serialize + DeserializeOwned + 'static {
 
     /// What the task takes and returns, for generating clients' types.
     fn signature() -> Signature;
+
+    #[doc(hidden)]
+    #[inline]
+    fn proof() -> Option<Proof<Self>> {
+        None
+    }
 
     /// Makes a sum overflow. `#[task]` has this compiled in the task's own crate, with that crate's settings.
     #[doc(hidden)]

@@ -1,11 +1,13 @@
 //! Durable tasks: the timer objects that hold them, and the handles that cancel them.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smol_str::SmolStr;
 
+use crate::codec::{Codec, Input, Sink};
 use crate::host::{CANCEL_TASK, MAX_NAME_BYTES, MAX_OBJECT_BYTES, SESSION_KIND, TIMER_KIND, Timer, Value};
 use crate::schema::{Reading, STAMP_BYTES, Stamp, Stored};
 use crate::{Error, Key, Result, Storable, Task, Tx, code, encoding, reject, schema};
@@ -24,13 +26,30 @@ impl Serialize for TimerHandle {
 
 impl<'de> Deserialize<'de> for TimerHandle {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let name = SmolStr::deserialize(deserializer)?;
-        if !name.starts_with('~') || name.len() > MAX_NAME_BYTES {
-            return Err(de::Error::custom(
-                "expected a timer's handle, as returned when its task was scheduled",
-            ));
-        }
-        Ok(TimerHandle(Key::new(TIMER_KIND, &name)))
+        TimerHandle::named(&SmolStr::deserialize(deserializer)?).ok_or_else(|| {
+            de::Error::custom("expected a timer's handle, as returned when its task was scheduled")
+        })
+    }
+}
+
+impl Codec for TimerHandle {
+    fn encode<S: Sink>(&self, sink: &mut S) {
+        sink.text(self.0.name());
+    }
+
+    fn decode(input: &mut Input<'_>) -> Option<Self> {
+        TimerHandle::named(input.text()?)
+    }
+
+    fn is_same(&self, other: &Self) -> bool {
+        self == other
+    }
+}
+
+impl TimerHandle {
+    fn named(name: &str) -> Option<TimerHandle> {
+        (name.starts_with('~') && name.len() <= MAX_NAME_BYTES)
+            .then(|| TimerHandle(Key::new(TIMER_KIND, name)))
     }
 }
 
@@ -43,15 +62,23 @@ pub(crate) fn encode<T: Task>(
     period_ms: Option<u64>,
 ) -> Result<Value> {
     let what = format_args!("the scheduled task `{}`", T::NAME);
-    // What is too deep, or what `decode` would refuse, is refused now, while there is a caller to tell.
-    drop(encoding::decode_scheduled::<T>(&encoding::encode(&task, what, 0, MAX_OBJECT_BYTES)?)?);
-    let args = schema::write(&Pending(task), stamp, None, &what, None, MAX_OBJECT_BYTES)?;
-    if let (_, Some(unknown)) = Reading::new(&args, stamp, &what).read_back::<Pending<T>>()? {
-        return Err(encoding::unreadable(&what, &format_args!("the field `{}` is lost", unknown.example())));
-    }
+    let proved = T::proof().and_then(|proof| proof.write(&task, stamp.with_version(1), MAX_OBJECT_BYTES));
+    let args = proved.map_or_else(|| encode_by_serde(task, stamp, &what), Ok)?;
     let expected_bytes = T::NAME.len() + args.len() + caller.len();
     let timer = Timer { period_ms, ..once(T::NAME, args, caller, due_ms) };
     encoding::encode(&timer, what, expected_bytes, MAX_OBJECT_BYTES + STAMP_BYTES).map(Value::new)
+}
+
+fn encode_by_serde<T: Task>(task: T, stamp: Stamp, what: &dyn Display) -> Result<Bytes> {
+    // What is too deep, or what `decode` would refuse, is refused now, while there is a caller to tell.
+    drop(encoding::decode_scheduled::<T>(&encoding::encode(&task, what, 0, MAX_OBJECT_BYTES)?)?);
+    let args = schema::write(&Pending(task), stamp, None, what, None, MAX_OBJECT_BYTES)?;
+    match Reading::new(&args, stamp, what).read_back::<Pending<T>>()? {
+        (_, Some(lost)) => {
+            Err(encoding::unreadable(what, &format_args!("the field `{}` is lost", lost.example())))
+        }
+        (_, None) => Ok(args),
+    }
 }
 
 pub(crate) fn once(name: &'static str, args: Bytes, caller: &str, due_ms: u64) -> Timer {
@@ -66,7 +93,7 @@ pub(crate) fn cancel_by_name(tx: &Tx<'_>, args: &[u8]) -> Result<bool> {
         timer: Option<TimerHandle>,
         session: Option<SmolStr>,
     }
-    let misuse = |why: &dyn std::fmt::Display| {
+    let misuse = |why: &dyn Display| {
         reject!(code = code::BAD_ARGUMENTS, "`{CANCEL_TASK}` takes one `timer` or one `session`: {why}")
     };
     match rmp_serde::from_slice(args).map_err(|error| misuse(&error))? {
@@ -87,6 +114,9 @@ impl<T: Serialize + de::DeserializeOwned> Storable for Pending<T> {}
 /// Reads a timer's arguments as an object is read, so what has been added since is filled in. They fitted
 /// the build that stored them, so any misfit is `outdated`.
 pub(crate) fn decode<T: Task>(args: &[u8], stamp: Stamp) -> Result<T> {
+    if let Some(task) = T::proof().and_then(|proof| proof.decode(Stored::of(args).body, None)) {
+        return Ok(task);
+    }
     let why = match Reading::new(encoding::or_empty_map(args), stamp, &"it").read::<Pending<T>>() {
         Ok((Pending(task), None)) => return Ok(task),
         Ok((_, Some(unknown))) => format!("it does not know the field `{}`", unknown.example()),

@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 
 use crate::encoding::{self, AnyObject};
 use crate::host::{Access, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, Value};
-use crate::schema::{Stamp, Stored, Unknown};
+use crate::schema::{STAMP_BYTES, Stamp, Unknown};
 use crate::{Error, Key, Object, Result, code, panics, reject};
 
 /// Up to this many entries need no allocation, and are found by a scan.
@@ -86,33 +86,38 @@ impl Touched {
         place
     }
 
-    /// Encodes what has changed, in the order in which it was first touched.
+    /// What has changed, in the order in which it was first touched.
     pub fn take_effects(&mut self, stamp: Stamp) -> Result<Effects> {
         let mut effects = Effects::default();
         let mut written_bytes = 0;
         for Entry { key, before, unknown, state, .. } in &mut self.entries {
-            let after = match std::mem::replace(state, State::Unchanged) {
+            let (after, bound) = match std::mem::replace(state, State::Unchanged) {
                 State::Unchanged => continue,
                 State::Deleted if before.is_none() => continue,
-                State::Deleted => None,
+                State::Deleted => (None, 0),
                 State::Held => return Err(in_use(key)),
                 State::Written(object) => {
-                    let before = before.as_ref().map(|value| &value.bytes()[..]);
-                    Some(object.into_value(key, stamp, unknown.take(), before)?)
+                    let (value, bound) = object.into_value(key, stamp, unknown.take(), before.as_ref())?;
+                    (Some(value), bound)
                 }
                 State::Scheduled { timer, due_ms } => {
                     effects.alarms.push((key.clone(), due_ms));
-                    Some(timer)
+                    let length = timer.len();
+                    (Some(timer), length)
                 }
             };
-            written_bytes += after.as_ref().map_or(0, |value| Stored::of(value.bytes()).body.len());
+            effects.writes.push((key.clone(), after));
+            written_bytes += bound;
+            if written_bytes > MAX_WRITTEN_BYTES {
+                let values = effects.writes.iter().filter_map(|(_, value)| value.as_ref());
+                written_bytes = values.map(|value| value.len().saturating_sub(STAMP_BYTES)).sum();
+            }
             if written_bytes > MAX_WRITTEN_BYTES {
                 return Err(reject!(
                     code = code::TOO_LARGE,
                     "a task may write at most {MAX_WRITTEN_BYTES} bytes: schedule another task for the rest"
                 ));
             }
-            effects.writes.push((key.clone(), after));
         }
         Ok(effects)
     }
@@ -154,7 +159,7 @@ impl Entry {
 
     /// Zero once any attempt has decoded the object.
     pub fn undecoded_bytes(&self) -> usize {
-        let undecoded = self.before.as_ref().filter(|value| value.decoded().get().is_none());
+        let undecoded = self.before.as_ref().filter(|value| !value.is_decoded());
         undecoded.map_or(0, |value| value.bytes().len())
     }
 

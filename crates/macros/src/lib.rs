@@ -1,7 +1,8 @@
-//! `#[task]` and `#[derive(Object)]`. Games get both from `unzoned::prelude`.
+//! `#[task]`, `#[derive(Object)]` and `#[derive(Codec)]`. Games get them from `unzoned::prelude`.
 //!
-//! Neither adds a name to the module that uses it. Their compile errors are pinned in `crates/api/tests/ui`.
+//! None adds a name to the module that uses it. Their compile errors are pinned in `crates/api/tests/ui`.
 
+mod codec;
 mod object;
 mod shape;
 mod task;
@@ -32,6 +33,15 @@ pub fn task(options: TokenStream, function: TokenStream) -> TokenStream {
 #[proc_macro_derive(Object, attributes(object))]
 pub fn object(item: TokenStream) -> TokenStream {
     object::expand(parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()
+}
+
+/// Implements `Serialize` and `Deserialize` just as serde's derives would, and a codec that is much faster. Use it in their
+/// place, on an object and on the structs and enums in it.
+///
+/// What is stored stays the same, so it can be added or removed at any time. `docs/codecs.md` says which types have a codec.
+#[proc_macro_derive(Codec, attributes(serde))]
+pub fn codec(item: TokenStream) -> TokenStream {
+    codec::expand(&parse_macro_input!(item)).unwrap_or_else(Error::into_compile_error).into()
 }
 
 /// Where the calling crate finds the API: in `unzoned` if it depends on that, or else in `unzoned-api`.

@@ -4,9 +4,8 @@ use heck::ToSnakeCase;
 use proc_macro2::TokenStream;
 use quote::{quote, quote_spanned};
 use syn::ext::IdentExt;
-use syn::punctuated::Punctuated;
 use syn::spanned::Spanned;
-use syn::{Data, DeriveInput, Error, Field, Ident, LitInt, LitStr, Meta, Path, Result, Token};
+use syn::{Data, DeriveInput, Error, Field, Ident, LitInt, LitStr, Path, Result};
 
 const MAX_KIND_BYTES: usize = 64;
 
@@ -26,12 +25,17 @@ pub fn expand(item: DeriveInput) -> Result<TokenStream> {
     }
     let (api, name, options) = (crate::api_path(), &item.ident, Options::parse(&item)?);
     let (kind, (versioning, check)) = (options.kind()?, options.versioning(name)?.unzip());
-    let shape = crate::shape::of(&api, name);
+    let (shape, proof) = (crate::shape::of(&api, name), crate::codec::proof(&api, name));
     Ok(quote! {
         #[automatically_derived]
         impl #api::Object for #name {
             const KIND: &'static str = #kind;
             #versioning
+
+            #[inline]
+            fn proof() -> ::core::option::Option<#api::__private::codec::Proof<Self>> {
+                #proof
+            }
 
             fn shape() -> #api::shape::Shape {
                 #shape
@@ -123,12 +127,7 @@ impl Options {
 
 /// A skipped field would last while its object is cached, and vanish when it moves or a leader changes.
 fn check_stored(field: &Field) -> Result<()> {
-    let mut options = (field.attrs.iter())
-        .filter(|attribute| attribute.path().is_ident("serde"))
-        .filter_map(|attribute| {
-            attribute.parse_args_with(Punctuated::<Meta, Token![,]>::parse_terminated).ok()
-        })
-        .flatten();
+    let mut options = crate::codec::serde_options(&field.attrs).flatten();
     let skips = ["skip", "skip_serializing", "skip_deserializing"];
     match options.find(|option| skips.iter().any(|skip| option.path().is_ident(skip))) {
         Some(skip) => Err(Error::new_spanned(

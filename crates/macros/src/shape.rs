@@ -3,8 +3,7 @@
 use proc_macro2::TokenStream;
 use quote::{ToTokens, quote};
 use syn::ext::IdentExt;
-use syn::punctuated::Punctuated;
-use syn::{Attribute, Ident, Meta, Path, Token, Type};
+use syn::{Attribute, Ident, Meta, Path, Type};
 
 /// An expression for the `Shape` of a type, whether or not it implements `JsonSchema`.
 pub fn of(api: &Path, ty: impl ToTokens) -> TokenStream {
@@ -17,10 +16,7 @@ pub fn of(api: &Path, ty: impl ToTokens) -> TokenStream {
 
 /// An expression for the `Parameter` that an argument is, given its `#[serde]` attributes.
 pub fn parameter(api: &Path, name: &Ident, ty: &Type, serde: &[Attribute]) -> TokenStream {
-    let options: Vec<Meta> = (serde.iter())
-        .filter_map(|it| it.parse_args_with(Punctuated::<Meta, Token![,]>::parse_terminated).ok())
-        .flatten()
-        .collect();
+    let options: Vec<Meta> = crate::codec::serde_options(serde).flatten().collect();
     let find = |word: &str| options.iter().find(|option| option.path().is_ident(word));
     let name = match find("rename") {
         Some(Meta::NameValue(renamed)) => renamed.value.to_token_stream(),

@@ -11,7 +11,7 @@ use syn::spanned::Spanned;
 use syn::{Attribute, Error, FnArg, Ident, ItemFn, LitStr, Pat, Result, ReturnType, Signature, Type};
 use syn::{GenericArgument, PathArguments, PathSegment};
 
-use crate::shape;
+use crate::{codec, shape};
 
 /// As many as `unzoned_api::Handler` is implemented for.
 const MAX_ARGUMENTS: usize = 12;
@@ -36,6 +36,9 @@ pub fn expand(options: TokenStream, mut handler: ItemFn) -> Result<TokenStream> 
     let names: Vec<_> = arguments.iter().map(|argument| &argument.name).collect();
     let types = arguments.iter().map(|argument| &argument.ty);
     let fields = arguments.iter().map(|Argument { serde, name, ty }| quote!(#(#serde)* #name: #ty));
+    let definition = quote!(struct __Arguments { #(#fields),* });
+    let (codec, proof) =
+        (codec::implement(&syn::parse2(definition.clone())?), codec::proof(&api, quote!(Self)));
     let reply = quote_spanned!(result.span()=> <#result as #api::__private::Outcome>::Reply);
     let parameters = arguments.iter().map(|it| shape::parameter(&api, &it.name, &it.ty, &it.serde));
     let (docs, reply_shape) = (shape::docs(&handler.attrs), shape::of(&api, &reply));
@@ -50,7 +53,8 @@ pub fn expand(options: TokenStream, mut handler: ItemFn) -> Result<TokenStream> 
 
             #[derive(#api::__private::serde::Serialize, #api::__private::serde::Deserialize)]
             #[serde(crate = #serde_path, deny_unknown_fields)]
-            struct __Arguments { #(#fields),* }
+            #definition
+            #codec
 
             impl #api::Task for __Arguments {
                 const NAME: &'static str = #name;
@@ -58,6 +62,11 @@ pub fn expand(options: TokenStream, mut handler: ItemFn) -> Result<TokenStream> 
 
                 fn run(self, tx: &mut #api::Tx<'_>) -> #api::Result<Self::Reply> {
                     #api::__private::Outcome::into_result(__handler(tx, #(self.#names),*))
+                }
+
+                #[inline]
+                fn proof() -> ::core::option::Option<#api::__private::codec::Proof<Self>> {
+                    #proof
                 }
 
                 fn signature() -> #api::shape::Signature {

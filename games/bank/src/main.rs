@@ -4,7 +4,7 @@ use unzoned::prelude::*;
 
 const STARTING_GOLD: u64 = 100;
 
-#[derive(Object, Serialize, Deserialize, Clone)]
+#[derive(Object, Codec, Clone)]
 struct Account {
     gold: u64,
 }

@@ -7,7 +7,7 @@ use unzoned::prelude::*;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 /// Bytes that no compressor can shrink. They follow from the object's key, so damage always shows.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Codec)]
 pub struct Lore(Bytes);
 
 impl Lore {

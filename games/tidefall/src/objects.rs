@@ -9,7 +9,7 @@ use unzoned::prelude::*;
 
 use crate::{Lore, Seen};
 
-#[derive(Object, Serialize, Deserialize, Clone, Debug)]
+#[derive(Object, Codec, Clone, Debug)]
 pub struct Player {
     pub rev: u64,
     pub gold: u64,
@@ -33,7 +33,7 @@ impl Player {
     }
 }
 
-#[derive(Object, Serialize, Deserialize, Clone, Debug)]
+#[derive(Object, Codec, Clone, Debug)]
 pub struct Ship {
     pub rev: u64,
     pub sector: Ref<Sector>,
@@ -62,7 +62,7 @@ impl Ship {
     }
 }
 
-#[derive(Object, Serialize, Deserialize, Clone, Debug)]
+#[derive(Object, Codec, Clone, Debug)]
 pub struct Pack {
     pub rev: u64,
     pub ore: u64,
@@ -87,7 +87,7 @@ impl Pack {
     }
 }
 
-#[derive(Serialize, Deserialize, Clone, Copy, Debug)]
+#[derive(Codec, Clone, Copy, Debug)]
 pub struct Item {
     pub id: ItemId,
     pub kind: u16,
@@ -96,10 +96,10 @@ pub struct Item {
 
 /// The maker's account and a count. Counts 0 to 31 are in the maker's pack from the start, 32 is for an
 /// item that it puts up for auction, and what it crafts goes on from 33.
-#[derive(Serialize, Deserialize, Clone, Copy, Debug, JsonSchema)]
+#[derive(Codec, Clone, Copy, Debug, JsonSchema)]
 pub struct ItemId(pub u32, pub u32);
 
-#[derive(Object, Serialize, Deserialize, Clone, Debug)]
+#[derive(Object, Codec, Clone, Debug)]
 pub struct Journal {
     pub rev: u64,
     /// All 256, in order of `id`.
@@ -107,13 +107,13 @@ pub struct Journal {
     pub lore: Lore,
 }
 
-#[derive(Serialize, Deserialize, Clone, Copy, Debug)]
+#[derive(Codec, Clone, Copy, Debug)]
 pub struct Quest {
     pub id: u8,
     pub progress: u64,
 }
 
-#[derive(Object, Serialize, Deserialize, Clone, Debug)]
+#[derive(Object, Codec, Clone, Debug)]
 pub struct Sector {
     pub rev: u64,
     pub ships: u64,
@@ -122,7 +122,7 @@ pub struct Sector {
 }
 
 /// A guild's treasury. A guild is known by its vault.
-#[derive(Object, Serialize, Deserialize, Clone, Debug)]
+#[derive(Object, Codec, Clone, Debug)]
 pub struct Vault {
     pub rev: u64,
     pub gold: u64,
@@ -130,7 +130,7 @@ pub struct Vault {
     pub lore: Lore,
 }
 
-#[derive(Serialize, Deserialize, Clone, Debug)]
+#[derive(Codec, Clone, Debug)]
 pub struct Movement {
     pub by: Ref<Player>,
     /// Negative for a withdrawal.
@@ -138,7 +138,7 @@ pub struct Movement {
 }
 
 /// One item at auction.
-#[derive(Object, Serialize, Deserialize, Clone, Debug)]
+#[derive(Object, Codec, Clone, Debug)]
 pub struct Lot {
     pub rev: u64,
     pub open: bool,
@@ -153,7 +153,7 @@ pub struct Lot {
     pub lore: Lore,
 }
 
-#[derive(Object, Serialize, Deserialize, Clone, Debug)]
+#[derive(Object, Codec, Clone, Debug)]
 pub struct Recipe {
     pub rev: u64,
     pub kind: u16,
@@ -161,7 +161,7 @@ pub struct Recipe {
     pub lore: Lore,
 }
 
-#[derive(Object, Serialize, Deserialize, Clone, Debug)]
+#[derive(Object, Codec, Clone, Debug)]
 pub struct Boss {
     pub rev: u64,
     pub hp: u64,
@@ -175,7 +175,7 @@ impl Boss {
 }
 
 /// The one auction house.
-#[derive(Object, Serialize, Deserialize, Clone, Debug)]
+#[derive(Object, Codec, Clone, Debug)]
 pub struct House {
     pub rev: u64,
     pub fee_percent: u64,
@@ -184,7 +184,7 @@ pub struct House {
 }
 
 /// The last `N` of something, oldest first.
-#[derive(Serialize, Deserialize, Clone, Debug)]
+#[derive(Codec, Clone, Debug)]
 pub struct Latest<T, const N: usize>(pub VecDeque<T>);
 
 impl<T, const N: usize> Latest<T, N> {
@@ -229,4 +229,20 @@ pieces! {
     Recipe: 1_000,
     Boss: 4_000,
     House: 980,
+}
+
+#[cfg(test)]
+mod tests {
+    use unzoned::has_codec;
+
+    use super::*;
+
+    #[test]
+    fn every_piece_has_a_codec() {
+        let households =
+            [has_codec::<Player>(), has_codec::<Ship>(), has_codec::<Pack>(), has_codec::<Journal>()];
+        let places = [has_codec::<Sector>(), has_codec::<Vault>(), has_codec::<House>()];
+        let others = [has_codec::<Lot>(), has_codec::<Recipe>(), has_codec::<Boss>()];
+        assert_eq!((households, places, others), ([true; 4], [true; 3], [true; 3]));
+    }
 }

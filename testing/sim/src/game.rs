@@ -26,7 +26,7 @@ pub const MARK_STEP: Mark = 10;
 /// How much of a list an ordinary read reports.
 pub const TAIL: usize = 2;
 
-#[derive(Object, Serialize, Deserialize, Clone, Default)]
+#[derive(Object, Codec, Clone, Default)]
 pub struct List {
     pub marks: Vec<Mark>,
     pub gold: u64,

@@ -45,16 +45,16 @@ pub enum Unruly {
     Browse,
 }
 
-#[derive(Object, Serialize, Deserialize, Clone)]
+#[derive(Object, Codec, Clone)]
 struct Token;
 
-#[derive(Object, Serialize, Deserialize, Clone)]
+#[derive(Object, Codec, Clone)]
 struct Tally(u64);
 
-#[derive(Object, Serialize, Deserialize, Clone)]
+#[derive(Object, Codec, Clone)]
 struct Leases(Vec<TimerHandle>);
 
-#[derive(Object, Serialize, Deserialize, Clone)]
+#[derive(Object, Codec, Clone)]
 struct Tome(u64, String);
 
 pub(crate) fn add_to(handlers: Handlers) -> Handlers {

@@ -76,32 +76,33 @@ impl Handle {
         unknown: Option<&Unknown>,
         before: Option<&Bytes>,
     ) -> Result<Bytes> {
-        let bytes = schema::write(
-            value,
-            tx.handlers.stamp,
-            unknown,
-            self,
-            before.map(|bytes| &bytes[..]),
-            MAX_VALUE_BYTES,
-        )?;
-        panics::discard(self.reading(tx, &bytes).read_back::<V>()?);
+        let (proof, stamp) = (V::stored_proof().filter(|_| unknown.is_none()), tx.handlers.stamp);
+        if let Some(bytes) =
+            proof.and_then(|it| it.write(value, stamp.with_version(V::STORED_VERSION), MAX_VALUE_BYTES))
+        {
+            return Ok(bytes);
+        }
+        let bytes =
+            schema::write(value, stamp, unknown, self, before.map(|bytes| &bytes[..]), MAX_VALUE_BYTES)?;
+        panics::discard(Reading::new(&bytes, stamp, self).read_back::<V>()?);
         Ok(bytes)
     }
 
-    pub fn decode<V: Storable>(&self, tx: &Tx, bytes: &[u8]) -> Result<V> {
-        Ok(self.reading(tx, bytes).read()?.0)
+    pub fn decode<V: Storable>(&self, tx: &Tx, bytes: &Bytes) -> Result<V> {
+        Ok(self.read(tx, bytes)?.0)
     }
 
     /// Decodes a value that is about to be removed.
-    pub fn decode_all_of<V: Storable>(&self, tx: &Tx, bytes: &[u8]) -> Result<V> {
-        match self.reading(tx, bytes).read()? {
+    pub fn decode_all_of<V: Storable>(&self, tx: &Tx, bytes: &Bytes) -> Result<V> {
+        match self.read(tx, bytes)? {
             (value, None) => Ok(value),
             (_, Some(unknown)) => Err(unknown.refuse_removal(self)),
         }
     }
 
-    fn reading<'a>(&'a self, tx: &Tx, bytes: &'a [u8]) -> Reading<'a> {
-        Reading::new(bytes, tx.handlers.stamp, self)
+    fn read<V: Storable>(&self, tx: &Tx, bytes: &Bytes) -> Result<schema::Read<V>> {
+        let proved = encoding::decode_proved(bytes).map(|value| Ok((value, None)));
+        proved.unwrap_or_else(|| Reading::new(bytes, tx.handlers.stamp, self).read())
     }
 
     /// Has `change` work on a stored value. Returns its outcome, and what to store.
@@ -111,7 +112,7 @@ impl Handle {
         stored: Option<&Bytes>,
         change: impl FnOnce(&mut Option<V>) -> R,
     ) -> Result<(R, Option<Bytes>)> {
-        let (mut slot, unknown) = stored.map(|bytes| self.reading(tx, bytes).read()).transpose()?.unzip();
+        let (mut slot, unknown) = stored.map(|bytes| self.read(tx, bytes)).transpose()?.unzip();
         let outcome = change(&mut slot);
         match (slot, unknown.flatten()) {
             (Some(value), unknown) => {
@@ -195,6 +196,20 @@ macro_rules! impl_handle {
         impl<'de, $($parameter),+> serde::Deserialize<'de> for $collection<$($parameter),+> {
             fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
                 Handle::deserialize(deserializer, $kind).map(Self::at)
+            }
+        }
+
+        impl<$($parameter),+> $crate::codec::Codec for $collection<$($parameter),+> {
+            fn encode<S: $crate::codec::Sink>(&self, sink: &mut S) {
+                sink.text(self.handle.key.as_str());
+            }
+
+            fn decode(input: &mut $crate::codec::Input<'_>) -> Option<Self> {
+                Some($crate::Key::from(input.text()?)).filter(|key| key.kind() == $kind).map(Handle::new).map(Self::at)
+            }
+
+            fn is_same(&self, other: &Self) -> bool {
+                self == other
             }
         }
 

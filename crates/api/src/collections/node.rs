@@ -1,11 +1,14 @@
 //! One object of a map's B+ tree, and what can be done to it without looking at any other.
 
+use std::any::Any;
+
 use bytes::Bytes;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use super::handle::{Capacity, weight};
-use crate::{Object, Ref};
+use crate::codec::{Proof, Prover};
+use crate::{Codec, Object, Ref};
 
 /// What a tree can be sorted by.
 pub(super) trait Sortable: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
@@ -15,7 +18,7 @@ impl<K: Ord + Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Sort
 /// A leaf has a value for each key. A branch has one more child than keys, and each key is the least that
 /// the child after it may hold. There are no counts and no links between leaves: either would have to be
 /// written by tasks that otherwise have nothing in common.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Codec)]
 #[serde(bound = "K: Sortable")]
 pub(super) struct Node<K> {
     /// Zero in a leaf.
@@ -29,6 +32,17 @@ pub(super) struct Node<K> {
 #[diagnostic::do_not_recommend]
 impl<K: Sortable> Object for Node<K> {
     const KIND: &'static str = "@node";
+
+    /// Generic code cannot ask whether `K` has a codec, so the usual keys are listed. A `Map`'s are `Bytes`.
+    #[inline]
+    fn proof() -> Option<Proof<Self>> {
+        macro_rules! of {
+            ($($key:ty),*) => { [$(const { &Prover::<Node<$key>>::PROOF } as &dyn Any),*] };
+        }
+        let usual =
+            of!(Bytes, u64, u32, i64, i32, String, (u64, u64), (u32, u32), (u64, String), (i64, String));
+        usual.into_iter().find_map(|proof| *proof.downcast_ref()?)
+    }
 }
 
 impl<K: Sortable> Node<K> {

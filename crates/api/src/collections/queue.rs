@@ -12,10 +12,10 @@ use std::collections::VecDeque;
 use std::marker::PhantomData;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use super::handle::{self, Handle, impl_handle, weight};
-use crate::{Key, Object, Ref, Result, Storable, Tx, WriteGuard};
+use crate::codec::{Proof, Prover};
+use crate::{Codec, Key, Object, Ref, Result, Storable, Tx, WriteGuard};
 
 const KIND: &str = "@queue";
 const FRONT_KIND: &str = "@front";
@@ -46,7 +46,7 @@ pub struct Queue<V> {
 
 impl_handle!(Queue<V>, KIND);
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Codec)]
 struct End {
     /// Of its own values and its segments' together.
     len: u64,
@@ -59,9 +59,14 @@ struct End {
 #[diagnostic::do_not_recommend]
 impl Object for End {
     const KIND: &'static str = KIND;
+
+    #[inline]
+    fn proof() -> Option<Proof<Self>> {
+        Prover::<Self>::PROOF
+    }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Codec)]
 struct Segment {
     values: VecDeque<Bytes>,
     next: Option<Ref<Segment>>,
@@ -70,6 +75,11 @@ struct Segment {
 #[diagnostic::do_not_recommend]
 impl Object for Segment {
     const KIND: &'static str = "@segment";
+
+    #[inline]
+    fn proof() -> Option<Proof<Self>> {
+        Prover::<Self>::PROOF
+    }
 }
 
 impl<V: Storable> Queue<V> {

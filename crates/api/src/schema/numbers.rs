@@ -9,7 +9,7 @@ use std::fmt;
 
 use rmpv::ValueRef;
 use serde::de::{Error, Visitor};
-use serde::ser::Serializer;
+use smallvec::SmallVec;
 
 use super::within::{Plain, walk};
 use crate::depth::pass_on;
@@ -115,8 +115,6 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Wide<V> {
     }
 }
 
-pub(super) fn write_wide<S: Serializer>(to: S, bits: [u8; 16], is_signed: bool) -> Result<S::Ok, S::Error> {
-    let mut bytes = [if is_signed { 0xff } else { 0 }; 17];
-    bytes[1..].copy_from_slice(&bits);
-    to.serialize_bytes(if bits[0] < 0x80 { &bits } else { &bytes })
+pub(crate) fn wide_bytes(bits: [u8; 16], is_signed: bool) -> SmallVec<[u8; 24]> {
+    (bits[0] >= 0x80).then_some(if is_signed { 0xff } else { 0 }).into_iter().chain(bits).collect()
 }

@@ -180,7 +180,7 @@ fn objects_are_stored_with_named_fields_and_bytes_as_bin() {
         World::new().run(|tx| tx.create(Ref::named(1), Map { ink: vec![200, 201].into() })).unwrap();
     let stored = effects.writes[0].1.as_ref().unwrap();
     assert_eq!(stored.bytes().as_ref(), b"\x92\xd7s\0\x01\0\0\0\0\0\x01\x81\xa3ink\xc4\x02\xc8\xc9");
-    assert!(stored.decoded().get().is_some());
+    assert!(stored.is_decoded());
 }
 
 #[test]

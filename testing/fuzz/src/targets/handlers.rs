@@ -64,5 +64,5 @@ pub fn objects(input: &[u8]) -> bool {
     let is_ours = Timer::from_value(&value).is_some() | unzoned_cell::fuzzing::session(&value);
     let mut world = World { replaced: Some((kind, value.clone())), minted: 0 };
     TASKS.iter().for_each(|(name, args)| drop(GAME.run(&call(name, args), &mut world)));
-    is_ours || value.decoded().get().is_some()
+    is_ours || value.is_decoded()
 }

@@ -9,6 +9,7 @@ mod plan;
 use bytes::Bytes;
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
+use unzoned_api::host::{Changes, Stretch};
 
 pub(crate) use self::plan::Plan;
 use crate::disk::Damaged;
@@ -62,6 +63,15 @@ impl Delta {
             (fresh, from) = (&new[at..at + skipped], next_from);
             at += skipped;
         }
+    }
+
+    /// From what the object's type has found.
+    pub(crate) fn of(changes: &Changes) -> Delta {
+        let pieces = changes.stretches().map(|Stretch { fresh, from, len }| Piece { fresh, from, len });
+        let encoded = pieces.fold(Vec::with_capacity(64), |encoded, piece| {
+            postcard::to_extend(&piece, encoded).expect("a piece is plain data")
+        });
+        Delta(encoded.into())
     }
 
     /// With no search, for a caller that knows where the versions line up: at `from` in `old`, and `at` in `new`.

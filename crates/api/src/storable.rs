@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::Reading;
+use crate::codec::{Proof, Prover, Unproved};
+use crate::schema::Reading;
 use crate::{Bytes, Object, Ref, Result, TimerHandle};
 
 /// What a collection can hold: any [`Object`], and the usual numbers, strings, tuples and containers.
@@ -25,6 +26,11 @@ pub trait Storable: Serialize + DeserializeOwned {
     fn from_older(older: Reading<'_>) -> Result<Self> {
         older.refuse()
     }
+
+    #[doc(hidden)]
+    fn stored_proof() -> Option<Proof<Self>> {
+        None
+    }
 }
 
 #[diagnostic::do_not_recommend]
@@ -34,12 +40,20 @@ impl<T: Object> Storable for T {
     fn from_older(older: Reading<'_>) -> Result<T> {
         T::upgrade_stored(older)
     }
+
+    fn stored_proof() -> Option<Proof<T>> {
+        T::proof()
+    }
 }
 
 macro_rules! without_versions {
     ($($([$($parameter:ident),*])? : $type:ty),*) => {$(
         #[diagnostic::do_not_recommend]
-        impl<$($($parameter),*)?> Storable for $type where Self: Serialize + DeserializeOwned {}
+        impl<$($($parameter),*)?> Storable for $type where Self: Serialize + DeserializeOwned {
+            fn stored_proof() -> Option<Proof<Self>> {
+                Prover::<Self>::PROOF
+            }
+        }
     )*};
 }
 
