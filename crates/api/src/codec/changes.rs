@@ -79,7 +79,7 @@ impl Changes {
     #[doc(hidden)]
     #[inline]
     pub fn keep(&mut self, bytes: usize) {
-        self.kept += bytes;
+        self.kept = self.kept.wrapping_add(bytes);
     }
 
     #[doc(hidden)]
@@ -113,17 +113,11 @@ impl Changes {
             self.length(family, new.len());
         }
         while self.allowance.is_some() {
-            let mut kept = Count(0);
-            let differing = loop {
-                match (old.next(), new.next()) {
-                    (Some(was), Some(is)) if is.is_same(was) => was.encode(&mut kept),
-                    pair => break pair,
-                }
-            };
-            self.keep(kept.0);
+            let (kept, differing) = pass_same(&mut old, &mut new);
+            self.keep(kept);
             match differing {
-                (Some(was), Some(is)) => self.line_up([was, is], &mut old, &mut new),
-                (was, is) => {
+                [Some(was), Some(is)] => self.line_up([was, is], &mut old, &mut new),
+                [was, is] => {
                     was.into_iter().chain(old).for_each(|item| self.leave_out(item.size()));
                     return is.into_iter().chain(new).for_each(|item| item.encode(self));
                 }
@@ -169,6 +163,20 @@ impl Changes {
             self.from += std::mem::take(&mut self.kept);
         }
     }
+}
+
+/// Steps over the items that are the same, and gives their size and the next of each list. It works on copies, which stay in registers.
+#[inline]
+fn pass_same<I: Iterator<Item: Item> + Clone>(old: &mut I, new: &mut I) -> (usize, [Option<I::Item>; 2]) {
+    let (mut old_rest, mut new_rest, mut kept) = (old.clone(), new.clone(), Count(0));
+    let differing = loop {
+        match (old_rest.next(), new_rest.next()) {
+            (Some(was), Some(is)) if is.is_same(was) => was.encode(&mut kept),
+            (was, is) => break [was, is],
+        }
+    };
+    (*old, *new) = (old_rest, new_rest);
+    (kept.0, differing)
 }
 
 impl Sink for Changes {

@@ -35,8 +35,8 @@ macro_rules! plain {
 
             #[inline]
             fn is_same(&self, other: &Self) -> bool {
-                let [one, other] = [self, other].map(|$it| $essence);
-                one == other
+                let ($it, other) = (self, { let $it = other; $essence });
+                $essence == other
             }
         }
     )+)*};
