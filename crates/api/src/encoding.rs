@@ -20,21 +20,27 @@ use crate::{Key, Object, Result, Storable, Task, code, nesting, panics, referenc
 const SPARE_BYTES: usize = 64;
 /// To name the argument at fault takes a slow second decoding, which larger arguments do not get.
 const MAX_EXPLAINED_BYTES: usize = 4096;
+const MAX_SCRATCH_BYTES: usize = 16 << 10;
 const NIL: u8 = 0xc0;
 const EMPTY_MAP: u8 = 0x80;
 
-/// Encodes `value`, which should come to about `expected_bytes`. Errors call it `what`.
-pub(crate) fn encode(
-    value: &impl Serialize,
-    what: impl Display,
-    expected_bytes: usize,
-    max_bytes: usize,
-) -> Result<Bytes> {
-    let mut buffer = buffer(expected_bytes);
+/// Encodes `value`. Errors call it `what`.
+pub(crate) fn encode(value: &impl Serialize, what: impl Display, max_bytes: usize) -> Result<Bytes> {
+    thread_local! {
+        /// Nothing tells how long a reply will be. This saves growing a buffer for each, and then shrinking it.
+        static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+    }
+    let mut buffer = SCRATCH.take();
+    buffer.clear();
     append(&mut buffer, value, &what)?;
     nesting::check(&buffer, None, &what)?;
     check_size(buffer.len(), &what, max_bytes)?;
-    Ok(finish(buffer))
+    if buffer.capacity() > MAX_SCRATCH_BYTES {
+        return Ok(finish(buffer));
+    }
+    let bytes = if buffer == [NIL] { Bytes::from_static(&[NIL]) } else { Bytes::copy_from_slice(&buffer) };
+    SCRATCH.set(buffer);
+    Ok(bytes)
 }
 
 #[inline]

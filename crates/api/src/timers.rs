@@ -64,14 +64,13 @@ pub(crate) fn encode<T: Task>(
     let what = format_args!("the scheduled task `{}`", T::NAME);
     let proved = T::proof().and_then(|proof| proof.write(&task, stamp.with_version(1), MAX_OBJECT_BYTES));
     let args = proved.map_or_else(|| encode_by_serde(task, stamp, &what), Ok)?;
-    let expected_bytes = T::NAME.len() + args.len() + caller.len();
     let timer = Timer { period_ms, ..once(T::NAME, args, caller, due_ms) };
-    encoding::encode(&timer, what, expected_bytes, MAX_OBJECT_BYTES + STAMP_BYTES).map(Value::new)
+    encoding::encode(&timer, what, MAX_OBJECT_BYTES + STAMP_BYTES).map(Value::new)
 }
 
 fn encode_by_serde<T: Task>(task: T, stamp: Stamp, what: &dyn Display) -> Result<Bytes> {
     // What is too deep, or what `decode` would refuse, is refused now, while there is a caller to tell.
-    drop(encoding::decode_scheduled::<T>(&encoding::encode(&task, what, 0, MAX_OBJECT_BYTES)?)?);
+    drop(encoding::decode_scheduled::<T>(&encoding::encode(&task, what, MAX_OBJECT_BYTES)?)?);
     let args = schema::write(&Pending(task), stamp, None, what, None, MAX_OBJECT_BYTES)?;
     match Reading::new(&args, stamp, what).read_back::<Pending<T>>()? {
         (_, Some(lost)) => {

@@ -12,14 +12,13 @@
 
 use std::any::{Any, type_name};
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 
 use crate::encoding::{self, AnyObject};
-use crate::host::{Access, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, Value};
+use crate::host::{Access, Effects, MAX_OBJECTS, MAX_WRITTEN_BYTES, SaltedMap, Value};
 use crate::schema::{STAMP_BYTES, Stamp, Unknown};
 use crate::{Error, Key, Object, Result, code, panics, reject};
 
@@ -30,7 +29,7 @@ const FEW: usize = 12;
 pub(crate) struct Touched {
     entries: SmallVec<[Entry; FEW]>,
     /// Finds the entries after the first [`FEW`].
-    overflow: BTreeMap<Key, Place>,
+    overflow: SaltedMap<Key, Place>,
 }
 
 /// Where an entry is in [`Touched`].

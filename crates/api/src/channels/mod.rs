@@ -187,5 +187,5 @@ fn inbox_of(account: impl Name) -> Result<Ref<Inbox>> {
 }
 
 fn encode(message: &(impl Serialize + ?Sized)) -> Result<Bytes> {
-    encoding::encode(&message, "the message", 0, MAX_MESSAGE_BYTES)
+    encoding::encode(&message, "the message", MAX_MESSAGE_BYTES)
 }

@@ -51,7 +51,7 @@ impl Handle {
     }
 
     pub fn encode_key(&self, key: &impl Serialize, max_bytes: usize) -> Result<Bytes> {
-        encoding::encode(key, format_args!("a key of {}", self.key), 0, max_bytes)
+        encoding::encode(key, format_args!("a key of {}", self.key), max_bytes)
     }
 
     /// Fails unless a new key is small enough, and is read back as one that `is_same`.
