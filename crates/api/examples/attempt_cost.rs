@@ -107,7 +107,6 @@ game!(by_serde: Serialize, Deserialize);
 game!(by_codec: Codec);
 
 /// Gives the same answer for every key.
-
 enum Always {
     Cached(Value),
     Undecoded(Bytes),

@@ -21,6 +21,7 @@ const NIL: &[u8; 1] = &[0xc0];
 /// Types with no parts: how to encode one, how to decode it, and what of it to compare.
 macro_rules! plain {
     ($($($type:ty),+: |$it:ident, $sink:ident| $encode:expr, |$input:ident| $decode:expr, by $essence:expr;)*) => {$($(
+        #[allow(clippy::unnecessary_cast, clippy::useless_conversion, reason = "the other types need them")]
         impl Codec for $type {
             #[inline]
             fn encode<S: Sink>(&self, $sink: &mut S) {
