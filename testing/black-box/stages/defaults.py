@@ -188,7 +188,7 @@ class Defaults(Stage):
             for key, number in highest.items():
                 for lower in 0, 1, number - 1, number, None:
                     got = await resume(*key, lower, True)
-                    if (got["is"], got.get("highest")) != (("error malformed", None) if lower is None else ("error superseded", number)):
+                    if (got["is"], got.get("highest")) != (("error malformed", None) if not lower else ("error superseded", number)):
                         wrong.append([lower, number, got])
         self.expect("wrong answers to resumes", wrong[:3], [])
         with self.stranger("auditor") as session:

@@ -75,7 +75,7 @@ fn public(tx: &Tx, list: &Ref<List>) -> Result<bool> {
 }
 
 /// A session's hooks and tasks, in order.
-#[derive(Object, Serialize, Deserialize, Clone)]
+#[derive(Object, Codec, Clone)]
 struct Diary {
     lines: Vec<String>,
 }

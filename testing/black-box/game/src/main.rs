@@ -18,7 +18,7 @@ const BEAT_MS: u64 = 200;
 const STAGED_PANIC: &str = "the game panics on purpose";
 
 /// The end of a list. `pad` changes a little with each append, to exercise deltas.
-#[derive(Object, Serialize, Deserialize, Clone, Default)]
+#[derive(Object, Codec, Clone, Default)]
 struct List {
     len: u64,
     hash: u64,
@@ -28,7 +28,7 @@ struct List {
 }
 
 /// An older part of a list.
-#[derive(Object, Serialize, Deserialize, Clone)]
+#[derive(Object, Codec, Clone)]
 struct Page {
     tags: Vec<u64>,
 }
@@ -350,6 +350,8 @@ fn begin(tx: &mut Tx) -> Result<()> {
 }
 
 fn main() -> std::process::ExitCode {
+    // The lists are written through their codecs, and most other objects through serde.
+    assert!(unzoned::has_codec::<List>() && unzoned::has_codec::<Page>());
     let game =
         Game::new().task(step).task(audit).task(pulse).task(run_away).task(set_hunger).scheduled(gorge);
     let game = corners::add_to(releases::add_to(game.task(look).task(peek).task(glance)));
