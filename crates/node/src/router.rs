@@ -9,7 +9,7 @@ use unzoned_cell::packet::{Body, Packet};
 use unzoned_cell::{CellId, NodeId};
 
 use crate::board::Board;
-use crate::peers::Links;
+use crate::peers::{Links, Sender};
 use crate::players::Mailbox;
 use crate::replicas::Inbox;
 
@@ -23,8 +23,8 @@ pub struct Router {
 
 impl Router {
     /// Sends and removes all of `packets`.
-    pub fn send(&self, packets: &mut Vec<Packet>) {
-        if self.links.send(packets.iter().filter(|packet| packet.to != self.id)) > 0 {
+    pub fn send(&self, packets: &mut Vec<Packet>, sender: Sender) {
+        if self.links.send(packets.iter().filter(|packet| packet.to != self.id), sender) > 0 {
             self.board.count("packets_dropped_outbound");
         }
         for packet in packets.drain(..).filter(|packet| packet.to == self.id) {

@@ -12,7 +12,7 @@
 //!
 //! Receipts are how a sender notices a link that swallows everything. An idle link carries nothing.
 //! While a node cannot be reached directly, its connection runs through a third: see [`search`] and [`relay`].
-//! Replication's packets are written by the thread that sends them: see [`wire`].
+//! Replication's and gateways' packets are written by the thread that sends them: see [`wire`].
 //! [`arrivals`] measures the round trip, and can lengthen it on purpose.
 
 mod arrivals;
@@ -35,5 +35,5 @@ mod wire;
 pub use arrivals::Arrivals;
 pub use caller::Caller;
 pub use inbound::{Receiver, serve};
-pub use outbound::Links;
+pub use outbound::{Links, Sender};
 pub use stream::Lock;

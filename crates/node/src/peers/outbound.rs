@@ -36,6 +36,16 @@ fn report_too_long(packet: &Packet) {
     }
 }
 
+/// Whose thread sends. That decides which writes it makes itself, and which it leaves to the links' thread.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sender {
+    /// It writes only to the links that have replication's packets, which are few in a cluster of any size. A leader
+    /// may have answers for every node, and no time for so many system calls.
+    Replica,
+    /// It makes all its writes, since it costs more to wake another thread, and a node has many gateways.
+    Gateway,
+}
+
 /// This node's links to all the others.
 pub struct Links {
     pub births: Arc<Births>,
@@ -52,22 +62,21 @@ impl Links {
     }
 
     /// Sends packets, with one write for each link. Returns how many were dropped at once. More may be later.
-    ///
-    /// The caller's thread writes only to the links that have replication's packets, which are few in a cluster
-    /// of any size. A leader may have answers for every node, and no time for so many system calls.
-    pub fn send<'a>(&self, packets: impl IntoIterator<Item = &'a Packet>) -> usize {
+    pub fn send<'a>(&self, packets: impl IntoIterator<Item = &'a Packet>, sender: Sender) -> usize {
         let (mut dropped, mut used) = (0, Vec::<(NodeId, Arc<Outbox>, bool)>::new());
         for packet in packets {
             let at = used.iter().position(|(to, ..)| *to == packet.to).unwrap_or_else(|| {
-                used.push((packet.to, self.outbox(packet.to), false));
+                used.push((packet.to, self.outbox(packet.to), sender == Sender::Gateway));
                 used.len() - 1
             });
-            let (_, outbox, replicates) = &mut used[at];
-            *replicates |= matches!(&packet.body, Body::Cell { message, .. } if message.is_replication());
+            let (_, outbox, writes_itself) = &mut used[at];
+            *writes_itself |= matches!(&packet.body, Body::Cell { message, .. } if message.is_replication());
             dropped += usize::from(!self.push(outbox, packet));
         }
-        used.iter().filter(|(.., replicates)| !replicates).for_each(|(_, outbox, _)| outbox.flush());
-        used.iter().filter(|(.., replicates)| *replicates).for_each(|(_, outbox, _)| outbox.flush_now());
+        used.iter().filter(|(.., writes_itself)| !writes_itself).for_each(|(_, outbox, _)| outbox.flush());
+        used.iter()
+            .filter(|(.., writes_itself)| *writes_itself)
+            .for_each(|(_, outbox, _)| outbox.flush_now());
         dropped
     }
 

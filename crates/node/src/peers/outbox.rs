@@ -16,8 +16,8 @@ const URGENT_BYTES: usize = 64 << 20;
 const ORDINARY_BYTES: usize = 32 << 20;
 /// Frames are gathered in chunks of about this size. A heartbeat waits for one ordinary chunk at most.
 const CHUNK_BYTES: usize = 256 << 10;
-/// A chunk starts with this much room, which spares most of them from growing.
-const FIRST_BYTES: usize = 32 << 10;
+/// A chunk starts with this much room, which spares most of them from growing. The allocator is slow with much more.
+const FIRST_BYTES: usize = 8 << 10;
 /// More than this is left to the link. A sender has other work, and so much is no quick write.
 const QUICK_BYTES: usize = 64 << 10;
 

@@ -22,6 +22,7 @@ use super::strangers::Place;
 use super::{Arrival, Greeted};
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
+use crate::peers::Sender;
 use crate::router::Router;
 
 /// With fewer connections than this there is little to gather, so a round is not drawn out.
@@ -133,7 +134,7 @@ impl Shard {
             self.read(now);
 
             let poll_at = self.gateway.poll(now, &mut output);
-            self.router.send(&mut output.packets);
+            self.router.send(&mut output.packets, Sender::Gateway);
             output.clients.iter().for_each(|(id, what)| self.queue(now, *id, what));
             output.clients.clear();
             self.flush(now);

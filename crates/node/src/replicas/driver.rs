@@ -17,6 +17,7 @@ use super::questions::Questions;
 use crate::births::Label;
 use crate::board::{POST_INTERVAL, Tally};
 use crate::clock;
+use crate::peers::Sender;
 use crate::queries::Askers;
 use crate::runaway::{Guard, Probe};
 
@@ -146,7 +147,7 @@ impl Driver {
             if has_turn {
                 disk.end_turn();
             }
-            self.shared.router.send(&mut output.packets);
+            self.shared.router.send(&mut output.packets, Sender::Replica);
             output.findings.drain(..).for_each(|finding| questions.answer(finding));
             askers.answer(&mut output.replies);
 

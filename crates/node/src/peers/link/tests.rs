@@ -10,8 +10,8 @@ use unzoned_cell::packet::{Body, LeaderNews, Packet};
 use unzoned_control::{ClusterId, ClusterMap, Profile};
 
 use super::*;
-use crate::peers::Links;
 use crate::peers::hello::{self, Call, Card};
+use crate::peers::{Links, Sender};
 
 const SENDER: NodeId = NodeId(99);
 
@@ -38,7 +38,8 @@ impl Stage {
 
     fn send(&self) {
         let news = LeaderNews { cell: CellId(0), leader: SENDER, term: 1 };
-        self.links.send([&Packet { from: SENDER, to: self.nodes[0].0, body: Body::News(news) }]);
+        self.links
+            .send([&Packet { from: SENDER, to: self.nodes[0].0, body: Body::News(news) }], Sender::Replica);
     }
 
     async fn accept(&self, node: usize) -> TcpStream {
