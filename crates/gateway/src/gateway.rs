@@ -1,13 +1,12 @@
 //! The gateway as its driver sees it. This file hands inputs to connections and wakes those that are due,
 //! without ever looking at the idle ones.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use unzoned_api::host::{SaltedMap, SaltedSet};
+use unzoned_api::host::SaltedMap;
 use unzoned_cell::packet::LeaderNews;
 use unzoned_cell::request::{self, Outcome, Response};
 use unzoned_cell::{CellId, GatewayId, Latencies, Layout, Now, Time};
@@ -26,6 +25,7 @@ use crate::listeners::Listeners;
 use crate::moves::{self, Addresses, Moves};
 use crate::names::Names;
 use crate::pause::Pause;
+use crate::schedule::{Place, Schedule};
 use crate::watches::Watches;
 use crate::{Authenticator, Config, ConnectionId, Counters, Event, Held, Output, Proof, Status, ToClient};
 
@@ -37,12 +37,7 @@ pub struct Gateway {
     names: Names,
     context: Context,
     connections: SaltedMap<ConnectionId, Scheduled>,
-    /// Connections that have something to do at the next poll.
-    due: Vec<ConnectionId>,
-    /// One alarm for each connection. An alarm may be early, so that a busy connection seldom moves its own.
-    alarms: BTreeSet<(Time, ConnectionId)>,
-    /// Connections with a request in flight.
-    flying: SaltedSet<ConnectionId>,
+    schedule: Schedule,
     /// Cells that have had a new leader since the last poll.
     new_terms: Vec<CellId>,
     is_cut_off: bool,
@@ -59,8 +54,7 @@ pub struct Gateway {
 
 struct Scheduled {
     connection: Connection,
-    alarm: Option<Time>,
-    is_due: bool,
+    place: Place,
 }
 
 impl Gateway {
@@ -87,15 +81,13 @@ impl Gateway {
             clients: Vec::new(),
             tape: None,
         };
-        let (connections, due, alarms, flying, new_terms, is_cut_off) = Default::default();
+        let (connections, schedule, new_terms, is_cut_off) = Default::default();
         Gateway {
             id,
             names: Names { first: rng.random() },
             context,
             connections,
-            due,
-            alarms,
-            flying,
+            schedule,
             new_terms,
             is_cut_off,
             leaving: None,
@@ -144,7 +136,7 @@ impl Gateway {
         let is_full = self.is_full();
         self.context.counters.count(Event::Connections);
         let name = request::Connection { gateway: self.id, number: self.names.give(now, id) };
-        let scheduled = Scheduled { connection: Connection::new(now, id, name), alarm: None, is_due: false };
+        let scheduled = Scheduled { connection: Connection::new(now, id, name), place: Place::default() };
         assert!(self.connections.insert(id, scheduled).is_none(), "the driver gave two connections {id:?}");
         let (is_cut_off, is_leaving) = (self.is_cut_off, self.leaving.is_some());
         self.with(now, id, |connection, context| {
@@ -308,9 +300,10 @@ impl Gateway {
             output.clients.append(&mut self.context.clients);
         }
         let leaving = self.leaving.as_ref().filter(|_| !self.connections.is_empty()).map(|it| it.next_at);
-        let others = [self.farewells.wake_at(), self.push_at, leaving].into_iter().flatten();
-        let alarm = others.chain(self.alarms.first().map(|&(at, _)| at)).min();
-        if self.due.is_empty() { alarm } else { Some(now.time) }
+        [self.farewells.wake_at(), self.push_at, leaving, self.schedule.wake_at(now.time)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// The requests that the next poll would seal in packets, which are opaque.
@@ -333,21 +326,21 @@ impl Gateway {
             let cells = std::mem::take(&mut self.new_terms);
             cells.iter().for_each(|&cell| self.feeds.restart(cell));
             self.watches.ask_again(now.time);
-            for id in Vec::from_iter(self.flying.iter().copied()) {
+            for id in self.schedule.flying() {
                 self.with(now, id, |connection, context| {
                     connection.handle_new_terms(now.time, &cells, context)
                 });
             }
         }
-        while let Some(&(_, id)) = self.alarms.first().filter(|(at, _)| *at <= now.time) {
-            self.alarms.pop_first();
-            self.connections.get_mut(&id).expect("an alarm goes with its connection").alarm = None;
+        for id in self.schedule.take_nearing(now.time) {
             self.with(now, id, |_, _| {});
         }
-        for id in std::mem::take(&mut self.due) {
-            if let Some(scheduled) = self.connections.get_mut(&id) {
-                scheduled.is_due = false;
-            }
+        while let Some(id) = self.schedule.pop_alarm(now.time) {
+            self.connections.get_mut(&id).expect("an alarm goes with its connection").place.clear_alarm();
+            self.with(now, id, |_, _| {});
+        }
+        for id in self.schedule.take_due() {
+            self.connections.get_mut(&id).into_iter().for_each(|it| it.place.clear_due());
             self.with(now, id, |connection, context| connection.poll(now, context));
         }
         let asker = |id| self.connections.get(&id)?.connection.asker();
@@ -402,21 +395,12 @@ impl Gateway {
     /// Every change to what a connection holds or awaits goes through here, so the totals and the schedule
     /// cannot drift from it.
     fn with(&mut self, now: Now, id: ConnectionId, change: impl FnOnce(&mut Connection, &mut Context)) {
-        let Some(Scheduled { connection, alarm, is_due }) = self.connections.get_mut(&id) else { return };
-        let (load, was_flying) = (connection.load(), connection.is_flying());
+        let Some(Scheduled { connection, place }) = self.connections.get_mut(&id) else { return };
+        let load = connection.load();
         change(connection, &mut self.context);
         self.context.load.replace(load, connection.load());
-        match (was_flying, connection.is_flying()) {
-            (false, true) => _ = self.flying.insert(id),
-            (true, false) => _ = self.flying.remove(&id),
-            _ => {}
-        }
-
-        let wake_at = connection.wake_at(&self.context.config);
         if connection.is_closed() {
-            if let Some(at) = *alarm {
-                self.alarms.remove(&(at, id));
-            }
+            self.schedule.remove(id, place);
             if let Some(farewell) = connection.farewell() {
                 self.farewells.begin(now, id, farewell, &mut self.context.cells);
             }
@@ -424,15 +408,9 @@ impl Gateway {
             self.moves.handle_closed(id);
             self.watches.handle_closed(id, &mut self.feeds);
             self.listeners.handle_closed(id, &mut self.feeds);
-        } else if wake_at <= now.time {
-            if !std::mem::replace(is_due, true) {
-                self.due.push(id);
-            }
-        } else if alarm.is_none_or(|at| wake_at < at) {
-            if let Some(at) = alarm.replace(wake_at) {
-                self.alarms.remove(&(at, id));
-            }
-            self.alarms.insert((wake_at, id));
+        } else {
+            let wake_at = connection.wake_at(&self.context.config);
+            self.schedule.set(now.time, id, place, wake_at, connection.is_flying());
         }
     }
 }

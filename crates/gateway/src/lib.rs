@@ -26,6 +26,7 @@ mod output;
 mod pace;
 mod paths;
 mod pause;
+mod schedule;
 mod session;
 mod sources;
 mod stats;
