@@ -8,6 +8,8 @@
 //! A finished task that is sent again also waits and flies, since only the cell has its answer.
 
 use std::collections::VecDeque;
+use std::collections::vec_deque::Iter;
+use std::ops::Range;
 
 use unzoned_cell::Path;
 use unzoned_cell::planted::{self, Bug};
@@ -30,9 +32,10 @@ pub(crate) struct Line {
     ack: Seq,
     finished: Seq,
     next: Seq,
-    /// Both in rising order.
-    flying: VecDeque<Entry>,
-    waiting: VecDeque<Entry>,
+    /// Those in flight, and then those that wait, each in rising order. An empty line has no buffer, so the next task
+    /// at any connection gets this one while it is in the processor's cache.
+    entries: VecDeque<Entry>,
+    flying: usize,
     bytes: usize,
     /// Tasks that were sent early have been refused, so no more go before those in flight are answered.
     is_held: bool,
@@ -85,12 +88,19 @@ pub(crate) enum Standing {
 
 impl Line {
     pub fn new(next: Seq) -> Line {
-        let (flying, waiting) = Default::default();
-        Line { ack: 0, finished: next.saturating_sub(1), next, flying, waiting, bytes: 0, is_held: false }
+        Line {
+            ack: 0,
+            finished: next.saturating_sub(1),
+            next,
+            entries: VecDeque::new(),
+            flying: 0,
+            bytes: 0,
+            is_held: false,
+        }
     }
 
     pub fn len(&self) -> usize {
-        self.flying.len() + self.waiting.len()
+        self.entries.len()
     }
 
     pub fn bytes(&self) -> usize {
@@ -98,29 +108,47 @@ impl Line {
     }
 
     pub fn is_flying(&self) -> bool {
-        !self.flying.is_empty()
+        self.flying > 0
     }
 
     pub fn can_launch(&self) -> bool {
-        self.flying.is_empty() && !self.waiting.is_empty()
+        self.flying == 0 && !self.entries.is_empty()
     }
 
     /// Whether waiting tasks could follow those in flight, without waiting for their answers.
     pub fn can_follow(&self, config: &Config) -> bool {
-        let ends = self.flying.back().zip(self.waiting.front());
+        let ends = self.in_flight().next_back().zip(self.entries.get(self.flying));
         ends.is_some_and(|(last, next)| last.task.seq < next.task.seq && next.may_go_early)
             && !self.is_held
-            && self.flying.len() < config.early_below.min(config.request_tasks)
+            && self.flying < config.early_below.min(config.request_tasks)
             && self.flying_bytes() < config.request_bytes
     }
 
+    fn in_flight(&self) -> Iter<'_, Entry> {
+        self.entries.range(..self.flying)
+    }
+
+    /// The first of these places whose task is not below `seq`, or their end.
+    fn place_of(&self, seq: Seq, Range { mut start, mut end }: Range<usize>) -> usize {
+        while start < end {
+            let middle = start.midpoint(end);
+            if self.entries[middle].task.seq < seq { start = middle + 1 } else { end = middle }
+        }
+        start
+    }
+
+    fn find(&self, seq: Seq, places: Range<usize>) -> Option<usize> {
+        Some(self.place_of(seq, places.clone()))
+            .filter(|&at| at < places.end && self.entries[at].task.seq == seq)
+    }
+
     fn flying_bytes(&self) -> usize {
-        self.flying.iter().map(|entry| weight(&entry.task)).sum()
+        self.in_flight().map(|entry| weight(&entry.task)).sum()
     }
 
     /// The first task in flight.
     pub fn oldest(&self) -> Option<&Entry> {
-        self.flying.front()
+        self.in_flight().next()
     }
 
     pub fn ack(&self) -> Seq {
@@ -144,9 +172,9 @@ impl Line {
         if seq <= self.ack {
             return Standing::Acknowledged;
         }
-        match find(&mut self.flying, seq).or_else(|| find(&mut self.waiting, seq)) {
-            Some(entry) => {
-                entry.copies = MAX_COPIES.min(entry.copies + 1);
+        match self.find(seq, 0..self.flying).or_else(|| self.find(seq, self.flying..self.len())) {
+            Some(at) => {
+                self.entries[at].copies = MAX_COPIES.min(self.entries[at].copies + 1);
                 Standing::Repeated
             }
             None => Standing::Finished,
@@ -156,42 +184,48 @@ impl Line {
     /// For a task that stands as `Next` or `Finished`.
     pub fn admit(&mut self, task: Task, born_us: u64, is_calm: bool) {
         let is_prompt = |oldest: &Entry| born_us.saturating_sub(oldest.born_us) < EARLY_WITHIN_US;
-        let may_go_early = is_calm && self.flying.front().is_none_or(is_prompt);
+        let may_go_early = is_calm && self.oldest().is_none_or(is_prompt);
         self.next = self.next.max(task.seq + 1);
         self.bytes += weight(&task);
-        let at = self.waiting.partition_point(|entry| entry.task.seq < task.seq);
-        self.waiting.insert(at, Entry { task, born_us, launched_us: 0, may_go_early, copies: 1, fate: None });
+        let at = self.place_of(task.seq, self.flying..self.len());
+        self.entries.insert(at, Entry { task, born_us, launched_us: 0, may_go_early, copies: 1, fate: None });
     }
 
     /// Makes the next request of the first waiting tasks. Returns the first of them, and when it arrived.
     pub fn launch(&mut self, now_us: u64, config: &Config) -> (Seq, u64) {
-        let (before, mut bytes) = (self.flying.len(), self.flying_bytes());
-        while let Some(entry) = self.waiting.pop_front() {
+        let (before, mut bytes) = (self.flying, self.flying_bytes());
+        while let Some(entry) = self.entries.get_mut(self.flying) {
             bytes += weight(&entry.task);
-            self.flying.push_back(Entry { launched_us: now_us, ..entry });
-            if self.flying.len() >= config.request_tasks || bytes >= config.request_bytes {
+            (entry.launched_us, self.flying) = (now_us, self.flying + 1);
+            if self.flying >= config.request_tasks || bytes >= config.request_bytes {
                 break;
             }
         }
         self.is_held = false;
-        (self.flying[before].task.seq, self.flying[before].born_us)
+        (self.entries[before].task.seq, self.entries[before].born_us)
     }
 
     /// The tasks in flight that lack an answer, from this one on.
     pub fn unanswered(&self, from: Seq) -> VecDeque<Task> {
-        let entries = self.flying.range(self.flying.partition_point(|entry| entry.task.seq < from)..);
-        entries.filter(|entry| entry.fate.is_none()).map(|entry| entry.task.clone()).collect()
+        let entries = self.entries.range(self.place_of(from, 0..self.flying)..self.flying);
+        let mut tasks = VecDeque::with_capacity(entries.len());
+        tasks.extend(entries.filter(|entry| entry.fate.is_none()).map(|entry| entry.task.clone()));
+        tasks
     }
 
     /// False if this is no news.
     pub fn settle(&mut self, seq: Seq, fate: Fate) -> bool {
-        let entry = find(&mut self.flying, seq).filter(|entry| entry.fate.is_none());
+        let entry = self
+            .find(seq, 0..self.flying)
+            .map(|at| &mut self.entries[at])
+            .filter(|entry| entry.fate.is_none());
         entry.map(|entry| entry.fate = Some(fate)).is_some()
     }
 
     /// The next answer that is due to the client.
     pub fn pop_settled(&mut self) -> Option<(Fate, Entry)> {
-        let mut entry = self.flying.pop_front_if(|entry| entry.fate.is_some())?;
+        let mut entry = self.entries.pop_front_if(|entry| entry.fate.is_some())?;
+        self.flying -= 1;
         self.bytes -= weight(&entry.task);
         self.finished = self.finished.max(entry.task.seq);
         Some((entry.fate.take()?, entry))
@@ -202,17 +236,16 @@ impl Line {
     /// the cell may only have tired of waiting for an earlier task, so they go back to waiting here.
     pub fn take_back(&mut self, from: Seq, were_early: bool) -> Vec<Seq> {
         let may_run = |entry: &Entry| entry.task.seq < from || entry.fate.is_some();
-        let kept = self.flying.iter().rposition(may_run).map_or(0, |last| last + 1);
-        let Some(first) = self.flying.get(kept).map(|entry| entry.task.seq) else { return Vec::new() };
-        let behind = self.waiting.partition_point(|entry| entry.task.seq < first);
+        let kept = self.in_flight().rposition(may_run).map_or(0, |last| last + 1);
+        let Some(first) = self.in_flight().nth(kept).map(|entry| entry.task.seq) else { return Vec::new() };
+        self.flying = kept;
+        self.entries.make_contiguous()[kept..].sort_by_key(|entry| entry.task.seq);
         if were_early {
-            self.waiting.extend(self.flying.drain(kept..));
-            self.waiting.make_contiguous().sort_by_key(|entry| entry.task.seq);
             self.is_held = true;
             return Vec::new();
         }
         let mut refused = Vec::new();
-        for entry in self.flying.drain(kept..).chain(self.waiting.drain(behind..)) {
+        for entry in self.entries.drain(self.place_of(first, kept..self.len())..) {
             self.bytes -= weight(&entry.task);
             if entry.task.seq > self.finished {
                 self.next = self.next.min(entry.task.seq);
@@ -222,16 +255,9 @@ impl Line {
         refused
     }
 
-    /// Gives back the memory that a burst left behind.
     pub fn shrink(&mut self) {
-        if self.len() == 0 {
-            self.flying.shrink_to(4);
-            self.waiting.shrink_to(4);
+        if self.entries.is_empty() {
+            self.entries = VecDeque::new();
         }
     }
-}
-
-fn find(entries: &mut VecDeque<Entry>, seq: Seq) -> Option<&mut Entry> {
-    let at = entries.binary_search_by_key(&seq, |entry| entry.task.seq).ok()?;
-    entries.get_mut(at)
 }
