@@ -21,6 +21,8 @@ const LIVELY: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A packet takes no more requests once it has this many bytes of tasks.
 const PACKET_BYTES: usize = 1 << 20;
+/// A batch starts with room for this many, which spares most from growing.
+const FIRST_REQUESTS: usize = 16;
 
 pub(crate) struct Cells {
     node: NodeId,
@@ -180,7 +182,7 @@ impl Cells {
     }
 
     pub fn send(&mut self, cell: CellId, request: Request) {
-        self.batches.entry(cell).or_default().push(request);
+        self.batches.entry(cell).or_insert_with(|| Vec::with_capacity(FIRST_REQUESTS)).push(request);
     }
 
     #[cfg(test)]

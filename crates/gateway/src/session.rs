@@ -64,7 +64,7 @@ impl Session {
             Some(reason) => context.busy(id, seq, reason),
             None => {
                 context.counters.count(Event::TasksAdmitted);
-                let task = Task { seq, name, args, id: caller_id };
+                let task = Task { seq, name, args: args.into(), id: caller_id };
                 if let Some(tape) = &mut context.tape {
                     self.record(now.time, account, &task, tape);
                 }
@@ -80,7 +80,16 @@ impl Session {
             let Task { seq, name, args, id } = task.clone();
             let (session, account) = (self.key.name().into(), account.clone());
             let had_run = seq < self.line.next();
-            tape.note(&Sent { at_us: now.0, session, seq, had_run, account, name, args, id });
+            tape.note(&Sent {
+                at_us: now.0,
+                session,
+                seq,
+                had_run,
+                account,
+                name,
+                args: args.to_bytes(),
+                id,
+            });
         }
     }
 

@@ -28,7 +28,7 @@ impl Router {
             self.board.count("packets_dropped_outbound");
         }
         for packet in packets.drain(..).filter(|packet| packet.to == self.id) {
-            let bytes = postcard::experimental::serialized_size(&packet).expect("a packet is plain data");
+            let bytes = packet.size();
             self.deliver(packet, bytes);
         }
     }
@@ -38,7 +38,7 @@ impl Router {
         self.replicas.read().values().for_each(|inbox| inbox.push_suspicion(node));
     }
 
-    /// Queues a packet for this node. `bytes` is its encoded size, which the queues are bounded by.
+    /// Queues a packet for this node. `bytes` is about its encoded size, which the queues are bounded by.
     pub fn deliver(&self, packet: Packet, bytes: usize) {
         let fitted = match packet.body {
             Body::Cell { cell, message } => {

@@ -1,5 +1,6 @@
 //! What crosses the network: between gateways and cells, between cells, and from operators' tools.
 
+mod args;
 pub(crate) mod errand;
 pub mod feed;
 pub(crate) mod mail;

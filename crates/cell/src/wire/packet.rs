@@ -115,6 +115,18 @@ impl Packet {
         cells.into_iter().flatten()
     }
 
+    /// Roughly its size on the wire. For tasks and answers, that is found without encoding them.
+    pub fn size(&self) -> usize {
+        match &self.body {
+            Body::Cell {
+                message: CellMessage(Message::ForLeader { input: Input::Requests(_, requests), .. }),
+                ..
+            } => requests.iter().map(Request::size).sum(),
+            Body::Gateway { responses, .. } => responses.iter().map(Response::size).sum(),
+            _ => postcard::experimental::serialized_size(self).expect("a packet is plain data"),
+        }
+    }
+
     /// Appends the packet to `buffer`. Framing is the driver's business.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         *buffer = postcard::to_extend(self, std::mem::take(buffer)).expect("a packet is plain data");

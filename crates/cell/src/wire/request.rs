@@ -14,6 +14,7 @@ use unzoned_api::Key;
 use unzoned_api::host::Rejection;
 pub use unzoned_api::host::SESSION_KIND;
 
+pub use super::args::Args;
 use crate::feed::{Orders, Push, Update, Verdict};
 use crate::{CellId, GatewayId, Path};
 
@@ -77,8 +78,7 @@ pub enum Work {
 pub struct Task {
     pub seq: Seq,
     pub name: SmolStr,
-    /// A MessagePack map.
-    pub args: Bytes,
+    pub args: Args,
     /// The caller's own id for the task.
     pub id: Option<SmolStr>,
 }

@@ -70,7 +70,7 @@ impl Dispatch<'_> {
             key: key.clone(),
             hops: 0,
             name: task.name.clone(),
-            args: task.args.clone(),
+            args: task.args.to_bytes(),
             caller: account.clone(),
             origin: if *operator { Origin::Operator } else { Origin::Player },
             seed: turn.luck.seed?,
