@@ -129,7 +129,8 @@ impl Packet {
 
     /// Appends the packet to `buffer`. Framing is the driver's business.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        *buffer = postcard::to_extend(self, std::mem::take(buffer)).expect("a packet is plain data");
+        // Not `to_extend`, which copies a byte at a time.
+        postcard::to_io(self, buffer).expect("a packet is plain data");
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Packet, Malformed> {

@@ -149,6 +149,7 @@ impl Request {
     pub(crate) fn size(&self) -> usize {
         match &self.work {
             Work::Tasks { tasks, .. } => 64 + tasks.iter().map(|task| 64 + task.args.len()).sum::<usize>(),
+            Work::Orders(Orders { orders, .. }) => 128 + 64 * orders.len(),
             _ => 128,
         }
     }
