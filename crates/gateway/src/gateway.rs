@@ -186,6 +186,19 @@ impl Gateway {
         }
     }
 
+    /// Input for this connection is about to come. If this is called for many in a row, the processor fetches their
+    /// state side by side, and not each when it is needed.
+    pub fn prefetch(&self, id: ConnectionId) {
+        if let Some(Scheduled { connection, place }) = self.connections.get(&id) {
+            std::hint::black_box((
+                connection.load(),
+                connection.wake_at(&self.context.config),
+                connection.is(0),
+                place.clone(),
+            ));
+        }
+    }
+
     /// A connection that has been closed is a stranger again.
     pub fn proof(&self, id: ConnectionId) -> Proof {
         self.connections.get(&id).map_or(Proof::Missing, |it| it.connection.proof())

@@ -27,7 +27,7 @@ pub(crate) struct Schedule {
 }
 
 /// What a connection keeps of its place in the schedule.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Place {
     alarm: Option<Time>,
     is_due: bool,

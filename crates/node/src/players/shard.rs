@@ -192,6 +192,7 @@ impl Shard {
             let id = ConnectionId(event.token().0 as u64);
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.handle_event(now.time, event);
+            self.gateway.prefetch(id);
             if connection.is_readable() {
                 enlist(&mut self.to_read, id, &mut connection.to_read);
             }
