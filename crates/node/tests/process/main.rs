@@ -8,6 +8,7 @@ mod hoarders;
 mod hooks;
 mod logging;
 mod login;
+mod losses;
 mod proof;
 mod runaways;
 mod sessions;
