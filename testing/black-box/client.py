@@ -118,6 +118,8 @@ class Connection:
                 data = await self.reader.readexactly(size)
                 if head & 15 == 8:
                     break
+                if head == 0x89 and not self.writer.is_closing():
+                    self.writer.write(frame(data, 0x8A))
                 self.pongs += head == 0x8A and data == PING
                 if head & 15 == 1 + self.packs:
                     message = (self.record.packer.unpackb if self.packs else json.loads)(data)

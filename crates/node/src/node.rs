@@ -184,6 +184,7 @@ async fn serve(
             poll,
             round,
             config.gateway_buffer_bytes(shards),
+            logic.patience().map(|patience| patience.drop_after),
         );
         spawn(format!("gateway-{number}"), &fatal, move || shard.run())?;
     }
@@ -201,7 +202,6 @@ async fn serve(
         peers::serve(port, files.lobby, receiver, greeter, election_timeout)
     })?;
     let (gateways, board) = (router.gateways.clone(), router.board.clone());
-    let drop_after = logic.patience().map(|patience| patience.drop_after);
     let door = Door {
         gateways,
         greeters,
@@ -209,7 +209,6 @@ async fn serve(
         board,
         max_files: files.players,
         max_strangers: config.max_strangers,
-        drop_after,
     };
     hand_over(play_port, "door", |port| players::serve(port, door))?;
     let (board, watched) = (router.board.clone(), store.clone());

@@ -32,6 +32,7 @@ const RARE: &[(&str, &str)] = &[
         "connections_shed",
         "A player's connection was closed, because it did not read, or held too much memory",
     ),
+    ("connections_silent", "A player's connection was closed, because it answered no ping"),
     ("isolations", "This node found itself cut off from the others, and sent its players away"),
     ("links_relayed", "A link to another node failed, and packets took a way round it"),
     ("log_lines_dropped", "A line of the log was dropped, because standard error was read too slowly"),

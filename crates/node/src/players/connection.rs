@@ -12,12 +12,14 @@ use std::time::Duration;
 
 use mio::event::Event;
 use smol_str::SmolStr;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use unzoned_cell::Time;
 use unzoned_gateway::Held;
 use unzoned_protocol::{Encoding, MAX_FRAME_BYTES, Malformed, ServerMessage, code};
 
 use super::conduct::Conduct;
 use super::frames::{self, End, Kind, Reader};
+use super::pings::{Finding, Pings, Silence};
 use super::socket::{Gone, Socket};
 use super::strangers::{self, Place};
 use crate::login::Seat;
@@ -30,7 +32,6 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const WRITE_BYTES: usize = 64 << 10;
 /// Room for a few answers, so that the buffer seldom has to grow.
 const FIRST_BUFFER_BYTES: usize = 512;
-const NORMAL_CLOSURE: u16 = 1000;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub enum Received<'a> {
@@ -49,6 +50,9 @@ pub struct Connection {
     /// Since when the client has taken nothing, and what it had taken by then.
     stalled: Option<(Time, u64)>,
     closing_since: Option<Time>,
+    /// What a close would say now. It follows the last message, since that gives its reason.
+    close_code: CloseCode,
+    silence: Silence,
     /// Until it has logged in.
     pub place: Option<Place>,
     /// How much more it may send before that.
@@ -73,6 +77,8 @@ impl Connection {
             unsent: Vec::new(),
             stalled: None,
             closing_since: None,
+            close_code: CloseCode::Normal,
+            silence: Silence::default(),
             place: Some(place),
             ration_bytes: strangers::MAX_BYTES,
             conduct: Conduct::default(),
@@ -113,6 +119,9 @@ impl Connection {
         }
         let bytes = self.socket.read(&mut buffer[..most])?;
         let length = bytes.len();
+        if length > 0 {
+            self.silence = Silence::default();
+        }
         self.ration_bytes = self.ration_bytes.saturating_sub(length);
         let read = self.reader.read(bytes, |kind, frame| match kind {
             Kind::Ping => frames::write(&mut self.unsent, Kind::Pong, |bytes| bytes.extend(frame)),
@@ -123,18 +132,44 @@ impl Connection {
         });
         let Err(end) = read else { return self.limit_backlog().map(|()| length) };
         match end {
-            End::Closed => {}
+            End::Closed(code) => self.close_code = code.into(),
             End::TooLarge => {
                 let advice = format!("a frame may have at most {MAX_FRAME_BYTES} bytes: send less at once");
                 self.send(&ServerMessage::error(code::TOO_LARGE, advice))?;
             }
-            End::Broken(why) => {
-                self.send(&ServerMessage::error(code::MALFORMED, format!("{why}. Connect again")))?
-            }
+            End::NotText => self.refuse_frame("a text frame is not UTF-8", CloseCode::Invalid)?,
+            End::Broken(why) => self.refuse_frame(why, CloseCode::Protocol)?,
         }
         self.close(now);
         receive(Received::Ended);
         Ok(length)
+    }
+
+    fn refuse_frame(&mut self, why: &str, close_code: CloseCode) -> Result<(), Gone> {
+        self.send(&ServerMessage::error(code::MALFORMED, format!("{why}. Connect again")))?;
+        self.close_code = close_code;
+        Ok(())
+    }
+
+    /// Queues a ping if it has been quiet. If it has vanished, it is closing.
+    pub fn look_in(&mut self, now: Time, pings: &Pings) -> Finding {
+        // Input that waits for its turn is a sign of life. Strangers and backlogs have limits of their own.
+        if self.is_readable() || self.place.is_some() || self.deadline().is_some() {
+            self.silence = Silence::default();
+        }
+        let finding = pings.look(&mut self.silence);
+        match finding {
+            Finding::Alive => {}
+            Finding::Quiet => frames::write(&mut self.unsent, Kind::Ping, |_| {}),
+            Finding::Vanished => {
+                _ = self.send(&ServerMessage::error(
+                    code::UNAVAILABLE,
+                    "this connection has answered no ping; resume",
+                ));
+                self.close(now);
+            }
+        }
+        finding
     }
 
     /// Queues a message, for the next [`Connection::flush`].
@@ -142,6 +177,7 @@ impl Connection {
         if self.closing_since.is_some() {
             return Ok(());
         }
+        self.close_code = close_code_after(message);
         self.unsent.reserve(FIRST_BUFFER_BYTES.saturating_sub(self.unsent.len()));
         frames::write(&mut self.unsent, kind_of(self.encoding), |bytes| {
             self.encoding.append_server(message, bytes)
@@ -163,7 +199,8 @@ impl Connection {
     pub fn close(&mut self, now: Time) {
         if self.closing_since.is_none() {
             (self.closing_since, self.reader) = (Some(now), Reader::default());
-            frames::write(&mut self.unsent, Kind::Close, |bytes| bytes.extend(NORMAL_CLOSURE.to_be_bytes()));
+            let code = u16::from(self.close_code);
+            frames::write(&mut self.unsent, Kind::Close, |bytes| bytes.extend(code.to_be_bytes()));
         }
     }
 
@@ -207,6 +244,15 @@ impl Connection {
     pub fn deadline(&self) -> Option<Time> {
         let closed_by = self.closing_since.map(|since| since + CLOSE_TIMEOUT);
         closed_by.or(self.stalled.map(|(since, _)| since + STALL_TIMEOUT))
+    }
+}
+
+fn close_code_after(message: &ServerMessage) -> CloseCode {
+    match message {
+        ServerMessage::Error { code, .. } if code == code::UNAVAILABLE => CloseCode::Again,
+        ServerMessage::Error { code, .. } if code == code::TOO_LARGE => CloseCode::Size,
+        ServerMessage::Error { .. } => CloseCode::Policy,
+        _ => CloseCode::Normal,
     }
 }
 

@@ -8,6 +8,7 @@ use std::mem::take;
 
 use strum::FromRepr;
 use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use unzoned_protocol::MAX_FRAME_BYTES;
 
 /// The longest payload of a control frame.
@@ -27,8 +28,10 @@ pub enum Kind {
 /// Why no more can be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum End {
-    Closed,
+    /// With the code to answer it with.
+    Closed(u16),
     TooLarge,
+    NotText,
     Broken(&'static str),
 }
 
@@ -93,14 +96,14 @@ impl Reader {
         receive: &mut impl FnMut(Kind, &[u8]),
     ) -> Result<(), End> {
         let mut deliver = |kind, message: &[u8]| match kind {
-            Kind::Text if str::from_utf8(message).is_err() => Err(End::Broken("a text frame is not UTF-8")),
+            Kind::Text if str::from_utf8(message).is_err() => Err(End::NotText),
             _ => {
                 receive(kind, message);
                 Ok(())
             }
         };
         match (header.kind, &mut self.fragments) {
-            (Kind::Close, _) => return Err(End::Closed),
+            (Kind::Close, _) => return Err(End::Closed(echo(payload).into())),
             (Kind::Ping | Kind::Pong, _) => deliver(header.kind, payload)?,
             (Kind::Text | Kind::Binary, None) if header.is_final => deliver(header.kind, payload)?,
             (Kind::Text | Kind::Binary, None) => self.fragments = Some((header.kind, payload.into())),
@@ -118,6 +121,12 @@ impl Reader {
         }
         Ok(())
     }
+}
+
+/// A close is answered with its own code, if that may be sent.
+fn echo(payload: &[u8]) -> CloseCode {
+    let code = payload.first_chunk().map_or(CloseCode::Normal, |&code| u16::from_be_bytes(code).into());
+    if code.is_allowed() { code } else { CloseCode::Protocol }
 }
 
 struct Header {
@@ -225,7 +234,13 @@ mod tests {
     #[test]
     fn nothing_is_read_after_a_close() {
         let text = sent(Kind::Text, true, b"a");
-        check(&[text.clone(), sent(Kind::Close, true, b""), text], &[(Kind::Text, b"a")], Err(End::Closed));
+        check(
+            &[text.clone(), sent(Kind::Close, true, b""), text],
+            &[(Kind::Text, b"a")],
+            Err(End::Closed(1000)),
+        );
+        check(&[sent(Kind::Close, true, &1005u16.to_be_bytes())], &[], Err(End::Closed(1002)));
+        check(&[sent(Kind::Text, true, b"\xff")], &[], Err(End::NotText));
     }
 
     #[test]
@@ -241,7 +256,6 @@ mod tests {
             (b"\x83\x80mask".into(), "unknown kind"),
             (b"\xc1\x80mask".into(), "unknown kind"),
             (frame(Kind::Text, true, None, b"a"), "mask"),
-            (sent(Kind::Text, true, b"\xff"), "UTF-8"),
             (sent(Kind::Ping, false, b""), "control frame"),
             (sent(Kind::Ping, true, &letters(126)), "control frame"),
             (sent(Kind::Continuation, true, b""), "fragments"),

@@ -5,6 +5,7 @@ mod conduct;
 mod connection;
 pub(crate) mod frames;
 mod mailbox;
+mod pings;
 mod shard;
 mod socket;
 mod strangers;
@@ -15,7 +16,6 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -40,9 +40,6 @@ use crate::login::{Excess, Login, Seat};
 use crate::process;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A gateway keeps an idle player's session alive, so it must learn when the player's machine is gone.
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(120)).with_interval(Duration::from_secs(20));
 const NOT_A_WEBSOCKET: &[u8] =
     b"HTTP/1.1 426 Upgrade Required\r\nupgrade: websocket\r\nconnection: close\r\n\r\n\
     This port is for players: open a WebSocket to /play.\n";
@@ -61,8 +58,6 @@ pub struct Door {
     pub board: Arc<Board>,
     pub max_files: u64,
     pub max_strangers: usize,
-    /// If the game has hooks: how soon it wants to know that a player's machine has vanished.
-    pub drop_after: Option<Duration>,
 }
 
 /// A connection whose handshakes are done.
@@ -83,7 +78,7 @@ struct Greeted {
 /// This thread only accepts, and each gateway has a greeter's thread for its handshakes. When a node dies
 /// its players all come at once, and one who finds the kernel's backlog full is not heard for a second.
 pub async fn serve(listener: TcpListener, door: Door) {
-    let Door { gateways, greeters, login, board, max_files, max_strangers, drop_after } = door;
+    let Door { gateways, greeters, login, board, max_files, max_strangers } = door;
     let mut strangers = Strangers::new(max_strangers);
     for (gateway, greeter) in gateways.into_iter().zip(greeters).cycle() {
         let (stream, from) = process::accept(&listener).await;
@@ -107,7 +102,7 @@ pub async fn serve(listener: TcpListener, door: Door) {
         greeter.spawn(async move {
             tokio::select! {
                 biased;
-                greeted = timeout(HANDSHAKE_TIMEOUT, greet(stream, tls, drop_after)) => {
+                greeted = timeout(HANDSHAKE_TIMEOUT, greet(stream, tls)) => {
                     if let Ok(Some(greeted)) = greeted {
                         gateway.push_connection(Arrival { greeted, seat, place });
                     }
@@ -141,14 +136,9 @@ fn turn_away(mut stream: &std::net::TcpStream, max_files: u64) {
 }
 
 /// A client may send no frame before it has the answer, so the bare stream can be handed on afterwards.
-async fn greet(
-    stream: std::net::TcpStream,
-    tls: Option<TlsAcceptor>,
-    drop_after: Option<Duration>,
-) -> Option<Greeted> {
+async fn greet(stream: std::net::TcpStream, tls: Option<TlsAcceptor>) -> Option<Greeted> {
     let mut stream = TcpStream::from_std(stream).ok()?;
     stream.set_nodelay(true).ok()?;
-    watch_over(&SockRef::from(&stream), drop_after).ok()?;
     let Some(acceptor) = tls else {
         let encoding = shake_hands(&mut rationed(&mut stream)).await?;
         return Some(Greeted { stream: stream.into_std().ok()?, tls: None, encoding });
@@ -174,17 +164,6 @@ async fn greet(
 fn rationed(stream: &mut TcpStream) -> impl AsyncRead + AsyncWrite + Unpin {
     let (input, output) = stream.split();
     tokio::io::join(input.take(strangers::MAX_BYTES as u64), output)
-}
-
-/// Has the kernel end the connection once the player's machine has stopped answering.
-fn watch_over(socket: &SockRef<'_>, drop_after: Option<Duration>) -> std::io::Result<()> {
-    let Some(limit) = drop_after else { return socket.set_tcp_keepalive(&KEEPALIVE) };
-    let limit = limit.clamp(Duration::from_secs(3), Duration::from_secs(300));
-    let interval = Duration::from_secs(1).max(limit / 6);
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(limit))?;
-    socket
-        .set_tcp_keepalive(&TcpKeepalive::new().with_time(limit / 3).with_interval(interval).with_retries(4))
 }
 
 pub(crate) async fn shake_hands(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> Option<Encoding> {

@@ -17,6 +17,7 @@ use super::buffers::Buffers;
 use super::conduct::{Lane, Meter};
 use super::connection::{Connection, Received};
 use super::mailbox::{Mail, Mailbox};
+use super::pings::{Finding, Pings};
 use super::socket::{Gone, Socket};
 use super::strangers::Place;
 use super::{Arrival, Greeted};
@@ -73,12 +74,13 @@ pub struct Shard {
     /// Those that found the gateway full. Each has a stranger's place, so they are bounded.
     waiting: VecDeque<Arrival>,
     buffers: Buffers,
+    pings: Pings,
     /// A stalled client has taken all that it was sent, so the gateway may have more for it.
     has_caught_up: bool,
 }
 
 impl Shard {
-    /// `poll` is the one that came with the router's mailbox of this number.
+    /// `poll` is the one that came with the router's mailbox of this number. `drop_after` is the game's, if it has hooks.
     pub fn new(
         number: u16,
         gateway: Gateway,
@@ -86,6 +88,7 @@ impl Shard {
         poll: Poll,
         round: Duration,
         buffer_bytes: usize,
+        drop_after: Option<Duration>,
     ) -> Shard {
         let (connections, to_read, fast_lane, slow_lane, flooding, to_flush, lagging) = Default::default();
         Shard {
@@ -107,6 +110,7 @@ impl Shard {
             strangers: Vec::new(),
             waiting: VecDeque::new(),
             buffers: Buffers::new(buffer_bytes),
+            pings: Pings::new(drop_after),
             has_caught_up: false,
         }
     }
@@ -143,6 +147,7 @@ impl Shard {
                 post_at = now.time + POST_INTERVAL;
                 progress.advance();
                 self.shed_laggards(now);
+                self.ping_the_quiet(now);
                 self.flush_the_overdrawn(now);
                 self.serve_the_waiting(now);
                 self.to_read.append(&mut self.flooding);
@@ -343,6 +348,21 @@ impl Shard {
         self.flush(now);
     }
 
+    fn ping_the_quiet(&mut self, now: Now) {
+        while let Some(id) = self.pings.pop_due(now.time) {
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            self.pings.look_later(now.time, id);
+            let finding = connection.look_in(now.time, &self.pings);
+            if finding != Finding::Alive {
+                enlist(&mut self.to_flush, id, &mut connection.to_flush);
+            }
+            if finding == Finding::Vanished {
+                self.router.board.count("connections_silent");
+                self.gateway.handle_disconnected(now, id);
+            }
+        }
+    }
+
     fn shed_laggards(&mut self, now: Now) {
         let mut late = Vec::new();
         self.lagging.retain(|id| {
@@ -368,6 +388,7 @@ impl Shard {
         if self.poll.registry().register(&mut stream, Token(id.0 as usize), interest).is_ok() {
             self.connections.insert(id, Connection::new(Socket::new(stream, tls), encoding, seat, place));
             self.strangers.push(id);
+            self.pings.look_later(now.time, id);
             self.gateway.handle_connected(now, id);
         }
     }

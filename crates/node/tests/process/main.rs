@@ -1,6 +1,7 @@
 //! Real node processes, given what they should never be given.
 
 mod bad_input;
+mod closing;
 mod discretion;
 mod disks;
 mod game;
