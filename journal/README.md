@@ -89,6 +89,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [110](110-what-the-fixes-cost.md) What the fixes since fc20509 cost
 - [111](111-suspicions.md) Suspicions from reading, and what became of each
 - [112](112-the-first-cases-again.md) The review's own reproductions, on 06d371e
+- [165](165-tests-side-by-side.md) Tests side by side
 - [166](166-long-simulator-runs.md) Long runs of the simulator, and names for its seeds
 - [167](167-runs-of-the-independent-check.md) Runs of the independent check
 - [168](168-runs-of-faults-fuzzers-and-overload.md) Runs of the fault tests, the fuzzers and the overload tool
