@@ -141,6 +141,11 @@ class Node(Process):
 
 class Cluster:
     def __init__(self, options, data):
+        # As variables, so that an older release takes no notice.
+        if options.placement != "default":
+            os.environ["UNZONED_PLACEMENT"] = options.placement
+        if options.pack_to_percent:
+            os.environ["UNZONED_PACK_TO_PERCENT"] = str(options.pack_to_percent)
         if options.features:
             os.environ["INDEPENDENT_GRACE"] = str(options.grace)
             with open(f"{data}/secret", "w") as file:

@@ -319,7 +319,7 @@ def describe(h):
     print("most:", {key: max((g[key] for *_, g in h.events["gauge"]), default=0) for key in ("MiB", "load")})
     if peaks := sorted((name, n) for *_, counters in h.events["counters"] for name, n in counters.items()):
         print("the highest that a node counted:", dict(peaks))
-        print("all nodes counted:", {name: counted(h, name) for name in ("remote_reads", "remote_reads_declined", "objects_asked_ahead")})
+        print("all nodes counted:", {name: counted(h, name) for name in ("remote_reads", "remote_reads_declined", "objects_asked_ahead", "spreads", "gatherings")})
     if looks := [task for task in h.by_tag.values() if task.message["name"] in LOOKS and task.seen]:
         kinds = (f"{task.message['name']} {'refused' if not task.ran else 'wrote' if task.writes else 'read'}" for task in looks)
         print("looks:", dict(count(kinds)))

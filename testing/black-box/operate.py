@@ -24,7 +24,7 @@ from fleet import Fleet, amended, run
 from looks import lookers
 from observers import LONGEST_TIMER, Observers, damaged_copies, repeat_ids, resume_sessions
 from operations import BLOWS, OPERATIONS, Operations, Stuck
-from run import ROOT, finishes, isolate, keep_count
+from run import ROOT, add_placement, finishes, isolate, keep_count
 from strains import Strains
 from workload import ACCOUNTS, Workload
 
@@ -46,6 +46,7 @@ def parse():
     parser.add_argument("--snapshot-rate", default="2MiB")
     parser.add_argument("--move-rate", default="512KiB")
     parser.add_argument("--grace", type=int, default=3600, help="seconds; up to 60, the audit waits for expiry")
+    add_placement(parser)
     parser.add_argument("--binary", default=str(ROOT / "target/release/independent"))
     parser.add_argument("--restore-binary", help="another build, which restores the backups and runs their worlds")
     parser.add_argument("--out", help="a new folder for the records and the nodes' logs")

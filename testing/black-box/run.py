@@ -29,6 +29,11 @@ from workload import ACCOUNTS, Workload
 ROOT = pathlib.Path(__file__).resolve().parents[2]
 
 
+def add_placement(parser):
+    parser.add_argument("--placement", choices=["even", "default"], default="even", help="even makes the most loans; the nodes' default packs")
+    parser.add_argument("--pack-to-percent", type=int, help="with --placement default; 5 or so makes cells split under a light load")
+
+
 def make_parser(description=__doc__):
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--seed", type=int, default=1)
@@ -46,6 +51,7 @@ def make_parser(description=__doc__):
     parser.add_argument("--open-files", type=int, default=512, help="each node's limit, in a run with `throng`")
     parser.add_argument("--features", action="store_true", help="add watches, messages, hooks, collections, tokens")
     parser.add_argument("--grace", type=int, default=3600, help="seconds; up to 60, the audit waits for expiry")
+    add_placement(parser)
     parser.add_argument("--binary", default=str(ROOT / "target/release/independent"))
     parser.add_argument("--out", help="a new folder for the record and the nodes' logs")
     return parser

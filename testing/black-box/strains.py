@@ -11,14 +11,14 @@ import time
 from client import BROKEN, HANDSHAKE, Connection, frame, within
 from faults import Faults
 
-STRAINS = "auction slow_auction far_reads catch_up rude ragged throng hand_back trickle".split()
+STRAINS = "auction slow_auction far_reads catch_up rude ragged throng hand_back trickle tide".split()
 BALLAST = 8000
 # These show whether a strain reached what it aims at.
 COUNTERS = (
     "objects_followed snapshots_started snapshots_installed gateway_busy_late gateway_busy_out_of_turn "
     "leaderships_handed_over log_bytes alarm_sheets_filled musters_founded packets_off_the_roll "
     "requests_behind gateway_busy_from_cell gateway_busy_withheld gateway_moves_made "
-    "remote_reads remote_reads_declined objects_asked_ahead"
+    "remote_reads remote_reads_declined objects_asked_ahead spreads gatherings"
 ).split()
 # Each hides a task in frames that must not be taken for one.
 BAD_FRAMES = [
@@ -209,6 +209,29 @@ class Strains(Faults):
 
         hogs = [hog(f"hog{i}") for i in range(rng.choice([0, 30, 60]))]
         await self.during([*hogs, *(self.trickler(f"trickler{i}") for i in range(24))], blows)
+
+    async def tide(self):
+        """Parties with slow handlers come and go, so that packed cells split and gather. A fault strikes during each."""
+        rng = self.workload.rng
+
+        def guest(i):
+            me, party = f"guest{i}", f"party{i % 12}"
+            return self.steady(me, 1, lambda: {"writes": sorted([me, rng.choice([party] * 20 + ["boss"])]), "sleep_ms": 2})
+
+        async def blow():
+            await self.count()
+            await self.rng.choice([self.blow, self.blow, self.kill_all])()
+
+        guests = [asyncio.create_task(guest(i)) for i in range(36)]
+        await self.wait(0.5, 3)
+        await blow()
+        await self.wait(2, 4)
+        for task in guests:
+            task.cancel()
+        await asyncio.wait(guests)
+        await self.wait(2, 6)
+        await blow()
+        await self.wait(3, 5)
 
     async def smuggle(self, disguise):
         """The task is not recorded, so the judge finds it in a list as one that nobody sent."""

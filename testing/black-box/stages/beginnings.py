@@ -80,6 +80,9 @@ class Beginnings(Sizes):
                 await self.bring_back(self.nodes, any_disk=False)
             else:
                 await asyncio.gather(*(self.convert_among_kills(node, kills) for node in self.nodes))
+            if "learning" in how:  # The old map is doubted, so an empty disk and a reboot may need an operator. Nothing may be lost.
+                await self.recover_if_asked(odd)
+                await asyncio.sleep(TIMER_PAUSE)
             await self.must_go_on("the upgrade")
 
         self.blow = upgrade

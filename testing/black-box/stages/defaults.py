@@ -159,6 +159,32 @@ class Defaults(Stage):
             await fault()
             await self.must_go_on(fault.__name__)
 
+    async def many_runaways(self, how: str) -> None:
+        """Eleven accounts run away three times each on a lone node, which must then run its program again, by itself and in the same process.
+        It must come back with fewer threads, and keep its bans. The other players lose nothing."""
+        [node] = self.nodes
+        threads, most = pathlib.Path(f"/proc/{node.process.pid}/task"), 0
+        before = len(list(threads.iterdir()))
+        for i in range(33):
+            with self.workload.session(f"vandal{i // 3}") as session:
+                args = {"tag": next(self.workload.tags), "plan": {"writes": ["room0"]}, "how": ("loop", "allocate", "overflow")[i % 3]}
+                answer = await within(self.insist(session, "run_away", **args), 60)
+            if answer.get("code") != "runaway":
+                self.broken("a runaway was not rejected", answer)
+            most = max(most, len(list(threads.iterdir())))
+        for i in range(33, 36):
+            with self.stranger(f"vandal{i}") as session:
+                await asyncio.sleep(5 * (i - 32) + 1)  # The task is paused for everybody.
+                await within(self.insist(session, "run_away", tag=2, plan={}, how="loop"), 60)
+        await self.must_go_on("many runaways")
+        await self.all_ready_for(2)
+        self.say("threads before, at most, and now:", [before, most, now := len(list(threads.iterdir()))])
+        self.expect("it has started more than once, and got threads back", (node.life().count("proved to be current") > 1, now < before + 30), (True, True))
+        with self.stranger("vandal0") as session:
+            answer = await self.insist(session, "run_away", tag=2, plan={}, how="block")
+        self.expect("a barred account's next call has run", "blocked" in node.life().rpartition("proved to be current")[2], False)
+        self.expect("its answer", answer.get("code"), "runaway")
+
     async def takeovers(self, how: str) -> None:
         """Sessions are taken over as docs/protocol.md says. Whatever fails afterwards, no number that is not higher gets in, each
         refusal tells the highest, and a task that rides behind it does not run."""
