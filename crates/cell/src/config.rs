@@ -56,6 +56,12 @@ pub struct Config {
     pub linger: Duration,
     /// From this many tasks a second a leader's beat has its full period. Below a quarter of it, there is no beat.
     pub busy_tasks_per_s: f32,
+    /// The load is packed into as few cells as keep their threads about this busy. `None` spreads it evenly over all, which
+    /// costs several times the CPU at low loads, but a failover touches fewer players and a sudden storm finds every
+    /// thread at work. See journal/120-packing.md.
+    pub pack_to: Option<f32>,
+    /// What a task costs its leader outside of its attempt, which is timed. A simulation has no other cost.
+    pub task_overhead: Duration,
     /// Whether leaders note tasks by name, and the hottest and most moved objects. Nothing else depends on it.
     pub keeps_diary: bool,
 }
@@ -87,6 +93,8 @@ impl Default for Config {
             copy_ttl: Duration::from_secs(60),
             linger: Duration::from_millis(20),
             busy_tasks_per_s: 600.0,
+            pack_to: Some(0.6),
+            task_overhead: Duration::from_micros(3),
             keeps_diary: true,
         }
     }

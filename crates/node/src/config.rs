@@ -83,6 +83,9 @@ pub struct NodeConfig {
     /// This node's share of the world: how many cells it leads. With 0 it is a spare [default: one for every 8 cores, up to 8]
     #[arg(long, env = "UNZONED_CELLS_PER_NODE", value_name = "N")]
     pub cells_per_node: Option<u16>,
+    /// Whether to pack the load into as few cells as it needs, or to spread it evenly over all. Give every node the same
+    #[arg(long, env = "UNZONED_PLACEMENT", default_value = "packed", value_name = "HOW")]
+    pub placement: Placement,
     /// The memory for this node's caches and logs [default: half of the machine's, shared by its nodes]
     #[arg(long, env = "UNZONED_MEMORY", value_name = "SIZE")]
     pub memory: Option<ByteSize>,
@@ -229,6 +232,9 @@ pub struct NodeConfig {
     /// A task that cannot gather its objects for this long is rejected [default: 5000]
     #[arg(long, env = "UNZONED_TASK_DEADLINE_MS", value_name = "MS", help_heading = TUNING)]
     pub task_deadline_ms: Option<u64>,
+    /// How busy packing aims to keep a cell's thread. At 1.4 times this, the load is spread further
+    #[arg(long, env = "UNZONED_PACK_TO_PERCENT", default_value_t = 60, value_parser = clap::value_parser!(u8).range(1..=65), value_name = "N", help_heading = TUNING)]
+    pub pack_to_percent: u8,
     /// A session that is unused for this long expires [default: 3600000]
     #[arg(long, env = "UNZONED_SESSION_TTL_MS", value_name = "MS", help_heading = TUNING)]
     pub session_ttl_ms: Option<u64>,
@@ -274,6 +280,14 @@ impl Default for NodeConfig {
         let command = NodeConfig::augment_args(Command::new("node")).mut_args(|arg| arg.env(None));
         NodeConfig::from_arg_matches(&command.get_matches_from(["node"])).expect("the defaults are valid")
     }
+}
+
+/// Where the load goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Placement {
+    Packed,
+    Even,
 }
 
 impl NodeConfig {
@@ -384,8 +398,8 @@ impl NodeConfig {
     }
 
     /// The cache of each leader, on a node that has this many.
-    pub(crate) fn cell_cache_bytes(&self, leaders: usize) -> usize {
-        self.cell_cache.map_or(self.budget().cell_caches() / leaders.max(1) as u64, |size| size.0) as usize
+    pub(crate) fn cell_cache_bytes(&self, share: f64) -> usize {
+        self.cell_cache.map_or((self.budget().cell_caches() as f64 * share) as u64, |size| size.0) as usize
     }
 
     /// This node's share of the machine's cores.
@@ -435,13 +449,14 @@ impl NodeConfig {
         let checkpoint_after = size(self.checkpoint_after, checkpoint_bytes as usize);
         unzoned_cell::Config {
             election_timeout: time(self.election_timeout_ms, default.election_timeout),
+            pack_to: (self.placement == Placement::Packed).then_some(f32::from(self.pack_to_percent) / 100.0),
             task_deadline: time(self.task_deadline_ms, default.task_deadline),
             session_ttl: time(self.session_ttl_ms, default.session_ttl),
             drift_after: time(self.drift_after_ms, default.drift_after),
             max_waiting: self.max_waiting.unwrap_or(default.max_waiting),
             account_timers: self.account_timers.unwrap_or(default.account_timers),
             account_ids_per_day: self.account_ids_per_day.unwrap_or(default.account_ids_per_day),
-            cache_bytes: self.cell_cache_bytes(replicas),
+            cache_bytes: self.cell_cache_bytes(1.0 / replicas.max(1) as f64),
             checkpoint_bytes: checkpoint_after,
             max_backlog_bytes: checkpoint_after.max(checkpoint_bytes as usize),
             retained_log_bytes: size(self.retained_log, retained_bytes as usize),

@@ -58,7 +58,7 @@ use crate::query::{Order, Reply};
 use crate::request::Work;
 use crate::state::books::Books;
 use crate::wire::errand::Errand;
-use crate::wire::mail::{Dateline, Forward, Hint, Load, Unnumbered};
+use crate::wire::mail::{Dateline, Forward, Hint, Unnumbered};
 use crate::{CellId, Event, NodeId, Now, Time};
 
 /// How often timeouts are looked for, and ops that nobody waits for are committed.
@@ -239,7 +239,9 @@ impl Leader {
         }
         self.mover.work(cx, &mut self.objects, &self.peers, &mut self.placement);
         self.dispatch(cx).work();
+        let began = cx.stopwatch.read();
         self.publisher.work(cx, &mut self.objects, &mut self.peers, &self.placement);
+        self.placement.balance.meter.work.add((cx.stopwatch.read() - began).as_secs_f32());
         self.inspector.work(cx, &mut self.objects, &self.jobs.waiting);
     }
 
@@ -248,7 +250,7 @@ impl Leader {
         self.publisher.sweep(cx, self.objects.subjects_mut());
         self.dispatch(cx).sweep();
         self.upkeep.sweep(cx, &mut self.objects, &self.peers, &mut self.placement);
-        self.placement.balance(cx, &self.objects, &mut self.peers, self.jobs.rng());
+        self.placement.attend(cx, &self.objects, &mut self.peers, self.jobs.rng());
         self.mover.sweep(cx, &mut self.objects, &self.peers);
         if self.partings_due {
             for (cell, last) in parting::missing_receipts(&cx.layout, self.objects.draft.books()) {
@@ -282,11 +284,7 @@ impl Leader {
         let draft = &self.objects.draft;
         let dateline = Dateline { cut: draft.books().notes().cut, committed };
         let congested = self.jobs.is_congested(cx, draft) || self.jobs.has_crowd();
-        self.peers.send(
-            cx,
-            Load { tasks_per_s: self.placement.tasks_per_s() as u32, congested, stuck },
-            dateline,
-        );
+        self.peers.send(cx, self.placement.balance.load(congested, stuck), dateline);
     }
 
     pub fn wake_at(&self, cx: &Context) -> Time {
@@ -325,6 +323,19 @@ impl Leader {
 
     pub fn tasks_per_s(&self) -> u64 {
         self.placement.tasks_per_s() as u64
+    }
+
+    pub fn note_awake(&mut self, time: Duration) {
+        self.placement.balance.meter.awake.add(time.as_secs_f32());
+    }
+
+    /// The share of its time that the thread is in use.
+    pub fn strain(&self) -> f32 {
+        self.placement.balance.meter.strain()
+    }
+
+    pub fn rests(&self) -> bool {
+        !self.placement.balance.packing.works(self.objects.here())
     }
 
     pub fn waiting(&self) -> usize {

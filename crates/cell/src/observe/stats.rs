@@ -122,6 +122,10 @@ pub enum Event {
     ObjectsSentHome,
     /// An overloaded cell handed a heavy object to an idler one.
     ObjectsShed,
+    /// The load was spread over more cells.
+    Spreads,
+    /// It was gathered in fewer.
+    Gatherings,
     /// Slots that went to another cell.
     SlotsHandedOver,
     /// Some keys and titles went ahead of a handover that has too many for one entry.

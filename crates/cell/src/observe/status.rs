@@ -76,6 +76,12 @@ pub struct Status {
     /// Why the replica cannot go on by itself, if an operator should know.
     pub trouble: Option<String>,
     pub tasks_per_s: u64,
+    /// How much of its time a leader's thread is in use.
+    #[serde(default)]
+    pub busy_percent: u64,
+    /// It leads a cell that the load does not need, and that is only the home of cold objects.
+    #[serde(default)]
+    pub rests: bool,
     pub waiting: usize,
     pub cached_bytes: usize,
     /// The object that this cell lent most often in the last full second, and how often.

@@ -35,11 +35,37 @@ pub(crate) struct Dateline {
 /// How busy a cell is.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Load {
+    /// A dear task counts as several.
     pub tasks_per_s: u32,
     /// It is refusing new work.
     pub congested: bool,
     /// It has a leader, but cannot commit, as when a follower that it needs has a disk that hangs.
     pub stuck: bool,
+    /// The share of its thread that each resting cell may fill.
+    pub room: f32,
+    pub crew: Crew,
+}
+
+/// The cells that work: those up to `last`. The greater of two is the later.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Crew {
+    pub edition: u64,
+    pub last: CellId,
+}
+
+/// What the cell that decides on the [`Crew`] must know of another's load.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub tasks_per_s: f32,
+    /// Those that would need another cell, if each group had its own.
+    pub crossings_per_s: f32,
+    pub largest_group_per_s: f32,
+    /// The threads that its tasks and views would need, if one cell had all the objects that are in use.
+    pub work: f32,
+    /// The share of its thread that is in use.
+    pub strain: f32,
+    /// The share of its memory or of its disk that is.
+    pub bulk: f32,
 }
 
 /// A letter on its way.
@@ -130,6 +156,8 @@ pub(crate) enum Hint {
     },
     /// Asks for any mail at all, since each tells its sender's load.
     HowBusy,
+    /// So does this.
+    Report(Report),
     Read(Box<Read>),
     ReadDeclined(ReadTicket),
 }

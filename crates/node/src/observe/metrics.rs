@@ -204,6 +204,8 @@ fn replicas(registry: &mut Registry, replicas: &[Status]) {
     per_cell("term", "The Raft term", |it| it.term);
     per_cell("voters", "Replicas that vote, dead or alive", |it| it.voters.len() as u64);
     per_cell("applied", "The last entry applied", |it| it.applied);
+    per_cell("busy_percent", "How much of its time the leader's thread is in use", |it| it.busy_percent);
+    per_cell("rests", "1 if the load does not need the cell", |it| it.rests.into());
     per_cell("tasks_per_second", "Tasks run in the last second", |it| it.tasks_per_s);
     per_cell("waiting", "Requests that wait for objects", |it| it.waiting as u64);
     per_cell("cached_bytes", "Objects in memory", |it| it.cached_bytes as u64);

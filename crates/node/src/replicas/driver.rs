@@ -27,6 +27,8 @@ const PAUSE: Duration = Duration::from_millis(150);
 const GRACE: Duration = Duration::from_millis(20);
 /// Trouble is logged after this long.
 const LASTING: Duration = Duration::from_secs(2);
+/// A cell that works has this many times the cache of one that rests.
+const WORKING_SHARES: usize = 8;
 /// How often the diary is read.
 const PAGE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -170,9 +172,8 @@ impl Driver {
                 tally.post_latencies(&self.shared.router.board.commit_latencies, replica.commit_latencies());
                 self.progress.advance();
                 replica.set_stalled(self.shared.router.board.stalls.any());
-                let leaders = self.leaders_here();
-                // Only leaders have caches, so they share all the memory that is set aside for them.
-                replica.set_cache_bytes(self.shared.config.cell_cache_bytes(leaders));
+                let (leaders, share) = self.leaders_here();
+                replica.set_cache_bytes(self.shared.config.cell_cache_bytes(share));
                 replica.set_leaders_here(leaders);
                 self.shared.router.board.leaders.store(leaders, Relaxed);
                 replica.set_etcd_contact(self.shared.control.contact());
@@ -186,12 +187,19 @@ impl Driver {
                 complaint.observe(now.time, status.trouble.as_deref());
                 self.post(status);
             }
+            replica.note_awake(clock::time() - now.time);
             (wake_at, listens_from) = (poll_at.min(post_at), replica.listens_from(now));
         }
     }
 
-    fn leaders_here(&self) -> usize {
-        self.shared.router.board.replicas.lock().values().filter(|status| status.role == Role::Leader).count()
+    /// How many there are, and this one's share of the memory for caches, which only leaders have.
+    fn leaders_here(&self) -> (usize, f64) {
+        let replicas = self.shared.router.board.replicas.lock();
+        let leaders = || replicas.values().filter(|status| status.role == Role::Leader);
+        let shares = |status: &Status| if status.rests { 1 } else { WORKING_SHARES };
+        let ours = replicas.get(&self.cell).map_or(WORKING_SHARES, shares);
+        let others: usize = leaders().filter(|status| status.cell != self.cell).map(shares).sum();
+        (leaders().count(), ours as f64 / (ours + others) as f64)
     }
 
     fn post(&self, status: Status) {

@@ -190,14 +190,20 @@ impl<D: Demands> Tending<'_, D> {
     /// The object is borrowed: keep it, return it, or hold on to it for a job that waits here.
     fn end_loan(&mut self, key: Key, demand: Option<Demand>, keepable: bool) {
         let keepable = keepable && self.objects.draft.may_keep();
-        let loan = self.objects.loan(&key).expect("a loan without its value is returned at once");
+        let loan = self.objects.borrowed(&key).expect("a loan without its value is returned at once");
         // Load is no reason to refuse: tasks that need two objects together run one at a time wherever they are.
+        let works = |cell| self.placement.balance.packing.works(cell);
         if keepable
+            && works(self.objects.here()) >= works(loan.lender)
             && loan.uses >= USES_TO_KEEP + (loan.uses_per_s * OWNERS_USES_TO_KEEP.as_secs_f32()) as u32
         {
             return self.objects.keep(self.cx, &key);
         }
         if demand.is_none_or(|demand| loan.recall.is_some_and(|recall| recall < demand.oldest)) {
+            let is_spent = demand.is_none() && loan.recall.is_none() && loan.uses > 0;
+            if is_spent && self.placement.handle_idle_loan(self.cx, self.objects, loan) && keepable {
+                return self.objects.keep(self.cx, &key);
+            }
             self.cx.counters.add(Event::PinsBroken, demand.is_some().into());
             self.objects.give_back(&key);
             if demand.is_some() {

@@ -52,6 +52,20 @@ pub(crate) struct Heat {
     suitor: Option<(CellId, u8)>,
     /// For how many votes in a row it has had no rival.
     pub unopposed: u8,
+    pub tie: Option<Tie>,
+}
+
+/// Some of a cell's objects that are used together. The number means nothing to another leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Group(pub u16);
+
+/// An object's place in its group.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Tie {
+    pub group: Group,
+    /// By how many votes this group leads all others together.
+    pub lead: u8,
+    pub is_founder: bool,
 }
 
 pub(crate) fn weight(uses_per_s: f32) -> f32 {
@@ -122,6 +136,11 @@ impl Heat {
 
     pub fn was_kept_within(&self, now: Time, span: Duration) -> bool {
         self.kept_at.is_some_and(|at| now - at < span)
+    }
+
+    /// Whether it has been used more than once in the last seconds.
+    pub fn is_in_use(&self, now: Time) -> bool {
+        (self.reads + self.writes) * (-self.idle_seconds(now) / MIX_SECONDS).exp() > 1.0
     }
 
     pub fn is_read_mostly(&self) -> bool {

@@ -16,7 +16,7 @@ use crate::request::SESSION_KIND;
 use crate::{CellId, Time};
 
 /// An object this heavy has several users, so it is worth two votes. A light one may have been met by chance.
-const SHARED: f32 = 1.6;
+pub(super) const SHARED: f32 = 1.6;
 
 const LEAD_TO_MOVE: u8 = 4;
 /// A player who is torn between two cells must not move with every other task.
@@ -42,7 +42,9 @@ pub(super) fn vote(
     let needed = if heat.was_kept_within(now, RECENTLY) { LEAD_TO_MOVE_AGAIN } else { LEAD_TO_MOVE };
     let leads = heat.court(other, if weight >= SHARED { 2 } else { 1 }) >= needed;
     let is_devoted = heat.unopposed >= DEVOTED;
-    leads && objects.draft.may_settle(cell) && (is_devoted || loads.has_room_at(cell, weight >= HEAVY))
+    leads
+        && objects.draft.may_settle(cell)
+        && loads.would_send_to(cell).unwrap_or_else(|| is_devoted || loads.has_room_at(cell, weight >= HEAVY))
 }
 
 /// The player's objects that go along with the session.

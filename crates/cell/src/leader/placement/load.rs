@@ -1,38 +1,70 @@
-//! How busy a cell is.
+//! How busy a cell is, over about the last half second.
+
+use std::time::Duration;
 
 use crate::Time;
 
-/// Tasks a second, over about the last half second.
+/// A task that costs its thread more than this counts as several, when cells compare their loads.
+const ORDINARY_TASK: Duration = Duration::from_micros(50);
+
 #[derive(Debug, Default)]
 pub(crate) struct LoadMeter {
-    pub tasks_per_s: f32,
-    refusals_per_s: f32,
-    tasks: u32,
-    refusals: u32,
+    pub tasks: Rate,
+    pub refusals: Rate,
+    /// Tasks that would need another cell if each [group](super::groups) had a cell of its own.
+    pub crossings: Rate,
+    /// The seconds of work that would remain if one cell had all the objects that are in use.
+    pub work: Rate,
+    /// The seconds for which the thread was awake, whether or not it had a core.
+    pub awake: Rate,
     since: Time,
 }
 
+#[derive(Debug, Default)]
+pub(crate) struct Rate {
+    pub per_s: f32,
+    count: f32,
+}
+
+impl Rate {
+    pub fn add(&mut self, count: f32) {
+        self.count += count;
+    }
+
+    pub fn update(&mut self, seconds: f32) {
+        let share = 1.0 - (-2.0 * seconds).exp();
+        self.per_s += share * (std::mem::take(&mut self.count) / seconds - self.per_s);
+    }
+}
+
 impl LoadMeter {
-    pub fn count_task(&mut self) {
-        self.tasks += 1;
+    /// What is asked of the cell for each task that it finishes. A full cell finishes too little to tell its load, and
+    /// refuses too much, since that comes again.
+    pub fn demand(&self) -> f32 {
+        1.0 + (self.refusals.per_s / self.tasks.per_s).min(0.5)
     }
 
-    pub fn count_refusal(&mut self) {
-        self.refusals += 1;
+    /// How many ordinary tasks each of this cell's counts as.
+    pub fn dearness(&self) -> f32 {
+        (self.work.per_s / self.tasks.per_s.max(1.0) / ORDINARY_TASK.as_secs_f32()).max(1.0)
     }
 
-    /// What a full cell finishes says too little of its load, and what it refuses too much, since that comes again.
-    pub fn demand_per_s(&self) -> f32 {
-        self.tasks_per_s + self.refusals_per_s.min(self.tasks_per_s / 2.0)
+    /// In ordinary tasks a second.
+    pub fn load(&self) -> f32 {
+        self.tasks.per_s * self.dearness()
+    }
+
+    /// The share of its time that the thread is in use.
+    pub fn strain(&self) -> f32 {
+        self.awake.per_s.max(self.work.per_s)
     }
 
     pub fn update(&mut self, now: Time) {
         let seconds = (now - self.since).as_secs_f32();
         if seconds > 0.0 {
-            let share = 1.0 - (-2.0 * seconds).exp();
-            self.tasks_per_s += share * (self.tasks as f32 / seconds - self.tasks_per_s);
-            self.refusals_per_s += share * (self.refusals as f32 / seconds - self.refusals_per_s);
-            (self.tasks, self.refusals, self.since) = (0, 0, now);
+            let LoadMeter { tasks, refusals, crossings, work, awake, since } = self;
+            [tasks, refusals, crossings, work, awake].into_iter().for_each(|rate| rate.update(seconds));
+            *since = now;
         }
     }
 }

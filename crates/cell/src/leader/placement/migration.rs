@@ -5,6 +5,7 @@ use std::time::Duration;
 use unzoned_api::Key;
 
 use super::SETTLING;
+use super::packing::Packing;
 use crate::leader::objects::Usage;
 use crate::leader::objects::heat::{self, HEAVY, HOT};
 use crate::leader::peers::Peers;
@@ -37,11 +38,19 @@ pub(crate) enum Lending {
 pub(super) struct Loads<'a> {
     pub ours: f32,
     pub peers: &'a Peers,
+    pub packing: &'a Packing,
 }
 
 impl Loads<'_> {
     fn of(self, cell: CellId) -> f32 {
         self.peers.heard(cell).map_or(0.0, |(_, load)| load.tasks_per_s as f32)
+    }
+
+    /// Whether load should go to that cell, if only one of the two works. It goes towards that one, while it has room.
+    pub fn would_send_to(self, cell: CellId) -> Option<bool> {
+        let works = self.packing.works(cell);
+        let has_room = || self.peers.heard(cell).is_some_and(|(_, load)| load.room > 0.0);
+        (works != self.packing.works(self.peers.news().cell)).then(|| works && has_room())
     }
 
     /// Whether the cell can take on a household of ours. Unless a heavy object draws it, the cell must not be
@@ -65,6 +74,7 @@ pub(super) fn should_give(
     let heat = objects.heat_mut(key).expect("only what is in memory is lent");
     let is_light = heat.weight(now) < HEAVY;
     let follows = why == Lending::Asked { follows: true };
+    let may_go = load.would_send_to(to);
     match why {
         Lending::Gift => return true,
         // A session moves only with its household.
@@ -74,7 +84,8 @@ pub(super) fn should_give(
             let in_a_row = heat.note_asked_loan(now, to);
             let is_habit = in_a_row >= if heat.weight(now) >= HOT { 2 } else { ASKED_IN_A_ROW };
             // It keeps being needed with something heavier over there.
-            if heat.is_often(now, heat.churn_per_s) && is_habit && !load.peers.is_congested(now, to) {
+            let may_go = may_go.unwrap_or(true) && !load.peers.is_congested(now, to);
+            if heat.is_often(now, heat.churn_per_s) && is_habit && may_go {
                 return true;
             }
         }
@@ -92,7 +103,7 @@ pub(super) fn should_give(
     let leads = bytes > 0 && usize::from(heat.court(Some(to), 1)) >= lead_needed;
     // A light object that no other cell uses costs the borrower less to own than to borrow.
     let is_devoted = usize::from(heat.unopposed) >= lead_needed && is_light;
-    leads && (is_devoted || has_room(load.of(to), load.ours, heat.uses_per_s(now)))
+    leads && may_go.unwrap_or_else(|| is_devoted || has_room(load.of(to), load.ours, heat.uses_per_s(now)))
 }
 
 /// Whether a cell with load `taker` should take an object from one with load `giver`.

@@ -8,12 +8,19 @@
 //! | where is an object, and can it be reached? | [`locations`], [`reach`]      |
 //! | what will a task need?                     | [`prefetch`], [`trail`]       |
 //! | should an object or a session move?        | [`migration`], [`household`]  |
-//! | has this cell more than its share?         | [`shedding`], [`panel`]       |
+//! | what belongs together?                     | [`groups`]                    |
+//! | how many cells should work?                | [`packing`], [`forecast`]     |
+//! | should this cell give up load?             | [`balance`]                   |
 
+mod balance;
+mod forecast;
+mod gathering;
+mod groups;
 mod household;
 mod load;
 mod locations;
 mod migration;
+mod packing;
 mod panel;
 mod prefetch;
 mod reach;
@@ -22,25 +29,25 @@ mod trail;
 
 use std::time::Duration;
 
+use indexmap::IndexSet;
 use rand::Rng;
 use smallvec::SmallVec;
 use unzoned_api::Key;
-use unzoned_api::host::{Access, SaltedMap};
+use unzoned_api::host::{Access, Salted, SaltedMap};
 
-use self::load::LoadMeter;
+use self::balance::Balance;
+use self::groups::Used;
 use self::locations::Locations;
 pub(crate) use self::locations::MARGIN;
 pub(crate) use self::migration::Lending;
-use self::migration::Loads;
 pub(crate) use self::panel::FEW_CELLS;
 use self::prefetch::Prefetch;
 pub(crate) use self::prefetch::is_own;
 use self::reach::{Hearsay, Reach};
-use self::shedding::Shedding;
 use self::trail::{LINGERS, Trails};
 use super::Context;
-use super::objects::heat::{HEAVY, HOT};
-use super::objects::{Objects, Usage};
+use super::objects::heat::{self, HEAVY, HOT};
+use super::objects::{Borrowed, Objects, Usage};
 use super::peers::Peers;
 use crate::request::SESSION_KIND;
 use crate::state::books::Tenure;
@@ -49,7 +56,13 @@ use crate::{CellId, Event, Time};
 
 /// An object that has come is left in peace for this long, and a heavy one takes as long to show its weight.
 const SETTLING: Duration = Duration::from_secs(3);
-const BALANCE_INTERVAL: Duration = Duration::from_secs(1);
+const TALLY_INTERVAL: Duration = Duration::from_secs(1);
+/// An object of this size costs no more to keep than to return.
+const TINY_BYTES: usize = 256;
+/// But each guest is on record, so a cell keeps only one on that account for this much of its cache.
+const CACHE_BYTES_PER_GUEST: usize = 2048;
+/// An object that is asked for counts one use. With fewer than this, it has had no other of late.
+const COLD_USES_PER_S: f32 = 1.05;
 /// Idle guests drift home no faster than this, but for a second's worth at once. Players need the disks more.
 const DRIFT_BYTES_PER_S: f32 = (1 << 20) as f32;
 /// What follows a slot counts too, and may go faster for hours.
@@ -59,16 +72,17 @@ const LONGEST_DRIFT_PAUSE: Duration = Duration::from_secs(300);
 pub(crate) struct Placement {
     pub locations: Locations,
     pub prefetch: Prefetch,
+    pub balance: Balance,
     hearsay: Hearsay,
-    load: LoadMeter,
-    shedding: Shedding,
+    /// Our own objects that have been heavy of late.
+    heavy: IndexSet<Key, Salted>,
     trails: Trails,
     /// Objects that should go to another cell for good, until the broker takes them.
     gifts: Vec<(Key, CellId)>,
-    /// How often each object has been lent since the last balancing.
+    /// How often each object has been lent since the last tally.
     loans: SaltedMap<Key, u32>,
     most_lent: Option<(Key, u32)>,
-    balanced_at: Time,
+    tallied_at: Time,
     portable_bytes: usize,
     /// When all that has been sent home would have gone, at the rate of drift.
     drifted_until: Time,
@@ -77,14 +91,15 @@ pub(crate) struct Placement {
 impl Placement {
     pub fn new(cx: &Context) -> Placement {
         Placement {
-            balanced_at: cx.now.time,
+            balance: Balance::new(cx),
+            tallied_at: cx.now.time,
             portable_bytes: cx.config.portable_bytes,
             ..Placement::default()
         }
     }
 
     pub fn tasks_per_s(&self) -> f32 {
-        self.load.tasks_per_s
+        self.balance.meter.tasks.per_s
     }
 
     pub fn most_lent(&self) -> Option<(Key, u32)> {
@@ -136,7 +151,7 @@ impl Placement {
     }
 
     pub fn handle_refusal(&mut self) {
-        self.load.count_refusal();
+        self.balance.meter.refusals.add(1.0);
     }
 
     /// Another cell has said that the way to the object leads through one that is silent.
@@ -160,7 +175,7 @@ impl Placement {
         if !loan.0.is_internal() {
             *self.loans.entry(loan.0.clone()).or_default() += 1;
         }
-        migration::should_give(now, objects, self.loads(peers), loan, why, self.portable_bytes)
+        migration::should_give(now, objects, self.balance.loads(peers), loan, why, self.portable_bytes)
     }
 
     /// A task is leaving for a cell that has an object of this weight. Returns whether its session should stay there.
@@ -172,10 +187,11 @@ impl Placement {
         session: &Key,
         to: (CellId, f32),
     ) -> bool {
-        household::vote(now, &mut objects, self.loads(peers), session, to)
+        household::vote(now, &mut objects, self.balance.loads(peers), session, to)
     }
 
     /// A task has finished, having used `touched`. The first is its anchor, whose use is counted once for each request.
+    /// Returns where its timers should go, if its group is leaving.
     pub fn handle_task(
         &mut self,
         cx: &mut Context,
@@ -183,20 +199,24 @@ impl Placement {
         peers: &Peers,
         caller: &str,
         touched: &[Need],
-    ) {
-        self.load.count_task();
+    ) -> Option<CellId> {
+        self.balance.meter.tasks.add(1.0);
+        self.balance.meter.work.add(cx.config.task_overhead.as_secs_f32());
         let (now, anchor, here) = (cx.now.time, &touched[0].key, objects.here());
         let lives_here = objects.cached(anchor).is_some();
         let user = if lives_here { here } else { self.locations.locate(now, &objects, anchor).owner };
         let mut heaviest: Option<(CellId, f32)> = None;
         let mut hottest: Option<(&Key, f32)> = None;
         let mut heavy = SmallVec::<[&Key; 4]>::new();
+        let (mut ours, mut has_borrowed) = (SmallVec::<[Used; 4]>::new(), false);
         for Need { key, access, own, .. } in touched[1..].iter().filter(|need| !need.key.is_internal()) {
             let Some((owner, weight)) = objects.note_use(now, key, *access) else {
                 continue;
             };
             if owner == here && weight >= HEAVY {
-                self.shedding.note_heavy(key);
+                if !self.heavy.contains(key) {
+                    self.heavy.insert(key.clone());
+                }
                 heavy.extend((!own).then_some(key));
             }
             let draw = || objects.cached(key).map_or(weight, |entry| entry.heat.draw(now));
@@ -205,9 +225,10 @@ impl Placement {
             }
             if let Some(heat) = objects.heat_mut(key) {
                 heat.note_user(user);
-            }
-            if *own && owner == here && lives_here {
-                objects.heat_mut(key).expect("it is ours").attended_at = Some(now);
+                heat.attended_at = if *own && lives_here { Some(now) } else { heat.attended_at };
+                ours.push(Used { key, weight, own: *own });
+            } else {
+                has_borrowed |= !own && weight >= heat::weight(COLD_USES_PER_S);
             }
             // A player who is on the move touches the old place and the new, and the new one is the news.
             let rank = |(cell, weight): (CellId, f32)| (cell != here && weight >= HEAVY, weight);
@@ -221,16 +242,43 @@ impl Placement {
         for key in heavy.iter().filter(|_| heavy.len() > 1) {
             objects.heat_mut(key).expect("it is ours").joint_per_s += 1.0;
         }
-        let loads = self.loads(peers);
+        let verdict = self.balance.groups.note_task(now, &mut objects, anchor, &ours);
+        self.balance.meter.crossings.add(f32::from(verdict.crosses || has_borrowed));
+
+        let loads = self.balance.loads(peers);
         let drawn_to =
             heaviest.filter(|&to| household::vote(now, &mut objects, loads, anchor, to)).map(|(to, _)| to);
-        let is_loose =
-            lives_here && anchor.kind() == SESSION_KIND && heaviest.is_none_or(|(_, weight)| weight < HEAVY);
-        let rate = || objects.cached(anchor).map_or(0.0, |entry| entry.heat.uses_per_s(now));
-        if let Some(to) = drawn_to.or_else(|| is_loose.then(|| self.shedding.evict(rate)).flatten()) {
+        let leaves_for = drawn_to.or_else(|| self.balance.take_departure(verdict.group?));
+        if let Some(to) = leaves_for.filter(|_| anchor.kind() == SESSION_KIND) {
             cx.counters.count(Event::HouseholdsMoved);
             self.send_away(self.belongings(now, &objects, caller).into_iter().chain([anchor.clone()]), to);
         }
+        self.shed(cx, &objects, &ours, leaves_for.is_some());
+        leaves_for
+    }
+
+    /// Sends away those of a task's objects whose groups are leaving. Light ones go only when their user `has_left`.
+    fn shed(&mut self, cx: &mut Context, objects: &Objects, used: &[Used], has_left: bool) {
+        for Used { key, .. } in used.iter().filter(|used| has_left || used.weight >= HEAVY) {
+            let heat = &objects.cached(key).expect("it is ours").heat;
+            let tie = heat.tie.filter(|tie| tie.is_founder || has_left && heat.attended_at.is_none());
+            if let Some(to) = tie.and_then(|tie| self.balance.groups.leaves_for(tie.group)) {
+                cx.counters.count(Event::ObjectsShed);
+                self.gifts.push(((*key).clone(), to));
+            }
+        }
+    }
+
+    /// A loan that has been used is about to go back. Returns whether to keep the object instead.
+    pub fn handle_idle_loan(&mut self, cx: &Context, objects: &Objects, loan: &Borrowed) -> bool {
+        let (packing, guests) = (&self.balance.packing, objects.draft.books().keys_on_record());
+        let is_tiny =
+            (1..=TINY_BYTES).contains(&loan.size()) && guests < cx.config.cache_bytes / CACHE_BYTES_PER_GUEST;
+        let keeps = is_tiny && !loan.attended && packing.works(objects.here()) && !packing.works(loan.lender);
+        if !is_tiny && loan.uses_per_s < COLD_USES_PER_S {
+            self.balance.handle_cold_loan();
+        }
+        keeps
     }
 
     fn note_trail(&mut self, cx: &Context, objects: &Objects, (of, weight): (&Key, f32), touched: &[Need]) {
@@ -249,34 +297,28 @@ impl Placement {
     }
 
     pub fn sweep(&mut self, now: Time) {
-        self.load.update(now);
+        self.balance.meter.update(now);
         self.trails.sweep(now);
         self.hearsay.sweep(now);
     }
 
-    /// Once a second, an overloaded cell hands heavy objects to an idler one.
-    pub fn balance(&mut self, cx: &mut Context, objects: &Objects, peers: &mut Peers, rng: &mut impl Rng) {
+    /// Call it at each sweep.
+    pub fn attend(&mut self, cx: &mut Context, objects: &Objects, peers: &mut Peers, rng: &mut impl Rng) {
         let now = cx.now.time;
-        if now - self.balanced_at < BALANCE_INTERVAL {
-            return;
+        self.balance.sweep(cx, objects, peers, rng);
+        if now - self.tallied_at >= TALLY_INTERVAL {
+            self.tallied_at = now;
+            cx.diary.note_loans(&self.loans);
+            self.most_lent = self.loans.drain().max_by_key(|(_, count)| *count);
+            self.heavy.retain(|key| objects.cached(key).is_some_and(|entry| entry.heat.weight(now) >= HEAVY));
         }
-        self.balanced_at = now;
-        cx.diary.note_loans(&self.loans);
-        self.most_lent = self.loans.drain().max_by_key(|(_, count)| *count);
-        let shed = self.shedding.shed(now, (objects, peers, &self.load), rng);
-        cx.counters.add(Event::ObjectsShed, shed.len() as u64);
-        self.gifts.extend(shed);
     }
 
     pub fn note_heat(&self, cx: &mut Context, objects: &Objects) {
         let now = cx.now.time;
-        cx.diary.note_heat(self.shedding.heavy(), |key| {
+        cx.diary.note_heat(&self.heavy, |key| {
             let is_ours = matches!(objects.tenure(key), Tenure::Owned | Tenure::Lent { .. });
             Some((objects.cached(key).filter(|_| is_ours)?.heat.uses_per_s(now), objects.holders(key).len()))
         });
-    }
-
-    fn loads<'a>(&self, peers: &'a Peers) -> Loads<'a> {
-        Loads { ours: self.load.tasks_per_s, peers }
     }
 }

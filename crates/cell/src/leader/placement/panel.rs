@@ -1,4 +1,4 @@
-//! The cells that a leader compares its load with.
+//! The working cells that a leader compares its load with.
 //!
 //! In a small world that is all of them, and one that has not written lately is idle. In a large one most cells
 //! never write to each other, however busy they are. So the leader draws some nodes at random, asks their cells
@@ -12,7 +12,7 @@ use rand::seq::IndexedRandom;
 use super::SETTLING;
 use crate::leader::peers::Peers;
 use crate::wire::mail::Hint;
-use crate::{CellId, Layout, NodeId, Stage, Time};
+use crate::{CellId, Layout, NodeId, Time};
 
 /// Among up to this many cells, the busy ones keep hearing from each other.
 pub(crate) const FEW_CELLS: usize = 32;
@@ -24,25 +24,28 @@ const FRESH_FOR: Duration = Duration::from_millis(1500);
 pub(crate) struct Panel(Vec<CellId>);
 
 impl Panel {
-    /// The tasks a second of other open cells. Call it about once a second: each call asks for the next one.
+    /// The tasks a second of the other `working` cells. Call it about once a second: each call asks for the next one.
     pub fn poll(
         &mut self,
         now: Time,
-        (layout, here): (&Layout, CellId),
+        layout: &Layout,
+        working: &[CellId],
         peers: &mut Peers,
         rng: &mut impl Rng,
     ) -> Vec<(CellId, f32)> {
+        let here = peers.news().cell;
         let load = |peers: &Peers, cell, within| {
             peers.heard(cell).filter(|(at, _)| now - *at < within).map(|(_, load)| load.tasks_per_s as f32)
         };
         // A dead cell looks idle, but it has our letters to answer.
         let is_other = |cell: &CellId| *cell != here && !peers.is_quiet(now, *cell);
-        if layout.cells.len() <= FEW_CELLS {
-            let others = layout.open_cells().filter(is_other);
+        if working.len() <= FEW_CELLS {
+            let others = working.iter().copied().filter(is_other);
             return others.map(|cell| (cell, load(peers, cell, SETTLING).unwrap_or(0.0))).collect();
         }
-        let asked = std::mem::replace(&mut self.0, draw(layout, here, rng)).into_iter().filter(is_other);
-        let still_open = asked.filter(|&cell| layout.stage(cell) == Some(Stage::Open));
+        let asked =
+            std::mem::replace(&mut self.0, draw(layout, working, here, rng)).into_iter().filter(is_other);
+        let still_open = asked.filter(|cell| working.binary_search(cell).is_ok());
         let loads = still_open.filter_map(|cell| Some((cell, load(peers, cell, SETTLING)?))).collect();
         for &cell in &self.0 {
             if load(peers, cell, FRESH_FOR).is_none() {
@@ -54,9 +57,8 @@ impl Panel {
 }
 
 /// Whole nodes, and ours among them, since a cell's load is judged together with its node's.
-fn draw(layout: &Layout, here: CellId, rng: &mut impl Rng) -> Vec<CellId> {
-    let ours = layout.replicas(here).first();
-    let nodes: Vec<&NodeId> = layout.nodes.choose_multiple(rng, NODES).chain(ours).collect();
-    let is_drawn = |&cell: &CellId| layout.replicas(cell).first().is_some_and(|node| nodes.contains(&node));
-    layout.open_cells().filter(is_drawn).collect()
+fn draw(layout: &Layout, working: &[CellId], here: CellId, rng: &mut impl Rng) -> Vec<CellId> {
+    let node = |&cell: &CellId| layout.replicas(cell).first();
+    let nodes: Vec<&NodeId> = working.choose_multiple(rng, NODES).chain([&here]).filter_map(node).collect();
+    working.iter().copied().filter(|cell| node(cell).is_some_and(|it| nodes.contains(&it))).collect()
 }

@@ -1,138 +1,82 @@
-//! A cell that has more than its share of the load hands some to idler ones. It gives heavy objects, whose users
-//! follow. If the load is not about heavy objects, it gives households.
+//! A working cell that has more than its share of the load hands some of its [groups](super::groups) to idler ones.
 //!
 //! A cell counts as busier if the cells that its node leads are, and as idler if they are not. So nodes come out
 //! even though some objects are too heavy to share, and the neighbours of a hot cell leave it the machine.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use indexmap::IndexSet;
 use rand::Rng;
-use rand::seq::IndexedRandom;
-use unzoned_api::Key;
-use unzoned_api::host::Salted;
+use rand::seq::IndexedMutRandom;
 
 use super::SETTLING;
+use super::groups::Groups;
 use super::load::LoadMeter;
 use super::panel::Panel;
-use crate::leader::objects::heat::{HEAVY, HOT};
-use crate::leader::objects::{Entry, Objects};
 use crate::leader::peers::Peers;
-use crate::state::books::Tenure;
-use crate::{CellId, Layout, NodeId, Stage, Time};
+use crate::{CellId, Layout, NodeId, Time};
 
+/// The meters take about this long to show what the last move did.
+const INTERVAL: Duration = Duration::from_secs(1);
 /// A cell with fewer tasks a second than this is no burden to its node.
 const LEAST_LOAD: f32 = 500.0;
 /// Differences of less than an eighth of the mean load are not worth acting on, within these bounds.
 const NOISE: (f32, f32) = (100.0, 500.0);
-/// A heavy object brings about this many tasks with it for each of its own uses, as its users follow it.
-const FOLLOWING: f32 = 2.5;
-/// The most households that are sent away in a second.
-const HOUSEHOLDS: f32 = 100.0;
 
 #[derive(Debug, Default)]
 pub(crate) struct Shedding {
-    /// Our own objects that have been heavy of late.
-    heavy: IndexSet<Key, Salted>,
+    looked_at: Time,
     shed_at: Time,
     panel: Panel,
-    exodus: Option<Exodus>,
-}
-
-/// Households are to go to a cell, until they have taken this many tasks a second with them.
-#[derive(Debug)]
-struct Exodus {
-    to: CellId,
-    room: f32,
-    /// What a household counts for at least.
-    least: f32,
 }
 
 impl Shedding {
-    pub fn note_heavy(&mut self, key: &Key) {
-        if !self.heavy.contains(key) {
-            self.heavy.insert(key.clone());
-        }
+    /// More cells work now, and should not be kept waiting.
+    pub fn hurry(&mut self) {
+        self.looked_at = Time::default();
     }
 
-    pub fn heavy(&self) -> &IndexSet<Key, Salted> {
-        &self.heavy
-    }
-
-    /// Where a household that nothing holds here should go, if anywhere.
-    pub fn evict(&mut self, tasks_per_s: impl FnOnce() -> f32) -> Option<CellId> {
-        let exodus = self.exodus.as_mut().filter(|exodus| exodus.room > 0.0)?;
-        exodus.room -= tasks_per_s().max(exodus.least);
-        Some(exodus.to)
-    }
-
-    /// If this cell is overloaded or retiring, picks heavy objects to hand to an idler one. Call it about once a second.
+    /// Sends groups to others of the `working` cells, if this one is overloaded or retiring.
     pub fn shed(
         &mut self,
         now: Time,
-        (objects, peers, load): (&Objects, &mut Peers, &LoadMeter),
+        (layout, working, is_retiring): (&Layout, &[CellId], bool),
+        (peers, meter, groups): (&mut Peers, &LoadMeter, &mut Groups),
         rng: &mut impl Rng,
-    ) -> Vec<(Key, CellId)> {
-        self.heavy.retain(|key| objects.cached(key).is_some_and(|entry| entry.heat.weight(now) >= HEAVY));
-        self.exodus = None;
-        let is_retiring = objects.draft.layout().stage(objects.here()) >= Some(Stage::Retiring);
-        let real = load.demand_per_s();
-        if real < LEAST_LOAD && !is_retiring {
-            return Vec::new();
+    ) {
+        let weight = meter.demand() * meter.dearness();
+        let real = weight * meter.tasks.per_s;
+        if now - self.looked_at < INTERVAL || real < LEAST_LOAD && !is_retiring {
+            return;
         }
-        let others = self.panel.poll(now, (objects.draft.layout(), objects.here()), peers, rng);
-        let loads = Loads::of(objects.draft.layout(), (objects.here(), real), others);
+        self.looked_at = now;
+        let others = self.panel.poll(now, layout, working, peers, rng);
+        let loads = Loads::of(layout, (peers.news().cell, real), others);
         let Loads { ours, mean, .. } = loads;
-        let (idler, is_due) = (loads.idler(is_retiring), loads.is_due(now - self.shed_at >= SETTLING));
-        let taker = idler.choose_weighted(rng, |(_, load)| (mean - load).powi(2) + 1.0);
-        let Some(&(to, theirs)) = taker.ok().filter(|_| is_due || is_retiring) else { return Vec::new() };
-        self.shed_at = now;
-        // Others may pick the same cell, and users follow only slowly: go part of the way.
-        let (room, gap) = match is_retiring {
-            true => (real / 4.0, f32::MAX),
-            false => ((ours - mean).min(2.0 * (mean - theirs)).min(real) / 2.0, ours - theirs),
-        };
-        let heavy_uses: f32 = self.shared(objects).map(|(_, entry)| entry.heat.uses_per_s(now)).sum();
-        if FOLLOWING * heavy_uses < real / 4.0 {
-            self.exodus = Some(Exodus { to, room, least: room / HOUSEHOLDS });
-            return Vec::new();
+        if !is_retiring && !loads.is_due(now - self.shed_at >= SETTLING) {
+            return;
         }
-        self.pick(now, objects, room, gap).into_iter().map(|key| (key, to)).collect()
-    }
-
-    /// The heavy objects, but for those that live with a player's session, and would only come back to it.
-    /// One that is hot takes its session along.
-    fn shared<'a>(&'a self, objects: &'a Objects) -> impl Iterator<Item = (&'a Key, &'a Entry)> {
-        let entries = self.heavy.iter().filter_map(|key| Some((key, objects.cached(key)?)));
-        entries.filter(|(_, entry)| {
-            entry.heat.attended_at.is_none()
-                || entry.heat.last_used.is_some_and(|at| entry.heat.weight(at) >= HOT)
-        })
-    }
-
-    /// Heavy objects that would take about `room` tasks a second to a cell that has `gap` fewer than this one.
-    fn pick(&self, now: Time, objects: &Objects, mut room: f32, gap: f32) -> Vec<Key> {
-        let mut candidates: Vec<_> =
-            (self.shared(objects).filter(|(key, _)| objects.tenure(key) == Tenure::Owned))
-                .filter(|(_, entry)| {
-                    now - entry.since >= SETTLING
-                        && !entry.heat.is_read_mostly()
-                        && !entry.heat.is_often(now, 2.0 * entry.heat.joint_per_s)
-                })
-                .map(|(key, entry)| (key, FOLLOWING * entry.heat.uses_per_s(now)))
-                .collect();
+        self.shed_at = now;
+        // Others may be shedding too, so a mild excess goes only half way.
+        let is_gross = ours > 2.0 * mean;
+        let excess =
+            if is_retiring { real / 4.0 } else { (ours - mean).min(real) / if is_gross { 1.0 } else { 2.0 } };
+        let mut room = excess - weight * groups.leaving();
+        let mut takers = loads.idler(is_retiring);
+        let mut candidates =
+            Vec::from_iter(groups.movable(now, is_retiring).map(|(it, per_s)| (it, weight * per_s)));
+        candidates.retain(|&(_, brings)| brings > real / 1e4);
         candidates.sort_by(|a, b| b.1.total_cmp(&a.1));
-        let (mut picked, smallest) = (Vec::new(), candidates.last().copied());
-        for (key, brings) in candidates {
-            if brings <= room {
-                room -= brings;
-                picked.push(key.clone());
+        // If all are too large, the smallest will do, as long as it does not just move the problem.
+        room = candidates.last().filter(|_| room > 0.0).map_or(0.0, |&(_, smallest)| room.max(smallest));
+        for (group, brings) in candidates {
+            let weigh = |&(_, theirs): &(CellId, f32)| (mean - theirs).max(0.0).powi(2) + 1.0;
+            let Ok((to, theirs)) = takers.choose_weighted_mut(rng, weigh) else { return };
+            if brings <= room && (is_retiring || brings < (ours - *theirs) / 2.0) {
+                (room, *theirs) = (room - brings, *theirs + brings);
+                groups.send(now, group, *to);
             }
         }
-        // If all are too large for that, the smallest will do, as long as it does not just move the problem.
-        let smallest = smallest.filter(|&(_, brings)| picked.is_empty() && brings < gap / 2.0);
-        picked.extend(smallest.map(|(key, _)| key.clone()));
-        picked
     }
 }
 

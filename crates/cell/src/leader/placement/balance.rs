@@ -1,0 +1,145 @@
+//! Measures a cell's load, and decides which of its groups should leave, and for where.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::forecast::CROSSING;
+use super::gathering::Gathering;
+use super::groups::Groups;
+use super::load::{LoadMeter, Rate};
+use super::migration::Loads;
+use super::packing::{Packing, ROUND};
+use super::shedding::Shedding;
+use crate::leader::Context;
+use crate::leader::objects::Objects;
+use crate::leader::objects::heat::Group;
+use crate::leader::peers::Peers;
+use crate::wire::mail::{Load, Report};
+use crate::{CellId, Stage, Time};
+
+/// With less work than this share of a thread, and less than a task a second, a cell has no load.
+const IDLE: f32 = 0.001;
+/// A cell that has written this lately, and has load, may be handing some over.
+const GIVES_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(crate) struct Balance {
+    pub meter: LoadMeter,
+    pub packing: Packing,
+    pub(super) groups: Groups,
+    shedding: Shedding,
+    /// While the cell rests.
+    gathering: Option<Gathering>,
+    /// How many cells worked in the last round.
+    working: usize,
+    /// How many resting cells share this one's room.
+    givers: usize,
+    /// The share of the time for which the disk has been behind.
+    short_of_disk: Rate,
+    round_at: Time,
+}
+
+impl Balance {
+    pub fn new(cx: &Context) -> Balance {
+        Balance { packing: Packing::new(cx), round_at: cx.now.time, ..Balance::default() }
+    }
+
+    /// A loan of an object that nobody uses is needed however the load is placed.
+    pub fn handle_cold_loan(&mut self) {
+        self.meter.work.add(CROSSING.as_secs_f32() / 2.0);
+    }
+
+    /// Whether a session that lives here will probably leave after its next task, and so should fetch nothing for good.
+    pub fn is_emptying(&self) -> bool {
+        self.gathering.as_ref().is_some_and(Gathering::is_open)
+    }
+
+    /// Where a session or a timer of this group should go now.
+    pub(super) fn take_departure(&mut self, group: Group) -> Option<CellId> {
+        self.groups
+            .leaves_for(group)
+            .filter(|_| self.gathering.as_mut().is_none_or(Gathering::take_departure))
+    }
+
+    /// For every mail.
+    pub fn load(&self, congested: bool, stuck: bool) -> Load {
+        let (tasks_per_s, crew) = (self.meter.load() as u32, self.packing.crew());
+        let room = self.packing.room(self.meter.strain()) / self.givers.max(1) as f32;
+        Load { tasks_per_s, congested, stuck, room, crew }
+    }
+
+    pub(super) fn loads<'a>(&'a self, peers: &'a Peers) -> Loads<'a> {
+        Loads { ours: self.meter.load(), peers, packing: &self.packing }
+    }
+
+    /// Call it at each sweep.
+    pub(super) fn sweep(
+        &mut self,
+        cx: &mut Context,
+        objects: &Objects,
+        peers: &mut Peers,
+        rng: &mut impl Rng,
+    ) {
+        let now = cx.now.time;
+        if now - self.round_at >= ROUND {
+            self.round(cx, objects, peers, rng);
+        }
+        if let Some(gathering) = &mut self.gathering {
+            gathering.plan(now, peers, &self.meter, &mut self.groups, rng);
+        }
+    }
+
+    fn round(&mut self, cx: &mut Context, objects: &Objects, peers: &mut Peers, rng: &mut impl Rng) {
+        let (now, here) = (cx.now.time, objects.here());
+        let seconds = (now - std::mem::replace(&mut self.round_at, now)).as_secs_f32();
+        // Where every node has every cell's log, more cells are no more disks.
+        let has_other_disks = cx.layout.nodes.len() > cx.layout.replicas(here).len();
+        self.short_of_disk.add(if cx.is_ahead_of_disk && has_other_disks { seconds } else { 0.0 });
+        self.short_of_disk.update(seconds);
+        let has_load = self.meter.tasks.per_s >= 1.0 || self.meter.work.per_s >= IDLE;
+        if has_load {
+            self.groups.update(now, seconds);
+        }
+        self.packing.attend(cx, peers, has_load.then(|| self.report(cx, objects)));
+
+        let is_retiring = cx.layout.stage(here) >= Some(Stage::Retiring);
+        let rests = !self.packing.works(here) && !is_retiring;
+        if rests != self.gathering.is_some() || rests && !has_load {
+            self.gathering = rests.then(Gathering::default);
+            self.groups.call_off();
+        }
+        let gives = |cell: &CellId| {
+            let has_load = |(at, load): (Time, Load)| now - at < GIVES_FOR && load.tasks_per_s > 0;
+            !self.packing.works(*cell) && peers.heard(*cell).is_some_and(has_load)
+        };
+        self.givers = if rests { 0 } else { peers.known().filter(gives).count() };
+        if !has_load {
+            return;
+        }
+        let working = Vec::from_iter(self.packing.working(&cx.layout));
+        if working.len() > std::mem::replace(&mut self.working, working.len()) {
+            self.shedding.hurry();
+        }
+        match &mut self.gathering {
+            Some(gathering) => gathering.ask(now, &working, peers, rng),
+            None => {
+                let ours = (peers, &self.meter, &mut self.groups);
+                self.shedding.shed(now, (&cx.layout, &working, is_retiring), ours, rng);
+            }
+        }
+    }
+
+    fn report(&self, cx: &Context, objects: &Objects) -> Report {
+        let (meter, demand) = (&self.meter, self.meter.demand());
+        let memory = objects.bytes_in_use(cx.now.time) as f32 / cx.config.cache_bytes.max(1) as f32;
+        Report {
+            tasks_per_s: demand * meter.tasks.per_s,
+            crossings_per_s: demand * meter.crossings.per_s,
+            largest_group_per_s: demand * self.groups.largest(),
+            work: demand * meter.work.per_s,
+            strain: meter.strain(),
+            bulk: memory.min(1.0).max(2.0 * self.short_of_disk.per_s),
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! How busy the busiest cell would be, if the world's load were spread over so many.
+//!
+//! More cells are more threads, but a task that needs two of them costs many times what it costs in one. So a world of
+//! cheap tasks and strong ties does best in one cell, even when that one is full.
+
+use std::time::Duration;
+
+use crate::wire::mail::Report;
+
+/// What two leaders together spend on a task's loans. See journal/120-packing.md.
+pub(crate) const CROSSING: Duration = Duration::from_micros(100);
+/// Spreading must promise this many times the capacity of one cell. It also takes the other threads of every node.
+const WORTH_SPREADING: f32 = 1.5;
+
+/// In threads.
+#[derive(Debug, Default)]
+pub(super) struct Forecast {
+    work: f32,
+    /// What loans would add, if no two groups shared a cell.
+    crossings: f32,
+    /// The share of all tasks that the largest group has. That cannot be split.
+    largest: f32,
+    /// In cells: what the objects in use need of memory or of the disks.
+    bulk: f32,
+}
+
+impl Forecast {
+    pub fn of<'a>(reports: impl Iterator<Item = &'a Report>) -> Forecast {
+        let (mut sum, mut tasks_per_s) = (Forecast::default(), 0.0);
+        for report in reports {
+            sum.work += report.work;
+            sum.crossings += report.crossings_per_s * CROSSING.as_secs_f32();
+            sum.largest = sum.largest.max(report.largest_group_per_s);
+            sum.bulk += report.bulk;
+            tasks_per_s += report.tasks_per_s;
+        }
+        Forecast { largest: (sum.largest / tasks_per_s.max(1.0)).min(1.0), ..sum }
+    }
+
+    /// The share of the busiest cell's thread, memory or disk that would be in use.
+    pub fn strain(&self, cells: usize) -> f32 {
+        let share = 1.0 / cells as f32;
+        // A loan's cost falls on both of its ends.
+        let loans = self.crossings * (1.0 - share) * share.max(self.largest / 2.0);
+        (self.work * share.max(self.largest) + loans).max(self.bulk * share)
+    }
+
+    /// The fewest cells that stay within `aim`, or else the number that comes closest.
+    pub fn cells_for(&self, aim: f32, most: usize) -> usize {
+        let closest = || (1..=most).min_by(|&a, &b| self.strain(a).total_cmp(&self.strain(b))).unwrap_or(1);
+        (1..=most).find(|&cells| self.strain(cells) <= aim).unwrap_or_else(closest)
+    }
+
+    pub fn is_worth_spreading_to(&self, cells: usize) -> bool {
+        WORTH_SPREADING * self.strain(cells) < self.strain(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The cells, of twelve, for 100,000 tasks a second that cost so much, cross groups so often, and have such a share in one.
+    fn cells(cost_us: f32, crossing: f32, largest: f32) -> usize {
+        let report = Report {
+            tasks_per_s: 1e5,
+            work: cost_us / 10.0,
+            crossings_per_s: 1e5 * crossing,
+            largest_group_per_s: 1e5 * largest,
+            ..Report::default()
+        };
+        let forecast = Forecast::of([report].iter());
+        Some(forecast.cells_for(0.6, 12)).filter(|&it| forecast.is_worth_spreading_to(it)).unwrap_or(1)
+    }
+
+    #[test]
+    fn a_world_takes_as_many_cells_as_its_load_needs() {
+        assert_eq!([5.0, 10.0, 20.0, 200.0].map(|cost_us| cells(cost_us, 0.02, 0.01)), [1, 2, 4, 12]);
+    }
+
+    #[test]
+    fn cheap_tasks_between_any_two_objects_stay_in_a_full_cell_and_dear_ones_spread() {
+        assert_eq!([10.0, 200.0].map(|cost_us| cells(cost_us, 1.0, 0.0)), [1, 12]);
+    }
+
+    #[test]
+    fn a_world_whose_tasks_all_need_one_object_stays_in_its_cell() {
+        assert_eq!(cells(200.0, 1.0, 1.0), 1);
+    }
+}

@@ -1,0 +1,194 @@
+//! Which cells work, and which rest.
+//!
+//! The world's load is packed into as few cells as it needs, in the order of their numbers. The others *rest*: they are
+//! the homes of cold objects, and hand on whatever load they get. Each cell with any load reports to the first, which
+//! decides. Every mail carries the latest decision that its sender knows.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::forecast::Forecast;
+use crate::leader::Context;
+use crate::leader::peers::Peers;
+use crate::wire::mail::{Crew, Hint, Report};
+use crate::{CellId, Event, Layout, Time};
+
+/// How often a cell reports, and the first decides.
+pub(super) const ROUND: Duration = Duration::from_millis(200);
+/// In a large world reports come less often, so that the first cell gets no more than one in this long.
+const REPORT_GAP: Duration = Duration::from_millis(2);
+/// A cell is full at this multiple of the share that packing aims at.
+const FULL: f32 = 1.4;
+/// A thread that is this busy hides how much more is wanted of it, so its load is taken for some times as much.
+const SATURATED: f32 = 0.95;
+const HIDDEN_DEMAND: f32 = 4.0;
+/// Cells must be full for this long, since a backlog soon passes. A load of twice what they can take is not waited for.
+const SPREAD_AFTER: Duration = Duration::from_millis(800);
+/// Fewer cells must have been enough for this long. It doubles whenever gathering is soon undone.
+const GATHER_AFTER: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(300));
+const SOON: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Default)]
+pub(crate) struct Packing {
+    /// `None` if every cell works.
+    aim: Option<f32>,
+    crew: Crew,
+    /// The first open cell that is not silent. It always works.
+    first: CellId,
+    reported_at: Option<Time>,
+    /// Only the first cell has these.
+    reports: BTreeMap<CellId, (Time, Report)>,
+    judge: Judge,
+}
+
+/// Decides on the number of cells, and is slow to change its mind.
+#[derive(Debug, Default)]
+struct Judge {
+    full_since: Option<Time>,
+    roomy_since: Option<Time>,
+    gathered_at: Option<Time>,
+    doublings: u32,
+}
+
+impl Packing {
+    pub fn new(cx: &Context) -> Packing {
+        let first = cx.layout.open_cells().next().unwrap_or_default();
+        Packing { aim: cx.config.pack_to, first, ..Packing::default() }
+    }
+
+    pub fn crew(&self) -> Crew {
+        if self.aim.is_some() { self.crew } else { Crew { last: CellId(u32::MAX), ..self.crew } }
+    }
+
+    pub fn works(&self, cell: CellId) -> bool {
+        cell <= self.crew().last.max(self.first)
+    }
+
+    /// The open cells that work.
+    pub fn working<'a>(&'a self, layout: &'a Layout) -> impl Iterator<Item = CellId> {
+        layout.open_cells().take_while(|&cell| self.works(cell))
+    }
+
+    /// The share of its thread that a cell has left.
+    pub fn room(&self, strain: f32) -> f32 {
+        (FULL * self.aim.unwrap_or(1.0) - strain).max(0.0)
+    }
+
+    pub fn hear(&mut self, crew: Crew) {
+        self.crew = self.crew.max(crew);
+    }
+
+    pub fn handle_report(&mut self, now: Time, from: CellId, report: Report) {
+        self.reports.insert(from, (now, report));
+    }
+
+    /// Call it each round, with the cell's own report if it has any load.
+    pub fn attend(&mut self, cx: &mut Context, peers: &mut Peers, report: Option<Report>) {
+        let (now, here, Some(aim)) = (cx.now.time, peers.news().cell, self.aim) else { return };
+        self.first = cx.layout.open_cells().find(|&cell| !peers.is_silent(cell)).unwrap_or(self.first);
+        let cells = self.working(&cx.layout).count().max(1);
+        let interval = ROUND.max(REPORT_GAP * cells as u32);
+        self.reports.retain(|_, (at, _)| now - *at < 3 * interval);
+        if self.first != here {
+            return report.into_iter().for_each(|report| self.report(now, peers, interval, report));
+        }
+        self.reports.extend(report.map(|report| (here, (now, report))));
+        let forecast = Forecast::of(self.reports.values().map(|(_, report)| report));
+        let working = self.reports.iter().filter(|(cell, _)| self.works(**cell));
+        let measured = working.map(|(_, (_, report))| report.strain).sum::<f32>() / cells as f32;
+        let most = cx.layout.open_cells().count();
+        if let Some(wanted) = self.judge.review(now, aim, &forecast, measured, (cells, most)) {
+            tracing::info!(from = cells, to = wanted, "the load needs another number of cells");
+            tracing::debug!(?forecast, measured);
+            cx.counters.count(if wanted > cells { Event::Spreads } else { Event::Gatherings });
+            let last = cx.layout.open_cells().nth(wanted - 1).unwrap_or(here);
+            self.crew = Crew { edition: self.crew.edition.saturating_add(1), last };
+        }
+    }
+
+    fn report(&mut self, now: Time, peers: &mut Peers, interval: Duration, report: Report) {
+        if self.reported_at.is_some_and(|at| now - at < interval) {
+            return;
+        }
+        if self.reported_at.replace(now) > peers.heard(self.first).map(|(at, _)| at) {
+            peers.doubt(now, self.first);
+        }
+        peers.hint(self.first, Hint::Report(report));
+    }
+}
+
+impl Judge {
+    /// `measured` is the mean strain of the cells that work, of which there are `cells`, and could be `most`.
+    fn review(
+        &mut self,
+        now: Time,
+        aim: f32,
+        forecast: &Forecast,
+        measured: f32,
+        (cells, most): (usize, usize),
+    ) -> Option<usize> {
+        let expected = forecast.strain(cells);
+        let is_full = expected.max(measured) > FULL * aim;
+        let hidden = if measured > SATURATED { HIDDEN_DEMAND } else { 1.0 };
+        let error = if is_full { hidden * (measured / expected).max(1.0) } else { 1.0 };
+        let wanted = forecast.cells_for(aim / error, most);
+
+        let spreads = wanted > cells && is_full && forecast.is_worth_spreading_to(wanted);
+        let has_lasted = lasted(&mut self.full_since, now, spreads) >= Some(SPREAD_AFTER);
+        let patience = (GATHER_AFTER.0 * (1 << self.doublings)).min(GATHER_AFTER.1);
+        let gathers = lasted(&mut self.roomy_since, now, wanted < cells) >= Some(patience);
+        if has_lasted || spreads && expected > 2.0 * FULL * aim {
+            match self.gathered_at.take() {
+                Some(at) if now - at < SOON => self.doublings = (self.doublings + 1).min(8),
+                Some(_) => self.doublings = 0,
+                None => {}
+            }
+        } else if gathers {
+            self.gathered_at = Some(now);
+        } else {
+            return None;
+        }
+        (self.full_since, self.roomy_since) = (None, None);
+        Some(wanted)
+    }
+}
+
+/// For how long it has been so, if it is.
+fn lasted(since: &mut Option<Time>, now: Time, is_so: bool) -> Option<Duration> {
+    *since = is_so.then(|| since.unwrap_or(now));
+    since.map(|since| now - since)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each step is so many rounds with so many threads' worth of work that has no ties. Returns the cells after each.
+    fn cells_after<const N: usize>(steps: [(u32, f32); N]) -> [usize; N] {
+        let (mut judge, mut now, mut cells) = (Judge::default(), Time(0), 1);
+        steps.map(|(rounds, work)| {
+            for _ in 0..rounds {
+                now = now + ROUND;
+                let forecast = Forecast::of([Report { work, ..Report::default() }].iter());
+                cells = judge.review(now, 0.6, &forecast, 0.0, (cells, 12)).unwrap_or(cells);
+            }
+            cells
+        })
+    }
+
+    #[test]
+    fn cells_split_at_a_higher_load_than_they_gather_at() {
+        assert_eq!(cells_after([(50, 0.8), (50, 0.9), (50, 0.8), (50, 0.65), (50, 0.55)]), [1, 2, 2, 2, 1]);
+    }
+
+    #[test]
+    fn a_short_backlog_splits_nothing_and_a_storm_splits_at_once() {
+        assert_eq!(cells_after([(3, 1.2), (1, 0.5), (3, 1.2), (1, 2.9)]), [1, 1, 1, 5]);
+    }
+
+    #[test]
+    fn a_load_that_comes_and_goes_is_soon_left_spread() {
+        let (high, low) = ((10, 1.0), (25, 0.1));
+        assert_eq!(cells_after([high, low, high, low, high, low]), [2, 1, 2, 1, 2, 2]);
+    }
+}
