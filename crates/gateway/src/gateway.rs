@@ -262,8 +262,8 @@ impl Gateway {
                 _ => {
                     self.farewells.handle_outcome(id, &response.outcome);
                     let opens = matches!(response.outcome, Outcome::Opened { .. });
-                    let answered_at =
-                        matches!(response.outcome, Outcome::Finished { .. }).then_some(response.session_at);
+                    let answered_at = matches!(response.outcome, Outcome::Finished { .. })
+                        .then_some((response.session_at, response.path.is_packed));
                     if let Outcome::Opened { heartbeat, .. } = response.outcome {
                         self.moves.handle_opened(now.time, id, heartbeat.is_some(), context);
                     }
@@ -274,8 +274,8 @@ impl Gateway {
                         self.watches.wake(now.time, id);
                         self.start_listener(id);
                     }
-                    if let Some(cell) = answered_at {
-                        self.moves.handle_answer(now.time, id, cell, &mut self.context);
+                    if let Some(at) = answered_at {
+                        self.moves.handle_answer(now.time, id, at, &mut self.context);
                     }
                 }
             }

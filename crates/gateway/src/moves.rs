@@ -106,12 +106,20 @@ impl Moves {
         }
     }
 
-    /// A task has been answered, and its session is in `cell`.
-    pub fn handle_answer(&mut self, now: Time, id: ConnectionId, cell: CellId, context: &mut Context) {
+    /// A task has been answered, and its session is in `cell`. If the world `is_packed` into a few nodes, players stay spread over all.
+    pub fn handle_answer(
+        &mut self,
+        now: Time,
+        id: ConnectionId,
+        (cell, is_packed): (CellId, bool),
+        context: &mut Context,
+    ) {
         let other = context.cells.leader(cell).filter(|&leader| leader != self.node);
         context.counters.count(if other.is_some() { Event::AnswersFromAfar } else { Event::AnswersBeside });
         let (Some(policy), Some(mover)) = (context.config.moves, self.movers.get_mut(&id)) else { return };
-        mover.away = other.map(|other| mover.away.filter(|&(node, _)| node == other).unwrap_or((other, now)));
+        mover.away = other
+            .filter(|_| !is_packed)
+            .map(|other| mover.away.filter(|&(node, _)| node == other).unwrap_or((other, now)));
         let Some((node, since)) = mover.away else { return };
         let is_due = now - since >= policy.after && now >= mover.not_before;
         if !is_due

@@ -21,6 +21,8 @@ pub struct Path {
     pub is_of_known_task: bool,
     /// The answers that the cell had to decode with the session. Only in the first response of each go at a request.
     pub session_bytes: u32,
+    /// Some nodes lead no cell that works, so those that do could not take all the players.
+    pub is_packed: bool,
     #[serde(skip)]
     step: Option<(Step, Time)>,
 }

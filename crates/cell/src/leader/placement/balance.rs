@@ -1,5 +1,6 @@
 //! Measures a cell's load, and decides which of its groups should leave, and for where.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use rand::Rng;
@@ -33,6 +34,8 @@ pub(crate) struct Balance {
     gathering: Option<Gathering>,
     /// How many cells worked in the last round.
     working: usize,
+    /// Fewer do than there are nodes, and more could.
+    is_packed: bool,
     /// How many resting cells share this one's room.
     givers: usize,
     /// The share of the time for which the disk has been behind.
@@ -55,6 +58,10 @@ impl Balance {
         self.gathering.as_ref().is_some_and(Gathering::is_open)
     }
 
+    pub fn is_packed(&self) -> bool {
+        self.is_packed
+    }
+
     /// Where a session or a timer of this group should go now.
     pub(super) fn take_departure(&mut self, group: Group) -> Option<CellId> {
         self.groups
@@ -65,7 +72,8 @@ impl Balance {
     /// For every mail.
     pub fn load(&self, congested: bool, stuck: bool) -> Load {
         let (tasks_per_s, crew) = (self.meter.load() as u32, self.packing.crew());
-        let room = self.packing.room(self.meter.strain()) / self.givers.max(1) as f32;
+        let room =
+            self.packing.room(self.meter.strain().max(self.meter.awake_just_now)) / self.givers.max(1) as f32;
         Load { tasks_per_s, congested, stuck, room, crew }
     }
 
@@ -118,8 +126,11 @@ impl Balance {
             return;
         }
         let working = Vec::from_iter(self.packing.working(&cx.layout));
-        if working.len() > std::mem::replace(&mut self.working, working.len()) {
-            self.shedding.hurry();
+        self.is_packed = working.len() < cx.layout.nodes.len().min(cx.layout.open_cells().count());
+        match working.len().cmp(&std::mem::replace(&mut self.working, working.len())) {
+            Ordering::Greater => self.shedding.hurry(),
+            Ordering::Less => self.groups.call_off(),
+            Ordering::Equal => {}
         }
         match &mut self.gathering {
             Some(gathering) => gathering.ask(now, &working, peers, rng),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::groups::Groups;
+use super::groups::{Groups, Urgency};
 use super::load::LoadMeter;
 use super::packing::ROUND;
 use crate::leader::peers::Peers;
@@ -14,6 +14,8 @@ use crate::{CellId, Time};
 
 /// What a working cell spends on taking in a household.
 const HOUSEHOLD: Duration = Duration::from_micros(200);
+/// A cold one costs much more, in its first tasks. So departures start with this many in a round, and then double.
+const FIRST_DEPARTURES: u32 = 16;
 /// The share of a cell's room that is filled in a round. Its meter takes a few rounds to show that.
 const STEP: f32 = 0.15;
 
@@ -25,6 +27,7 @@ pub(crate) struct Gathering {
     credit: f32,
     /// How many more households may leave in this round. `None` until a cell has said what room it has.
     departures: Option<u32>,
+    departed: u32,
 }
 
 impl Gathering {
@@ -36,6 +39,7 @@ impl Gathering {
     pub fn take_departure(&mut self) -> bool {
         let left = self.departures.and_then(|it| it.checked_sub(1));
         self.departures = left.or(self.departures);
+        self.departed += u32::from(left.is_some());
         left.is_some()
     }
 
@@ -60,11 +64,12 @@ impl Gathering {
         let answer = |&(cell, at): &(CellId, Time)| Some((cell, peers.heard(cell).filter(|it| it.0 > at)?.1));
         let Some((to, load)) = self.asked.as_ref().and_then(answer) else { return };
         let room = if load.stuck || load.congested { 0.0 } else { load.room };
-        (self.asked, self.departures) =
-            (None, Some((room * ROUND.div_duration_f32(HOUSEHOLD)).ceil() as u32));
+        let most = FIRST_DEPARTURES.max(2 * std::mem::take(&mut self.departed));
+        self.departures = Some(most.min((room * ROUND.div_duration_f32(HOUSEHOLD)).ceil() as u32));
+        self.asked = None;
         self.credit = (self.credit + STEP * room).min(meter.work.per_s.max(STEP * room));
         let cost = meter.work.per_s / meter.tasks.per_s.max(1.0);
-        let mut candidates = Vec::from_iter(groups.movable(now, true).filter(|_| room > 0.0));
+        let mut candidates = Vec::from_iter(groups.movable(now, Urgency::Total).filter(|_| room > 0.0));
         candidates.shuffle(rng);
         for (group, tasks_per_s) in candidates {
             if cost * tasks_per_s <= self.credit {

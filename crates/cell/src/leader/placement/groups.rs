@@ -34,8 +34,10 @@ pub(crate) struct Groups {
 #[derive(Debug, Default)]
 struct Record {
     tasks: Rate,
-    /// Its founder has just come, or is often needed together with another.
-    stays_until: Time,
+    /// Its founder has just come.
+    settles_until: Time,
+    /// Its founder is often needed together with another.
+    joined_until: Time,
     leaves: Option<(CellId, Time)>,
 }
 
@@ -45,6 +47,16 @@ pub(super) struct Used<'a> {
     pub weight: f32,
     /// It is named after the caller.
     pub own: bool,
+}
+
+/// How badly a cell wants to be rid of load.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Urgency {
+    Mild,
+    /// Even groups that have just come may go.
+    Gross,
+    /// All are to go.
+    Total,
 }
 
 /// What a task has shown.
@@ -106,14 +118,14 @@ impl Groups {
             let tie = heat.tie.as_mut().expect("it was just seen");
             tie.is_founder = weight >= FADED * heavy;
             if is_joined {
-                self.record(tie.group).stays_until = now + SETTLING;
+                self.record(tie.group).joined_until = now + SETTLING;
             }
         } else if weight >= heavy {
             let group = self.deal(true);
             heat.tie = Some(Tie { group, lead: MAX_LEAD, is_founder: true });
             let record = self.record(group);
             record.leaves = None;
-            record.stays_until = record.stays_until.max(heat.kept_at.map_or(now, |at| at + SETTLING));
+            record.settles_until = record.settles_until.max(heat.kept_at.map_or(now, |at| at + SETTLING));
         }
     }
 
@@ -139,9 +151,13 @@ impl Groups {
         self.all.iter().map(|record| record.tasks.per_s).fold(0.0, f32::max)
     }
 
-    /// The groups that are not leaving, with their tasks a second. Unless the cell `insists`, only the settled ones.
-    pub fn movable(&self, now: Time, insists: bool) -> impl Iterator<Item = (Group, f32)> {
-        let is_movable = move |it: &Record| it.leaves.is_none() && (insists || now >= it.stays_until);
+    /// The groups that could be sent away, with their tasks a second.
+    pub(super) fn movable(&self, now: Time, urgency: Urgency) -> impl Iterator<Item = (Group, f32)> {
+        let is_movable = move |it: &Record| {
+            it.leaves.is_none()
+                && (now >= it.settles_until || urgency >= Urgency::Gross)
+                && (now >= it.joined_until || urgency == Urgency::Total)
+        };
         (0..)
             .map(Group)
             .zip(&self.all)

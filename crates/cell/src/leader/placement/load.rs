@@ -17,6 +17,8 @@ pub(crate) struct LoadMeter {
     pub work: Rate,
     /// The seconds for which the thread was awake, whether or not it had a core.
     pub awake: Rate,
+    /// The same over the last few sweeps, for whoever must not overshoot.
+    pub awake_just_now: f32,
     since: Time,
 }
 
@@ -62,7 +64,8 @@ impl LoadMeter {
     pub fn update(&mut self, now: Time) {
         let seconds = (now - self.since).as_secs_f32();
         if seconds > 0.0 {
-            let LoadMeter { tasks, refusals, crossings, work, awake, since } = self;
+            let LoadMeter { tasks, refusals, crossings, work, awake, awake_just_now, since } = self;
+            *awake_just_now += (1.0 - (-10.0 * seconds).exp()) * (awake.count / seconds - *awake_just_now);
             [tasks, refusals, crossings, work, awake].into_iter().for_each(|rate| rate.update(seconds));
             *since = now;
         }

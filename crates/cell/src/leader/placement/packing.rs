@@ -50,6 +50,13 @@ struct Judge {
     doublings: u32,
 }
 
+/// The strains of the cells that work.
+#[derive(Clone, Copy, Debug, Default)]
+struct Measured {
+    mean: f32,
+    most: f32,
+}
+
 impl Packing {
     pub fn new(cx: &Context) -> Packing {
         let first = cx.layout.open_cells().next().unwrap_or_default();
@@ -95,11 +102,13 @@ impl Packing {
         self.reports.extend(report.map(|report| (here, (now, report))));
         let forecast = Forecast::of(self.reports.values().map(|(_, report)| report));
         let working = self.reports.iter().filter(|(cell, _)| self.works(**cell));
-        let measured = working.map(|(_, (_, report))| report.strain).sum::<f32>() / cells as f32;
+        let strains = working.map(|(_, (_, report))| report.strain);
+        let measured =
+            Measured { mean: strains.clone().sum::<f32>() / cells as f32, most: strains.fold(0.0, f32::max) };
         let most = cx.layout.open_cells().count();
         if let Some(wanted) = self.judge.review(now, aim, &forecast, measured, (cells, most)) {
             tracing::info!(from = cells, to = wanted, "the load needs another number of cells");
-            tracing::debug!(?forecast, measured);
+            tracing::debug!(?forecast, ?measured);
             cx.counters.count(if wanted > cells { Event::Spreads } else { Event::Gatherings });
             let last = cx.layout.open_cells().nth(wanted - 1).unwrap_or(here);
             self.crew = Crew { edition: self.crew.edition.saturating_add(1), last };
@@ -118,25 +127,28 @@ impl Packing {
 }
 
 impl Judge {
-    /// `measured` is the mean strain of the cells that work, of which there are `cells`, and could be `most`.
+    /// So many `cells` work, of `most`. Returns another number, if that is due.
     fn review(
         &mut self,
         now: Time,
         aim: f32,
         forecast: &Forecast,
-        measured: f32,
+        measured: Measured,
         (cells, most): (usize, usize),
     ) -> Option<usize> {
         let expected = forecast.strain(cells);
-        let is_full = expected.max(measured) > FULL * aim;
-        let hidden = if measured > SATURATED { HIDDEN_DEMAND } else { 1.0 };
-        let error = if is_full { hidden * (measured / expected).max(1.0) } else { 1.0 };
+        let is_full = expected.max(measured.mean) > FULL * aim;
+        let hidden = if measured.mean > SATURATED { HIDDEN_DEMAND } else { 1.0 };
+        let error = if is_full { hidden * (measured.mean / expected).max(1.0) } else { 1.0 };
         let wanted = forecast.cells_for(aim / error, most);
 
         let spreads = wanted > cells && is_full && forecast.is_worth_spreading_to(wanted);
         let has_lasted = lasted(&mut self.full_since, now, spreads) >= Some(SPREAD_AFTER);
+        // Gathering costs time, which a full cell lacks, unless it is full for being one of many.
+        let may_gather = measured.most < FULL * aim || forecast.strain(wanted) < expected;
         let patience = (GATHER_AFTER.0 * (1 << self.doublings)).min(GATHER_AFTER.1);
-        let gathers = lasted(&mut self.roomy_since, now, wanted < cells) >= Some(patience);
+        let gathers =
+            lasted(&mut self.roomy_since, now, 3 * wanted <= 2 * cells && may_gather) >= Some(patience);
         if has_lasted || spreads && expected > 2.0 * FULL * aim {
             match self.gathered_at.take() {
                 Some(at) if now - at < SOON => self.doublings = (self.doublings + 1).min(8),
@@ -170,7 +182,7 @@ mod tests {
             for _ in 0..rounds {
                 now = now + ROUND;
                 let forecast = Forecast::of([Report { work, ..Report::default() }].iter());
-                cells = judge.review(now, 0.6, &forecast, 0.0, (cells, 12)).unwrap_or(cells);
+                cells = judge.review(now, 0.6, &forecast, Measured::default(), (cells, 12)).unwrap_or(cells);
             }
             cells
         })

@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::seq::IndexedMutRandom;
 
 use super::SETTLING;
-use super::groups::Groups;
+use super::groups::{Groups, Urgency};
 use super::load::LoadMeter;
 use super::panel::Panel;
 use crate::leader::peers::Peers;
@@ -58,13 +58,15 @@ impl Shedding {
         }
         self.shed_at = now;
         // Others may be shedding too, so a mild excess goes only half way.
-        let is_gross = ours > 2.0 * mean;
-        let excess =
-            if is_retiring { real / 4.0 } else { (ours - mean).min(real) / if is_gross { 1.0 } else { 2.0 } };
+        let (urgency, excess) = match (ours - mean).min(real) {
+            _ if is_retiring => (Urgency::Total, real / 4.0),
+            excess if excess > mean / 2.0 => (Urgency::Gross, excess),
+            excess => (Urgency::Mild, excess / 2.0),
+        };
         let mut room = excess - weight * groups.leaving();
         let mut takers = loads.idler(is_retiring);
         let mut candidates =
-            Vec::from_iter(groups.movable(now, is_retiring).map(|(it, per_s)| (it, weight * per_s)));
+            Vec::from_iter(groups.movable(now, urgency).map(|(it, per_s)| (it, weight * per_s)));
         candidates.retain(|&(_, brings)| brings > real / 1e4);
         candidates.sort_by(|a, b| b.1.total_cmp(&a.1));
         // If all are too large, the smallest will do, as long as it does not just move the problem.

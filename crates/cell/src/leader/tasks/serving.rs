@@ -200,6 +200,7 @@ impl Serving<'_> {
                     session.finish(answer.clone());
                     let (outcome, mut path) =
                         (Outcome::Finished { seq: task.seq, answer }, self.path.finish(self.cx.now.time));
+                    path.is_packed = self.placement.balance.is_packed();
                     path.is_of_known_task = self.runner.logic.has_task(&task.name);
                     path.session_bytes = std::mem::take(&mut session_bytes);
                     let response = Response { path, ..request.response(owner, outcome) };
