@@ -138,9 +138,9 @@ impl Heat {
         self.kept_at.is_some_and(|at| now - at < span)
     }
 
-    /// Whether it has been used more than once in the last seconds.
+    /// Whether this cell's tasks use it, and it has had more than one use in the last seconds.
     pub fn is_in_use(&self, now: Time) -> bool {
-        (self.reads + self.writes) * (-self.idle_seconds(now) / MIX_SECONDS).exp() > 1.0
+        self.tie.is_some() && (self.reads + self.writes) * (-self.idle_seconds(now) / MIX_SECONDS).exp() > 1.0
     }
 
     pub fn is_read_mostly(&self) -> bool {

@@ -48,7 +48,6 @@ impl Balance {
         Balance { packing: Packing::new(cx), round_at: cx.now.time, ..Balance::default() }
     }
 
-    /// A loan of an object that nobody uses is needed however the load is placed.
     pub fn handle_cold_loan(&mut self) {
         self.meter.work.add(CROSSING.as_secs_f32() / 2.0);
     }
@@ -64,9 +63,9 @@ impl Balance {
 
     /// Where a session or a timer of this group should go now.
     pub(super) fn take_departure(&mut self, group: Group) -> Option<CellId> {
-        self.groups
-            .leaves_for(group)
-            .filter(|_| self.gathering.as_mut().is_none_or(Gathering::take_departure))
+        self.groups.leaves_for(group).filter(|_| {
+            Groups::has_founder(group) || self.gathering.as_mut().is_none_or(Gathering::take_departure)
+        })
     }
 
     /// For every mail.
@@ -143,7 +142,9 @@ impl Balance {
 
     fn report(&self, cx: &Context, objects: &Objects) -> Report {
         let (meter, demand) = (&self.meter, self.meter.demand());
-        let memory = objects.bytes_in_use(cx.now.time) as f32 / cx.config.cache_bytes.max(1) as f32;
+        // A resting cell has only a small cache.
+        let in_use = if self.gathering.is_some() { 0 } else { objects.bytes_in_use(cx.now.time) };
+        let memory = in_use as f32 / cx.config.cache_bytes.max(1) as f32;
         Report {
             tasks_per_s: demand * meter.tasks.per_s,
             crossings_per_s: demand * meter.crossings.per_s,

@@ -12,12 +12,10 @@ use crate::leader::peers::Peers;
 use crate::wire::mail::Hint;
 use crate::{CellId, Time};
 
-/// What a working cell spends on taking in a household.
-const HOUSEHOLD: Duration = Duration::from_micros(200);
-/// A cold one costs much more, in its first tasks. So departures start with this many in a round, and then double.
-const FIRST_DEPARTURES: u32 = 16;
+/// What a session that has just begun costs the cell that takes it, while its objects are fetched.
+const HOUSEHOLD: Duration = Duration::from_millis(1);
 /// The share of a cell's room that is filled in a round. Its meter takes a few rounds to show that.
-const STEP: f32 = 0.15;
+const STEP: f32 = 0.25;
 
 #[derive(Debug, Default)]
 pub(crate) struct Gathering {
@@ -25,9 +23,8 @@ pub(crate) struct Gathering {
     asked: Option<(CellId, Time)>,
     /// In threads. It adds up until a large group can go.
     credit: f32,
-    /// How many more households may leave in this round. `None` until a cell has said what room it has.
+    /// How many more sessions that no heavy object draws may leave in this round. `None` until a cell has said what room it has.
     departures: Option<u32>,
-    departed: u32,
 }
 
 impl Gathering {
@@ -39,7 +36,6 @@ impl Gathering {
     pub fn take_departure(&mut self) -> bool {
         let left = self.departures.and_then(|it| it.checked_sub(1));
         self.departures = left.or(self.departures);
-        self.departed += u32::from(left.is_some());
         left.is_some()
     }
 
@@ -64,11 +60,11 @@ impl Gathering {
         let answer = |&(cell, at): &(CellId, Time)| Some((cell, peers.heard(cell).filter(|it| it.0 > at)?.1));
         let Some((to, load)) = self.asked.as_ref().and_then(answer) else { return };
         let room = if load.stuck || load.congested { 0.0 } else { load.room };
-        let most = FIRST_DEPARTURES.max(2 * std::mem::take(&mut self.departed));
-        self.departures = Some(most.min((room * ROUND.div_duration_f32(HOUSEHOLD)).ceil() as u32));
+        self.departures = Some((room * ROUND.div_duration_f32(HOUSEHOLD)).ceil() as u32);
         self.asked = None;
-        self.credit = (self.credit + STEP * room).min(meter.work.per_s.max(STEP * room));
-        let cost = meter.work.per_s / meter.tasks.per_s.max(1.0);
+        // Until its users have followed, a group costs the taker as much as it costs here.
+        let cost = meter.strain() / meter.tasks.per_s.max(1.0);
+        self.credit = (self.credit + STEP * room).min(meter.strain().max(STEP * room));
         let mut candidates = Vec::from_iter(groups.movable(now, Urgency::Total).filter(|_| room > 0.0));
         candidates.shuffle(rng);
         for (group, tasks_per_s) in candidates {

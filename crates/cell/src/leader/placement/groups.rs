@@ -135,13 +135,17 @@ impl Groups {
         Group((half * GROUPS / 2 + self.dealt[half] % (GROUPS / 2)) as u16)
     }
 
+    pub fn has_founder(group: Group) -> bool {
+        usize::from(group.0) >= GROUPS / 2
+    }
+
     fn record(&mut self, group: Group) -> &mut Record {
         &mut self.all[usize::from(group.0)]
     }
 
     pub fn update(&mut self, now: Time, seconds: f32) {
         for record in &mut self.all {
-            record.tasks.update(seconds);
+            record.tasks.update_eagerly(seconds);
             record.leaves.take_if(|(_, until)| now >= *until);
         }
     }

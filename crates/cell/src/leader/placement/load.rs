@@ -33,6 +33,15 @@ impl Rate {
         self.count += count;
     }
 
+    /// Follows a rate at once if it has more than doubled.
+    pub fn update_eagerly(&mut self, seconds: f32) {
+        let latest = self.count / seconds;
+        self.update(seconds);
+        if latest > 2.0 * self.per_s {
+            self.per_s = latest;
+        }
+    }
+
     pub fn update(&mut self, seconds: f32) {
         let share = 1.0 - (-2.0 * seconds).exp();
         self.per_s += share * (std::mem::take(&mut self.count) / seconds - self.per_s);

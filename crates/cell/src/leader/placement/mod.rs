@@ -46,7 +46,7 @@ pub(crate) use self::prefetch::is_own;
 use self::reach::{Hearsay, Reach};
 use self::trail::{LINGERS, Trails};
 use super::Context;
-use super::objects::heat::{self, HEAVY, HOT};
+use super::objects::heat::{HEAVY, HOT};
 use super::objects::{Borrowed, Objects, Usage};
 use super::peers::Peers;
 use crate::request::SESSION_KIND;
@@ -228,7 +228,7 @@ impl Placement {
                 heat.attended_at = if *own && lives_here { Some(now) } else { heat.attended_at };
                 ours.push(Used { key, weight, own: *own });
             } else {
-                has_borrowed |= !own && weight >= heat::weight(COLD_USES_PER_S);
+                has_borrowed |= !own && objects.borrowed(key).is_some_and(|loan| !is_cold(loan));
             }
             // A player who is on the move touches the old place and the new, and the new one is the news.
             let rank = |(cell, weight): (CellId, f32)| (cell != here && weight >= HEAVY, weight);
@@ -275,7 +275,7 @@ impl Placement {
         let is_tiny =
             (1..=TINY_BYTES).contains(&loan.size()) && guests < cx.config.cache_bytes / CACHE_BYTES_PER_GUEST;
         let keeps = is_tiny && !loan.attended && packing.works(objects.here()) && !packing.works(loan.lender);
-        if !is_tiny && loan.uses_per_s < COLD_USES_PER_S {
+        if is_cold(loan) {
             self.balance.handle_cold_loan();
         }
         keeps
@@ -321,4 +321,9 @@ impl Placement {
             Some((objects.cached(key).filter(|_| is_ours)?.heat.uses_per_s(now), objects.holders(key).len()))
         });
     }
+}
+
+/// Such a loan is needed however the load is placed, since its object does not stay.
+fn is_cold(loan: &Borrowed) -> bool {
+    loan.size() > TINY_BYTES && loan.uses_per_s < COLD_USES_PER_S
 }
