@@ -197,12 +197,12 @@ impl<D: Demands> Tending<'_, D> {
             && works(self.objects.here()) >= works(loan.lender)
             && loan.uses >= USES_TO_KEEP + (loan.uses_per_s * OWNERS_USES_TO_KEEP.as_secs_f32()) as u32
         {
-            return self.objects.keep(self.cx, &key);
+            return self.keep(&key);
         }
         if demand.is_none_or(|demand| loan.recall.is_some_and(|recall| recall < demand.oldest)) {
             let is_spent = demand.is_none() && loan.recall.is_none() && loan.uses > 0;
             if is_spent && self.placement.handle_idle_loan(self.cx, self.objects, loan) && keepable {
-                return self.objects.keep(self.cx, &key);
+                return self.keep(&key);
             }
             self.cx.counters.add(Event::PinsBroken, demand.is_some().into());
             self.objects.give_back(&key);
@@ -210,6 +210,11 @@ impl<D: Demands> Tending<'_, D> {
                 self.broker.handle_letter(key);
             }
         }
+    }
+
+    fn keep(&mut self, key: &Key) {
+        self.placement.balance.meter.keeps.add(1.0);
+        self.objects.keep(self.cx, key);
     }
 
     /// The object is another cell's: ask for it.

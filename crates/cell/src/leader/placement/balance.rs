@@ -150,7 +150,8 @@ impl Balance {
             crossings_per_s: demand * meter.crossings.per_s,
             largest_group_per_s: demand * self.groups.largest(),
             work: demand * meter.work.per_s,
-            strain: meter.strain(),
+            // What is spent on gathering is spent once.
+            strain: (meter.strain() - meter.keeps.per_s * CROSSING.as_secs_f32() / 2.0).max(meter.work.per_s),
             bulk: memory.min(1.0).max(2.0 * self.short_of_disk.per_s),
         }
     }

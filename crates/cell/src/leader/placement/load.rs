@@ -13,6 +13,8 @@ pub(crate) struct LoadMeter {
     pub refusals: Rate,
     /// Tasks that would need another cell if each [group](super::groups) had a cell of its own.
     pub crossings: Rate,
+    /// Objects that have come to stay.
+    pub keeps: Rate,
     /// The seconds of work that would remain if one cell had all the objects that are in use.
     pub work: Rate,
     /// The seconds for which the thread was awake, whether or not it had a core.
@@ -73,9 +75,11 @@ impl LoadMeter {
     pub fn update(&mut self, now: Time) {
         let seconds = (now - self.since).as_secs_f32();
         if seconds > 0.0 {
-            let LoadMeter { tasks, refusals, crossings, work, awake, awake_just_now, since } = self;
+            let LoadMeter { tasks, refusals, crossings, keeps, work, awake, awake_just_now, since } = self;
             *awake_just_now += (1.0 - (-10.0 * seconds).exp()) * (awake.count / seconds - *awake_just_now);
-            [tasks, refusals, crossings, work, awake].into_iter().for_each(|rate| rate.update(seconds));
+            [tasks, refusals, crossings, keeps, work, awake]
+                .into_iter()
+                .for_each(|rate| rate.update(seconds));
             *since = now;
         }
     }

@@ -228,7 +228,8 @@ impl Placement {
                 heat.attended_at = if *own && lives_here { Some(now) } else { heat.attended_at };
                 ours.push(Used { key, weight, own: *own });
             } else {
-                has_borrowed |= !own && objects.borrowed(key).is_some_and(|loan| !is_cold(loan));
+                has_borrowed |=
+                    !own && objects.borrowed(key).is_some_and(|loan| !is_cold(cx, &objects, loan));
             }
             // A player who is on the move touches the old place and the new, and the new one is the news.
             let rank = |(cell, weight): (CellId, f32)| (cell != here && weight >= HEAVY, weight);
@@ -271,14 +272,11 @@ impl Placement {
 
     /// A loan that has been used is about to go back. Returns whether to keep the object instead.
     pub fn handle_idle_loan(&mut self, cx: &Context, objects: &Objects, loan: &Borrowed) -> bool {
-        let (packing, guests) = (&self.balance.packing, objects.draft.books().keys_on_record());
-        let is_tiny =
-            (1..=TINY_BYTES).contains(&loan.size()) && guests < cx.config.cache_bytes / CACHE_BYTES_PER_GUEST;
-        let keeps = is_tiny && !loan.attended && packing.works(objects.here()) && !packing.works(loan.lender);
-        if is_cold(loan) {
+        let works = |cell| self.balance.packing.works(cell);
+        if is_cold(cx, objects, loan) {
             self.balance.handle_cold_loan();
         }
-        keeps
+        is_worth_keeping(cx, objects, loan) && !loan.attended && works(objects.here()) && !works(loan.lender)
     }
 
     fn note_trail(&mut self, cx: &Context, objects: &Objects, (of, weight): (&Key, f32), touched: &[Need]) {
@@ -323,7 +321,12 @@ impl Placement {
     }
 }
 
+fn is_worth_keeping(cx: &Context, objects: &Objects, loan: &Borrowed) -> bool {
+    let most_guests = cx.config.cache_bytes / CACHE_BYTES_PER_GUEST;
+    (1..=TINY_BYTES).contains(&loan.size()) && objects.draft.books().keys_on_record() < most_guests
+}
+
 /// Such a loan is needed however the load is placed, since its object does not stay.
-fn is_cold(loan: &Borrowed) -> bool {
-    loan.size() > TINY_BYTES && loan.uses_per_s < COLD_USES_PER_S
+fn is_cold(cx: &Context, objects: &Objects, loan: &Borrowed) -> bool {
+    loan.uses_per_s < COLD_USES_PER_S && !is_worth_keeping(cx, objects, loan)
 }
