@@ -25,7 +25,7 @@ const PATHS: &str = "leaders_started musters_founded membership_changes checkpoi
                      beats households_moved objects_followed loans_lingered loans_delayed gaps_reported \
                      leaders_suspected packets_misdirected appends_declined \
                      leaderships_handed_over slots_handed_over objects_resettled news_forwarded \
-                     alarms_handed_over farewells remote_reads objects_asked_ahead";
+                     alarms_handed_over farewells remote_reads objects_asked_ahead spreads gatherings";
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Load {

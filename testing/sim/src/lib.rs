@@ -28,6 +28,7 @@ mod nemesis;
 mod network;
 mod node;
 mod outrunning;
+mod packing;
 mod pieces;
 mod player;
 mod process;

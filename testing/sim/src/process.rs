@@ -429,7 +429,8 @@ impl Process {
         let volume = around.machine.disk.volumes.entry(cell).or_default();
         let disk = volume.recovered(around.machine.lineage);
         let (node, run) = (around.machine.id, around.env.dice.seed());
-        let (config, logic) = (around.setup.cell.clone(), around.logic.clone());
+        let (mut config, logic) = (around.setup.cell.clone(), around.logic.clone());
+        config.pack_to = config.pack_to.filter(|_| around.setup.packs);
         match Replica::new(around.now(), node, cell, run, config, layout, logic, disk) {
             Ok(mut replica) => {
                 if run.is_multiple_of(2) {

@@ -128,12 +128,20 @@ pub(crate) struct Extras {
     pub watchers: bool,
     /// The disk is slow to answer when it has listed some slots. This one leaves the dice as they are.
     pub late_listings: bool,
+    /// The load is packed into few cells. So does this one, and every mode takes it.
+    pub packed: bool,
 }
 
 impl Extras {
-    fn named(&mut self) -> [(&'static str, &mut bool); 4] {
-        let Extras { moves, talk, watchers, late_listings } = self;
-        [("moves", moves), ("talk", talk), ("watchers", watchers), ("late-listings", late_listings)]
+    fn named(&mut self) -> [(&'static str, &mut bool); 5] {
+        let Extras { moves, talk, watchers, late_listings, packed } = self;
+        [
+            ("moves", moves),
+            ("talk", talk),
+            ("watchers", watchers),
+            ("late-listings", late_listings),
+            ("packed", packed),
+        ]
     }
 
     fn stretch(self) -> u64 {
@@ -142,7 +150,7 @@ impl Extras {
 
     fn of_stretch(stretch: u64) -> Extras {
         let [moves, talk, watchers] = [1, 2, 4].map(|bit| stretch & bit != 0);
-        Extras { moves, talk, watchers, late_listings: false }
+        Extras { moves, talk, watchers, ..Extras::default() }
     }
 }
 
@@ -173,6 +181,7 @@ impl Seed {
         (first..first + STRETCH).zip(modes.into_iter().cycle()).map(move |(number, mode)| {
             let mut extras = Extras::of_stretch(if mode.takes_extras() { dice.within(0..=7) } else { 0 });
             extras.late_listings = mode.takes_late_listings() && dice.chance(0.3);
+            extras.packed = dice.chance(0.5);
             Seed { mode, extras, number: number % mode.size() }
         })
     }
@@ -232,11 +241,12 @@ impl FromStr for Seed {
         for word in words {
             let Some((_, is_on)) = extras.named().into_iter().find(|&(known, _)| known == word) else {
                 return Err(format!(
-                    "`{word}` is none of the extras: moves, talk, watchers and late-listings"
+                    "`{word}` is none of the extras: moves, talk, watchers, late-listings and packed"
                 ));
             };
             *is_on = true;
-            if !mode.takes_extras() || extras.late_listings && !mode.takes_late_listings() {
+            if !mode.takes_extras() && word != "packed" || extras.late_listings && !mode.takes_late_listings()
+            {
                 return Err(format!("the mode `{mode}` does not take `+{word}`"));
             }
         }

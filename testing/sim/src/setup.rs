@@ -22,7 +22,7 @@ use crate::refusals;
 use crate::reseating;
 use crate::reshaping::{self, Departure};
 use crate::rollbacks;
-use crate::seed::{Mode, Seed};
+use crate::seed::{Extras, Mode, Seed};
 use crate::society::Society;
 use crate::strains::{self, Strains};
 use crate::talk::Chatter;
@@ -72,6 +72,8 @@ pub struct Setup {
     pub reshapes_under_load: bool,
     /// Whether players ask for hints to move, and follow them.
     pub players_move: bool,
+    /// Whether the load is packed, as `cell` says, and not spread evenly.
+    pub packs: bool,
     /// Whether the disk is slow to answer when it has listed some slots.
     pub late_listings: bool,
     /// In the storm, one process goes back to an earlier self.
@@ -110,6 +112,7 @@ impl Setup {
             departure: Departure::Spare,
             reshapes_under_load: false,
             players_move: false,
+            packs: false,
             late_listings: false,
             resumes_a_process: false,
             needs_a_stand_in: false,
@@ -120,6 +123,11 @@ impl Setup {
     pub fn draw(seed: impl Into<Seed>) -> Setup {
         use Mode::*;
         let seed = seed.into();
+        if seed.extras.packed {
+            let mut setup = Setup::draw(Seed { extras: Extras { packed: false, ..seed.extras }, ..seed });
+            crate::packing::add_to(&mut setup);
+            return setup;
+        }
         match seed.mode {
             Plain | Hooks | Reshaping | Backups | ReshapingBackups | ChannelSweeps | Plots
             | NamesInDrains => Setup::draw_with_extras(seed),

@@ -57,7 +57,7 @@ pub(crate) fn draw(seed: Seed) -> Setup {
     let base = if seed.mode == Themes { Reshaping } else { base };
     let watches_again = seed.mode == RepeatedWatches;
     let [moves, talk, watchers] = [0.3, 0.15, if watches_again { 1.0 } else { 0.4 }].map(|p| dice.chance(p));
-    let mut setup = Setup::draw(seed.base(base, Extras { moves, talk, watchers, late_listings: false }));
+    let mut setup = Setup::draw(seed.base(base, Extras { moves, talk, watchers, ..Extras::default() }));
     setup.strains.watches_again = watches_again;
     // Nothing uses this draw. It stays, so that each seed keeps its run.
     dice.chance(0.15);

@@ -27,6 +27,18 @@ fn the_first_seeds_pass() {
 }
 
 #[test]
+fn the_first_seeds_that_pack_pass_and_split_and_gather() {
+    let mut coverage = unzoned_sim::Coverage::default();
+    let kinds = ["plain+packed", "hooks+talk+watchers+packed", "reshaping-backups+packed", "strains+packed"];
+    sweep(first(30, &kinds), threads(), None, |seed, outcome| {
+        assert_eq!(outcome.failure, None, "seed {seed}");
+        coverage.merge(&outcome.coverage);
+        ControlFlow::Continue(())
+    });
+    assert!(["spreads", "gatherings", "objects_shed"].iter().all(|it| coverage.times(it) >= 10));
+}
+
+#[test]
 fn the_first_seeds_with_watchers_pass() {
     all_pass(first(100, &["plain+watchers"]));
 }

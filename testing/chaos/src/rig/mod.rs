@@ -52,6 +52,9 @@ pub struct Shape {
     pub replicas: u8,
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
     pub cells_per_node: u8,
+    /// Packs the load until a cell's thread is this busy. Without it the load is spread evenly, which makes the most loans
+    #[arg(long, value_name = "N")]
+    pub pack_to_percent: Option<u8>,
     /// So many of the nodes, the last, are left for a test to start
     #[arg(skip)]
     pub latecomers: u8,
@@ -283,6 +286,10 @@ impl Rig {
         );
         let mut command = Command::new(&self.program);
         command.args(flags.split_whitespace()).args(node_flags).arg("--data").arg(&data);
+        match self.shape.pack_to_percent {
+            Some(percent) => command.args(["--pack-to-percent", &percent.to_string()]),
+            None => command.args(["--placement", "even"]),
+        };
         self.shims[node].load_into(&mut command);
         let mut process = Process::new(name, data, command);
         process.set_share(share);

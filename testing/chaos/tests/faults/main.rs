@@ -40,8 +40,14 @@ async fn with_latecomers<T>(
 ) -> T {
     let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap().keep();
     let node_flags = flags.split_whitespace().map(Into::into).collect();
-    let shape =
-        Shape { nodes: founders + latecomers, latecomers, replicas: 3, cells_per_node: 1, node_flags };
+    let shape = Shape {
+        nodes: founders + latecomers,
+        latecomers,
+        replicas: 3,
+        cells_per_node: 1,
+        pack_to_percent: None,
+        node_flags,
+    };
     let outcome = async {
         let rig = Rig::start(Path::new(env!("CARGO_BIN_EXE_arena")), &dir, shape).await?;
         rig.during(test(&rig)).await

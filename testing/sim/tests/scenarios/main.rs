@@ -24,6 +24,7 @@ mod old_maps;
 mod one_death;
 mod outages;
 #[cfg(debug_assertions)]
+mod packing;
 mod planted;
 mod reseating;
 mod restarts;

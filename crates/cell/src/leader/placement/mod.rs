@@ -272,10 +272,10 @@ impl Placement {
 
     /// A loan that has been used is about to go back. Returns whether to keep the object instead.
     pub fn handle_idle_loan(&mut self, cx: &Context, objects: &Objects, loan: &Borrowed) -> bool {
-        let works = |cell| self.balance.packing.works(cell);
         if is_cold(cx, objects, loan) {
             self.balance.handle_cold_loan();
         }
+        let works = |cell| self.balance.packing.works(cell);
         is_worth_keeping(cx, objects, loan) && !loan.attended && works(objects.here()) && !works(loan.lender)
     }
 
