@@ -289,6 +289,7 @@ impl Setup {
             departure: Departure::Spare,
             reshapes_under_load: false,
             players_move: false,
+            packs: false,
             late_listings: false,
             resumes_a_process: false,
             needs_a_stand_in: false,

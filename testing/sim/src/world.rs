@@ -137,11 +137,7 @@ impl World {
 
     /// Sets a timer that appends to a list, five times in all.
     pub fn repeat(&mut self, player: usize, list: &str, period_ms: u64) -> Mark {
-        self.repeat_so_often(player, list, period_ms, 5)
-    }
-
-    pub fn repeat_so_often(&mut self, player: usize, list: &str, period_ms: u64, runs: u64) -> Mark {
-        let schedule = game::Schedule { period_ms, runs, skew_ms: None };
+        let schedule = game::Schedule { period_ms, runs: 5, skew_ms: None };
         self.submit(player, |mark| {
             let alarm = game::named("alarm", mark);
             let timer = Some((schedule.runs, vec![alarm.name().into(), list.into()]));

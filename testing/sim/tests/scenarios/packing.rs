@@ -81,8 +81,11 @@ fn a_full_cell_is_not_split_if_all_its_tasks_need_one_object() {
 fn timers_spread_when_they_fill_a_cell() {
     play_packed(4, |stage| {
         let player = stage.player_in(A);
-        (0..80).for_each(|n| _ = stage.repeat_so_often(player, &format!("creature-{n}"), 100, 90));
-        stage.run_for(8 * SECOND);
+        for creature in 0..1600 {
+            stage.repeat(player, &format!("creature-{creature}"), 2000);
+            stage.run_for(1250);
+        }
+        stage.run_for(7 * SECOND);
         let spread = loads(stage);
         assert!(spread.len() >= 3 && spread[0] < 420, "{spread:?}");
     });

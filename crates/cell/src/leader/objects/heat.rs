@@ -35,8 +35,6 @@ pub(crate) struct Heat {
     uses_per_s: f32,
     /// How often it is lent because another cell asked.
     pub churn_per_s: f32,
-    /// How often it is used together with another heavy object of this cell's.
-    pub joint_per_s: f32,
     /// When it was last lent because another cell asked, and to whom.
     pub last_lent: Option<(Time, CellId)>,
     lent_in_a_row: u8,
@@ -52,20 +50,20 @@ pub(crate) struct Heat {
     suitor: Option<(CellId, u8)>,
     /// For how many votes in a row it has had no rival.
     pub unopposed: u8,
-    pub tie: Option<Tie>,
+    pub tie: Tie,
 }
 
 /// Some of a cell's objects that are used together. The number means nothing to another leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Group(pub u16);
 
-/// An object's place in its group.
-#[derive(Clone, Copy, Debug)]
+/// An object's place among the groups.
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Tie {
-    pub group: Group,
-    /// By how many votes this group leads all others together.
-    pub lead: u8,
-    pub is_founder: bool,
+    /// The group that it has founded, while it is heavy.
+    pub founded: Option<Group>,
+    /// The group that it is used with most, and by how many votes that leads all others together.
+    pub leading: Option<(Group, u8)>,
 }
 
 pub(crate) fn weight(uses_per_s: f32) -> f32 {
@@ -104,7 +102,7 @@ impl Heat {
         let fading = (-self.idle_seconds(now) / MIX_SECONDS).exp();
         let quickly = fading.powi(MIX_SECONDS as i32);
         self.uses_per_s = self.uses_per_s * quickly + count as f32;
-        (self.churn_per_s, self.joint_per_s) = (self.churn_per_s * quickly, self.joint_per_s * quickly);
+        self.churn_per_s *= quickly;
         (self.reads, self.writes, self.last_used) = (self.reads * fading, self.writes * fading, Some(now));
         self.turns *= fading;
         match access {
@@ -140,7 +138,8 @@ impl Heat {
 
     /// Whether this cell's tasks use it, and it has had more than one use in the last seconds.
     pub fn is_in_use(&self, now: Time) -> bool {
-        self.tie.is_some() && (self.reads + self.writes) * (-self.idle_seconds(now) / MIX_SECONDS).exp() > 1.0
+        (self.tie.founded.is_some() || self.tie.leading.is_some())
+            && (self.reads + self.writes) * (-self.idle_seconds(now) / MIX_SECONDS).exp() > 1.0
     }
 
     pub fn is_read_mostly(&self) -> bool {

@@ -92,8 +92,9 @@ impl Balance {
         if now - self.round_at >= ROUND {
             self.round(cx, objects, peers, rng);
         }
-        if let Some(gathering) = &mut self.gathering {
-            gathering.plan(now, peers, &self.meter, &mut self.groups, rng);
+        match &mut self.gathering {
+            Some(gathering) => gathering.plan(now, peers, &self.meter, &mut self.groups, rng),
+            None => self.shedding.shed(now, peers, &self.meter, &mut self.groups, rng),
         }
     }
 
@@ -133,10 +134,7 @@ impl Balance {
         }
         match &mut self.gathering {
             Some(gathering) => gathering.ask(now, &working, peers, rng),
-            None => {
-                let ours = (peers, &self.meter, &mut self.groups);
-                self.shedding.shed(now, (&cx.layout, &working, is_retiring), ours, rng);
-            }
+            None => self.shedding.look(now, (&cx.layout, &working, is_retiring), (peers, &self.meter), rng),
         }
     }
 

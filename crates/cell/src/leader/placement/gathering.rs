@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::groups::{Groups, Urgency};
+use super::groups::Groups;
 use super::load::LoadMeter;
 use super::packing::ROUND;
 use crate::leader::peers::Peers;
@@ -65,11 +65,12 @@ impl Gathering {
         // Until its users have followed, a group costs the taker as much as it costs here.
         let cost = meter.strain() / meter.tasks.per_s.max(1.0);
         self.credit = (self.credit + STEP * room).min(meter.strain().max(STEP * room));
-        let mut candidates = Vec::from_iter(groups.movable(now, Urgency::Total).filter(|_| room > 0.0));
+        let mut candidates = Vec::from_iter(groups.movable(now, true).filter(|_| room > 0.0));
         candidates.shuffle(rng);
         for (group, tasks_per_s) in candidates {
-            if cost * tasks_per_s <= self.credit {
-                self.credit -= cost * tasks_per_s;
+            let brings = (cost * tasks_per_s).min(meter.strain());
+            if brings <= self.credit {
+                self.credit -= brings;
                 groups.send(now, group, to);
             }
         }

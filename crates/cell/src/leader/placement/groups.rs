@@ -1,12 +1,13 @@
 //! Sorts a cell's objects into groups that are used together, so that it can be split along the weakest ties.
 //!
 //! A heavy object founds a group. A session votes for the group of the heaviest object that each task shares, its
-//! player's objects go with it, and other light objects vote for the groups of their users. That is label
-//! propagation, by much the same votes that move objects between cells. So the tasks that cross groups foretell
+//! player's objects go with it, and other light objects vote for the groups of their users. A founder that is often
+//! needed with another joins that one's group. That is label propagation, by much the same votes that move objects between cells. So the tasks that cross groups foretell
 //! those that would cross cells.
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use unzoned_api::Key;
 
 use super::SETTLING;
@@ -19,6 +20,9 @@ use crate::{CellId, Time};
 /// Half are for heavy objects. Each half is dealt out in turn, and then shared.
 const GROUPS: usize = 1024;
 const MAX_LEAD: u8 = 6;
+/// A task that needs another founder is worth this many that do not, so a fifth of an object's uses can bind it.
+const JOINT_VOTES: u8 = 4;
+const LEAD_TO_JOIN: u8 = 4 * JOINT_VOTES;
 /// A founder stays one until it has lost this much of the weight that made it one.
 const FADED: f32 = 0.7;
 /// A member leaves at its next task. One that is idle for longer finds its own way.
@@ -36,8 +40,6 @@ struct Record {
     tasks: Rate,
     /// Its founder has just come.
     settles_until: Time,
-    /// Its founder is often needed together with another.
-    joined_until: Time,
     leaves: Option<(CellId, Time)>,
 }
 
@@ -47,16 +49,6 @@ pub(super) struct Used<'a> {
     pub weight: f32,
     /// It is named after the caller.
     pub own: bool,
-}
-
-/// How badly a cell wants to be rid of load.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Urgency {
-    Mild,
-    /// Even groups that have just come may go.
-    Gross,
-    /// All are to go.
-    Total,
 }
 
 /// What a task has shown.
@@ -80,31 +72,36 @@ impl Groups {
         anchor: &Key,
         used: &[Used],
     ) -> Verdict {
+        let mut founders = SmallVec::<[(&Key, Group, f32); 4]>::new();
         let mut drawn: Option<(Group, f32)> = None;
         for &Used { key, weight, own } in used {
             let heat = objects.heat_mut(key).expect("it is ours");
             self.found_if_heavy(now, heat, weight);
-            let draws = |tie: &Tie| (tie.is_founder || !own) && drawn.is_none_or(|(_, most)| weight > most);
-            drawn = heat.tie.filter(draws).map(|tie| (tie.group, weight)).or(drawn);
+            let Some(group) = group_of(heat.tie) else { continue };
+            founders.extend(heat.tie.founded.map(|_| (key, group, weight)));
+            if (heat.tie.founded.is_some() || !own) && drawn.is_none_or(|(_, most)| weight > most) {
+                drawn = Some((group, weight));
+            }
         }
-        let group = objects.heat_mut(anchor).map(|heat| match (drawn, heat.tie) {
-            (Some((group, weight)), _) => vote(heat, group, if weight >= SHARED { 2 } else { 1 }),
-            (None, Some(tie)) => tie.group,
-            (None, None) => vote(heat, self.deal(false), 1),
+        let group = objects.heat_mut(anchor).map(|Heat { tie, .. }| match (drawn, group_of(*tie)) {
+            (Some((group, weight)), _) => vote(tie, group, if weight >= SHARED { 2 } else { 1 }, MAX_LEAD),
+            (None, Some(group)) => group,
+            (None, None) => vote(tie, self.deal(false), 1, MAX_LEAD),
         });
         // A task runs where its heavy object is.
         let heavy = drawn.filter(|&(_, weight)| weight >= HEAVY).map(|(group, _)| group);
         if let Some(host) = heavy.or(group) {
             self.record(host).tasks.add(1.0);
         }
-        let Some(ours) = group else { return Verdict { group, crosses: true } };
-        let mut crosses = false;
+        let mut crosses = group.is_none();
         for &Used { key, own, .. } in used {
-            let heat = objects.heat_mut(key).expect("it is ours");
-            let is_founder = heat.tie.is_some_and(|tie| tie.is_founder);
-            crosses |= (is_founder || !own) && heat.tie.is_some_and(|tie| tie.group != ours);
-            if !is_founder && (own || heat.attended_at.is_none()) {
-                vote(heat, ours, if own { MAX_LEAD } else { 1 });
+            let Heat { tie, attended_at, .. } = objects.heat_mut(key).expect("it is ours");
+            crosses |= (tie.founded.is_some() || !own) && group_of(*tie).is_some_and(|it| Some(it) != group);
+            match group {
+                _ if tie.founded.is_some() => bind(tie, key, &mut founders),
+                Some(group) if own => tie.leading = Some((group, MAX_LEAD)),
+                Some(group) if attended_at.is_none() => _ = vote(tie, group, 1, MAX_LEAD),
+                _ => {}
             }
         }
         Verdict { group, crosses }
@@ -113,16 +110,11 @@ impl Groups {
     /// A player's own object stays with the session, unless it has become an attraction.
     fn found_if_heavy(&mut self, now: Time, heat: &mut Heat, weight: f32) {
         let heavy = if heat.attended_at.is_some() { HOT } else { HEAVY };
-        if heat.tie.is_some_and(|tie| tie.is_founder) {
-            let is_joined = heat.is_often(now, 2.0 * heat.joint_per_s);
-            let tie = heat.tie.as_mut().expect("it was just seen");
-            tie.is_founder = weight >= FADED * heavy;
-            if is_joined {
-                self.record(tie.group).joined_until = now + SETTLING;
-            }
-        } else if weight >= heavy {
+        if heat.tie.founded.is_some() && weight < FADED * heavy {
+            heat.tie = Tie { founded: None, leading: group_of(heat.tie).map(|group| (group, MAX_LEAD)) };
+        } else if heat.tie.founded.is_none() && weight >= heavy {
             let group = self.deal(true);
-            heat.tie = Some(Tie { group, lead: MAX_LEAD, is_founder: true });
+            heat.tie = Tie { founded: Some(group), leading: None };
             let record = self.record(group);
             record.leaves = None;
             record.settles_until = record.settles_until.max(heat.kept_at.map_or(now, |at| at + SETTLING));
@@ -155,13 +147,9 @@ impl Groups {
         self.all.iter().map(|record| record.tasks.per_s).fold(0.0, f32::max)
     }
 
-    /// The groups that could be sent away, with their tasks a second.
-    pub(super) fn movable(&self, now: Time, urgency: Urgency) -> impl Iterator<Item = (Group, f32)> {
-        let is_movable = move |it: &Record| {
-            it.leaves.is_none()
-                && (now >= it.settles_until || urgency >= Urgency::Gross)
-                && (now >= it.joined_until || urgency == Urgency::Total)
-        };
+    /// The groups that could be sent away, with their tasks a second. Those that have just come can if it `is_urgent`.
+    pub fn movable(&self, now: Time, is_urgent: bool) -> impl Iterator<Item = (Group, f32)> {
+        let is_movable = move |it: &Record| it.leaves.is_none() && (is_urgent || now >= it.settles_until);
         (0..)
             .map(Group)
             .zip(&self.all)
@@ -187,12 +175,28 @@ impl Groups {
     }
 }
 
+pub(super) fn group_of(Tie { founded, leading }: Tie) -> Option<Group> {
+    leading.filter(|&(_, lead)| founded.is_none() || lead >= LEAD_TO_JOIN).map(|(group, _)| group).or(founded)
+}
+
+/// Counts a founder's use, for the group of the heaviest other one in the task, or else against any.
+fn bind(tie: &mut Tie, key: &Key, founders: &mut [(&Key, Group, f32)]) {
+    let others = founders.iter().filter(|&&(other, group, _)| other != key && Some(group) != tie.founded);
+    match others.max_by(|a, b| a.2.total_cmp(&b.2)) {
+        Some(&(_, group, _)) => _ = vote(tie, group, JOINT_VOTES, 2 * LEAD_TO_JOIN),
+        None => tie.leading = tie.leading.and_then(|(group, lead)| Some((group, lead.checked_sub(1)?))),
+    }
+    // At once, or two that need each other would only swap groups.
+    let ours = founders.iter_mut().find(|(other, ..)| *other == key);
+    ours.zip(group_of(*tie)).into_iter().for_each(|(ours, group)| ours.1 = group);
+}
+
 /// Returns the group that leads.
-fn vote(heat: &mut Heat, group: Group, votes: u8) -> Group {
-    let tie = match heat.tie {
-        Some(tie) if tie.group == group => Tie { lead: (tie.lead + votes).min(MAX_LEAD), ..tie },
-        Some(tie) if tie.lead > votes => Tie { lead: tie.lead - votes, ..tie },
-        _ => Tie { group, lead: votes, is_founder: false },
+fn vote(tie: &mut Tie, group: Group, votes: u8, max_lead: u8) -> Group {
+    let leading = match tie.leading {
+        Some((leader, lead)) if leader == group => (group, (lead + votes).min(max_lead)),
+        Some((leader, lead)) if lead > votes => (leader, lead - votes),
+        _ => (group, votes),
     };
-    heat.tie.insert(tie).group
+    tie.leading.insert(leading).0
 }

@@ -207,17 +207,13 @@ impl Placement {
         let user = if lives_here { here } else { self.locations.locate(now, &objects, anchor).owner };
         let mut heaviest: Option<(CellId, f32)> = None;
         let mut hottest: Option<(&Key, f32)> = None;
-        let mut heavy = SmallVec::<[&Key; 4]>::new();
         let (mut ours, mut has_borrowed) = (SmallVec::<[Used; 4]>::new(), false);
         for Need { key, access, own, .. } in touched[1..].iter().filter(|need| !need.key.is_internal()) {
             let Some((owner, weight)) = objects.note_use(now, key, *access) else {
                 continue;
             };
-            if owner == here && weight >= HEAVY {
-                if !self.heavy.contains(key) {
-                    self.heavy.insert(key.clone());
-                }
-                heavy.extend((!own).then_some(key));
+            if owner == here && weight >= HEAVY && !self.heavy.contains(key) {
+                self.heavy.insert(key.clone());
             }
             let draw = || objects.cached(key).map_or(weight, |entry| entry.heat.draw(now));
             if owner == here && hottest.map_or_else(|| draw() >= HEAVY, |(_, most)| weight >= most) {
@@ -240,9 +236,6 @@ impl Placement {
         if let Some((hottest, weight)) = hottest {
             self.note_trail(cx, &objects, (hottest, weight), &touched[1..]);
         }
-        for key in heavy.iter().filter(|_| heavy.len() > 1) {
-            objects.heat_mut(key).expect("it is ours").joint_per_s += 1.0;
-        }
         let verdict = self.balance.groups.note_task(now, &mut objects, anchor, &ours);
         self.balance.meter.crossings.add(f32::from(verdict.crosses || has_borrowed));
 
@@ -262,8 +255,9 @@ impl Placement {
     fn shed(&mut self, cx: &mut Context, objects: &Objects, used: &[Used], has_left: bool) {
         for Used { key, .. } in used.iter().filter(|used| has_left || used.weight >= HEAVY) {
             let heat = &objects.cached(key).expect("it is ours").heat;
-            let tie = heat.tie.filter(|tie| tie.is_founder || has_left && heat.attended_at.is_none());
-            if let Some(to) = tie.and_then(|tie| self.balance.groups.leaves_for(tie.group)) {
+            let may_go = heat.tie.founded.is_some() || has_left && heat.attended_at.is_none();
+            let group = groups::group_of(heat.tie).filter(|_| may_go);
+            if let Some(to) = group.and_then(|group| self.balance.groups.leaves_for(group)) {
                 cx.counters.count(Event::ObjectsShed);
                 self.gifts.push(((*key).clone(), to));
             }

@@ -10,14 +10,17 @@ use rand::Rng;
 use rand::seq::IndexedMutRandom;
 
 use super::SETTLING;
-use super::groups::{Groups, Urgency};
+use super::groups::Groups;
 use super::load::LoadMeter;
 use super::panel::Panel;
 use crate::leader::peers::Peers;
+use crate::wire::mail::Hint;
 use crate::{CellId, Layout, NodeId, Time};
 
 /// The meters take about this long to show what the last move did.
 const INTERVAL: Duration = Duration::from_secs(1);
+/// How long takers have to answer.
+const ANSWER_WITHIN: Duration = Duration::from_millis(50);
 /// A cell with fewer tasks a second than this is no burden to its node.
 const LEAST_LOAD: f32 = 500.0;
 /// Differences of less than an eighth of the mean load are not worth acting on, within these bounds.
@@ -28,6 +31,20 @@ pub(crate) struct Shedding {
     looked_at: Time,
     shed_at: Time,
     panel: Panel,
+    /// What is to go, once the takers have had time to show that they are alive.
+    plan: Option<Plan>,
+}
+
+#[derive(Debug)]
+struct Plan {
+    made_at: Time,
+    ours: f32,
+    mean: f32,
+    takers: Vec<(CellId, f32)>,
+    /// So much should go.
+    excess: f32,
+    is_urgent: bool,
+    is_retiring: bool,
 }
 
 impl Shedding {
@@ -36,45 +53,62 @@ impl Shedding {
         self.looked_at = Time::default();
     }
 
-    /// Sends groups to others of the `working` cells, if this one is overloaded or retiring.
-    pub fn shed(
+    /// Plans to hand load to others of the `working` cells, if this one is overloaded or retiring.
+    pub fn look(
         &mut self,
         now: Time,
         (layout, working, is_retiring): (&Layout, &[CellId], bool),
-        (peers, meter, groups): (&mut Peers, &LoadMeter, &mut Groups),
+        (peers, meter): (&mut Peers, &LoadMeter),
         rng: &mut impl Rng,
     ) {
-        let weight = meter.demand() * meter.dearness();
-        let real = weight * meter.tasks.per_s;
-        if now - self.looked_at < INTERVAL || real < LEAST_LOAD && !is_retiring {
+        if now - self.looked_at < INTERVAL {
             return;
         }
         self.looked_at = now;
+        let real = meter.demand() * meter.load();
+        if real < LEAST_LOAD && !is_retiring {
+            return;
+        }
         let others = self.panel.poll(now, layout, working, peers, rng);
         let loads = Loads::of(layout, (peers.news().cell, real), others);
         let Loads { ours, mean, .. } = loads;
         if !is_retiring && !loads.is_due(now - self.shed_at >= SETTLING) {
             return;
         }
-        self.shed_at = now;
         // Others may be shedding too, so a mild excess goes only half way.
-        let (urgency, excess) = match (ours - mean).min(real) {
-            _ if is_retiring => (Urgency::Total, real / 4.0),
-            excess if excess > mean / 2.0 => (Urgency::Gross, excess),
-            excess => (Urgency::Mild, excess / 2.0),
+        let (is_urgent, excess) = match (ours - mean).min(real) {
+            _ if is_retiring => (true, real / 4.0),
+            excess if excess > mean / 2.0 => (true, excess),
+            excess => (false, excess / 2.0),
         };
-        let mut room = excess - weight * groups.leaving();
-        let mut takers = loads.idler(is_retiring);
-        let mut candidates =
-            Vec::from_iter(groups.movable(now, urgency).map(|(it, per_s)| (it, weight * per_s)));
-        candidates.retain(|&(_, brings)| brings > real / 1e4);
+        let takers = loads.idler(is_retiring);
+        takers.iter().for_each(|&(cell, _)| peers.hint(cell, Hint::HowBusy));
+        self.shed_at = now;
+        self.plan = Some(Plan { made_at: now, ours, mean, takers, excess, is_urgent, is_retiring });
+    }
+
+    /// Sends groups away, if a plan is due.
+    pub fn shed(
+        &mut self,
+        now: Time,
+        peers: &Peers,
+        meter: &LoadMeter,
+        groups: &mut Groups,
+        rng: &mut impl Rng,
+    ) {
+        let Some(mut plan) = self.plan.take_if(|plan| now - plan.made_at >= ANSWER_WITHIN) else { return };
+        plan.takers.retain(|&(cell, _)| peers.is_awake(now, cell));
+        let weight = meter.demand() * meter.dearness();
+        let movable = groups.movable(now, plan.is_urgent).map(|(group, per_s)| (group, weight * per_s));
+        let mut candidates = Vec::from_iter(movable.filter(|&(_, brings)| brings > meter.load() / 1e4));
         candidates.sort_by(|a, b| b.1.total_cmp(&a.1));
         // If all are too large, the smallest will do, as long as it does not just move the problem.
-        room = candidates.last().filter(|_| room > 0.0).map_or(0.0, |&(_, smallest)| room.max(smallest));
+        let room = plan.excess - weight * groups.leaving();
+        let mut room = candidates.last().filter(|_| room > 0.0).map_or(0.0, |&(_, least)| room.max(least));
         for (group, brings) in candidates {
-            let weigh = |&(_, theirs): &(CellId, f32)| (mean - theirs).max(0.0).powi(2) + 1.0;
-            let Ok((to, theirs)) = takers.choose_weighted_mut(rng, weigh) else { return };
-            if brings <= room && (is_retiring || brings < (ours - *theirs) / 2.0) {
+            let weigh = |&(_, theirs): &(CellId, f32)| (plan.mean - theirs).max(0.0).powi(2) + 1.0;
+            let Ok((to, theirs)) = plan.takers.choose_weighted_mut(rng, weigh) else { return };
+            if brings <= room && (plan.is_retiring || brings < (plan.ours - *theirs) / 2.0) {
                 (room, *theirs) = (room - brings, *theirs + brings);
                 groups.send(now, group, *to);
             }
