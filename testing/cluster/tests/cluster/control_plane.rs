@@ -22,13 +22,13 @@ fn another_node(cluster: &Cluster, name: &str) -> Program {
 }
 
 /// `None` if etcd does not answer, or refuses.
-async fn ask_etcd(cluster: &Cluster, method: &str, request: Value) -> Option<Value> {
+pub async fn ask_etcd(cluster: &Cluster, method: &str, request: Value) -> Option<Value> {
     let http = reqwest::Client::builder().no_proxy().build().unwrap();
     let answer = http.post(format!("{}/v3/{method}", cluster.etcd().url)).json(&request).send().await.ok()?;
     answer.error_for_status().ok()?.json().await.ok()
 }
 
-fn map_key() -> Value {
+pub fn map_key() -> Value {
     json!({"key": BASE64_STANDARD.encode("/unzoned/map")})
 }
 
@@ -94,7 +94,7 @@ async fn a_restored_etcd_whose_map_has_been_edited_past_the_real_one_loses_no_ce
     let newcomer =
         || another_node(&cluster, "new").args(&["--cells-per-node", "0"]).start(&cluster.log("new"));
     let mut impostor = newcomer();
-    cluster.until_logged("new", "registered in etcd").await;
+    until("it to take the old map", async || cluster.dir().join("another-new/map.json").exists()).await;
 
     let _n1 = cluster.start_by_hand(0);
     until("n1 to take a new map", async || {
