@@ -239,9 +239,9 @@ impl Leader {
         }
         self.mover.work(cx, &mut self.objects, &self.peers, &mut self.placement);
         self.dispatch(cx).work();
-        let began = cx.stopwatch.read();
+        let began = (cx.work_clock)();
         self.publisher.work(cx, &mut self.objects, &mut self.peers, &self.placement);
-        self.placement.balance.meter.work.add((cx.stopwatch.read() - began).as_secs_f32());
+        self.placement.balance.meter.work.add(((cx.work_clock)() - began).as_secs_f32());
         self.inspector.work(cx, &mut self.objects, &self.jobs.waiting);
     }
 

@@ -1,7 +1,7 @@
 //! Tells when handlers have run for long enough, and the replica must see to Raft and to its queue.
 //!
 //! Time is otherwise an argument, but only a clock can show that a handler was slow. What it says decides
-//! how work is cut into batches and where it is placed, and nothing else.
+//! how work is cut into batches, and nothing else.
 
 use std::time::Duration;
 
@@ -24,11 +24,6 @@ impl Stopwatch {
 
     pub fn start(&mut self) {
         self.up_at = self.clock.map_or(Time(0), |clock| clock() + SLICE);
-    }
-
-    /// Only differences mean anything.
-    pub fn read(&self) -> Time {
-        self.clock.map_or(Time(0), |clock| clock())
     }
 
     pub fn is_up(&self) -> bool {

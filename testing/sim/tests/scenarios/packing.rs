@@ -113,6 +113,7 @@ fn the_next_cell_takes_the_load_while_the_first_has_no_majority() {
         let crowd =
             Vec::from_iter(sound.iter().map(|&cell| (stage.player_in(cell), stage.list_in(cell, "own"))));
         lost.iter().for_each(|&node| stage.apply(Fault::Pause(node)));
+        stage.run_for(3 * SECOND);
         for _ in 0..50 {
             crowd.iter().for_each(|(player, list)| stage.commit(*player, &[], &[list]));
             stage.run_for(100 * MS);

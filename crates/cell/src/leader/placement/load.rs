@@ -35,11 +35,11 @@ impl Rate {
         self.count += count;
     }
 
-    /// Follows a rate at once if it has more than doubled.
+    /// Follows a rate at once if it has risen by half.
     pub fn update_eagerly(&mut self, seconds: f32) {
         let latest = self.count / seconds;
         self.update(seconds);
-        if latest > 2.0 * self.per_s {
+        if latest > 1.5 * self.per_s {
             self.per_s = latest;
         }
     }

@@ -73,7 +73,13 @@ impl Packing {
 
     /// The open cells that work.
     pub fn working<'a>(&'a self, layout: &'a Layout) -> impl Iterator<Item = CellId> {
-        layout.open_cells().take_while(|&cell| self.works(cell))
+        self.candidates(layout).take_while(|&cell| self.works(cell))
+    }
+
+    /// Those that could, in the order in which they are called on.
+    fn candidates(&self, layout: &Layout) -> impl Iterator<Item = CellId> {
+        let first = self.first;
+        layout.open_cells().skip_while(move |&cell| cell < first)
     }
 
     /// The share of its thread that a cell has left.
@@ -105,12 +111,13 @@ impl Packing {
         let strains = working.map(|(_, (_, report))| report.strain);
         let measured =
             Measured { mean: strains.clone().sum::<f32>() / cells as f32, most: strains.fold(0.0, f32::max) };
-        let most = cx.layout.open_cells().count();
+        let most = self.candidates(&cx.layout).count();
+        tracing::trace!(?forecast, ?measured);
         if let Some(wanted) = self.judge.review(now, aim, &forecast, measured, (cells, most)) {
             tracing::info!(from = cells, to = wanted, "the load needs another number of cells");
             tracing::debug!(?forecast, ?measured);
             cx.counters.count(if wanted > cells { Event::Spreads } else { Event::Gatherings });
-            let last = cx.layout.open_cells().nth(wanted - 1).unwrap_or(here);
+            let last = self.candidates(&cx.layout).nth(wanted - 1).unwrap_or(here);
             self.crew = Crew { edition: self.crew.edition.saturating_add(1), last };
         }
     }

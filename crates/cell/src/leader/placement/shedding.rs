@@ -23,6 +23,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_millis(50);
 /// A cell with fewer tasks a second than this is no burden to its node.
 const LEAST_LOAD: f32 = 500.0;
+/// A thread that is less busy than this can wait to see whether its excess is only a burst.
+const PRESSING: f32 = 0.3;
 /// Differences of less than an eighth of the mean load are not worth acting on, within these bounds.
 const NOISE: (f32, f32) = (100.0, 500.0);
 
@@ -30,6 +32,8 @@ const NOISE: (f32, f32) = (100.0, 500.0);
 pub(crate) struct Shedding {
     looked_at: Time,
     shed_at: Time,
+    /// It had too much at the last look.
+    was_due: bool,
     panel: Panel,
     /// What is to go, once the takers have had time to show that they are alive.
     plan: Option<Plan>,
@@ -66,13 +70,16 @@ impl Shedding {
         }
         self.looked_at = now;
         let real = meter.demand() * meter.load();
+        let was_due = std::mem::take(&mut self.was_due);
         if real < LEAST_LOAD && !is_retiring {
             return;
         }
         let others = self.panel.poll(now, layout, working, peers, rng);
         let loads = Loads::of(layout, (peers.news().cell, real), others);
         let Loads { ours, mean, .. } = loads;
-        if !is_retiring && !loads.is_due(now - self.shed_at >= SETTLING) {
+        self.was_due = loads.is_due(now - self.shed_at >= SETTLING);
+        let has_lasted = was_due || meter.strain() >= PRESSING;
+        if !is_retiring && !(self.was_due && has_lasted) {
             return;
         }
         // Others may be shedding too, so a mild excess goes only half way.
