@@ -74,7 +74,7 @@ pub enum Doubt {
     NoNote,
     #[error("its note is damaged")]
     DamagedNote,
-    #[error("its note is from before the machine's last reboot")]
+    #[error("its note is from before the machine's last reboot, or its return to a snapshot")]
     OtherBoot,
     #[error("its note has been put back from a copy")]
     CopiedNote,
@@ -125,7 +125,7 @@ struct Reading {
 
 impl Reading {
     fn of(options: &Options, log: Position, objects: Position) -> io::Result<Reading> {
-        let boot = folder::boot()?;
+        let boot = folder::boot()? ^ options.generation;
         let (file, was_in_use) = folder::claim(&options.proof_dir, &options.identity)?;
         let mut bytes = Vec::new();
         (&file).take(MAX_NOTE_BYTES).read_to_end(&mut bytes)?;
