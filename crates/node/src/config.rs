@@ -28,7 +28,7 @@ const PRIVATE: [&str; 6] =
 
 /// What `node --help` shows: all that a first real cluster needs. The rest are under `--help-all`.
 const COMMON: &str = "name data zone etcd cluster_name listen admin_listen peer_listen advertise admin_advertise \
-    peer_advertise insecure cells_per_node replicas memory log log_format token_secret_file token_keys_file \
+    peer_advertise insecure cells_per_node placement replicas memory log log_format token_secret_file token_keys_file \
     token_issuer token_audience tls_cert_file tls_key_file cluster_ca_file node_cert_file node_key_file \
     admin_token_file metrics_token_file await_restore";
 

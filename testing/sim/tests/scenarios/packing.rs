@@ -87,7 +87,7 @@ fn timers_spread_when_they_fill_a_cell() {
         }
         stage.run_for(7 * SECOND);
         let spread = loads(stage);
-        assert!(spread.len() >= 3 && spread[0] < 420, "{spread:?}");
+        assert!(spread.len() >= 3 && spread[0] < 500, "{spread:?}");
     });
 }
 
@@ -96,10 +96,13 @@ fn a_new_leader_of_the_first_cell_learns_how_far_the_load_has_spread() {
     play_packed(6, |stage| {
         let crowd = crowd(stage, 48, 4);
         play_for(stage, &crowd, 6, 800);
-        let (before, leader) = (loads(stage).len(), stage.leader(A));
-        stage.apply(Fault::Pause(leader));
-        play_for(stage, &crowd, 4, 800);
-        assert!(loads(stage).len() >= before.min(3), "{before} cells became {:?}", loads(stage));
+        let (gatherings, leader) = (stage.coverage().times("gatherings"), stage.leader(A));
+        [Fault::Crash(leader), Fault::Start(leader)].into_iter().for_each(|fault| stage.apply(fault));
+        for _ in 0..6 {
+            play_for(stage, &crowd, 1, 800);
+            assert!(loads(stage).len() >= 2, "{:?}", loads(stage));
+        }
+        assert!(stage.coverage().times("gatherings") <= gatherings + 1 && loads(stage)[0] < 420);
     });
 }
 

@@ -62,9 +62,10 @@ impl Balance {
     }
 
     /// Where a session or a timer of this group should go now.
-    pub(super) fn take_departure(&mut self, group: Group) -> Option<CellId> {
+    pub(super) fn take_departure(&mut self, now: Time, group: Group) -> Option<CellId> {
         self.groups.leaves_for(group).filter(|_| {
-            Groups::has_founder(group) || self.gathering.as_mut().is_none_or(Gathering::take_departure)
+            self.groups.has_founder(now, group)
+                || self.gathering.as_mut().is_none_or(Gathering::take_departure)
         })
     }
 

@@ -15,6 +15,7 @@ use super::household::SHARED;
 use super::load::Rate;
 use crate::leader::objects::Usage;
 use crate::leader::objects::heat::{Group, HEAVY, HOT, Heat, Tie};
+use crate::request::SESSION_KIND;
 use crate::{CellId, Time};
 
 /// Half are for heavy objects. Each half is dealt out in turn, and then shared.
@@ -25,8 +26,11 @@ const JOINT_VOTES: u8 = 4;
 const LEAD_TO_JOIN: u8 = 4 * JOINT_VOTES;
 /// A founder stays one until it has lost this much of the weight that made it one.
 const FADED: f32 = 0.7;
+/// A group with no founder and so many tasks a second has grown by chance, as when one session has made all its members.
+/// It is dealt out afresh. If its ties are real, they then show as crossings.
+const OVERGROWN_PER_S: f32 = 200.0;
 /// A member leaves at its next task. One that is idle for longer finds its own way.
-const LEAVES_FOR: Duration = Duration::from_secs(2);
+const LEAVES_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(crate) struct Groups {
@@ -38,6 +42,8 @@ pub(crate) struct Groups {
 #[derive(Debug, Default)]
 struct Record {
     tasks: Rate,
+    /// When a founder of it was last used.
+    founder_at: Option<Time>,
     /// Its founder has just come.
     settles_until: Time,
     leaves: Option<(CellId, Time)>,
@@ -78,15 +84,25 @@ impl Groups {
             let heat = objects.heat_mut(key).expect("it is ours");
             self.found_if_heavy(now, heat, weight);
             let Some(group) = group_of(heat.tie) else { continue };
-            founders.extend(heat.tie.founded.map(|_| (key, group, weight)));
-            if (heat.tie.founded.is_some() || !own) && drawn.is_none_or(|(_, most)| weight > most) {
+            if heat.tie.founded.is_some() {
+                founders.push((key, group, weight));
+                self.record(group).founder_at = Some(now);
+            }
+            if (heat.tie.founded.is_some() || !own)
+                && self.is_sound(now, group)
+                && drawn.is_none_or(|(_, most)| weight > most)
+            {
                 drawn = Some((group, weight));
             }
         }
+        // A timer that has used nothing leaves nothing behind that could move.
+        if used.is_empty() && anchor.kind() != SESSION_KIND && objects.cached(anchor).is_some() {
+            return Verdict { group: None, crosses: false };
+        }
         let group = objects.heat_mut(anchor).map(|Heat { tie, .. }| match (drawn, group_of(*tie)) {
             (Some((group, weight)), _) => vote(tie, group, if weight >= SHARED { 2 } else { 1 }, MAX_LEAD),
-            (None, Some(group)) => group,
-            (None, None) => vote(tie, self.deal(false), 1, MAX_LEAD),
+            (None, Some(group)) if self.is_sound(now, group) => group,
+            (None, _) => tie.leading.insert((self.deal(false), 1)).0,
         });
         // A task runs where its heavy object is.
         let heavy = drawn.filter(|&(_, weight)| weight >= HEAVY).map(|(group, _)| group);
@@ -127,8 +143,12 @@ impl Groups {
         Group((half * GROUPS / 2 + self.dealt[half] % (GROUPS / 2)) as u16)
     }
 
-    pub fn has_founder(group: Group) -> bool {
-        usize::from(group.0) >= GROUPS / 2
+    pub fn has_founder(&self, now: Time, group: Group) -> bool {
+        self.all[usize::from(group.0)].founder_at.is_some_and(|at| now - at < LEAVES_FOR)
+    }
+
+    fn is_sound(&self, now: Time, group: Group) -> bool {
+        self.all[usize::from(group.0)].tasks.per_s < OVERGROWN_PER_S || self.has_founder(now, group)
     }
 
     fn record(&mut self, group: Group) -> &mut Record {

@@ -242,7 +242,7 @@ impl Placement {
         let loads = self.balance.loads(peers);
         let drawn_to =
             heaviest.filter(|&to| household::vote(now, &mut objects, loads, anchor, to)).map(|(to, _)| to);
-        let leaves_for = drawn_to.or_else(|| self.balance.take_departure(verdict.group?));
+        let leaves_for = drawn_to.or_else(|| self.balance.take_departure(now, verdict.group?));
         if let Some(to) = leaves_for.filter(|_| anchor.kind() == SESSION_KIND) {
             cx.counters.count(Event::HouseholdsMoved);
             self.send_away(self.belongings(now, &objects, caller).into_iter().chain([anchor.clone()]), to);

@@ -112,13 +112,17 @@ impl Shedding {
         // If all are too large, the smallest will do, as long as it does not just move the problem.
         let room = plan.excess - weight * groups.leaving();
         let mut room = candidates.last().filter(|_| room > 0.0).map_or(0.0, |&(_, least)| room.max(least));
+        let mut picks = Vec::new();
         for (group, brings) in candidates {
             let weigh = |&(_, theirs): &(CellId, f32)| (plan.mean - theirs).max(0.0).powi(2) + 1.0;
             let Ok((to, theirs)) = plan.takers.choose_weighted_mut(rng, weigh) else { return };
             if brings <= room && (plan.is_retiring || brings < (plan.ours - *theirs) / 2.0) {
                 (room, *theirs) = (room - brings, *theirs + brings);
-                groups.send(now, group, *to);
+                picks.push((group, *to, brings));
             }
+        }
+        if plan.is_retiring || picks.iter().map(|(.., brings)| brings).sum::<f32>() >= NOISE.0 / 2.0 {
+            picks.into_iter().for_each(|(group, to, _)| groups.send(now, group, to));
         }
     }
 }
