@@ -115,9 +115,22 @@ impl Packet {
         cells.into_iter().flatten()
     }
 
+    /// Roughly its size on the wire. For tasks and answers, that is found without encoding them.
+    pub fn size(&self) -> usize {
+        match &self.body {
+            Body::Cell {
+                message: CellMessage(Message::ForLeader { input: Input::Requests(_, requests), .. }),
+                ..
+            } => requests.iter().map(Request::size).sum(),
+            Body::Gateway { responses, .. } => responses.iter().map(Response::size).sum(),
+            _ => postcard::experimental::serialized_size(self).expect("a packet is plain data"),
+        }
+    }
+
     /// Appends the packet to `buffer`. Framing is the driver's business.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        *buffer = postcard::to_extend(self, std::mem::take(buffer)).expect("a packet is plain data");
+        // Not `to_extend`, which copies a byte at a time.
+        postcard::to_io(self, buffer).expect("a packet is plain data");
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Packet, Malformed> {
