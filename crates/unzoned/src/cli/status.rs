@@ -44,6 +44,9 @@ struct Cell {
     term: u64,
     voters: Vec<String>,
     tasks_per_s: u64,
+    /// Of its thread.
+    busy_percent: u64,
+    rests: bool,
     waiting: usize,
     /// Empty if all is well.
     troubles: Vec<String>,
@@ -182,7 +185,7 @@ fn cells(nodes: &[Node]) -> Vec<Cell> {
         }
         let mut voters: Vec<String> = best.voters.iter().copied().map(label).collect();
         voters.sort();
-        let &&unzoned_cell::Status { cell, term, tasks_per_s, waiting, .. } = best;
+        let &&unzoned_cell::Status { cell, term, tasks_per_s, busy_percent, rests, waiting, .. } = best;
         Some(Cell {
             cell,
             leader: best.leader.map(label),
@@ -190,6 +193,8 @@ fn cells(nodes: &[Node]) -> Vec<Cell> {
             term,
             voters,
             tasks_per_s,
+            busy_percent,
+            rests,
             waiting,
             troubles,
         })
@@ -210,11 +215,12 @@ fn tables(nodes: &[Node], cells: &[Cell]) -> String {
                 cell.term.to_string(),
                 cell.voters.join(" "),
                 cell.tasks_per_s.to_string(),
+                if cell.rests { "rests".into() } else { format!("{}%", cell.busy_percent) },
                 cell.waiting.to_string(),
                 if cell.troubles.is_empty() { "ok".into() } else { cell.troubles.join("; ") },
             ]
         };
-        let header = ["CELL", "LEADER", "TERM", "VOTERS", "TASKS/S", "WAITING", "HEALTH"];
+        let header = ["CELL", "LEADER", "TERM", "VOTERS", "TASKS/S", "BUSY", "WAITING", "HEALTH"];
         text = format!("{text}\n\n{}", table(header, cells.iter().map(row)));
     }
     let is_led = |cell| cells.iter().any(|it| it.cell == cell && it.is_led);
