@@ -63,12 +63,12 @@ impl Gathering {
         self.departures = Some((room * ROUND.div_duration_f32(HOUSEHOLD)).ceil() as u32);
         self.asked = None;
         // Until its users have followed, a group costs the taker as much as it costs here.
-        let cost = meter.strain() / meter.tasks.per_s.max(1.0);
-        self.credit = (self.credit + STEP * room).min(meter.strain().max(STEP * room));
+        let cost = meter.strain() / groups.total().max(meter.tasks.per_s).max(1.0);
+        self.credit = (self.credit + STEP * room).min(meter.strain() + STEP * room);
         let mut candidates = Vec::from_iter(groups.movable(now, true).filter(|_| room > 0.0));
         candidates.shuffle(rng);
         for (group, tasks_per_s) in candidates {
-            let brings = (cost * tasks_per_s).min(meter.strain());
+            let brings = cost * tasks_per_s;
             if brings <= self.credit {
                 self.credit -= brings;
                 groups.send(now, group, to);

@@ -162,6 +162,11 @@ impl Groups {
         }
     }
 
+    /// Of all. It is too high, since a group's rate rises faster than it falls.
+    pub fn total(&self) -> f32 {
+        self.all.iter().map(|record| record.tasks.per_s).sum()
+    }
+
     /// The tasks a second of the busiest group.
     pub fn largest(&self) -> f32 {
         self.all.iter().map(|record| record.tasks.per_s).fold(0.0, f32::max)

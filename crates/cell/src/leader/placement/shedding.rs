@@ -105,7 +105,7 @@ impl Shedding {
     ) {
         let Some(mut plan) = self.plan.take_if(|plan| now - plan.made_at >= ANSWER_WITHIN) else { return };
         plan.takers.retain(|&(cell, _)| peers.is_awake(now, cell));
-        let weight = meter.demand() * meter.dearness();
+        let weight = meter.demand() * meter.load() / groups.total().max(meter.tasks.per_s).max(1.0);
         let movable = groups.movable(now, plan.is_urgent).map(|(group, per_s)| (group, weight * per_s));
         let mut candidates = Vec::from_iter(movable.filter(|&(_, brings)| brings > meter.load() / 1e4));
         candidates.sort_by(|a, b| b.1.total_cmp(&a.1));
@@ -121,7 +121,9 @@ impl Shedding {
                 picks.push((group, *to, brings));
             }
         }
-        if plan.is_retiring || picks.iter().map(|(.., brings)| brings).sum::<f32>() >= NOISE.0 / 2.0 {
+        // To clear a cell for a group that cannot be split is worth it only if the thread is needed.
+        let helps = picks.iter().map(|(.., brings)| brings).sum::<f32>() >= plan.excess / 3.0;
+        if helps || plan.is_retiring || meter.strain() >= PRESSING {
             picks.into_iter().for_each(|(group, to, _)| groups.send(now, group, to));
         }
     }
