@@ -340,7 +340,7 @@ def excuse_rot(h, folder):
         after = logs[node].partition("is ready")[0]
         *_, rotten = [[], *(files for when, name, files in h.events["rotten"] if when <= time and name == node)]
         ours = [file for file in rotten if file.startswith("store/data/objects/")]
-        named = [file for file in ours if f"{file} fails" in after or "is damaged: the objects" in words]
+        named = [file for file in ours if f"{file} fails" in words + after]
         if status == 1 and named and " is damaged" in words and "DATA IS DAMAGED" in after:
             h.events["exit"].remove((time, node, [status, words]))
             h.events["note"].append((time, node, f"it stopped on the damage to {named[-1]}, and started empty"))
