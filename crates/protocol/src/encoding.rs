@@ -2,7 +2,7 @@
 
 use crate::fields::Fields;
 use crate::frame::Frame;
-use crate::{ClientMessage, MAX_DEPTH, MAX_FRAME_BYTES, ServerMessage, code, payload};
+use crate::{ClientMessage, MAX_DEPTH, MAX_FRAME_BYTES, ServerMessage, code, payload, skim};
 
 /// Replies come from the game, not from strangers, so they may be as deep as the stack safely allows.
 const MAX_REPLY_DEPTH: usize = 1000;
@@ -59,7 +59,14 @@ impl Encoding {
         if frame.len() > MAX_FRAME_BYTES {
             return Err(Malformed::too_large());
         }
-        Fields::read(self, frame, MAX_DEPTH)?.into_client()
+        match (self == Encoding::MessagePack)
+            .then(|| skim::usual_task(frame))
+            .flatten()
+            .map(ClientMessage::Task)
+        {
+            Some(task) => task.check().map(|()| task),
+            None => Fields::read(self, frame, MAX_DEPTH)?.into_client(),
+        }
     }
 
     pub fn decode_server(self, frame: &[u8]) -> Result<ServerMessage, Malformed> {
