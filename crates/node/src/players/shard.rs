@@ -28,6 +28,10 @@ use crate::router::Router;
 
 /// With fewer connections than this there is little to gather, so a round is not drawn out.
 const CROWD: usize = 32;
+/// With this many, a round is twice as long. Fewer may all be waiting for their answers, and would get less done.
+const THRONG: usize = 256;
+/// Time enough for a round's packets to reach their leaders.
+const HEAD_START_US: u64 = 600;
 /// The most that is read from one connection before the others have their turn.
 const TURN_BYTES: usize = 4 << 10;
 /// The same, when most of it is likely to be refused.
@@ -162,9 +166,19 @@ impl Shard {
             }
             wake_at = [poll_at, self.rested_at()].into_iter().flatten().fold(post_at, Time::min);
             if self.connections.len() >= CROWD && !self.has_input(now.time) {
-                std::thread::sleep(now.time + self.round - clock::time());
+                std::thread::sleep(self.round_end(now) - clock::time());
             }
         }
+    }
+
+    /// A throng's rounds keep time with the wall clock, as a leader's entries do, and end just before one is sealed.
+    /// So each entry takes one packet from each gateway, and those arrive together.
+    fn round_end(&self, now: Now) -> Time {
+        let period_us = 2 * self.round.as_micros() as u64;
+        if self.connections.len() < THRONG || period_us == 0 {
+            return now.time + self.round;
+        }
+        now.time + Duration::from_micros(period_us - (now.wall_us + HEAD_START_US) % period_us)
     }
 
     fn handle_mail(&mut self, now: Now, mail: Mail) {
