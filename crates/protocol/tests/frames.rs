@@ -92,6 +92,26 @@ fn both_encodings_read_the_same_messages() {
     }
 }
 
+/// An unknown field sends a frame to the general decoder.
+#[test]
+fn the_usual_task_is_read_as_the_general_decoder_reads_it() {
+    let usual = json!({"type": "task", "seq": 3, "name": "pay", "args": {"to": 7}, "ack": 2});
+    let odd =
+        [json!(null), json!(0), json!(-1), json!(u64::MAX), json!(1.0), json!("é".repeat(65)), json!([])];
+    for field in ["type", "seq", "name", "args", "ack"] {
+        for value in
+            odd.iter().cloned().chain([usual[field].clone(), nested(MAX_DEPTH), nested(MAX_DEPTH + 1)])
+        {
+            let mut frame = usual.clone();
+            frame[field] = value;
+            let read = Encoding::MessagePack.decode_client(&msgpack(&frame));
+            assert!(Encoding::MessagePack.decode_client(&[&msgpack(&frame)[..], &[0]].concat()).is_err());
+            frame["unknown"] = 1.into();
+            assert_eq!(read, Encoding::MessagePack.decode_client(&msgpack(&frame)), "{frame}");
+        }
+    }
+}
+
 #[test]
 fn only_a_task_is_skimmed() {
     let cases = [
