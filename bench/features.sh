@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: bench/features.sh [FLAGS...]
 #
-# Times what `peak` leaves out, small and large, through the Rust and the TypeScript client. It takes about five minutes.
+# Times what `peak` leaves out, small and large, through the Rust and the TypeScript client. It takes about seven minutes.
 #
 #     bench/features.sh --cases timer,watch --clients rust --players 1000
 #

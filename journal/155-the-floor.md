@@ -9,6 +9,10 @@ needs only the winners. `bench/peers/src/floor` has epoll, O_DIRECT with `fdatas
 **What was added.** The first version had one thread for each node, which spends 10 µs on each task's socket and so stops near 100,000 tasks a second. That is no floor for throughput. Sockets now have threads of their own.
 It also runs real transfers, whose balances are verified on all three replicas, so it stands in the same table as [the rivals](156-stronger-rivals.md).
 
+**Two things to know.** On the 32-core machine, at 300,000 a second on six nodes, it takes 25 µs a task. We had expected 15 from the figures below, which are from another processor, and from eight cores.
+A node with two gateway threads also seals two entries a tick. We have not told these causes apart, so a lower floor may exist, and targets keep their absolute figures. And its first runs on the bank
+failed in the third sweep: it never closed a connection that a client had left, and ran out of files.
+
 ## What the first version found
 
 1. **A durable task with three replicas costs 18 µs** at 75,000 a second on three nodes, and 14 µs at 180,000. Over four fifths of that is in the kernel.

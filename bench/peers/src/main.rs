@@ -4,6 +4,7 @@ mod bank;
 mod cluster;
 mod features;
 mod floor;
+mod interrupt;
 mod machine;
 mod servers;
 

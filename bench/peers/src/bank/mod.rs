@@ -11,7 +11,7 @@ mod valkey;
 pub mod workload;
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -21,13 +21,11 @@ use self::load::Step;
 use self::report::{DRIVER_CPU_US, HEADING, Point, Report, SERVERS_CPU_US, Sweep, TICK_MS, row};
 use self::system::System;
 use self::workload::{Ledger, Script, Workload};
+use crate::interrupt;
 use crate::machine::{self, seconds};
 
 /// A sweep ends after two steps in a row whose p99 is over this.
 const HOPELESS_MS: f64 = 1.5 * TICK_MS;
-
-/// Set by Ctrl-C. The run then ends as on any error, which stops the servers and removes their data.
-static INTERRUPTED: AtomicBool = AtomicBool::new(false);
 
 #[derive(Clone, Copy, PartialEq, ValueEnum, strum::Display)]
 #[strum(serialize_all = "lowercase")]
@@ -88,8 +86,7 @@ pub fn compare(args: &Args) -> Result<()> {
         (args.nodes, args.compute_us) == (3, 0) || args.systems == [Name::Unzoned],
         "--nodes and --compute-us are only for Unzoned: pass --systems unzoned"
     );
-    let signals = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_io().build()?;
-    signals.spawn(async { INTERRUPTED.store(tokio::signal::ctrl_c().await.is_ok(), Ordering::Relaxed) });
+    interrupt::catch()?;
 
     let mut report = Report {
         machine: machine::describe(machine::data_folder(&args.under)?.path())?,
@@ -102,7 +99,7 @@ pub fn compare(args: &Args) -> Result<()> {
     eprintln!("{HEADING}");
     // One system's failure should not cost the others their turns.
     let mut outcome = Ok(());
-    for &name in args.systems.iter().take_while(|_| !INTERRUPTED.load(Ordering::Relaxed)) {
+    for &name in args.systems.iter().take_while(|_| interrupt::check().is_ok()) {
         let measured = measure(name, args, &mut report).context(format!("{name} failed"));
         outcome = outcome.and(measured.inspect_err(|error| eprintln!("{error:#}")));
     }
@@ -169,7 +166,7 @@ impl Bank<'_> {
         warm_up: Duration,
         window: Duration,
     ) -> Result<Point> {
-        ensure!(!INTERRUPTED.load(Ordering::Relaxed), "interrupted");
+        interrupt::check()?;
         let step = Step { script, next: &self.next, clients, warm_up, window };
         let gauge = || {
             let cpu = [

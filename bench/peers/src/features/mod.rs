@@ -17,6 +17,7 @@ use unzoned_client::Client;
 use self::cases::{Case, Push, Rooms};
 use self::players::{Job, Played};
 use crate::cluster::{Cluster, Game};
+use crate::interrupt;
 use crate::machine::{Waits, data_folder, runtime, seconds, servers_cpu_us};
 use crate::servers::Process;
 
@@ -66,6 +67,7 @@ pub fn measure(args: &Args) -> Result<()> {
     ensure!(!chosen.is_empty(), "no case has such a name. They are {}", names.join(", "));
     ensure!(args.players > 0 && !args.seconds.is_zero(), "--players and --seconds must be more than 0");
 
+    interrupt::catch()?;
     println!(
         "{} players. Operations a second, p50 and p99 in ms, and µs of CPU at the nodes and the client.",
         args.players
@@ -78,6 +80,7 @@ pub fn measure(args: &Args) -> Result<()> {
     for case in chosen {
         let mut row = format!("{:13}", case.name);
         for &language in &args.clients {
+            interrupt::check()?;
             let figures = time(case, language, args).with_context(|| format!("{} in {language}", case.name));
             row += &format!(" | {}", figures.as_deref().unwrap_or("FAILED"));
             failures.extend(figures.err().map(|error| format!("{error:#}")));

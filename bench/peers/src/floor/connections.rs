@@ -9,11 +9,11 @@ use mio::{Events, Interest, Poll, Token, Waker};
 
 const WAKER: Token = Token(usize::MAX);
 
-/// They are numbered in the order of [`Connections::add`]. One that fails goes silent.
+/// They are numbered in the order of [`Connections::add`]. One that fails is closed, and what is sent to it is dropped.
 pub struct Connections {
     poll: Poll,
     events: Events,
-    all: Vec<Connection>,
+    all: Vec<Option<Connection>>,
     buffer: Vec<u8>,
 }
 
@@ -41,7 +41,7 @@ impl Connections {
         let mut stream = mio::net::TcpStream::from_std(stream);
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut stream, Token(self.all.len()), interest)?;
-        self.all.push(Connection { stream, unread: Vec::new(), unsent: Vec::new() });
+        self.all.push(Some(Connection { stream, unread: Vec::new(), unsent: Vec::new() }));
         Ok(())
     }
 
@@ -55,8 +55,9 @@ impl Connections {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
             polled => polled?,
         }
-        for Token(number) in self.events.iter().map(|event| event.token()).filter(|&token| token != WAKER) {
-            let Connection { stream, unread, unsent } = &mut self.all[number];
+        for event in self.events.iter().filter(|event| event.token() != WAKER) {
+            let Token(number) = event.token();
+            let Some(Connection { stream, unread, unsent }) = &mut self.all[number] else { continue };
             if !unsent.is_empty() {
                 unsent.drain(..stream.write(unsent).unwrap_or(0));
             }
@@ -73,12 +74,13 @@ impl Connections {
                     break;
                 }
             }
+            self.all[number].take_if(|_| event.is_read_closed());
         }
         Ok(())
     }
 
     pub fn send(&mut self, number: usize, bytes: &[u8]) {
-        let Connection { stream, unsent, .. } = &mut self.all[number];
+        let Some(Connection { stream, unsent, .. }) = &mut self.all[number] else { return };
         let sent = if unsent.is_empty() { stream.write(bytes).unwrap_or(0) } else { 0 };
         unsent.extend_from_slice(&bytes[sent..]);
     }

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::Ring;
 use super::players::TASKS_PER_PLAYER_PER_S;
+use crate::interrupt;
 use crate::machine::{Waits, data_folder, seconds, servers_cpu_us};
 use crate::servers::Process;
 
@@ -36,6 +37,7 @@ pub struct Args {
 
 pub fn measure(&Args { nodes, players, seconds, warm_up, ref under }: &Args) -> Result<()> {
     ensure!(nodes >= 3 && players > 0 && !seconds.is_zero(), "it takes three nodes, a player and some time");
+    interrupt::catch()?;
     let dir = data_folder(under)?;
     let gateways = players.div_ceil(nodes * PLAYERS_PER_GATEWAY);
     let ring = Ring::start(dir.path(), nodes, &[format!("--gateways={gateways}")])?;
