@@ -9,7 +9,7 @@ use unzoned_cell::packet::{Body, Packet};
 use unzoned_cell::{CellId, NodeId};
 
 use crate::board::Board;
-use crate::peers::Links;
+use crate::peers::{Links, Sender};
 use crate::players::Mailbox;
 use crate::replicas::Inbox;
 
@@ -23,12 +23,12 @@ pub struct Router {
 
 impl Router {
     /// Sends and removes all of `packets`.
-    pub fn send(&self, packets: &mut Vec<Packet>) {
-        if self.links.send(packets.iter().filter(|packet| packet.to != self.id)) > 0 {
+    pub fn send(&self, packets: &mut Vec<Packet>, sender: Sender) {
+        if self.links.send(packets.iter().filter(|packet| packet.to != self.id), sender) > 0 {
             self.board.count("packets_dropped_outbound");
         }
         for packet in packets.drain(..).filter(|packet| packet.to == self.id) {
-            let bytes = postcard::experimental::serialized_size(&packet).expect("a packet is plain data");
+            let bytes = packet.size();
             self.deliver(packet, bytes);
         }
     }
@@ -38,7 +38,7 @@ impl Router {
         self.replicas.read().values().for_each(|inbox| inbox.push_suspicion(node));
     }
 
-    /// Queues a packet for this node. `bytes` is its encoded size, which the queues are bounded by.
+    /// Queues a packet for this node. `bytes` is about its encoded size, which the queues are bounded by.
     pub fn deliver(&self, packet: Packet, bytes: usize) {
         let fitted = match packet.body {
             Body::Cell { cell, message } => {

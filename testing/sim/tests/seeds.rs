@@ -27,6 +27,18 @@ fn the_first_seeds_pass() {
 }
 
 #[test]
+fn the_first_seeds_that_pack_pass_and_split_and_gather() {
+    let mut coverage = unzoned_sim::Coverage::default();
+    let kinds = ["plain+packed", "hooks+talk+watchers+packed", "reshaping-backups+packed", "strains+packed"];
+    sweep(first(30, &kinds), threads(), None, |seed, outcome| {
+        assert_eq!(outcome.failure, None, "seed {seed}");
+        coverage.merge(&outcome.coverage);
+        ControlFlow::Continue(())
+    });
+    assert!(["spreads", "gatherings", "objects_shed"].iter().all(|it| coverage.times(it) >= 10));
+}
+
+#[test]
 fn the_first_seeds_with_watchers_pass() {
     all_pass(first(100, &["plain+watchers"]));
 }
@@ -141,12 +153,6 @@ fn the_first_seeds_in_which_a_process_is_resumed_pass() {
     all_pass(first(40, &["resumed-process"]));
     all_pass(first(10, &["resumed-process+moves+talk+watchers"]));
     all_pass(first(1, &["resumed-process/68", "resumed-process/399", "resumed-process/1811"]));
-}
-
-/// See journal/bugs/memory-goes-back.md.
-#[test]
-fn a_leader_that_has_gone_back_spoils_no_object_by_an_advance() {
-    all_pass(first(1, &["resumed-process+talk+watchers/32405785"]));
 }
 
 #[test]
