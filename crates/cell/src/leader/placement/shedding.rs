@@ -79,7 +79,7 @@ impl Shedding {
         let Loads { ours, mean, .. } = loads;
         self.was_due = loads.is_due(now - self.shed_at >= SETTLING);
         let has_lasted = was_due || meter.strain() >= PRESSING;
-        if !is_retiring && !(self.was_due && has_lasted) {
+        if !(is_retiring || self.was_due && has_lasted) {
             return;
         }
         // Others may be shedding too, so a mild excess goes only half way.
