@@ -1,138 +1,131 @@
-//! A cell that has more than its share of the load hands some to idler ones. It gives heavy objects, whose users
-//! follow. If the load is not about heavy objects, it gives households.
+//! A working cell that has more than its share of the load hands some of its [groups](super::groups) to idler ones.
 //!
 //! A cell counts as busier if the cells that its node leads are, and as idler if they are not. So nodes come out
 //! even though some objects are too heavy to share, and the neighbours of a hot cell leave it the machine.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use indexmap::IndexSet;
 use rand::Rng;
-use rand::seq::IndexedRandom;
-use unzoned_api::Key;
-use unzoned_api::host::Salted;
+use rand::seq::IndexedMutRandom;
 
 use super::SETTLING;
+use super::groups::Groups;
 use super::load::LoadMeter;
 use super::panel::Panel;
-use crate::leader::objects::heat::{HEAVY, HOT};
-use crate::leader::objects::{Entry, Objects};
 use crate::leader::peers::Peers;
-use crate::state::books::Tenure;
-use crate::{CellId, Layout, NodeId, Stage, Time};
+use crate::wire::mail::Hint;
+use crate::{CellId, Layout, NodeId, Time};
 
+/// The meters take about this long to show what the last move did.
+const INTERVAL: Duration = Duration::from_secs(1);
+/// How long takers have to answer.
+const ANSWER_WITHIN: Duration = Duration::from_millis(50);
 /// A cell with fewer tasks a second than this is no burden to its node.
 const LEAST_LOAD: f32 = 500.0;
+/// A thread that is less busy than this can wait to see whether its excess is only a burst.
+const PRESSING: f32 = 0.3;
 /// Differences of less than an eighth of the mean load are not worth acting on, within these bounds.
 const NOISE: (f32, f32) = (100.0, 500.0);
-/// A heavy object brings about this many tasks with it for each of its own uses, as its users follow it.
-const FOLLOWING: f32 = 2.5;
-/// The most households that are sent away in a second.
-const HOUSEHOLDS: f32 = 100.0;
 
 #[derive(Debug, Default)]
 pub(crate) struct Shedding {
-    /// Our own objects that have been heavy of late.
-    heavy: IndexSet<Key, Salted>,
+    looked_at: Time,
     shed_at: Time,
+    /// It had too much at the last look.
+    was_due: bool,
     panel: Panel,
-    exodus: Option<Exodus>,
+    /// What is to go, once the takers have had time to show that they are alive.
+    plan: Option<Plan>,
 }
 
-/// Households are to go to a cell, until they have taken this many tasks a second with them.
 #[derive(Debug)]
-struct Exodus {
-    to: CellId,
-    room: f32,
-    /// What a household counts for at least.
-    least: f32,
+struct Plan {
+    made_at: Time,
+    ours: f32,
+    mean: f32,
+    takers: Vec<(CellId, f32)>,
+    /// So much should go.
+    excess: f32,
+    is_urgent: bool,
+    is_retiring: bool,
 }
 
 impl Shedding {
-    pub fn note_heavy(&mut self, key: &Key) {
-        if !self.heavy.contains(key) {
-            self.heavy.insert(key.clone());
+    /// More cells work now, and should not be kept waiting.
+    pub fn hurry(&mut self) {
+        self.looked_at = Time::default();
+    }
+
+    /// Plans to hand load to others of the `working` cells, if this one is overloaded or retiring.
+    pub fn look(
+        &mut self,
+        now: Time,
+        (layout, working, is_retiring): (&Layout, &[CellId], bool),
+        (peers, meter): (&mut Peers, &LoadMeter),
+        rng: &mut impl Rng,
+    ) {
+        if now - self.looked_at < INTERVAL {
+            return;
         }
+        self.looked_at = now;
+        let real = meter.demand() * meter.load();
+        let was_due = std::mem::take(&mut self.was_due);
+        if real < LEAST_LOAD && !is_retiring {
+            return;
+        }
+        let others = self.panel.poll(now, layout, working, peers, rng);
+        let loads = Loads::of(layout, (peers.news().cell, real), others);
+        let Loads { ours, mean, .. } = loads;
+        self.was_due = loads.is_due(now - self.shed_at >= SETTLING);
+        let has_lasted = was_due || meter.strain() >= PRESSING;
+        if !(is_retiring || self.was_due && has_lasted) {
+            return;
+        }
+        // Others may be shedding too, so a mild excess goes only half way.
+        let (is_urgent, excess) = match (ours - mean).min(real) {
+            _ if is_retiring => (true, real / 4.0),
+            excess if excess > mean / 2.0 => (true, excess),
+            excess => (false, excess / 2.0),
+        };
+        let takers = loads.idler(is_retiring);
+        takers.iter().for_each(|&(cell, _)| peers.hint(cell, Hint::HowBusy));
+        self.shed_at = now;
+        self.plan = Some(Plan { made_at: now, ours, mean, takers, excess, is_urgent, is_retiring });
     }
 
-    pub fn heavy(&self) -> &IndexSet<Key, Salted> {
-        &self.heavy
-    }
-
-    /// Where a household that nothing holds here should go, if anywhere.
-    pub fn evict(&mut self, tasks_per_s: impl FnOnce() -> f32) -> Option<CellId> {
-        let exodus = self.exodus.as_mut().filter(|exodus| exodus.room > 0.0)?;
-        exodus.room -= tasks_per_s().max(exodus.least);
-        Some(exodus.to)
-    }
-
-    /// If this cell is overloaded or retiring, picks heavy objects to hand to an idler one. Call it about once a second.
+    /// Sends groups away, if a plan is due.
     pub fn shed(
         &mut self,
         now: Time,
-        (objects, peers, load): (&Objects, &mut Peers, &LoadMeter),
+        peers: &Peers,
+        meter: &LoadMeter,
+        groups: &mut Groups,
         rng: &mut impl Rng,
-    ) -> Vec<(Key, CellId)> {
-        self.heavy.retain(|key| objects.cached(key).is_some_and(|entry| entry.heat.weight(now) >= HEAVY));
-        self.exodus = None;
-        let is_retiring = objects.draft.layout().stage(objects.here()) >= Some(Stage::Retiring);
-        let real = load.demand_per_s();
-        if real < LEAST_LOAD && !is_retiring {
-            return Vec::new();
-        }
-        let others = self.panel.poll(now, (objects.draft.layout(), objects.here()), peers, rng);
-        let loads = Loads::of(objects.draft.layout(), (objects.here(), real), others);
-        let Loads { ours, mean, .. } = loads;
-        let (idler, is_due) = (loads.idler(is_retiring), loads.is_due(now - self.shed_at >= SETTLING));
-        let taker = idler.choose_weighted(rng, |(_, load)| (mean - load).powi(2) + 1.0);
-        let Some(&(to, theirs)) = taker.ok().filter(|_| is_due || is_retiring) else { return Vec::new() };
-        self.shed_at = now;
-        // Others may pick the same cell, and users follow only slowly: go part of the way.
-        let (room, gap) = match is_retiring {
-            true => (real / 4.0, f32::MAX),
-            false => ((ours - mean).min(2.0 * (mean - theirs)).min(real) / 2.0, ours - theirs),
-        };
-        let heavy_uses: f32 = self.shared(objects).map(|(_, entry)| entry.heat.uses_per_s(now)).sum();
-        if FOLLOWING * heavy_uses < real / 4.0 {
-            self.exodus = Some(Exodus { to, room, least: room / HOUSEHOLDS });
-            return Vec::new();
-        }
-        self.pick(now, objects, room, gap).into_iter().map(|key| (key, to)).collect()
-    }
-
-    /// The heavy objects, but for those that live with a player's session, and would only come back to it.
-    /// One that is hot takes its session along.
-    fn shared<'a>(&'a self, objects: &'a Objects) -> impl Iterator<Item = (&'a Key, &'a Entry)> {
-        let entries = self.heavy.iter().filter_map(|key| Some((key, objects.cached(key)?)));
-        entries.filter(|(_, entry)| {
-            entry.heat.attended_at.is_none()
-                || entry.heat.last_used.is_some_and(|at| entry.heat.weight(at) >= HOT)
-        })
-    }
-
-    /// Heavy objects that would take about `room` tasks a second to a cell that has `gap` fewer than this one.
-    fn pick(&self, now: Time, objects: &Objects, mut room: f32, gap: f32) -> Vec<Key> {
-        let mut candidates: Vec<_> =
-            (self.shared(objects).filter(|(key, _)| objects.tenure(key) == Tenure::Owned))
-                .filter(|(_, entry)| {
-                    now - entry.since >= SETTLING
-                        && !entry.heat.is_read_mostly()
-                        && !entry.heat.is_often(now, 2.0 * entry.heat.joint_per_s)
-                })
-                .map(|(key, entry)| (key, FOLLOWING * entry.heat.uses_per_s(now)))
-                .collect();
+    ) {
+        let Some(mut plan) = self.plan.take_if(|plan| now - plan.made_at >= ANSWER_WITHIN) else { return };
+        plan.takers.retain(|&(cell, _)| peers.is_awake(now, cell));
+        let weight = meter.demand() * meter.load() / groups.total().max(meter.tasks.per_s).max(1.0);
+        let movable = groups.movable(now, plan.is_urgent).map(|(group, per_s)| (group, weight * per_s));
+        let mut candidates = Vec::from_iter(movable.filter(|&(_, brings)| brings > meter.load() / 1e4));
         candidates.sort_by(|a, b| b.1.total_cmp(&a.1));
-        let (mut picked, smallest) = (Vec::new(), candidates.last().copied());
-        for (key, brings) in candidates {
-            if brings <= room {
-                room -= brings;
-                picked.push(key.clone());
+        // If all are too large, the smallest will do, as long as it does not just move the problem.
+        let room = plan.excess - weight * groups.leaving();
+        let mut room = candidates.last().filter(|_| room > 0.0).map_or(0.0, |&(_, least)| room.max(least));
+        let mut picks = Vec::new();
+        for (group, brings) in candidates {
+            let weigh = |&(_, theirs): &(CellId, f32)| (plan.mean - theirs).max(0.0).powi(2) + 1.0;
+            let Ok((to, theirs)) = plan.takers.choose_weighted_mut(rng, weigh) else { return };
+            if brings <= room && (plan.is_retiring || brings < (plan.ours - *theirs) / 2.0) {
+                (room, *theirs) = (room - brings, *theirs + brings);
+                picks.push((group, *to, brings));
             }
         }
-        // If all are too large for that, the smallest will do, as long as it does not just move the problem.
-        let smallest = smallest.filter(|&(_, brings)| picked.is_empty() && brings < gap / 2.0);
-        picked.extend(smallest.map(|(key, _)| key.clone()));
-        picked
+        // To clear a cell for a group that cannot be split is worth it only if the thread is needed.
+        let helps = picks.iter().map(|(.., brings)| brings).sum::<f32>() >= plan.excess / 3.0;
+        if helps || plan.is_retiring || meter.strain() >= PRESSING {
+            picks.into_iter().for_each(|(group, to, _)| groups.send(now, group, to));
+        }
     }
 }
 
