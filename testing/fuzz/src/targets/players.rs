@@ -27,7 +27,7 @@ pub fn websocket(input: &[u8]) -> bool {
 /// the token rightly signed, so that all behind the signature is reached.
 pub fn token(input: &[u8]) -> bool {
     use unzoned_node::fuzzing::{sign, token};
-    const SECRET: &str = "a secret that no fuzzer is ever told";
+    const SECRET: &str = "a-secret-that-no-fuzzer-is-ever-told";
     let text = String::from_utf8_lossy;
     let mut parts = parts(input);
     let [forged, header, claims] = [(); 3].map(|()| parts.next().unwrap_or_default());
