@@ -192,7 +192,8 @@ class Workload:
                         length, tags[page * PAGE :] = answer["reply"]
                 self.record.add(kind, name, tags)
                 if kind == "audit":
-                    self.found.update(tag for tag in tags if tag - tag % 2 in self.timer_plans)
+                    is_room = name.startswith("room")  # A late timer may ring after its account's list was read, and before its room is.
+                    self.found.update(tag for tag in tags if tag - tag % 2 in self.timer_plans and not (is_room and tag % 2))
 
 
 async def discard(reader):
