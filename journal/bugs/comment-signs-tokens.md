@@ -21,3 +21,8 @@ That refuses passphrases with spaces, and our own black-box check's secret, whic
 ## Tests
 
 `a_comment_in_the_file_of_secrets_signs_nothing_and_windows_may_have_saved_it` runs a real node, and failed before. `files.rs` has the ways of saving a file, and what is refused.
+
+## Attempts to break it
+
+A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
+`saved_secrets` signed tokens with each comment of a file in UTF-8 and both UTF-16s, with a byte-order mark and CRLF. Only the secret got in. A stray note, a weak key and no key stopped the start, and no secret was quoted.

@@ -100,3 +100,8 @@ within half a second. The cell went on without the absent node each time.
 - The independent check's `old_etcd --how restored,old` was run once with `snapshot restore` in place of its copy of the folder, and lost nothing. With the copy it still loses commits. `restored,cleared,old` passed both ways.
 - From reading only: a status call that hangs delays a contact by 3 s, and that node then goes on without the check.
 - `tools.sh` fetched `etcdctl` into a fresh folder without root. The test ignored `UNZONED_ETCD_BIN`, with which no etcd is fetched, and now heeds it.
+
+## Attempts to break it
+
+A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
+`old_etcd --how restored,old`, which lost commits on 7baf042, lost none. Nor did it with an empty disk, or `stale_roll`.

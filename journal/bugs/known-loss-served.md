@@ -35,3 +35,9 @@ A reboot takes the note. On a node without etcd, a last write that is then damag
 
 `crates/node/tests/process/losses.rs` has a lone node, two disks of three, and one of three. Without the muster's rule the first two fail with "it serves without the lost writes".
 `crates/store/tests/lineage.rs` has the mark's life, and `founding.rs` the counting.
+
+## Attempts to break it
+
+A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
+`known_loss` put old copies under a lone node, under two of three, and beside an emptied disk. Nothing committed, through crashes, reboots, a wiped etcd and wrong codes. `accepted_loss` found the copies' world whole, and an earlier code refused.
+It did find that [the right folder was marked too](../170-the-check-after-the-cures.md#what-it-found).

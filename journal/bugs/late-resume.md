@@ -129,3 +129,8 @@ resume had cost 400 packets, and carried up to 19 KB. A node that starts or wake
 - A client that reaches 2^64 - 1 can never resume that session again. It harms nobody else.
 
 `a_resume_that_a_proxy_has_held_back_runs_no_task_with_a_number_or_without` was the expected failure, and now passes with the same assertion. The tests of the deleted rules went with them.
+
+## Attempts to break it
+
+A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
+`takeovers` sent lower, equal and missing numbers with a task behind them, after kills, reboots and an emptied disk, and with numbers above 2^63. None got in, and `highest` was right. `late_resume` passed too.

@@ -87,3 +87,8 @@ With one node paused for 2 s, and etcd sound, slow or hung, the cluster was comm
 
 The test on real processes and the unit test of milestones were seen to fail with etcd's word ignored. 1,500 new seeds passed, and none refuted a true proof. The simulator has no milestones, so their
 behaviour under clock steps and a restored etcd was only read: either can cost a node its votes for nothing, but not over and over.
+
+## Attempts to break it
+
+A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
+`resumed_snapshot --how unwitnessed` lost nothing with a file for the generation counter, nor with four replicas and no counter.

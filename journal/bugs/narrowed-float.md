@@ -117,3 +117,8 @@ Twenty exact integers beside a new float of their rounding were read. One false 
 
 An integer in an untagged enum is `wrong_type`, if the game's own function changes it as it is read, and a new field's default is just its rounding. The number has gone and its rounding has appeared, as when a rounded float is raised to a limit,
 and the trial cannot tell the two apart. Nothing is lost, and another default avoids it. `an_integer_that_the_game_caps_is_read_beside_a_new_float_of_just_its_rounding` is expected to fail. The integer was read before the counts were added, which stay, since a rounded number is worse.
+
+## Attempts to break it
+
+A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
+`upgrade` rolled two builds of one revision forth and back among faults, with a widened float, an alias and new fields. No value was misread or lost.

@@ -26,3 +26,8 @@ The planner cut the number down to the founders, and stored only the result.
 - Five tests at the end of `crates/control/tests/planner.rs`, one of them on a map without the new field.
 - The scenarios in `growing.rs`. One plays 40 seeds of crashes, reboots, partitions and emptied disks during the growth.
 - `a_world_that_began_on_one_node_warns_until_it_has_grown_and_then_outlives_that_nodes_folder`, on real processes and under load.
+
+## Attempts to break it
+
+A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
+`one_to_three` killed, paused and rebooted nodes while cells had one and two voters, started the founder on an empty folder, and then lost its folder for good. Nothing was lost, also in a world that 4caf4877 had founded.

@@ -30,3 +30,8 @@ The reference is a hash of the words. A random one would break the promise that 
 ## Tests
 
 The three in `node/tests/process/discretion.rs` failed before.
+
+## Attempts to break it
+
+A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
+In `unread_logs`, a task's panic told its player neither its text nor a path. Watches and logins were not tried.

@@ -36,3 +36,8 @@ A release build that lacks the setting no longer starts, though the game may use
 
 `make test-new-project` builds the tutorial's game with the checks off in its own crate only, and then in ours only. With the call in `main` taken out, the first went on to open its folder.
 A real `--release` build was tried once each way too, and refused.
+
+## Attempts to break it
+
+A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
+The independent game was built with the checks off in its own crate only. It refused to start, and gave the lines to add.

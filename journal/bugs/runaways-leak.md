@@ -19,3 +19,8 @@ The node's players reconnect, and its caches are cold. Growth after a first runa
 ## Tests
 
 `a_lone_node_gets_back_what_runaways_hold_and_keeps_its_bans` and `the_nodes_of_a_cluster_get_back_what_runaways_hold`. Thirty runaways each hold 50 MiB, and every node ends within 200 MiB of where it began.
+
+## Attempts to break it
+
+A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
+`many_runaways` had a lone node run its program again under load. Its threads came back, its bans stayed, and nothing was lost.

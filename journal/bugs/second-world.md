@@ -60,3 +60,8 @@ A folder whose `map.json` was the second world's, beside the real store, was reg
 - Three nodes with `--await-restore` were given `found`, and lost their power after the first muster and before the world opened, four times. Once etcd was set back too. Each time a second muster followed, and a backup was restored.
   A lone node refused `found` and `--etcd`, and kept its data.
 - `an_order_to_make_a_world_is_good_for_only_one` fails if the order is not deleted, and `a_second_world_and_the_real_one_both_keep_what_they_have_committed` if another cluster's `map.json` is not refused.
+
+## Attempts to break it
+
+A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
+`second_world` let three new nodes reach a wiped etcd 8 s before the old ones. They founded nothing.

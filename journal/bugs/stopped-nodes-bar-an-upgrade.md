@@ -19,3 +19,8 @@ A node that really does not fit the running ones is refused eight seconds later.
 ## Tests
 
 `nodes_of_another_wire_version_that_have_just_been_stopped_keep_nobody_out`, on real processes.
+
+## Attempts to break it
+
+A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
+`from_format_6` killed three nodes of 4caf4877 under load, and started the new program at once. It was not refused.

@@ -19,3 +19,8 @@ A handler that loops for everybody causes eleven failovers before its first paus
 ## Tests
 
 `ten_accounts_that_run_away_with_a_task_take_it_from_nobody_else` and `a_handler_that_loops_for_everybody_is_soon_paused_and_the_world_goes_on`, on real nodes, and whole days of offences in `crates/node/src/runaway/bans.rs`.
+
+## Attempts to break it
+
+A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
+With 18 vandals, `runaway_timers` had the task paused for everybody. The others' timers ran exactly once, and so did their hooks in `runaway_hooks`.

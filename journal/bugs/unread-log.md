@@ -32,3 +32,8 @@ Lines that are still in the queue at a `kill -9` are lost. A handler's `println!
 ## Tests
 
 The first two in `node/tests/process/logging.rs` failed before: the node never became ready.
+
+## Attempts to break it
+
+A model that wrote none of the cure made these, with [the independent check](../170-the-check-after-the-cures.md).
+`unread_logs` gave all three nodes a full pipe from their start, at the level `debug`. The world went on through kills, a split, an emptied disk and etcd's absence.
