@@ -19,6 +19,7 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [101](101-advances.md) Advances: lending without waiting for the commit, since removed
 - [103](103-rooms.md) Rooms for the leader
 - [44](44-catching-up.md) A snapshot is worth nothing without the log behind it
+- [121](121-reading-format-6.md) Deleting advances, and still reading format 6
 
 ## Handlers
 
@@ -44,6 +45,10 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [61](61-a-person-in-the-demo.md) A person in the demo
 - [50](50-watching.md) Watching: feeds that are never repaired, and objects without versions
 - [51](51-what-watching-costs.md) What watching costs, and what the simulator found in it
+- [135](135-a-lean-gateway.md) A lean gateway
+- [160](160-a-csharp-client.md) A C# client
+- [161](161-one-suite-for-three-clients.md) One suite for three clients
+- [162](162-giving-a-task-up.md) Giving a task up
 
 ## Storage
 
@@ -124,3 +129,8 @@ AI models did all of this work, the reviews and the attempts to break a fix incl
 - [100](100-seeing-the-path.md) A network's delay on one machine, and one command for many
 - [105](105-a-commit-near-its-floor.md) A commit near its floor
 - [102](102-players-beside-their-cell.md) Players sit beside their cell
+- [155](155-the-floor.md) The floor: what the hardware allows
+- [156](156-stronger-rivals.md) Stronger rivals
+- [157](157-figures-of-many-small-cells.md) The figures of many small cells
+- [158](158-a-generator-for-400000.md) A generator for 400,000 tasks a second
+- [159](159-what-peak-leaves-out.md) Timing what `peak` leaves out
